@@ -1,0 +1,36 @@
+package dev.tiller.protocol;
+
+/** The limits on requests, which clients and brokers both enforce. */
+public final class Limits {
+  public static final int MAX_BODY_BYTES = 1 << 20;
+  public static final int MAX_STATE_BYTES = 256 << 10;
+  public static final int MAX_KEY_BYTES = 1024;
+  public static final int MAX_HEADER_COUNT = 64;
+
+  /** The names and values of one message's headers together. */
+  public static final int MAX_HEADER_BYTES = 16 << 10;
+
+  public static final int MAX_OUTPUTS_PER_COMMIT = 1000;
+  public static final int MAX_MESSAGES_PER_SEND = 10_000;
+
+  /** The encoded size of one send or commit. */
+  public static final int MAX_REQUEST_BYTES = 16 << 20;
+
+  /** Above {@link #MAX_REQUEST_BYTES}, so that most oversized requests keep their connection. */
+  public static final int MAX_REQUEST_FRAME_BYTES = 32 << 20;
+
+  /** Queue, producer and token names. */
+  public static final int MAX_NAME_LENGTH = 200;
+
+  public static final int MIN_LEASE_MS = 100;
+  public static final int MAX_LEASE_MS = 12 * 60 * 60 * 1000;
+  public static final long MAX_DELAY_MS = 366L * 24 * 60 * 60 * 1000;
+  public static final int MAX_RUN_LENGTH = 1024;
+  public static final int MAX_CREDIT = 1 << 20;
+  public static final int MAX_QUEUES_PER_SUBSCRIPTION = 100_000;
+
+  /** A nack's error text is truncated to this length. */
+  public static final int MAX_ERROR_LENGTH = 1024;
+
+  private Limits() {}
+}

@@ -1,0 +1,25 @@
+package dev.tiller.protocol;
+
+import dev.tiller.protocol.wire.Hello;
+import java.util.OptionalInt;
+
+/** The protocol versions that this release supports. */
+public final class ProtocolVersion {
+  public static final int MIN = 1;
+  public static final int MAX = 1;
+
+  private ProtocolVersion() {}
+
+  /** Starts a connection's first frame. {@code token} is empty on a cluster without security. */
+  public static Hello.Builder createHello(String token) {
+    return Hello.newBuilder().setMinVersion(MIN).setMaxVersion(MAX).setToken(token);
+  }
+
+  /** Returns the highest version that both sides support, if any. */
+  public static OptionalInt negotiateVersion(Hello hello) {
+    int version = Math.min(MAX, hello.getMaxVersion());
+    return version >= Math.max(MIN, hello.getMinVersion())
+        ? OptionalInt.of(version)
+        : OptionalInt.empty();
+  }
+}

@@ -1,0 +1,128 @@
+package dev.tiller.protocol;
+
+import dev.tiller.protocol.wire.Commit;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Header;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.OutgoingMessageOrBuilder;
+import dev.tiller.protocol.wire.Send;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Checks requests against {@link Limits}. Each method returns the refusal, or null if valid. */
+public final class Validation {
+  private static final Pattern NAME =
+      Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.:-]{0," + (Limits.MAX_NAME_LENGTH - 1) + "}");
+
+  private Validation() {}
+
+  /** Checks a name. {@code kind} says what it names, such as "queue". */
+  public static @Nullable Failure checkName(String kind, String name) {
+    if (NAME.matcher(name).matches()) {
+      return null;
+    }
+    String excerpt = name.substring(0, Math.min(name.length(), Limits.MAX_NAME_LENGTH));
+    return Failures.create(
+        FailureCode.INVALID_REQUEST,
+        ("%s name \"%s\" must have 1 to %d characters from A-Z a-z 0-9 _ . : - and start with a"
+                + " letter, digit or underscore")
+            .formatted(kind, excerpt.replaceAll("\\p{Cc}", "?"), Limits.MAX_NAME_LENGTH));
+  }
+
+  /** Checks a lease duration, where 0 selects the queue's setting. */
+  public static @Nullable Failure checkLeaseMs(long leaseMs) {
+    return leaseMs == 0
+        ? null
+        : checkRange("lease_ms", leaseMs, Limits.MIN_LEASE_MS, Limits.MAX_LEASE_MS);
+  }
+
+  /** Checks that {@code value} lies between {@code min} and {@code max}, inclusive. */
+  public static @Nullable Failure checkRange(String parameter, long value, long min, long max) {
+    return value >= min && value <= max
+        ? null
+        : Failures.create(
+            FailureCode.INVALID_REQUEST,
+            "%s is %d but must be from %d to %d".formatted(parameter, value, min, max));
+  }
+
+  /** Checks everything in a message except its route key. */
+  public static @Nullable Failure checkContent(OutgoingMessageOrBuilder message) {
+    if (message.getBody().size() > Limits.MAX_BODY_BYTES) {
+      return createTooLarge("body size in bytes", message.getBody().size(), Limits.MAX_BODY_BYTES);
+    }
+    if (message.getKey().size() > Limits.MAX_KEY_BYTES) {
+      return createTooLarge("key size in bytes", message.getKey().size(), Limits.MAX_KEY_BYTES);
+    }
+    if (message.getHeadersCount() > Limits.MAX_HEADER_COUNT) {
+      return createTooLarge("header count", message.getHeadersCount(), Limits.MAX_HEADER_COUNT);
+    }
+    long headerBytes = 0;
+    for (int index = 0; index < message.getHeadersCount(); index++) {
+      Header header = message.getHeaders(index);
+      headerBytes += header.getNameBytes().size() + (long) header.getValueBytes().size();
+    }
+    if (headerBytes > Limits.MAX_HEADER_BYTES) {
+      return createTooLarge("header size in bytes", headerBytes, Limits.MAX_HEADER_BYTES);
+    }
+    return checkRange("delay_ms", message.getDelayMs(), 0, Limits.MAX_DELAY_MS);
+  }
+
+  /** Checks a send's sequences and messages. */
+  public static @Nullable Failure checkSend(Send send) {
+    if (send.getMessagesCount() > Limits.MAX_MESSAGES_PER_SEND) {
+      return createTooLarge("message count", send.getMessagesCount(), Limits.MAX_MESSAGES_PER_SEND);
+    }
+    long maxSequence = Long.MAX_VALUE - Limits.MAX_MESSAGES_PER_SEND;
+    Failure failure = checkRange("first_sequence", send.getFirstSequence(), 1, maxSequence);
+    return failure != null
+        ? failure
+        : checkMessages(send.getMessagesList(), send.getSerializedSize());
+  }
+
+  /** Checks a commit's state and outputs. */
+  public static @Nullable Failure checkCommit(Commit commit) {
+    if (commit.getState().size() > Limits.MAX_STATE_BYTES) {
+      return createTooLarge(
+          "state size in bytes", commit.getState().size(), Limits.MAX_STATE_BYTES);
+    }
+    if (commit.getOutputsCount() > Limits.MAX_OUTPUTS_PER_COMMIT) {
+      return createTooLarge(
+          "output count", commit.getOutputsCount(), Limits.MAX_OUTPUTS_PER_COMMIT);
+    }
+    if (commit.hasState() && commit.getLease().getUnkeyed()) {
+      return Failures.create(FailureCode.INVALID_REQUEST, "an unkeyed message cannot have state");
+    }
+    return checkMessages(commit.getOutputsList(), commit.getSerializedSize());
+  }
+
+  private static @Nullable Failure checkMessages(List<OutgoingMessage> messages, int requestBytes) {
+    for (OutgoingMessage message : messages) {
+      Failure failure = checkContent(message);
+      if (failure != null) {
+        return failure;
+      }
+      if (!hasValidRouteKey(message)) {
+        return Failures.create(
+            FailureCode.INVALID_REQUEST,
+            "route_key " + message.getRouteKey() + " does not match the message's key");
+      }
+    }
+    return requestBytes > Limits.MAX_REQUEST_BYTES
+        ? createTooLarge("request size in bytes", requestBytes, Limits.MAX_REQUEST_BYTES)
+        : null;
+  }
+
+  private static boolean hasValidRouteKey(OutgoingMessage message) {
+    long routeKey = message.getRouteKey();
+    int queueId = RouteKeys.getQueueId(routeKey);
+    return queueId > 0
+        && (message.getKey().isEmpty() || routeKey == RouteKeys.ofKey(queueId, message.getKey()));
+  }
+
+  private static Failure createTooLarge(String quantity, long value, long limit) {
+    return Failures.create(
+        FailureCode.TOO_LARGE, "%s is %d but the limit is %d".formatted(quantity, value, limit));
+  }
+}

@@ -1,0 +1,217 @@
+package dev.tiller.protocol.routing;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.FrameBatcher;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Hello;
+import dev.tiller.protocol.wire.Ping;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.RequestFrame;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.ResponseFrame;
+import dev.tiller.transport.Connection;
+import dev.tiller.transport.ConnectionHandler;
+import dev.tiller.transport.EventLoop;
+import dev.tiller.transport.Frames;
+import dev.tiller.transport.Network;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requesting side of one connection: batches requests, matches responses and detects a silent
+ * broker. It does not reconnect. Owned by one loop; callers bound their unanswered requests.
+ */
+final class BrokerConnection implements ConnectionHandler {
+  /** A large request delays the answer to a ping behind it. This is the slowest link allowed. */
+  private static final int MIN_BYTES_PER_MS = 1024;
+
+  private final EventLoop loop;
+  private final String address;
+  private final RouterSettings settings;
+  private final Connection connection;
+  private final FrameBatcher<Request> batcher;
+  private final Map<Long, ResponseHandler> handlers = new LinkedHashMap<>();
+
+  /** Held until the broker accepts the Hello, so that a failed connect is a definite refusal. */
+  private final List<Request> unwrittenRequests = new ArrayList<>();
+
+  private long nextRequestId = 1;
+  private boolean established;
+  private @Nullable Failure closeCause;
+  private long closedAtMs;
+  private boolean checkScheduled;
+  private boolean receivedSinceCheck;
+
+  /** Counted in checks, not read from the clock, so that a pause of this process adds nothing. */
+  private int silenceMs;
+
+  private int largestRequestBytes;
+
+  BrokerConnection(
+      EventLoop loop, Network network, String address, Hello hello, RouterSettings settings) {
+    this.loop = loop;
+    this.address = address;
+    this.settings = settings;
+    connection = network.connect(loop, address, this);
+    batcher = new FrameBatcher<>(loop, this::writeFrame);
+    connection.send(hello);
+    scheduleCheck();
+  }
+
+  boolean isEstablished() {
+    return established && closeCause == null;
+  }
+
+  /** Returns why the connection closed, as the refusal of a request that was never written. */
+  @Nullable Failure getCloseCause() {
+    return closeCause;
+  }
+
+  long getClosedAtMs() {
+    return closedAtMs;
+  }
+
+  /** Sends a request on an open connection. Without a handler it asks for no response. */
+  void send(Request.Builder request, @Nullable ResponseHandler handler) {
+    long requestId = 0;
+    if (handler != null) {
+      requestId = nextRequestId++;
+      handlers.put(requestId, handler);
+      scheduleCheck();
+    }
+    Request numbered = request.setRequestId(requestId).build();
+    if (established) {
+      writeRequest(numbered);
+    } else {
+      unwrittenRequests.add(numbered);
+    }
+  }
+
+  void close(String reason) {
+    close(Failures.create(FailureCode.UNAVAILABLE, "connection to " + address + ": " + reason));
+  }
+
+  private void close(Failure cause) {
+    if (closeCause != null) {
+      return;
+    }
+    closeCause = cause;
+    closedAtMs = loop.getMonotonicMs();
+    batcher.flush();
+    connection.close();
+    failRequests(
+        established ? cause.toBuilder().setCode(FailureCode.OUTCOME_UNKNOWN).build() : cause);
+  }
+
+  @Override
+  public void onFrame(ByteString encoded) {
+    if (closeCause != null) {
+      return;
+    }
+    ResponseFrame frame;
+    try {
+      frame = Frames.parseAliased(ResponseFrame.parser(), encoded);
+    } catch (InvalidProtocolBufferException exception) {
+      close("malformed frame: " + exception.getMessage());
+      return;
+    }
+    receivedSinceCheck = true;
+    if (frame.hasConnectionFailure()) {
+      close(frame.getConnectionFailure());
+      return;
+    }
+    if (!established) {
+      established = true;
+      unwrittenRequests.forEach(this::writeRequest);
+      unwrittenRequests.clear();
+    }
+    for (Response response : frame.getResponsesList()) {
+      long requestId = response.getRequestId();
+      ResponseHandler handler =
+          response.getPartial() ? handlers.get(requestId) : handlers.remove(requestId);
+      if (handler != null) {
+        handler.onResponse(response);
+      }
+    }
+  }
+
+  @Override
+  public void onClosed(String reason) {
+    close(reason);
+  }
+
+  private void writeRequest(Request request) {
+    largestRequestBytes = Math.max(largestRequestBytes, request.getSerializedSize());
+    batcher.add(request);
+  }
+
+  private void writeFrame(List<Request> requests) {
+    connection.send(RequestFrame.newBuilder().addAllRequests(requests).build());
+  }
+
+  private void failRequests(Failure failure) {
+    Response response = Response.newBuilder().setFailure(failure).build();
+    List<ResponseHandler> failedHandlers = List.copyOf(handlers.values());
+    handlers.clear();
+    unwrittenRequests.clear();
+    loop.execute(() -> failedHandlers.forEach(handler -> handler.onResponse(response)));
+  }
+
+  private void scheduleCheck() {
+    if (!checkScheduled) {
+      checkScheduled = true;
+      loop.schedule(settings.pingIntervalMs(), this::checkLiveness);
+    }
+  }
+
+  private void checkLiveness() {
+    checkScheduled = false;
+    if (closeCause != null) {
+      return;
+    }
+    silenceMs = receivedSinceCheck ? 0 : silenceMs + settings.pingIntervalMs();
+    if (receivedSinceCheck) {
+      largestRequestBytes /= 2;
+    }
+    receivedSinceCheck = false;
+    if (!established) {
+      checkConnectProgress();
+    } else if (silenceMs >= settings.silenceTimeoutMs() + getUploadAllowanceMs()) {
+      close("no response for " + silenceMs + " ms");
+    } else if (!handlers.isEmpty()) {
+      if (silenceMs == settings.pingIntervalMs()) {
+        send(Request.newBuilder().setPing(Ping.getDefaultInstance()), response -> {});
+      }
+      scheduleCheck();
+    }
+  }
+
+  private int getUploadAllowanceMs() {
+    int uploadMs = largestRequestBytes / MIN_BYTES_PER_MS;
+    return uploadMs - uploadMs % settings.pingIntervalMs();
+  }
+
+  /** Releases waiting requests to other brokers early, while a slow handshake may still finish. */
+  private void checkConnectProgress() {
+    String reason = "not established after " + silenceMs + " ms";
+    if (silenceMs >= settings.connectTimeoutMs()) {
+      close(reason);
+      return;
+    }
+    if (isConnectOverdue()) {
+      failRequests(
+          Failures.create(FailureCode.UNAVAILABLE, "connection to " + address + ": " + reason));
+    }
+    scheduleCheck();
+  }
+
+  boolean isConnectOverdue() {
+    return !established && silenceMs >= settings.silenceTimeoutMs();
+  }
+}

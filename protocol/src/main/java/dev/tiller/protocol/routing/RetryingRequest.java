@@ -1,0 +1,101 @@
+package dev.tiller.protocol.routing;
+
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.transport.EventLoop;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repeats an idempotent request with backoff until it succeeds, is refused for good or times out. A
+ * timeout yields {@code OUTCOME_UNKNOWN} if any attempt may have been applied, and otherwise {@code
+ * OVERLOADED} or {@code UNAVAILABLE}. Owned by the pool's loop.
+ */
+public final class RetryingRequest implements ResponseHandler {
+  /** Receives the outcome, once. */
+  public interface Callback {
+    /**
+     * Receives the last response.
+     *
+     * @param earlierOutcomeUnknown an earlier attempt may have been applied, so a refusal describes
+     *     only the last attempt
+     */
+    void onOutcome(Response response, boolean earlierOutcomeUnknown);
+  }
+
+  private final ConnectionPool pool;
+  private final long timeoutMs;
+  private final Consumer<ResponseHandler> attempt;
+  private final Callback callback;
+  private final EventLoop.Timer timeoutTimer;
+  private @Nullable Failure lastFailure;
+  private int failureCount;
+  private boolean inFlight;
+  private boolean outcomeUnknown;
+  private boolean finished;
+
+  private RetryingRequest(
+      ConnectionPool pool, long timeoutMs, Consumer<ResponseHandler> attempt, Callback callback) {
+    this.pool = pool;
+    this.timeoutMs = timeoutMs;
+    this.attempt = attempt;
+    this.callback = callback;
+    timeoutTimer = pool.getLoop().schedule(timeoutMs, this::onTimeout);
+  }
+
+  /** Starts a request, of which {@code attempt} makes one attempt with the given handler. */
+  public static void start(
+      ConnectionPool pool, long timeoutMs, Consumer<ResponseHandler> attempt, Callback callback) {
+    new RetryingRequest(pool, timeoutMs, attempt, callback).makeAttempt();
+  }
+
+  @Override
+  public void onResponse(Response response) {
+    inFlight = false;
+    if (!Failures.isRetriable(response.getFailure().getCode())) {
+      finish(response);
+      return;
+    }
+    lastFailure = response.getFailure();
+    outcomeUnknown |= lastFailure.getCode() == FailureCode.OUTCOME_UNKNOWN;
+    if (pool.isClosed()) {
+      abandonRequest("the client was closed");
+    } else {
+      pool.getLoop()
+          .schedule(pool.getSettings().getRetryDelayMs(++failureCount), this::makeAttempt);
+    }
+  }
+
+  private void makeAttempt() {
+    if (!finished) {
+      inFlight = true;
+      attempt.accept(this);
+    }
+  }
+
+  private void onTimeout() {
+    abandonRequest("no result within " + timeoutMs + " ms");
+  }
+
+  private void abandonRequest(String reason) {
+    FailureCode code = FailureCode.UNAVAILABLE;
+    if (inFlight || outcomeUnknown) {
+      code = FailureCode.OUTCOME_UNKNOWN;
+    } else if (lastFailure != null && lastFailure.getCode() == FailureCode.OVERLOADED) {
+      code = FailureCode.OVERLOADED;
+    }
+    String detail =
+        lastFailure == null ? reason : reason + "; last failure: " + lastFailure.getDetail();
+    finish(Failures.createResponse(code, detail).build());
+  }
+
+  private void finish(Response response) {
+    if (!finished) {
+      finished = true;
+      timeoutTimer.cancel();
+      callback.onOutcome(response, outcomeUnknown);
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package dev.tiller.protocol.routing;
+
+/**
+ * Timing of connections and retries.
+ *
+ * @param pingIntervalMs a connection with unanswered requests that is silent this long is pinged
+ * @param silenceTimeoutMs such a connection is closed after this much silence
+ * @param connectTimeoutMs the limit for connecting, including TLS and authentication
+ * @param maxRetryDelayMs the cap on the delay between two attempts of a request
+ */
+public record RouterSettings(
+    int pingIntervalMs, int silenceTimeoutMs, int connectTimeoutMs, int maxRetryDelayMs) {
+  /** Detects a silent broker in about the time that its shards need to elect new leaders. */
+  public static final RouterSettings DEFAULT = new RouterSettings(300, 1500, 5000, 100);
+
+  /** Returns the delay before the next attempt after {@code failureCount} failures, from 1. */
+  public long getRetryDelayMs(int failureCount) {
+    return Math.min(maxRetryDelayMs, 1L << Math.min(failureCount - 1, 20));
+  }
+}

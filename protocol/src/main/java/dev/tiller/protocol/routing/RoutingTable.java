@@ -1,0 +1,87 @@
+package dev.tiller.protocol.routing;
+
+import dev.tiller.protocol.wire.BrokerRoute;
+import dev.tiller.protocol.wire.Routing;
+import dev.tiller.protocol.wire.ShardRoute;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brokers and shard ranges, merged from views of any age. Merging needs no versions, because a
+ * shard keeps its start key for ever and its end key only decreases. Owned by one loop.
+ */
+public final class RoutingTable {
+  private final Map<Integer, String> addresses = new HashMap<>();
+  private final Map<Integer, ShardLocation> shardsById = new HashMap<>();
+  private ShardLocation[] sortedShards = {};
+  private long[] startKeys = {};
+
+  /** Returns the shard that holds {@code routeKey}, or null if it is not known. */
+  public @Nullable ShardLocation findShard(long routeKey) {
+    int searchResult = Arrays.binarySearch(startKeys, routeKey);
+    int index = searchResult >= 0 ? searchResult : -searchResult - 2;
+    return index >= 0 && routeKey < sortedShards[index].getEndKey() ? sortedShards[index] : null;
+  }
+
+  /** Returns the shard with {@code shardId}, or null if it is not known. */
+  public @Nullable ShardLocation findShardById(int shardId) {
+    return shardsById.get(shardId);
+  }
+
+  /** Returns the shards that cover a range, in order, or null if one of them is not known. */
+  public @Nullable List<ShardLocation> findShards(long startKey, long endKey) {
+    List<ShardLocation> shards = new ArrayList<>();
+    long routeKey = startKey;
+    while (routeKey < endKey) {
+      ShardLocation shard = findShard(routeKey);
+      if (shard == null) {
+        return null;
+      }
+      shards.add(shard);
+      routeKey = shard.getEndKey();
+    }
+    return shards;
+  }
+
+  /** Returns the address of each broker by its ID. */
+  public Map<Integer, String> getAddresses() {
+    return Collections.unmodifiableMap(addresses);
+  }
+
+  @Nullable String findAddress(int brokerId) {
+    return addresses.get(brokerId);
+  }
+
+  /** Merges a view and returns whether any range changed. */
+  boolean merge(Routing routing) {
+    if (routing.getBrokersCount() > 0) {
+      addresses.clear();
+    }
+    for (BrokerRoute broker : routing.getBrokersList()) {
+      addresses.put(broker.getBrokerId(), broker.getAddress());
+    }
+    boolean endKeyChanged = false;
+    for (ShardRoute route : routing.getShardsList()) {
+      ShardLocation shard =
+          shardsById.computeIfAbsent(route.getShardId(), shardId -> new ShardLocation(route));
+      endKeyChanged |= route.getEndKey() < shard.getEndKey();
+      shard.applyRoute(route);
+    }
+    if (shardsById.size() == sortedShards.length) {
+      return endKeyChanged;
+    }
+    sortedShards = shardsById.values().toArray(ShardLocation[]::new);
+    Arrays.sort(sortedShards, Comparator.comparingLong(ShardLocation::getStartKey));
+    startKeys = Arrays.stream(sortedShards).mapToLong(ShardLocation::getStartKey).toArray();
+    for (int index = 1; index < sortedShards.length; index++) {
+      sortedShards[index - 1].limitEndKey(startKeys[index]);
+    }
+    return true;
+  }
+}

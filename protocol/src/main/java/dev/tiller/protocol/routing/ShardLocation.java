@@ -1,0 +1,78 @@
+package dev.tiller.protocol.routing;
+
+import dev.tiller.protocol.wire.ShardRoute;
+import java.util.List;
+
+/**
+ * What one {@link ShardRouter} believes about a shard. There is one instance per shard and router,
+ * updated in place on the router's loop.
+ */
+public final class ShardLocation {
+  private final int shardId;
+  private final long startKey;
+  private long endKey;
+  private List<Integer> replicaIds = List.of();
+  private int targetId;
+  private boolean targetConfirmed;
+
+  ShardLocation(ShardRoute route) {
+    shardId = route.getShardId();
+    startKey = route.getStartKey();
+    endKey = route.getEndKey();
+  }
+
+  public int getShardId() {
+    return shardId;
+  }
+
+  /** Returns the inclusive start of the range, which never changes. */
+  public long getStartKey() {
+    return startKey;
+  }
+
+  /** Returns the exclusive end of the range, which only decreases. */
+  public long getEndKey() {
+    return endKey;
+  }
+
+  /** Returns the broker that gets the shard's next request, or 0. */
+  int getTargetId() {
+    return targetId;
+  }
+
+  int getReplicaCount() {
+    return replicaIds.size();
+  }
+
+  void applyRoute(ShardRoute route) {
+    limitEndKey(route.getEndKey());
+    if (route.getReplicaIdsCount() > 0) {
+      replicaIds = route.getReplicaIdsList();
+    }
+    if (!targetConfirmed && route.getLeaderId() != 0) {
+      targetId = route.getLeaderId();
+    } else if (targetId == 0) {
+      rotateTarget();
+    }
+  }
+
+  void limitEndKey(long maxEndKey) {
+    endKey = Math.min(endKey, maxEndKey);
+  }
+
+  /** Records that the target answered as leader, which outweighs a routing table's hint. */
+  void confirmTarget() {
+    targetConfirmed = true;
+  }
+
+  void redirectTarget(int brokerId) {
+    targetId = brokerId;
+    targetConfirmed = false;
+  }
+
+  void rotateTarget() {
+    if (!replicaIds.isEmpty()) {
+      redirectTarget(replicaIds.get((replicaIds.indexOf(targetId) + 1) % replicaIds.size()));
+    }
+  }
+}

@@ -1,0 +1,238 @@
+package dev.tiller.protocol.routing;
+
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.GetRouting;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Routing;
+import dev.tiller.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends requests to shard leaders and learns from the responses where the leaders are. It needs no
+ * controller: a failed target is replaced by the shard's next replica, which names the leader.
+ * Clients and brokers both use it. Owned by one loop.
+ */
+public final class ShardRouter {
+  private final ConnectionPool pool;
+  private final EventLoop loop;
+  private final List<String> seedAddresses;
+  private final RoutingTable table = new RoutingTable();
+  private final List<Runnable> rangeListeners = new ArrayList<>();
+  private int anyBrokerIndex;
+  private int refreshIndex;
+  private long nextRefreshMs = Long.MIN_VALUE;
+  private @Nullable Failure refreshFailure;
+
+  /** Creates a router that first asks {@code seedAddresses}, at least one, for the routing. */
+  public ShardRouter(ConnectionPool pool, List<String> seedAddresses) {
+    if (seedAddresses.isEmpty()) {
+      throw new IllegalArgumentException("seedAddresses must name at least one broker");
+    }
+    this.pool = pool;
+    this.loop = pool.getLoop();
+    this.seedAddresses = List.copyOf(seedAddresses);
+  }
+
+  /** Returns the table. A caller that misses a shard calls {@link #refreshRouting} and retries. */
+  public RoutingTable getTable() {
+    return table;
+  }
+
+  public ConnectionPool getPool() {
+    return pool;
+  }
+
+  public RouterSettings getSettings() {
+    return pool.getSettings();
+  }
+
+  /** Runs {@code listener} directly after each change of the table's ranges. */
+  public void addRangeListener(Runnable listener) {
+    rangeListeners.add(listener);
+  }
+
+  /** Undoes {@link #addRangeListener}. */
+  public void removeRangeListener(Runnable listener) {
+    rangeListeners.remove(listener);
+  }
+
+  /** Merges a view of the cluster into the table. */
+  public void applyRouting(Routing routing) {
+    if (table.merge(routing)) {
+      List.copyOf(rangeListeners).forEach(Runnable::run);
+    }
+  }
+
+  /** Asks the next broker for its view, unless one was asked very recently. */
+  public void refreshRouting() {
+    if (isRefreshDue()) {
+      refreshRoutingFrom(chooseAddress(refreshIndex++));
+    }
+  }
+
+  /** Returns why a shard is missing from the table, such as a refused token. */
+  public Failure getRoutingFailure() {
+    return refreshFailure != null
+        ? refreshFailure
+        : Failures.create(FailureCode.UNAVAILABLE, "no broker has reported the shard's location");
+  }
+
+  /**
+   * Makes one attempt of a request at the shard's probable leader.
+   *
+   * @param handler null asks for no response
+   * @return the address used, to which updates of a subscription go, or null if none is known
+   */
+  public @Nullable String sendToShard(
+      ShardLocation shard, Request.Builder request, @Nullable ResponseHandler handler) {
+    int brokerId = shard.getTargetId();
+    String address = table.findAddress(brokerId);
+    if (address == null) {
+      shard.rotateTarget();
+      refuseUnroutedRequest(handler);
+      return null;
+    }
+    request.setShardId(shard.getShardId());
+    if (handler == null) {
+      pool.send(address, request, null);
+      return address;
+    }
+    pool.send(
+        address,
+        request,
+        response -> {
+          if (shard.getTargetId() == brokerId) {
+            updateTarget(shard, address, response);
+          }
+          handler.onResponse(response);
+        });
+    return address;
+  }
+
+  /** Makes one attempt of a request at the probable leader of {@code routeKey}'s shard. */
+  public void sendToKey(long routeKey, Request.Builder request, ResponseHandler handler) {
+    ShardLocation shard = table.findShard(routeKey);
+    if (shard == null) {
+      refuseUnroutedRequest(handler);
+    } else {
+      sendToShard(shard, request, handler);
+    }
+  }
+
+  /** Makes one attempt of a request that any broker answers. */
+  public void sendToAnyBroker(Request.Builder request, ResponseHandler handler) {
+    int index = anyBrokerIndex;
+    pool.send(
+        chooseAddress(index),
+        request,
+        response -> {
+          if (index == anyBrokerIndex && Failures.isRetriable(response.getFailure().getCode())) {
+            anyBrokerIndex++;
+          }
+          handler.onResponse(response);
+        });
+  }
+
+  /** Repeats {@link #sendToKey} as {@link RetryingRequest} describes. */
+  public void callKey(
+      long routeKey, Request.Builder request, long timeoutMs, RetryingRequest.Callback callback) {
+    RetryingRequest.start(
+        pool, timeoutMs, handler -> sendToKey(routeKey, request, handler), callback);
+  }
+
+  /** Repeats {@link #sendToAnyBroker} as {@link RetryingRequest} describes. */
+  public void callAnyBroker(
+      Request.Builder request, long timeoutMs, RetryingRequest.Callback callback) {
+    RetryingRequest.start(pool, timeoutMs, handler -> sendToAnyBroker(request, handler), callback);
+  }
+
+  private void refuseUnroutedRequest(@Nullable ResponseHandler handler) {
+    refreshRouting();
+    if (handler != null) {
+      Response response = Response.newBuilder().setFailure(getRoutingFailure()).build();
+      loop.execute(() -> handler.onResponse(response));
+    }
+  }
+
+  private void updateTarget(ShardLocation shard, String address, Response response) {
+    if (!response.hasFailure()) {
+      shard.confirmTarget();
+      return;
+    }
+    Failure failure = response.getFailure();
+    switch (failure.getCode()) {
+      case NOT_LEADER -> followLeaderHint(shard, failure.getLeaderId());
+      case WRONG_SHARD -> {
+        // The broker that split the shard is the first to know both halves.
+        if (isRefreshDue()) {
+          refreshRoutingFrom(address);
+        }
+      }
+      case UNAVAILABLE, OUTCOME_UNKNOWN -> {
+        if (pool.isUnreachable(address)) {
+          followLeaderHint(shard, 0);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private void followLeaderHint(ShardLocation shard, int leaderId) {
+    if (isUsable(leaderId)) {
+      shard.redirectTarget(leaderId);
+      return;
+    }
+    for (int count = 0; count < shard.getReplicaCount(); count++) {
+      shard.rotateTarget();
+      if (isUsable(shard.getTargetId())) {
+        break;
+      }
+    }
+    // The shard may have moved away from all the replicas that the table lists.
+    refreshRouting();
+  }
+
+  private boolean isUsable(int brokerId) {
+    String address = table.findAddress(brokerId);
+    return address != null && !pool.isUnreachable(address);
+  }
+
+  private boolean isRefreshDue() {
+    return loop.getMonotonicMs() >= nextRefreshMs;
+  }
+
+  private void refreshRoutingFrom(String address) {
+    nextRefreshMs = loop.getMonotonicMs() + getSettings().maxRetryDelayMs();
+    pool.send(
+        address,
+        Request.newBuilder().setGetRouting(GetRouting.getDefaultInstance()),
+        this::onRoutingResponse);
+  }
+
+  private void onRoutingResponse(Response response) {
+    if (response.hasRouting()) {
+      refreshFailure = null;
+      applyRouting(response.getRouting());
+    } else if (response.getFailure().getCode() != FailureCode.OUTCOME_UNKNOWN) {
+      refreshFailure = response.getFailure();
+    }
+  }
+
+  /** Returns the first reachable address from {@code firstIndex} among the seeds and brokers. */
+  private String chooseAddress(int firstIndex) {
+    List<String> addresses = new ArrayList<>(seedAddresses);
+    addresses.addAll(table.getAddresses().values());
+    for (int offset = 0; offset < addresses.size(); offset++) {
+      String address = addresses.get(Math.floorMod(firstIndex + offset, addresses.size()));
+      if (!pool.isUnreachable(address)) {
+        return address;
+      }
+    }
+    return addresses.get(Math.floorMod(firstIndex, addresses.size()));
+  }
+}

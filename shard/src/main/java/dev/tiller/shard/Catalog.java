@@ -1,0 +1,23 @@
+package dev.tiller.shard;
+
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.QueueDescriptor;
+import org.jspecify.annotations.Nullable;
+
+/** A broker's copy of the queue catalog, which may lag behind the controller's. Thread-safe. */
+public interface Catalog {
+  /** The queue that receives outputs whose own queue was deleted. It always exists. */
+  String SYSTEM_DEAD_LETTER_QUEUE = "_dead-letter";
+
+  /** The ID of {@link #SYSTEM_DEAD_LETTER_QUEUE}. */
+  int SYSTEM_DEAD_LETTER_QUEUE_ID = RouteKeys.toQueueId(1);
+
+  /** Returns a queue, or null if it is deleted or not yet known here. */
+  @Nullable QueueDescriptor findQueue(int queueId);
+
+  /** Returns whether a queue is known to be deleted, which is permanent. */
+  boolean isDeleted(int queueId);
+
+  /** Returns a number that changes whenever a queue is deleted. */
+  long getDeletionCount();
+}

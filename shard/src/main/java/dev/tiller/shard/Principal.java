@@ -1,0 +1,20 @@
+package dev.tiller.shard;
+
+/** An authenticated caller. Thread-safe. A revoked principal has no rights from then on. */
+public interface Principal {
+  /** What a token may allow for a queue prefix. */
+  enum Right {
+    SEND,
+    CONSUME,
+    ADMIN
+  }
+
+  /** Returns the name that owns the caller's producer sessions and leases. */
+  String getName();
+
+  /** Returns whether the caller is a broker of this cluster. */
+  boolean isBroker();
+
+  /** Returns whether the caller has a right on a queue. The empty name stands for the cluster. */
+  boolean hasRight(Right right, String queueName);
+}

@@ -1,0 +1,35 @@
+package dev.tiller.shard;
+
+import com.google.protobuf.ByteString;
+
+/**
+ * The key of a row. Rows are ordered by table, then route key, then suffix as unsigned bytes.
+ *
+ * @param table from 1 to {@link #MAX_TABLE}; each service numbers its own tables
+ * @param routeKey decides which shard holds the row
+ */
+public record RowKey(int table, long routeKey, ByteString suffix) implements Comparable<RowKey> {
+  /** The highest table number. */
+  public static final int MAX_TABLE = 15;
+
+  /** Returns the lowest key of {@code table} with {@code routeKey}. */
+  public static RowKey of(int table, long routeKey) {
+    return new RowKey(table, routeKey, ByteString.EMPTY);
+  }
+
+  /** Returns the lowest key above this one, at which a scan continues. */
+  public RowKey getSuccessor() {
+    return new RowKey(table, routeKey, suffix.concat(ByteString.copyFrom(new byte[1])));
+  }
+
+  @Override
+  public int compareTo(RowKey other) {
+    if (table != other.table) {
+      return Integer.compare(table, other.table);
+    }
+    if (routeKey != other.routeKey) {
+      return Long.compare(routeKey, other.routeKey);
+    }
+    return ByteString.unsignedLexicographicalComparator().compare(suffix, other.suffix);
+  }
+}

@@ -1,0 +1,15 @@
+package dev.tiller.transport;
+
+import com.google.protobuf.ByteString;
+
+/** Receives a connection's events on its loop, never from inside a call to the connection. */
+public interface ConnectionHandler {
+  /** Receives one frame, whose bytes are never reused. */
+  void onFrame(ByteString frame);
+
+  /** Reports a frame above the limit. The handler may send a last frame before the close. */
+  default void onOversizedFrame(long frameBytes, int maxBytes) {}
+
+  /** Reports, exactly once, that the connection ended or could not be established. */
+  void onClosed(String reason);
+}

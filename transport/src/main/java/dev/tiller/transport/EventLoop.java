@@ -1,0 +1,39 @@
+package dev.tiller.transport;
+
+import java.util.concurrent.Executor;
+
+/** One thread with a task queue, timers and a monotonic clock. Tasks must not block. */
+public interface EventLoop extends Executor {
+  /** A scheduled task. */
+  interface Timer {
+    /** Prevents the task from running. Call it on the loop that scheduled the task. */
+    void cancel();
+  }
+
+  /**
+   * Queues a task from any thread. Tasks from one thread run in order and never inline. A task
+   * queued on the loop runs after the input that is already readable, which makes this the way to
+   * flush a batch.
+   */
+  @Override
+  void execute(Runnable task);
+
+  /** Runs a task on this loop after at least {@code delayNanos}. Callable from any thread. */
+  Timer scheduleNanos(long delayNanos, Runnable task);
+
+  /** Runs a task on this loop after at least {@code delayMs}. Callable from any thread. */
+  default Timer schedule(long delayMs, Runnable task) {
+    return scheduleNanos(delayMs * 1_000_000, task);
+  }
+
+  /** Returns monotonic time from an arbitrary origin that all loops of a process share. */
+  long getMonotonicNanos();
+
+  /** Returns {@link #getMonotonicNanos} in milliseconds. */
+  default long getMonotonicMs() {
+    return getMonotonicNanos() / 1_000_000;
+  }
+
+  /** Returns milliseconds since the Unix epoch. It can jump, so safety must not depend on it. */
+  long getWallClockMs();
+}

@@ -1,0 +1,27 @@
+package dev.tiller.transport;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
+
+/** Decoding without copying payloads. */
+public final class Frames {
+  private Frames() {}
+
+  /** Parses a message whose {@code bytes} fields are slices of {@code encoded}. */
+  public static <T> T parseAliased(Parser<T> parser, ByteString encoded)
+      throws InvalidProtocolBufferException {
+    CodedInputStream input = encoded.newCodedInput();
+    input.enableAliasing(true);
+    T message = parser.parseFrom(input);
+    input.checkLastTagWas(0);
+    return message;
+  }
+
+  /** Copies a slice, so that retaining it does not retain its whole frame. */
+  public static ByteString copySlice(ByteString slice) {
+    return UnsafeByteOperations.unsafeWrap(slice.toByteArray());
+  }
+}
