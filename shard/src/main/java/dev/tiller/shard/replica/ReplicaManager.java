@@ -1,0 +1,74 @@
+package dev.tiller.shard.replica;
+
+import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.Row;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Controls the shard replicas of one broker. Thread-safe; no method blocks.
+ *
+ * <p>Futures complete on an arbitrary thread, and never once the broker has halted. Every command
+ * is safe to repeat or to deliver late. Commands to a leader are not durable: they end with its
+ * leadership, so the caller repeats them until {@link #listReplicas} shows their effect.
+ */
+public interface ReplicaManager {
+  /** Starts the recovered replicas. Call it once, before any other method. */
+  void start(int brokerId);
+
+  /**
+   * Durably creates a replica of one of the cluster's first shards. Does nothing if this broker has
+   * or had state of that shard, or holds an overlapping range. The first election needs the
+   * enlarged quorum (3 of 3, 4 of 5), so a late request is safe even on an emptied broker.
+   *
+   * @param voterIds every replica of the shard; the first one campaigns at once
+   * @param initialRows identical on every replica
+   */
+  CompletableFuture<Void> createReplica(
+      int shardId, KeyRange range, List<Integer> voterIds, List<Row> initialRows);
+
+  /** Describes every local replica, in order of shard ID. */
+  CompletableFuture<List<ReplicaStatus>> listReplicas();
+
+  /**
+   * Sets the voters towards which a shard led here moves, replacing any earlier target. Each new
+   * member is added as a learner, caught up and promoted, and then the surplus members are removed.
+   * A surplus leader finally transfers leadership, and its successor needs the command again.
+   *
+   * @return whether this broker leads the shard; the change itself takes longer
+   */
+  CompletableFuture<Boolean> changeMembership(int shardId, List<Integer> targetVoterIds);
+
+  /** Starts to transfer leadership; returns false unless led here with a caught-up target. */
+  CompletableFuture<Boolean> transferLeadership(int shardId, int targetId);
+
+  /**
+   * Splits a shard led here. The child takes the upper part of the range and the same members.
+   *
+   * @param expectedEndKey the split happens only if the range still ends here. The caller must use
+   *     each {@code childShardId} with one pair of {@code shardId} and {@code expectedEndKey} only,
+   *     which makes retries safe.
+   * @return true once the child runs here; false if the split was refused or its outcome is unknown
+   */
+  CompletableFuture<Boolean> splitShard(
+      int shardId, long expectedEndKey, int childShardId, SplitPoint splitPoint);
+
+  /**
+   * Deletes the local replica and its rows, leaving a tombstone.
+   *
+   * @param membershipIndex the index of a committed membership that excludes this broker. A replica
+   *     that knows a later membership that includes it stays.
+   * @return whether no replica of the shard remains here
+   */
+  CompletableFuture<Boolean> removeReplica(int shardId, long membershipIndex);
+
+  /**
+   * Marks a replica verified because an operator states that its disk lost nothing.
+   *
+   * @return whether this broker has a replica of the shard
+   */
+  CompletableFuture<Boolean> vouchForReplica(int shardId);
+
+  /** Returns the last measured free space of the data volume. */
+  long getFreeDiskBytes();
+}

@@ -1,0 +1,60 @@
+package dev.tiller.shard.replica;
+
+import dev.tiller.shard.KeyRange;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One local replica's view of its shard.
+ *
+ * @param range null for a replica without state, which waits for a snapshot
+ * @param leaderId 0 if unknown
+ * @param membership the newest one in the log
+ * @param laggingFollowerIds on a leader: members that are silent, unverified or far behind
+ * @param awaitedBrokers without a leader: the voters that keep the shard from forming a quorum
+ * @param operationCount the sum over every service that this replica has run since it started
+ * @param approximateBytes the size of the rows, some seconds old
+ */
+public record ReplicaStatus(
+    int shardId,
+    @Nullable KeyRange range,
+    Role role,
+    long term,
+    int leaderId,
+    Members membership,
+    boolean verified,
+    long appliedIndex,
+    List<Integer> laggingFollowerIds,
+    List<AwaitedBroker> awaitedBrokers,
+    long operationCount,
+    long approximateBytes) {
+
+  /** A replica's part in its shard. */
+  public enum Role {
+    FOLLOWER,
+    CANDIDATE,
+    LEADER
+  }
+
+  /**
+   * A shard's replicas, as broker IDs in ascending order.
+   *
+   * @param index increases with each change of one shard's committed membership
+   * @param committed false while the change can still be undone by an election
+   */
+  public record Members(
+      List<Integer> voterIds, List<Integer> learnerIds, long index, boolean committed) {}
+
+  /** A voter that does not count towards an ordinary quorum. */
+  public record AwaitedBroker(int brokerId, WaitReason reason) {}
+
+  /** Why a voter does not count towards an ordinary quorum. */
+  public enum WaitReason {
+    /** It has not responded recently. */
+    UNREACHABLE,
+    /** It restarted, and its disk may have been rolled back. */
+    UNVERIFIED,
+    /** It restarted without any state. */
+    EMPTY
+  }
+}
