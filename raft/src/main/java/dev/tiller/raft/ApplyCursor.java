@@ -1,0 +1,58 @@
+package dev.tiller.raft;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Yields the committed entries in order, reading back those that are not in memory. */
+final class ApplyCursor {
+  private final RaftLog log;
+  private final ArrayDeque<Entry> readBuffer = new ArrayDeque<>(0);
+  private long appliedIndex;
+  private ReadState readState = ReadState.IDLE;
+
+  ApplyCursor(RaftLog log) {
+    this.log = log;
+    appliedIndex = log.getCommitIndex();
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  @Nullable Entry pollEntry() {
+    if (appliedIndex == log.getCommitIndex()) {
+      return null;
+    }
+    if (!readBuffer.isEmpty()) {
+      appliedIndex++;
+      return readBuffer.remove();
+    }
+    if (log.isCached(appliedIndex + 1)) {
+      appliedIndex++;
+      return log.getCachedEntry(appliedIndex);
+    }
+    if (readState == ReadState.IDLE) {
+      readState = ReadState.PENDING;
+      log.readEntries(appliedIndex + 1, log.getCommitIndex(), this::onEntriesRead);
+    }
+    return null;
+  }
+
+  void skipTo(long snapshotIndex) {
+    Invariants.checkOrder("applied index", appliedIndex, "snapshot index", snapshotIndex);
+    appliedIndex = snapshotIndex;
+    readBuffer.clear();
+  }
+
+  void onTick() {
+    readState = readState.clearFailure();
+  }
+
+  private void onEntriesRead(List<Entry> entries) {
+    readState = ReadState.ofResult(entries);
+    if (!entries.isEmpty() && entries.get(0).getIndex() == appliedIndex + 1) {
+      readBuffer.addAll(entries);
+    }
+  }
+}

@@ -1,0 +1,302 @@
+package dev.tiller.raft;
+
+import dev.tiller.raft.RaftStatus.AwaitedVoter;
+import dev.tiller.raft.RaftStatus.WaitReason;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the election timer, campaigns and casts votes.
+ *
+ * <p>When the leader's process dies, all followers start a pre-vote at the same moment. They are
+ * ordered without a delay: a replica that grants a pre-vote cancels its own, and one with a better
+ * log, or an equal log and a lower ID, refuses and asks for the requester's pre-vote instead.
+ */
+final class Election {
+  /**
+   * The ID decides only this early in a pre-vote: the lowest ID may be unable to reach a quorum.
+   */
+  private static final int TIE_BREAK_TICKS = 2;
+
+  /** Election timeouts that exceed the longest interval between two pre-votes. */
+  private static final int ROUND_TIMEOUT_COUNT = 2;
+
+  /** A voter's latest pre-vote response. */
+  private record Contact(long incarnation, Verification verification, long tick) {}
+
+  private final LocalReplica local;
+  private final RaftLog log;
+  private final RandomGenerator random;
+  private final int electionTicks;
+  private final Map<Integer, Contact> contacts = new TreeMap<>();
+  private final Map<Integer, Verification> grants = new TreeMap<>();
+  private Role role = Role.FOLLOWER;
+  private long currentTick;
+  private long timerStartTick;
+  private long leaderContactTick;
+  private int timeoutTicks;
+  private long votedTerm;
+  private @Nullable RaftMessage unansweredVoteRequest;
+
+  Election(LocalReplica local, RandomGenerator random) {
+    this.local = local;
+    this.log = local.getLog();
+    this.random = random;
+    electionTicks = local.getSettings().electionTicks();
+    // An earlier incarnation may have voted in the recovered term.
+    votedTerm = log.getCurrentTerm();
+    restartTimer();
+  }
+
+  Role getRole() {
+    return role;
+  }
+
+  /** Counts a tick and returns whether the election timeout has expired. */
+  boolean advanceTimer() {
+    currentTick++;
+    if (currentTick - timerStartTick >= timeoutTicks) {
+      cancelCampaign();
+      restartTimer();
+      return true;
+    }
+    if (role == Role.PRE_CANDIDATE) {
+      requestMissingVotes();
+    }
+    return false;
+  }
+
+  /** Allows one tick of difference between this replica's timer and a candidate's. */
+  boolean isLeaderContactRecent() {
+    return currentTick - leaderContactTick < electionTicks - 1;
+  }
+
+  void onLeaderContact() {
+    cancelCampaign();
+    timerStartTick = currentTick;
+    leaderContactTick = currentTick;
+  }
+
+  void cancelCampaign() {
+    role = Role.FOLLOWER;
+  }
+
+  void startPreVote() {
+    if (canCampaign()) {
+      contacts.keySet().retainAll(log.getMembership().getVotersList());
+      startRound(Role.PRE_CANDIDATE);
+      startVoteIfPreVoteWon();
+    }
+  }
+
+  /** Requests votes while the new term is being flushed; {@link #isWon} waits for that flush. */
+  void startVote() {
+    if (canCampaign()) {
+      log.advanceTerm(log.getCurrentTerm() + 1);
+      votedTerm = log.getCurrentTerm();
+      startRound(Role.CANDIDATE);
+    }
+  }
+
+  boolean isWon() {
+    return role == Role.CANDIDATE && log.isTermDurable() && hasQuorum();
+  }
+
+  void onVoteRequest(RaftMessage message, boolean hasActiveLeader) {
+    VoteRequest request = message.getVoteRequest();
+    LogPosition position = new LogPosition(request.getLastTerm(), request.getLastIndex());
+    boolean isEligible =
+        message.getTerm() >= log.getCurrentTerm()
+            && !position.isBefore(log.getAcknowledgedPosition());
+    if (!request.getPreVote()) {
+      castVote(message, isEligible);
+    } else if (hasActiveLeader) {
+      sendResponse(message, false);
+    } else if (hasPriorityOver(message.getSenderId(), position)) {
+      sendResponse(message, false);
+      campaignAgainst(message.getSenderId());
+    } else {
+      sendResponse(message, isEligible);
+      if (isEligible && role == Role.PRE_CANDIDATE) {
+        cancelCampaign();
+      }
+    }
+  }
+
+  void onVoteResponse(RaftMessage message) {
+    VoteResponse response = message.getVoteResponse();
+    int voterId = message.getSenderId();
+    if (response.getCandidateIncarnation() != local.getIncarnation()
+        || response.getCandidateTerm() != log.getCurrentTerm()
+        || !Memberships.isVoter(log.getMembership(), voterId)) {
+      return;
+    }
+    if (role == Role.CANDIDATE) {
+      if (!response.getPreVote() && response.getGranted() && isVoteCountable(message)) {
+        grants.put(voterId, message.getVerification());
+      }
+    } else if (response.getPreVote()) {
+      contacts.put(
+          voterId, new Contact(message.getIncarnation(), message.getVerification(), currentTick));
+      if (role == Role.PRE_CANDIDATE && response.getGranted()) {
+        grants.put(voterId, message.getVerification());
+        startVoteIfPreVoteWon();
+      }
+    }
+  }
+
+  void sendVoteIfDurable() {
+    RaftMessage request = unansweredVoteRequest;
+    if (request != null && log.isTermDurable()) {
+      unansweredVoteRequest = null;
+      sendResponse(request, request.getTerm() == log.getCurrentTerm());
+    }
+  }
+
+  /** Returns the voters that do not count, unless the reachable ones form a quorum. */
+  List<AwaitedVoter> listAwaitedVoters() {
+    Quorum quorum = new Quorum(log.getMembership());
+    List<AwaitedVoter> awaitedVoters = new ArrayList<>();
+    for (int voterId : log.getMembership().getVotersList()) {
+      Verification verification = findRecentVerification(voterId);
+      if (verification == null) {
+        awaitedVoters.add(new AwaitedVoter(voterId, WaitReason.UNREACHABLE));
+        continue;
+      }
+      quorum.addVoter(verification);
+      if (verification != Verification.VERIFIED) {
+        boolean isEmpty = verification == Verification.EMPTY;
+        awaitedVoters.add(
+            new AwaitedVoter(voterId, isEmpty ? WaitReason.EMPTY : WaitReason.UNVERIFIED));
+      }
+    }
+    // Only voters send the pre-votes from which this is known.
+    return quorum.isReached() || !local.isVoter() ? List.of() : List.copyOf(awaitedVoters);
+  }
+
+  private @Nullable Verification findRecentVerification(int voterId) {
+    if (voterId == local.getId()) {
+      return local.getVerification();
+    }
+    Contact contact = contacts.get(voterId);
+    return contact == null || isOlderThanRound(contact.tick()) ? null : contact.verification();
+  }
+
+  /**
+   * Grants at most one request per term, even to the same candidate: after a rollback, a former
+   * leader can campaign again in the term that it led.
+   */
+  private void castVote(RaftMessage message, boolean isEligible) {
+    if (isEligible && votedTerm < log.getCurrentTerm()) {
+      votedTerm = log.getCurrentTerm();
+      unansweredVoteRequest = message;
+      cancelCampaign();
+      restartTimer();
+      sendVoteIfDurable();
+    } else {
+      sendResponse(message, false);
+    }
+  }
+
+  /**
+   * An unverified incarnation counts only if it was known before the vote started; {@code contacts}
+   * does not change during the vote. See {@link Quorum}.
+   */
+  private boolean isVoteCountable(RaftMessage message) {
+    Contact contact = contacts.get(message.getSenderId());
+    return message.getVerification() == Verification.VERIFIED
+        || (contact != null && contact.incarnation() == message.getIncarnation());
+  }
+
+  private boolean hasPriorityOver(int candidateId, LogPosition candidatePosition) {
+    LogPosition position = log.getLastPosition();
+    return candidatePosition.isBefore(position)
+        || (candidatePosition.equals(position)
+            && role == Role.PRE_CANDIDATE
+            && local.getId() < candidateId
+            && currentTick - timerStartTick < TIE_BREAK_TICKS);
+  }
+
+  /**
+   * A non-voter campaigns only after the voters have failed to elect a leader. That happens when it
+   * has the best log and a candidate whose membership lists it as a voter needs its vote.
+   */
+  private void campaignAgainst(int candidateId) {
+    if (role == Role.PRE_CANDIDATE) {
+      if (Memberships.isVoter(log.getMembership(), candidateId)) {
+        requestVote(candidateId);
+      }
+    } else if (role == Role.FOLLOWER && (local.isVoter() || isOlderThanRound(leaderContactTick))) {
+      startPreVote();
+    }
+  }
+
+  private boolean isOlderThanRound(long tick) {
+    return currentTick - tick > (long) ROUND_TIMEOUT_COUNT * electionTicks;
+  }
+
+  private boolean canCampaign() {
+    return log.getMembership().getVotersCount() > 0
+        && !log.getLastPosition().isBefore(log.getAcknowledgedPosition())
+        && !log.isDiskStalled();
+  }
+
+  private void startRound(Role newRole) {
+    role = newRole;
+    restartTimer();
+    grants.clear();
+    requestMissingVotes();
+  }
+
+  private void startVoteIfPreVoteWon() {
+    if (hasQuorum()) {
+      startVote();
+    }
+  }
+
+  private boolean hasQuorum() {
+    Quorum quorum = new Quorum(log.getMembership());
+    grants.values().forEach(quorum::addVoter);
+    if (local.isVoter()) {
+      quorum.addVoter(local.getVerification());
+    }
+    return quorum.isReached();
+  }
+
+  private void restartTimer() {
+    timerStartTick = currentTick;
+    timeoutTicks = electionTicks + random.nextInt(electionTicks / 2 + 1);
+  }
+
+  private void requestMissingVotes() {
+    for (int voterId : log.getMembership().getVotersList()) {
+      if (voterId != local.getId() && !grants.containsKey(voterId)) {
+        requestVote(voterId);
+      }
+    }
+  }
+
+  private void requestVote(int voterId) {
+    LogPosition position = log.getLastPosition();
+    VoteRequest.Builder request =
+        VoteRequest.newBuilder()
+            .setPreVote(role == Role.PRE_CANDIDATE)
+            .setLastIndex(position.index())
+            .setLastTerm(position.term());
+    local.sendMessage(voterId, RaftMessage.newBuilder().setVoteRequest(request));
+  }
+
+  private void sendResponse(RaftMessage request, boolean granted) {
+    VoteResponse.Builder response =
+        VoteResponse.newBuilder()
+            .setPreVote(request.getVoteRequest().getPreVote())
+            .setGranted(granted)
+            .setCandidateTerm(request.getTerm())
+            .setCandidateIncarnation(request.getIncarnation());
+    local.sendMessage(request.getSenderId(), RaftMessage.newBuilder().setVoteResponse(response));
+  }
+}

@@ -1,0 +1,124 @@
+package dev.tiller.raft;
+
+/**
+ * What the leader knows about the incarnation of a follower that responded last.
+ *
+ * <p>Incarnations are not ordered, so a delayed response can reinstate an earlier one until the
+ * next response arrives. That is safe, because nothing learned about one incarnation is ever
+ * attributed to another: the effect is as if the earlier response had arrived before the restart
+ * was known.
+ */
+final class FollowerProgress {
+  private static final long UNKNOWN_INCARNATION = 0;
+
+  private final int id;
+  private final int timeoutTicks;
+  private boolean isVoter;
+  private long idleTicks;
+  private long incarnation = UNKNOWN_INCARNATION;
+  private Verification verification = Verification.UNVERIFIED;
+  private boolean needsVerificationNotice;
+
+  /** Index of the first entry that the leader appended after it learned of the incarnation. */
+  private long barrierIndex = Long.MAX_VALUE;
+
+  private long acceptedIndex;
+  private long matchIndex;
+
+  FollowerProgress(int id, int timeoutTicks) {
+    this.id = id;
+    this.timeoutTicks = timeoutTicks;
+  }
+
+  int getId() {
+    return id;
+  }
+
+  boolean isVoter() {
+    return isVoter;
+  }
+
+  void setVoter(boolean isVoter) {
+    this.isVoter = isVoter;
+  }
+
+  boolean isActive() {
+    return idleTicks < timeoutTicks;
+  }
+
+  Verification getVerification() {
+    return verification;
+  }
+
+  boolean isVerified() {
+    return verification == Verification.VERIFIED;
+  }
+
+  /** Returns the index up to which the follower holds the leader's log, flushed or not. */
+  long getAcceptedIndex() {
+    return acceptedIndex;
+  }
+
+  /** Returns the index up to which the follower has flushed the leader's log. */
+  long getMatchIndex() {
+    return matchIndex;
+  }
+
+  long getBarrierIndex() {
+    return barrierIndex;
+  }
+
+  boolean isRestartReportedBy(RaftMessage response) {
+    return incarnation != UNKNOWN_INCARNATION && incarnation != response.getIncarnation();
+  }
+
+  /**
+   * Returns whether the follower counts towards a {@link Quorum} for the entry at {@code index}.
+   */
+  boolean hasAcknowledged(long index) {
+    return matchIndex >= index && (isVerified() || index >= barrierIndex);
+  }
+
+  void onTick() {
+    idleTicks++;
+  }
+
+  void recordSender(RaftMessage response, long lastIndex) {
+    idleTicks = 0;
+    if (response.getIncarnation() != incarnation) {
+      incarnation = response.getIncarnation();
+      barrierIndex = lastIndex + 1;
+      acceptedIndex = 0;
+      matchIndex = 0;
+    } else if (response.getVerification() != Verification.VERIFIED) {
+      return;
+    }
+    verification = response.getVerification();
+    needsVerificationNotice = false;
+  }
+
+  void recordAcknowledgement(AppendResponse response) {
+    acceptedIndex = Math.max(acceptedIndex, response.getAcceptedIndex());
+    matchIndex = Math.max(matchIndex, response.getDurableIndex());
+  }
+
+  /** Verifies the follower if it holds its committed barrier entry; returns whether it just did. */
+  boolean verifyIfCaughtUp(long commitIndex) {
+    if (isVerified() || Math.min(matchIndex, commitIndex) < barrierIndex) {
+      return false;
+    }
+    verification = Verification.VERIFIED;
+    needsVerificationNotice = true;
+    return true;
+  }
+
+  void addVerificationNotice(AppendRequest.Builder request) {
+    if (needsVerificationNotice) {
+      request.setVerifiedIncarnation(incarnation).setVerifiedIndex(barrierIndex);
+    }
+  }
+
+  RaftStatus.FollowerStatus getStatus() {
+    return new RaftStatus.FollowerStatus(id, matchIndex, isVerified(), isActive());
+  }
+}

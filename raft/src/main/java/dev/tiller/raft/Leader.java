@@ -1,0 +1,305 @@
+package dev.tiller.raft;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The state of a leader during one term: commits, verification, membership and transfer. */
+final class Leader {
+  private final LocalReplica local;
+  private final RaftLog log;
+  private final long firstIndex;
+  private Replicator[] replicators = new Replicator[0];
+  private boolean isVoter;
+  private long currentTick;
+  private long commitIndexAtLastTick;
+  private long caughtUpIndex;
+  private @Nullable FollowerProgress transferTarget;
+  private long transferDeadlineTick;
+  private boolean isTimeoutNowSent;
+
+  /** The caller appends the term's first entry next. */
+  Leader(LocalReplica local) {
+    this.local = local;
+    this.log = local.getLog();
+    firstIndex = log.getLastIndex() + 1;
+    updateReplicators(log.getMembership());
+  }
+
+  long getFirstIndex() {
+    return firstIndex;
+  }
+
+  /** Keeps pending WAL reads from sending anything after this replica has stepped down. */
+  void close() {
+    for (Replicator replicator : replicators) {
+      replicator.stopPipelining();
+    }
+  }
+
+  void onTick() {
+    currentTick++;
+    caughtUpIndex = commitIndexAtLastTick;
+    commitIndexAtLastTick = log.getCommitIndex();
+    for (Replicator replicator : replicators) {
+      replicator.onTick();
+    }
+    if (currentTick >= transferDeadlineTick) {
+      transferTarget = null;
+    }
+    // The next response repeats a TimeoutNow that was lost.
+    isTimeoutNowSent = false;
+    if (!isVoter) {
+      startTransfer(RaftNode.NO_REPLICA);
+    }
+  }
+
+  /** Returns whether no quorum responds, or the local disk is stalled while others flush. */
+  boolean shouldStepDown() {
+    return (currentTick >= local.getSettings().electionTicks()
+            && !hasActiveQuorum(log.getMembership()))
+        || (log.isDiskStalled() && log.getCommitIndex() > log.getDurableIndex());
+  }
+
+  void onAppendResponse(RaftMessage message) {
+    Replicator replicator = findReplicator(message.getSenderId());
+    if (replicator == null) {
+      return;
+    }
+    FollowerProgress progress = replicator.getProgress();
+    if (progress.isRestartReportedBy(message)) {
+      replicator.stopPipelining();
+    }
+    progress.recordSender(message, log.getLastIndex());
+    replicator.onResponse(message.getAppendResponse());
+    if (!progress.isVerified() && progress.getBarrierIndex() > log.getLastIndex()) {
+      appendEntry(Entry.newBuilder());
+    }
+    advanceCommitIndex();
+    replicator.sendEntries();
+  }
+
+  void onConnectionReset(int replicaId) {
+    Replicator replicator = findReplicator(replicaId);
+    if (replicator != null) {
+      replicator.stopPipelining();
+    }
+  }
+
+  void onSnapshotTransferEnded(int replicaId) {
+    Replicator replicator = findReplicator(replicaId);
+    if (replicator != null) {
+      replicator.onSnapshotTransferEnded();
+    }
+  }
+
+  void sendHeartbeats() {
+    for (Replicator replicator : replicators) {
+      replicator.sendHeartbeat();
+    }
+  }
+
+  /** Writes and sends an entry; the local flush runs in parallel with replication. */
+  long appendEntry(Entry.Builder entry) {
+    log.appendEntry(
+        entry
+            .setIndex(log.getLastIndex() + 1)
+            .setTerm(log.getCurrentTerm())
+            .setPreviousTerm(log.getMetadata().getLastTerm())
+            .build());
+    for (Replicator replicator : replicators) {
+      replicator.sendEntries();
+    }
+    return log.getLastIndex();
+  }
+
+  /** Commits what a quorum has flushed, and does what was waiting for that. */
+  void advanceCommitIndex() {
+    commitIfAcknowledged(log.getDurableIndex());
+    for (Replicator replicator : replicators) {
+      commitIfAcknowledged(replicator.getProgress().getMatchIndex());
+    }
+    if (Math.min(log.getCommitIndex(), log.getDurableIndex()) >= firstIndex) {
+      local.markVerified(firstIndex);
+    }
+    for (Replicator replicator : replicators) {
+      if (replicator.getProgress().verifyIfCaughtUp(log.getCommitIndex())) {
+        replicator.sendHeartbeat();
+      }
+    }
+    sendTimeoutNowIfReady();
+  }
+
+  boolean addLearner(int replicaId) {
+    Invariants.checkOrder("minimum replica ID", 1, "replicaId", replicaId);
+    Membership membership = log.getMembership();
+    return !Memberships.isMember(membership, replicaId)
+        && Memberships.listMembers(membership).size() < Memberships.MAX_MEMBERS
+        && changeMembership(Memberships.addLearner(membership, replicaId));
+  }
+
+  /** A learner has caught up if it holds what was committed one to two ticks ago. */
+  boolean promoteLearner(int replicaId) {
+    Membership membership = log.getMembership();
+    Replicator replicator = findReplicator(replicaId);
+    long requiredIndex = Math.max(caughtUpIndex, Math.max(firstIndex, membership.getIndex()));
+    return Memberships.isLearner(membership, replicaId)
+        && replicator != null
+        && replicator.isReplicating()
+        && replicator.getProgress().isVerified()
+        && replicator.getProgress().getMatchIndex() >= requiredIndex
+        && changeMembership(Memberships.promoteLearner(membership, replicaId));
+  }
+
+  boolean removeMember(int replicaId) {
+    Membership remaining = Memberships.removeMember(log.getMembership(), replicaId);
+    return findReplicator(replicaId) != null
+        && hasActiveQuorum(remaining)
+        && changeMembership(remaining);
+  }
+
+  boolean startTransfer(int targetId) {
+    if (transferTarget != null) {
+      return targetId == RaftNode.NO_REPLICA || targetId == transferTarget.getId();
+    }
+    for (Replicator replicator : replicators) {
+      FollowerProgress progress = replicator.getProgress();
+      if ((targetId == RaftNode.NO_REPLICA || targetId == progress.getId())
+          && progress.isVoter()
+          && progress.isVerified()
+          && replicator.isReplicating()
+          && (transferTarget == null
+              || progress.getMatchIndex() > transferTarget.getMatchIndex())) {
+        transferTarget = progress;
+      }
+    }
+    transferDeadlineTick = currentTick + local.getSettings().electionTicks();
+    sendTimeoutNowIfReady();
+    return isTransferring();
+  }
+
+  boolean isTransferring() {
+    return transferTarget != null;
+  }
+
+  /** Returns the index up to which every replicating follower has been sent the log. */
+  long getMinSentIndex() {
+    long index = Long.MAX_VALUE;
+    for (Replicator replicator : replicators) {
+      if (replicator.isReplicating()) {
+        index = Math.min(index, replicator.getSentIndex());
+      }
+    }
+    return index;
+  }
+
+  /** Returns the index up to which every active follower has flushed the log. */
+  long getMinMatchIndex() {
+    long index = Long.MAX_VALUE;
+    for (Replicator replicator : replicators) {
+      if (replicator.getProgress().isActive()) {
+        index = Math.min(index, replicator.getProgress().getMatchIndex());
+      }
+    }
+    return index;
+  }
+
+  List<RaftStatus.FollowerStatus> describeFollowers() {
+    return Arrays.stream(replicators)
+        .map(replicator -> replicator.getProgress().getStatus())
+        .toList();
+  }
+
+  /** Only an entry of the current term commits by counting; earlier ones commit with it. */
+  private void commitIfAcknowledged(long index) {
+    if (index <= log.getCommitIndex() || index < firstIndex) {
+      return;
+    }
+    Quorum quorum = new Quorum(log.getMembership());
+    if (isVoter && log.getDurableIndex() >= index) {
+      quorum.addVoter(local.getVerification());
+    }
+    for (Replicator replicator : replicators) {
+      FollowerProgress progress = replicator.getProgress();
+      if (progress.isVoter() && progress.hasAcknowledged(index)) {
+        quorum.addVoter(progress.getVerification());
+      }
+    }
+    if (quorum.isReached()) {
+      log.advanceCommitIndex(index);
+    }
+  }
+
+  private boolean hasActiveQuorum(Membership membership) {
+    Quorum quorum = new Quorum(membership);
+    if (isVoter) {
+      quorum.addVoter(local.getVerification());
+    }
+    for (Replicator replicator : replicators) {
+      FollowerProgress progress = replicator.getProgress();
+      if (progress.isActive() && Memberships.isVoter(membership, progress.getId())) {
+        quorum.addVoter(progress.getVerification());
+      }
+    }
+    return quorum.isReached();
+  }
+
+  /**
+   * Waits for a commit in this term: until then a change by an earlier leader, unknown here, could
+   * still commit, and the two new memberships could have disjoint majorities.
+   */
+  private boolean changeMembership(Membership membership) {
+    if (!isVoter
+        || isTransferring()
+        || log.getCommitIndex() < Math.max(firstIndex, log.getMembership().getIndex())) {
+      return false;
+    }
+    updateReplicators(membership);
+    appendEntry(
+        Entry.newBuilder().setMembership(membership.toBuilder().setIndex(log.getLastIndex() + 1)));
+    return true;
+  }
+
+  private void updateReplicators(Membership membership) {
+    for (Replicator replicator : replicators) {
+      if (!Memberships.isMember(membership, replicator.getProgress().getId())) {
+        replicator.stopPipelining();
+      }
+    }
+    replicators =
+        Memberships.listMembers(membership).stream()
+            .filter(memberId -> memberId != local.getId())
+            .map(this::getOrCreateReplicator)
+            .toArray(Replicator[]::new);
+    for (Replicator replicator : replicators) {
+      FollowerProgress progress = replicator.getProgress();
+      progress.setVoter(Memberships.isVoter(membership, progress.getId()));
+    }
+    isVoter = Memberships.isVoter(membership, local.getId());
+  }
+
+  private void sendTimeoutNowIfReady() {
+    if (transferTarget != null
+        && !isTimeoutNowSent
+        && Math.min(transferTarget.getMatchIndex(), log.getCommitIndex()) == log.getLastIndex()) {
+      isTimeoutNowSent = true;
+      local.sendMessage(
+          transferTarget.getId(),
+          RaftMessage.newBuilder().setTimeoutNow(TimeoutNow.getDefaultInstance()));
+    }
+  }
+
+  private Replicator getOrCreateReplicator(int replicaId) {
+    Replicator replicator = findReplicator(replicaId);
+    return replicator != null ? replicator : new Replicator(local, replicaId);
+  }
+
+  private @Nullable Replicator findReplicator(int replicaId) {
+    for (Replicator replicator : replicators) {
+      if (replicator.getProgress().getId() == replicaId) {
+        return replicator;
+      }
+    }
+    return null;
+  }
+}

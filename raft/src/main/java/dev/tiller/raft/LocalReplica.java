@@ -1,0 +1,86 @@
+package dev.tiller.raft;
+
+import java.util.random.RandomGenerator;
+
+/** The identity, verification and resources that a replica keeps in every role. */
+final class LocalReplica {
+  private final int id;
+  private final long incarnation;
+  private final RaftSettings settings;
+  private final RaftHost host;
+  private final RaftLog log;
+  private Verification verification;
+  private long verifiedIndex;
+
+  LocalReplica(
+      int id,
+      RaftSettings settings,
+      RaftHost host,
+      RandomGenerator random,
+      RaftLog log,
+      Verification verification) {
+    Invariants.checkOrder("minimum replica ID", 1, "replicaId", id);
+    this.id = id;
+    // A counter could repeat after a rollback. The low bit keeps 0 free to mean "unknown".
+    this.incarnation = random.nextLong() | 1;
+    this.settings = settings;
+    this.host = host;
+    this.log = log;
+    this.verification = verification;
+  }
+
+  int getId() {
+    return id;
+  }
+
+  long getIncarnation() {
+    return incarnation;
+  }
+
+  RaftSettings getSettings() {
+    return settings;
+  }
+
+  RaftLog getLog() {
+    return log;
+  }
+
+  boolean isVoter() {
+    return Memberships.isVoter(log.getMembership(), id);
+  }
+
+  Verification getVerification() {
+    return verification;
+  }
+
+  boolean isVerified() {
+    return verification == Verification.VERIFIED;
+  }
+
+  Verification getVerificationAt(long index) {
+    return isVerified() && index <= verifiedIndex ? Verification.UNVERIFIED : verification;
+  }
+
+  /** Records that no earlier incarnation can have seen an entry after {@code index}. */
+  void markVerified(long index) {
+    if (!isVerified()) {
+      verification = Verification.VERIFIED;
+      verifiedIndex = index;
+    }
+  }
+
+  void sendMessage(int receiverId, RaftMessage.Builder message) {
+    host.sendMessage(
+        receiverId,
+        message
+            .setSenderId(id)
+            .setTerm(log.getCurrentTerm())
+            .setIncarnation(incarnation)
+            .setVerification(verification)
+            .build());
+  }
+
+  void sendSnapshot(int receiverId) {
+    host.sendSnapshot(receiverId);
+  }
+}

@@ -1,0 +1,69 @@
+package dev.tiller.raft;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Constructs and queries {@link Membership} values. */
+public final class Memberships {
+  /** Limit on the voters and learners of one group together. */
+  public static final int MAX_MEMBERS = 16;
+
+  private Memberships() {}
+
+  /** Returns the first membership of a group whose voters are {@code voterIds}. */
+  public static Membership ofVoters(Collection<Integer> voterIds) {
+    List<Integer> sortedIds = voterIds.stream().distinct().sorted().toList();
+    if (sortedIds.isEmpty() || sortedIds.size() > MAX_MEMBERS || sortedIds.get(0) < 1) {
+      throw new IllegalArgumentException(
+          "voterIds " + voterIds + " must hold 1 to " + MAX_MEMBERS + " positive IDs");
+    }
+    return Membership.newBuilder().addAllVoters(sortedIds).build();
+  }
+
+  public static boolean isVoter(Membership membership, int replicaId) {
+    return membership.getVotersList().contains(replicaId);
+  }
+
+  public static boolean isLearner(Membership membership, int replicaId) {
+    return membership.getLearnersList().contains(replicaId);
+  }
+
+  public static boolean isMember(Membership membership, int replicaId) {
+    return isVoter(membership, replicaId) || isLearner(membership, replicaId);
+  }
+
+  /** Returns the voters followed by the learners. */
+  public static List<Integer> listMembers(Membership membership) {
+    return Stream.concat(membership.getVotersList().stream(), membership.getLearnersList().stream())
+        .toList();
+  }
+
+  static Membership addLearner(Membership membership, int replicaId) {
+    return create(membership.getVotersList(), addId(membership.getLearnersList(), replicaId));
+  }
+
+  static Membership promoteLearner(Membership membership, int replicaId) {
+    return create(
+        addId(membership.getVotersList(), replicaId),
+        removeId(membership.getLearnersList(), replicaId));
+  }
+
+  static Membership removeMember(Membership membership, int replicaId) {
+    return create(
+        removeId(membership.getVotersList(), replicaId),
+        removeId(membership.getLearnersList(), replicaId));
+  }
+
+  private static Membership create(List<Integer> voterIds, List<Integer> learnerIds) {
+    return Membership.newBuilder().addAllVoters(voterIds).addAllLearners(learnerIds).build();
+  }
+
+  private static List<Integer> addId(List<Integer> ids, int addedId) {
+    return Stream.concat(ids.stream(), Stream.of(addedId)).sorted().toList();
+  }
+
+  private static List<Integer> removeId(List<Integer> ids, int removedId) {
+    return ids.stream().filter(id -> id != removedId).toList();
+  }
+}

@@ -1,0 +1,38 @@
+package dev.tiller.raft;
+
+/**
+ * Counts voters and decides whether they form a quorum. Elections, commits and check-quorum all use
+ * this rule.
+ *
+ * <p>An ordinary quorum is a majority of verified voters. An enlarged quorum is a majority plus one
+ * of any voters, so it still contains a majority if one disk was rolled back. The caller adds an
+ * unverified voter only if it knew that incarnation before it made the request being answered. All
+ * counted incarnations then existed at one moment, when at most one of them had a bad disk.
+ */
+final class Quorum {
+  private final int voterCount;
+  private int verifiedCount;
+  private int unverifiedCount;
+  private int emptyCount;
+
+  Quorum(Membership membership) {
+    voterCount = membership.getVotersCount();
+  }
+
+  void addVoter(Verification verification) {
+    if (verification == Verification.VERIFIED) {
+      verifiedCount++;
+    } else if (verification == Verification.UNVERIFIED) {
+      unverifiedCount++;
+    } else {
+      emptyCount++;
+    }
+  }
+
+  boolean isReached() {
+    int majority = voterCount / 2 + 1;
+    // Two empty voters may be former members that lost their tombstones, so only one counts.
+    int totalCount = verifiedCount + unverifiedCount + Math.min(1, emptyCount);
+    return verifiedCount >= majority || totalCount >= Math.min(voterCount, majority + 1);
+  }
+}

@@ -1,0 +1,211 @@
+package dev.tiller.raft;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A replica's persistent state, the term and the entries: writes it through the host and tracks
+ * what is durable, committed and still in memory. Every unflushed entry is in memory.
+ */
+final class RaftLog {
+  /** Election timeouts without a completed flush after which the disk counts as stalled. */
+  private static final int STALL_TIMEOUT_COUNT = 2;
+
+  private final RaftSettings settings;
+  private final RaftHost host;
+  private final LogMetadata metadata;
+  private final LogPosition tombstonePosition;
+  private EntryCache cache;
+  private long currentTerm;
+  private long commitIndex;
+  private long durableIndex;
+  private long lastWriteSequence;
+  private long termWriteSequence;
+  private long flushedWriteSequence;
+  private long flushWaitTicks;
+
+  RaftLog(
+      RaftSettings settings, RaftHost host, SnapshotMetadata checkpoint, RecoveredState recovered) {
+    if (checkpoint.getMembership().getVotersCount() > 0) {
+      // Index 0 would match the log of a replica without state, which needs a snapshot instead.
+      Invariants.checkOrder("minimum index", 1, "checkpoint index", checkpoint.getIndex());
+      Invariants.checkOrder("minimum term", 1, "checkpoint term", checkpoint.getTerm());
+    }
+    this.settings = settings;
+    this.host = host;
+    metadata = recovered.getLogMetadata();
+    metadata.alignWith(checkpoint);
+    Tombstone tombstone = recovered.getTombstone();
+    tombstonePosition = new LogPosition(tombstone.getLastTerm(), tombstone.getLastIndex());
+    currentTerm = Math.max(recovered.getTerm(), checkpoint.getTerm());
+    commitIndex = checkpoint.getIndex();
+    durableIndex = metadata.getLastIndex();
+    cache = new EntryCache(durableIndex + 1);
+  }
+
+  LogMetadata getMetadata() {
+    return metadata;
+  }
+
+  long getCurrentTerm() {
+    return currentTerm;
+  }
+
+  long getBaseIndex() {
+    return metadata.getBaseIndex();
+  }
+
+  long getLastIndex() {
+    return metadata.getLastIndex();
+  }
+
+  long getCommitIndex() {
+    return commitIndex;
+  }
+
+  long getDurableIndex() {
+    return durableIndex;
+  }
+
+  long getCachedBytes() {
+    return cache.getSizeBytes();
+  }
+
+  Membership getMembership() {
+    return metadata.getMembership(getLastIndex());
+  }
+
+  LogPosition getLastPosition() {
+    return new LogPosition(metadata.getLastTerm(), getLastIndex());
+  }
+
+  /** Returns the last entry that this replica, or a deleted predecessor, can have acknowledged. */
+  LogPosition getAcknowledgedPosition() {
+    LogPosition lastPosition = getLastPosition();
+    return lastPosition.isBefore(tombstonePosition) ? tombstonePosition : lastPosition;
+  }
+
+  Tombstone createTombstone() {
+    LogPosition position = getAcknowledgedPosition();
+    return Tombstone.newBuilder()
+        .setTerm(currentTerm)
+        .setLastIndex(position.index())
+        .setLastTerm(position.term())
+        .build();
+  }
+
+  boolean isTermDurable() {
+    return termWriteSequence <= flushedWriteSequence;
+  }
+
+  boolean isDiskStalled() {
+    return flushWaitTicks >= (long) STALL_TIMEOUT_COUNT * settings.electionTicks();
+  }
+
+  void advanceTerm(long term) {
+    Invariants.checkOrder("next term", currentTerm + 1, "new term", term);
+    currentTerm = term;
+    termWriteSequence = ++lastWriteSequence;
+    host.persistTerm(term, termWriteSequence);
+  }
+
+  /** Appends {@code entry}, replacing any uncommitted entries at and after its index. */
+  void appendEntry(Entry entry) {
+    long previousIndex = entry.getIndex() - 1;
+    Invariants.checkOrder("commit index", commitIndex, "previous index", previousIndex);
+    if (previousIndex < getLastIndex()) {
+      metadata.truncateAfter(previousIndex);
+      cache.truncateAfter(previousIndex);
+      durableIndex = Math.min(durableIndex, previousIndex);
+    }
+    metadata.appendEntry(entry);
+    lastWriteSequence++;
+    cache.addLast(entry, lastWriteSequence);
+    host.persistEntry(entry, lastWriteSequence);
+  }
+
+  void advanceCommitIndex(long index) {
+    Invariants.checkOrder("commit index", index, "last index", getLastIndex());
+    commitIndex = Math.max(commitIndex, index);
+  }
+
+  void onTick() {
+    if (flushedWriteSequence < lastWriteSequence) {
+      flushWaitTicks++;
+    }
+  }
+
+  void onFlushed(long writeSequence) {
+    Invariants.checkOrder("flushed sequence", writeSequence, "last sequence", lastWriteSequence);
+    if (writeSequence > flushedWriteSequence) {
+      flushedWriteSequence = writeSequence;
+      flushWaitTicks = 0;
+    }
+    while (durableIndex < getLastIndex()
+        && cache.getWriteSequence(durableIndex + 1) <= flushedWriteSequence) {
+      durableIndex++;
+    }
+  }
+
+  boolean isCached(long index) {
+    return index >= cache.getFirstIndex();
+  }
+
+  Entry getCachedEntry(long index) {
+    return cache.getEntry(index);
+  }
+
+  /** Reads evicted entries from {@code firstIndex}. An empty result asks for a later retry. */
+  void readEntries(long firstIndex, long maxIndex, Consumer<List<Entry>> callback) {
+    host.readEntries(
+        firstIndex,
+        Math.min(maxIndex, cache.getFirstIndex() - 1),
+        settings.maxAppendBytes(),
+        entries -> callback.accept(containsEntries(firstIndex, entries) ? entries : List.of()));
+  }
+
+  /** Evicts flushed entries up to {@code unneededIndex}, and more while over the byte limit. */
+  void evictEntries(long unneededIndex) {
+    while (cache.getFirstIndex() <= durableIndex
+        && (cache.getFirstIndex() <= unneededIndex
+            || cache.getSizeBytes() > settings.maxCachedBytes())) {
+      cache.removeFirst();
+    }
+  }
+
+  /** Forgets the entries up to {@code index}, which a durable checkpoint covers. */
+  void compactTo(long index) {
+    if (index > getBaseIndex()) {
+      metadata.compactTo(index);
+      durableIndex = Math.max(durableIndex, index);
+      evictEntries(index);
+    }
+  }
+
+  void installSnapshot(SnapshotMetadata snapshot) {
+    if (!metadata.containsEntry(snapshot.getIndex(), snapshot.getTerm())) {
+      Invariants.checkOrder(
+          "first uncommitted index", commitIndex + 1, "conflicting snapshot", snapshot.getIndex());
+      cache = new EntryCache(snapshot.getIndex() + 1);
+      durableIndex = snapshot.getIndex();
+    }
+    metadata.alignWith(snapshot);
+    advanceCommitIndex(snapshot.getIndex());
+    compactTo(snapshot.getIndex());
+  }
+
+  /** The log may have been compacted or truncated while {@code entries} were being read. */
+  private boolean containsEntries(long firstIndex, List<Entry> entries) {
+    for (int i = 0; i < entries.size(); i++) {
+      Entry entry = entries.get(i);
+      if (entry.getIndex() != firstIndex + i) {
+        throw new IllegalStateException(
+            "read returned entry " + entry.getIndex() + " instead of " + (firstIndex + i));
+      }
+      if (!metadata.containsEntry(entry.getIndex(), entry.getTerm())) {
+        return false;
+      }
+    }
+    return firstIndex > getBaseIndex();
+  }
+}

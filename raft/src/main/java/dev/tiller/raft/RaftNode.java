@@ -1,0 +1,406 @@
+package dev.tiller.raft;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One incarnation of one replica of a Raft group: a state machine without thread, clock or I/O.
+ *
+ * <p>One thread owns a node. It supplies the inputs (the {@code on...} methods, commands and read
+ * callbacks), and the node calls its {@link RaftHost} to send and write. After an input, or a batch
+ * of them, the owner drains {@link #pollCommittedEntry} and then compares {@link #getServingTerm}
+ * with its previous value. A proposal took effect if and only if the entry committed at its index
+ * has the term in which it was proposed.
+ *
+ * <p>{@code docs/recovery.md} explains verification and the enlarged quorum.
+ */
+public final class RaftNode {
+  /** The replica ID that denotes no replica. */
+  public static final int NO_REPLICA = 0;
+
+  private final LocalReplica local;
+  private final RaftLog log;
+  private final ApplyCursor applyCursor;
+  private final Follower follower;
+  private final Election election;
+  private @Nullable Leader leader;
+
+  /**
+   * Creates a follower without calling {@code host}.
+   *
+   * @param random draws the incarnation, so it must not repeat its output after a restart
+   * @param checkpoint the state that the host has applied. All replicas of a new group start from
+   *     the same value, with index and term of at least 1. The default instance denotes a replica
+   *     without state, which knows no membership until it receives a snapshot.
+   * @param verification {@code VERIFIED} only if this broker cannot have run a replica of the group
+   *     before (bootstrap); {@link #getVerificationAt} for the child of a split; {@code EMPTY} if
+   *     state may have existed and is absent; otherwise {@code UNVERIFIED}
+   */
+  public RaftNode(
+      int replicaId,
+      RaftSettings settings,
+      RaftHost host,
+      RandomGenerator random,
+      SnapshotMetadata checkpoint,
+      RecoveredState recovered,
+      Verification verification) {
+    log = new RaftLog(settings, host, checkpoint, recovered);
+    local = new LocalReplica(replicaId, settings, host, random, log, verification);
+    applyCursor = new ApplyCursor(log);
+    follower = new Follower(local);
+    election = new Election(local, random);
+    if (getMembership().getVotersList().equals(List.of(replicaId))) {
+      local.markVerified(0);
+    }
+  }
+
+  /** Advances time. Ticking all nodes together lets the host coalesce their heartbeats. */
+  public void onTick() {
+    log.onTick();
+    applyCursor.onTick();
+    if (leader != null) {
+      leader.onTick();
+      if (leader.shouldStepDown()) {
+        becomeFollower();
+      }
+    } else if (election.advanceTimer()) {
+      follower.forgetLeader();
+      startElection();
+    }
+    evictEntries();
+  }
+
+  /** Handles a message from another replica of the group, which need not be a known member. */
+  public void onMessage(RaftMessage message) {
+    if (message.getTerm() > getTerm() && !message.getVoteRequest().getPreVote()) {
+      advanceTerm(message.getTerm());
+    }
+    boolean isCurrentTerm = message.getTerm() == getTerm();
+    switch (message.getBodyCase()) {
+      case APPEND_REQUEST -> onAppendRequest(message);
+      case APPEND_RESPONSE -> {
+        if (isCurrentTerm && leader != null) {
+          leader.onAppendResponse(message);
+        }
+      }
+      case VOTE_REQUEST -> election.onVoteRequest(message, hasActiveLeader());
+      case VOTE_RESPONSE -> election.onVoteResponse(message);
+      case TIMEOUT_NOW -> {
+        if (isCurrentTerm) {
+          election.startVote();
+        }
+      }
+      case BODY_NOT_SET -> {}
+    }
+    applyElectionResult();
+  }
+
+  /** Reports that all writes up to and including {@code writeSequence} are durable. */
+  public void onFlushed(long writeSequence) {
+    log.onFlushed(writeSequence);
+    if (leader != null) {
+      leader.advanceCommitIndex();
+    } else {
+      follower.onFlushed();
+      election.sendVoteIfDurable();
+      applyElectionResult();
+    }
+    evictEntries();
+  }
+
+  /** Reports a reset connection. If {@code replicaId} is the leader, a pre-vote starts at once. */
+  public void onConnectionReset(int replicaId) {
+    if (leader != null) {
+      leader.onConnectionReset(replicaId);
+    } else if (replicaId == follower.getLeaderId()) {
+      follower.forgetLeader();
+      startElection();
+    }
+  }
+
+  /**
+   * Starts a pre-vote now if this replica is a voter that knows no leader. Unanswered requests are
+   * repeated on every tick, so the other replicas of a new group need not exist yet.
+   */
+  public void startElection() {
+    if (getLeaderId() == NO_REPLICA && local.isVoter()) {
+      election.startPreVote();
+    }
+  }
+
+  /**
+   * Appends {@code payload} in the current term, sends it to the followers and returns its index.
+   * The core appends entries too, so indexes are not consecutive. The host bounds the bytes that it
+   * has proposed and not yet applied.
+   *
+   * @throws IllegalStateException if this replica is not the leader
+   */
+  public long proposeEntry(ByteString payload) {
+    if (leader == null) {
+      throw new IllegalStateException(
+          "replica " + local.getId() + " is not the leader of term " + getTerm());
+    }
+    return leader.appendEntry(Entry.newBuilder().setPayload(payload));
+  }
+
+  /** Sends the commit index to the followers now, instead of with the next entry or tick. */
+  public void sendHeartbeats() {
+    if (leader != null) {
+      leader.sendHeartbeats();
+    }
+  }
+
+  /**
+   * Returns the next committed entry, which counts as applied from now on, or null if there is none
+   * or it is being read from the WAL. An entry can commit before the local flush.
+   */
+  public @Nullable Entry pollCommittedEntry() {
+    Entry entry = applyCursor.pollEntry();
+    if (entry != null) {
+      evictEntries();
+    }
+    return entry;
+  }
+
+  /**
+   * Proposes to add a learner. Like the other membership changes, it returns false and changes
+   * nothing if it does not apply, if this replica is not a leader that has committed in its term,
+   * or if another change or a leadership transfer is in progress.
+   */
+  public boolean addLearner(int replicaId) {
+    return leader != null && leader.addLearner(replicaId);
+  }
+
+  /** Proposes to make a learner a voter; returns false until it is verified and has caught up. */
+  public boolean promoteLearner(int replicaId) {
+    return leader != null && leader.promoteLearner(replicaId);
+  }
+
+  /**
+   * Proposes to remove a voter or learner. Returns false for the leader itself (transfer leadership
+   * first) and if the remaining active voters would not form a quorum.
+   */
+  public boolean removeMember(int replicaId) {
+    return leader != null && leader.removeMember(replicaId);
+  }
+
+  /**
+   * Starts to transfer leadership; returns false unless {@code targetId} is an active, verified
+   * voter. {@link #NO_REPLICA} selects the one with the longest log. The target campaigns once it
+   * holds the whole log and all of it is committed, so the host should propose nothing while {@link
+   * #isTransferringLeadership}. The attempt ends after one election timeout.
+   */
+  public boolean transferLeadership(int targetId) {
+    return leader != null && leader.startTransfer(targetId);
+  }
+
+  public boolean isTransferringLeadership() {
+    return leader != null && leader.isTransferring();
+  }
+
+  /** Reports the success or failure of {@link RaftHost#sendSnapshot}. */
+  public void onSnapshotTransferEnded(int receiverId) {
+    if (leader != null) {
+      leader.onSnapshotTransferEnded(receiverId);
+    }
+  }
+
+  /** Returns whether an offered snapshot, from any replica in any term, is ahead of the log. */
+  public boolean needsSnapshot(SnapshotMetadata snapshot) {
+    return snapshot.getIndex() > getCommitIndex()
+        && !log.getMetadata().containsEntry(snapshot.getIndex(), snapshot.getTerm());
+  }
+
+  /**
+   * Reports that {@code snapshot} has durably and atomically replaced the applied state. The host
+   * must not poll entries past its index during the installation.
+   */
+  public void onSnapshotInstalled(SnapshotMetadata snapshot) {
+    applyCursor.skipTo(snapshot.getIndex());
+    if (snapshot.getTerm() > getTerm()) {
+      advanceTerm(snapshot.getTerm());
+    }
+    if (needsSnapshot(snapshot)) {
+      becomeFollower();
+    }
+    log.installSnapshot(snapshot);
+  }
+
+  /** Describes the state after the last polled entry; the host stores it with each checkpoint. */
+  public SnapshotMetadata getAppliedMetadata() {
+    return log.getMetadata().describeSnapshot(getAppliedIndex());
+  }
+
+  /**
+   * Reports that the entries up to {@code index} are in a durable checkpoint and can no longer be
+   * read. A follower that needs them gets a snapshot, so the host should call this as late as it
+   * can.
+   */
+  public void compactLog(long index) {
+    Invariants.checkOrder("compaction index", index, "applied index", getAppliedIndex());
+    log.compactTo(index);
+  }
+
+  /** Returns the highest index that can be compacted without harm to an active follower. */
+  public long getReplicatedIndex() {
+    return Math.min(getAppliedIndex(), leader == null ? Long.MAX_VALUE : leader.getMinMatchIndex());
+  }
+
+  /**
+   * Marks this replica verified because an operator states that its disk lost nothing. A false
+   * statement can lose committed entries.
+   */
+  public void vouchForDisk() {
+    local.markVerified(0);
+    if (leader != null) {
+      leader.advanceCommitIndex();
+    }
+    startElection();
+  }
+
+  /**
+   * Returns whether {@code committed}, a committed membership of the group, removed this replica.
+   */
+  public boolean isRemovedBy(Membership committed) {
+    return committed.getIndex() > getMembership().getIndex()
+        && !Memberships.isMember(committed, local.getId());
+  }
+
+  /**
+   * Returns the record that makes it safe to delete this replica. The host discards the node,
+   * stores the tombstone before it deletes anything, and replays it into every later replica of the
+   * group on this broker. Only an append request may cause such a replica to be created.
+   */
+  public Tombstone createTombstone() {
+    return log.createTombstone();
+  }
+
+  /**
+   * Returns the current term if this replica is a verified leader that has applied all entries of
+   * earlier terms, and 0 otherwise.
+   */
+  public long getServingTerm() {
+    return leader != null && isVerified() && getAppliedIndex() >= leader.getFirstIndex()
+        ? getTerm()
+        : 0;
+  }
+
+  public boolean isVerified() {
+    return local.isVerified();
+  }
+
+  /**
+   * Returns the verification of a group that the entry at {@code index} creates: {@code VERIFIED}
+   * only if no earlier incarnation can have applied that entry and forgotten it.
+   */
+  public Verification getVerificationAt(long index) {
+    return local.getVerificationAt(index);
+  }
+
+  public Role getRole() {
+    return leader != null ? Role.LEADER : election.getRole();
+  }
+
+  /** Returns the broker ID of the current leader, or {@link #NO_REPLICA} if none is known. */
+  public int getLeaderId() {
+    return leader != null ? local.getId() : follower.getLeaderId();
+  }
+
+  public long getTerm() {
+    return log.getCurrentTerm();
+  }
+
+  public long getLastIndex() {
+    return log.getLastIndex();
+  }
+
+  /** Returns the index up to which the local log is flushed. */
+  public long getDurableIndex() {
+    return log.getDurableIndex();
+  }
+
+  public long getCommitIndex() {
+    return log.getCommitIndex();
+  }
+
+  public long getAppliedIndex() {
+    return applyCursor.getAppliedIndex();
+  }
+
+  /** Returns the membership in effect: the last one in the log, committed or not. */
+  public Membership getMembership() {
+    return log.getMembership();
+  }
+
+  /** Returns the serialized size of the log suffix that is held in memory. */
+  public long getCachedBytes() {
+    return log.getCachedBytes();
+  }
+
+  /** Returns a description of the group; it allocates, so it is not for the hot path. */
+  public RaftStatus getStatus() {
+    return new RaftStatus(
+        getRole(),
+        getTerm(),
+        getLeaderId(),
+        local.getVerification(),
+        getCommitIndex(),
+        getLastIndex(),
+        getMembership(),
+        leader == null ? List.of() : leader.describeFollowers(),
+        getLeaderId() == NO_REPLICA ? election.listAwaitedVoters() : List.of());
+  }
+
+  private void onAppendRequest(RaftMessage message) {
+    if (message.getTerm() < getTerm()) {
+      // The response's term makes the stale leader step down.
+      follower.rejectRequest(message);
+      return;
+    }
+    if (leader != null) {
+      throw new IllegalStateException(
+          "replicas %d and %d both lead term %d"
+              .formatted(local.getId(), message.getSenderId(), getTerm()));
+    }
+    election.onLeaderContact();
+    follower.onAppendRequest(message);
+  }
+
+  private boolean hasActiveLeader() {
+    return leader != null
+        || (follower.getLeaderId() != NO_REPLICA && election.isLeaderContactRecent());
+  }
+
+  private void advanceTerm(long term) {
+    becomeFollower();
+    log.advanceTerm(term);
+  }
+
+  private void becomeFollower() {
+    if (leader != null) {
+      leader.close();
+      leader = null;
+    }
+    follower.forgetLeader();
+    election.cancelCampaign();
+  }
+
+  private void applyElectionResult() {
+    if (election.getRole() == Role.FOLLOWER) {
+      return;
+    }
+    follower.forgetLeader();
+    if (election.isWon()) {
+      election.onLeaderContact();
+      leader = new Leader(local);
+      leader.appendEntry(Entry.newBuilder());
+    }
+  }
+
+  private void evictEntries() {
+    long sentIndex = leader == null ? Long.MAX_VALUE : leader.getMinSentIndex();
+    log.evictEntries(Math.min(getAppliedIndex(), sentIndex));
+  }
+}

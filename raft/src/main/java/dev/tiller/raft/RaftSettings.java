@@ -1,0 +1,30 @@
+package dev.tiller.raft;
+
+/**
+ * Timeouts and size limits of a {@link RaftNode}. A leader sends heartbeats on every tick.
+ *
+ * @param electionTicks minimum election timeout; each timeout is drawn from 1 to 1.5 times this
+ * @param maxAppendBytes size at which an append request or a WAL read takes no further entry
+ * @param maxInflightBytes unacknowledged bytes per follower at which the leader stops sending
+ * @param maxCachedBytes bytes of entries in memory above which flushed entries are evicted
+ */
+public record RaftSettings(
+    int electionTicks, int maxAppendBytes, long maxInflightBytes, long maxCachedBytes) {
+  /** Leaves room for the election's tie-break interval and for one late heartbeat. */
+  public static final int MIN_ELECTION_TICKS = 4;
+
+  /** Production values, for a tick of 100 ms. */
+  public static final RaftSettings DEFAULTS = new RaftSettings(10, 1 << 20, 8 << 20, 16 << 20);
+
+  public RaftSettings {
+    if (electionTicks < MIN_ELECTION_TICKS) {
+      throw new IllegalArgumentException(
+          "electionTicks " + electionTicks + " is below " + MIN_ELECTION_TICKS);
+    }
+    if (maxAppendBytes < 1 || maxInflightBytes < 1 || maxCachedBytes < 1) {
+      throw new IllegalArgumentException(
+          "maxAppendBytes %d, maxInflightBytes %d and maxCachedBytes %d must be positive"
+              .formatted(maxAppendBytes, maxInflightBytes, maxCachedBytes));
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package dev.tiller.raft;
+
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * Sends the leader's log to one follower. While the follower's position is known, entries are
+ * pipelined up to a byte limit; otherwise heartbeats probe for it.
+ */
+final class Replicator {
+  private record InflightRequest(long lastIndex, long sizeBytes) {}
+
+  private final LocalReplica local;
+  private final RaftLog log;
+  private final FollowerProgress progress;
+  private final ArrayDeque<InflightRequest> inflightRequests = new ArrayDeque<>();
+  private long inflightBytes;
+  private long nextIndex;
+  private boolean isPipelining = true;
+  private boolean isSendingSnapshot;
+  private ReadState readState = ReadState.IDLE;
+
+  Replicator(LocalReplica local, int followerId) {
+    this.local = local;
+    this.log = local.getLog();
+    progress = new FollowerProgress(followerId, local.getSettings().electionTicks());
+    nextIndex = log.getLastIndex() + 1;
+  }
+
+  FollowerProgress getProgress() {
+    return progress;
+  }
+
+  long getSentIndex() {
+    return nextIndex - 1;
+  }
+
+  /** Returns whether the follower responds and its position is known. */
+  boolean isReplicating() {
+    return isPipelining && progress.isActive();
+  }
+
+  void onTick() {
+    progress.onTick();
+    readState = readState.clearFailure();
+    sendEntries();
+    sendHeartbeat();
+  }
+
+  void onResponse(AppendResponse response) {
+    if (response.getRejectedIndex() == 0) {
+      onAccepted(response);
+    } else if (response.getRejectedIndex() > progress.getAcceptedIndex()) {
+      onRejected(response);
+    }
+  }
+
+  void onSnapshotTransferEnded() {
+    isSendingSnapshot = false;
+  }
+
+  /** Sends no entries until the follower reports its position. */
+  void stopPipelining() {
+    startProbing(log.getLastIndex());
+  }
+
+  void sendHeartbeat() {
+    probeIfCompacted();
+    sendRequest(createRequest());
+  }
+
+  void sendEntries() {
+    probeIfCompacted();
+    while (isPipelining
+        && nextIndex <= log.getLastIndex()
+        && inflightBytes < local.getSettings().maxInflightBytes()) {
+      if (!log.isCached(nextIndex)) {
+        if (readState == ReadState.IDLE) {
+          readState = ReadState.PENDING;
+          log.readEntries(nextIndex, log.getLastIndex(), this::onEntriesRead);
+        }
+        return;
+      }
+      AppendRequest.Builder request = createRequest();
+      long sizeBytes = 0;
+      while (nextIndex <= log.getLastIndex() && sizeBytes < local.getSettings().maxAppendBytes()) {
+        sizeBytes += addEntry(request, log.getCachedEntry(nextIndex));
+      }
+      sendPipelinedRequest(request, sizeBytes);
+    }
+  }
+
+  private void onAccepted(AppendResponse response) {
+    Invariants.checkOrder(
+        "accepted index", response.getAcceptedIndex(), "last index", log.getLastIndex());
+    progress.recordAcknowledgement(response);
+    while (!inflightRequests.isEmpty()
+        && inflightRequests.element().lastIndex() <= progress.getMatchIndex()) {
+      inflightBytes -= inflightRequests.remove().sizeBytes();
+    }
+    if (!isPipelining || response.getAcceptedIndex() >= nextIndex) {
+      isPipelining = true;
+      nextIndex = progress.getAcceptedIndex() + 1;
+    }
+  }
+
+  private void onRejected(AppendResponse response) {
+    long probeIndex =
+        Math.max(
+            progress.getAcceptedIndex(),
+            log.getMetadata().findLastIndex(response.getHintIndex(), response.getHintTerm()));
+    if (probeIndex < log.getBaseIndex()) {
+      startProbing(log.getBaseIndex());
+      if (!isSendingSnapshot) {
+        isSendingSnapshot = true;
+        local.sendSnapshot(progress.getId());
+      }
+    } else if (probeIndex < getSentIndex()) {
+      // The rejections of the other pipelined requests yield the same index and send nothing.
+      startProbing(probeIndex);
+      sendHeartbeat();
+    }
+  }
+
+  private void onEntriesRead(List<Entry> entries) {
+    readState = ReadState.ofResult(entries);
+    if (isPipelining && !entries.isEmpty() && entries.get(0).getIndex() == nextIndex) {
+      AppendRequest.Builder request = createRequest();
+      long sizeBytes = 0;
+      for (Entry entry : entries) {
+        sizeBytes += addEntry(request, entry);
+      }
+      sendPipelinedRequest(request, sizeBytes);
+    }
+    sendEntries();
+  }
+
+  private void probeIfCompacted() {
+    if (nextIndex <= log.getBaseIndex()) {
+      startProbing(log.getBaseIndex());
+    }
+  }
+
+  private void startProbing(long probeIndex) {
+    isPipelining = false;
+    nextIndex = probeIndex + 1;
+    inflightRequests.clear();
+    inflightBytes = 0;
+  }
+
+  private AppendRequest.Builder createRequest() {
+    AppendRequest.Builder request =
+        AppendRequest.newBuilder()
+            .setPreviousIndex(getSentIndex())
+            .setPreviousTerm(log.getMetadata().getTerm(getSentIndex()))
+            .setCommitIndex(log.getCommitIndex());
+    progress.addVerificationNotice(request);
+    return request;
+  }
+
+  private int addEntry(AppendRequest.Builder request, Entry entry) {
+    request.addEntries(entry);
+    nextIndex++;
+    return entry.getSerializedSize();
+  }
+
+  private void sendPipelinedRequest(AppendRequest.Builder request, long sizeBytes) {
+    inflightRequests.add(new InflightRequest(getSentIndex(), sizeBytes));
+    inflightBytes += sizeBytes;
+    sendRequest(request);
+  }
+
+  private void sendRequest(AppendRequest.Builder request) {
+    local.sendMessage(progress.getId(), RaftMessage.newBuilder().setAppendRequest(request));
+  }
+}
