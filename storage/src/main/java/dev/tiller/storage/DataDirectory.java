@@ -1,0 +1,194 @@
+package dev.tiller.storage;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.tiller.storage.checkpoint.CheckpointStore;
+import dev.tiller.storage.checkpoint.RocksDbCheckpointStore;
+import dev.tiller.storage.checkpoint.RocksDbSettings;
+import dev.tiller.storage.file.FileSystem;
+import dev.tiller.storage.file.LocalFileSystem;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/**
+ * A broker's data directory, locked against other processes while it is open.
+ *
+ * <p>The log and the checkpoint store are only meaningful together, so they share the subdirectory
+ * {@code store}, which one rename creates or quarantines. Not thread-safe.
+ */
+public final class DataDirectory implements AutoCloseable {
+  private static final int FORMAT_VERSION = 1;
+  private static final String FORMAT_FILE = "format";
+  private static final Pattern FORMAT_PATTERN = Pattern.compile("tiller (\\d{1,9}) \\w+\n");
+  private static final String WAL_DIRECTORY = "wal";
+  private static final String CHECKPOINT_DIRECTORY = "checkpoint";
+  private static final Set<String> DIRECT_IO_FILE_SYSTEMS = Set.of("ext4", "xfs");
+
+  private final Path root;
+  private final Path store;
+  private final FileChannel lockChannel;
+
+  private DataDirectory(Path root, FileChannel lockChannel) {
+    this.root = root;
+    this.store = root.resolve("store");
+    this.lockChannel = lockChannel;
+  }
+
+  /** Locks {@code root}, and initializes it if it holds no data. */
+  public static DataDirectory open(Path root) {
+    try {
+      createDirectoryDurably(root.toAbsolutePath());
+      FileChannel lockChannel =
+          FileChannel.open(
+              root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      try {
+        DataDirectory directory = new DataDirectory(root, lockChannel);
+        directory.acquireLock();
+        directory.createStoreIfAbsent();
+        return directory;
+      } catch (IOException | RuntimeException e) {
+        lockChannel.close();
+        throw e;
+      }
+    } catch (IOException e) {
+      throw new StorageException("cannot open data directory " + root, e);
+    }
+  }
+
+  /** Returns the log's directory, with direct I/O on file systems known to benefit from it. */
+  public FileSystem openWalFileSystem() {
+    Path directory = resolveComponent(WAL_DIRECTORY);
+    try {
+      FileStore volume = Files.getFileStore(directory);
+      boolean directIo =
+          DIRECT_IO_FILE_SYSTEMS.contains(volume.type())
+              && volume.getBlockSize() <= LocalFileSystem.DIRECT_IO_ALIGNMENT_BYTES;
+      return new LocalFileSystem(directory, directIo);
+    } catch (IOException e) {
+      throw new StorageException("cannot inspect the volume of " + directory, e);
+    }
+  }
+
+  /** Opens the checkpoint store, which the caller closes before this directory. */
+  public CheckpointStore openCheckpointStore(RocksDbSettings settings, MeterRegistry registry) {
+    return RocksDbCheckpointStore.open(resolveComponent(CHECKPOINT_DIRECTORY), settings, registry);
+  }
+
+  /**
+   * Moves the closed log and checkpoint store to {@code quarantine}, replacing an earlier one, and
+   * creates empty ones. For corrupt data that other replicas can replace.
+   */
+  public void quarantine() {
+    Path quarantine = root.resolve("quarantine");
+    try {
+      deleteRecursively(quarantine);
+      Files.move(store, quarantine, StandardCopyOption.ATOMIC_MOVE);
+      createStoreIfAbsent();
+    } catch (IOException e) {
+      throw new StorageException("cannot move " + store + " to " + quarantine, e);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      lockChannel.close();
+    } catch (IOException e) {
+      throw new StorageException("cannot unlock data directory " + root, e);
+    }
+  }
+
+  private void acquireLock() throws IOException {
+    try {
+      if (lockChannel.tryLock() == null) {
+        throw new IOException("another process holds its lock");
+      }
+    } catch (OverlappingFileLockException e) {
+      throw new IOException("this process already holds its lock", e);
+    }
+  }
+
+  private void createStoreIfAbsent() throws IOException {
+    if (Files.notExists(store)) {
+      Path temporary = root.resolve("store.tmp");
+      deleteRecursively(temporary);
+      Files.createDirectories(temporary.resolve(WAL_DIRECTORY));
+      RocksDbCheckpointStore.create(temporary.resolve(CHECKPOINT_DIRECTORY));
+      new LocalFileSystem(temporary, false)
+          .replaceFile(FORMAT_FILE, formatVersionLine(FORMAT_VERSION).getBytes(US_ASCII));
+      Files.move(temporary, store, StandardCopyOption.ATOMIC_MOVE);
+    }
+    new LocalFileSystem(root, false).syncDirectory();
+  }
+
+  private Path resolveComponent(String name) {
+    verifyFormatVersion();
+    return requireExisting(store.resolve(name));
+  }
+
+  private void verifyFormatVersion() {
+    Path path = requireExisting(store.resolve(FORMAT_FILE));
+    String line;
+    try {
+      line = new String(Files.readAllBytes(path), US_ASCII);
+    } catch (IOException e) {
+      throw new StorageException("cannot read " + path, e);
+    }
+    Matcher matcher = FORMAT_PATTERN.matcher(line);
+    int version = matcher.matches() ? Integer.parseInt(matcher.group(1)) : FORMAT_VERSION;
+    if (!line.equals(formatVersionLine(version))) {
+      throw new CorruptionException(path + " is damaged");
+    }
+    if (version != FORMAT_VERSION) {
+      throw new StorageException(
+          root + " has format version " + version + "; this release reads " + FORMAT_VERSION);
+    }
+  }
+
+  /** The checksum distinguishes a damaged file from one written by another release. */
+  static String formatVersionLine(int version) {
+    String text = "tiller " + version;
+    CRC32C crc = new CRC32C();
+    crc.update(text.getBytes(US_ASCII));
+    return text + " " + Long.toHexString(crc.getValue()) + "\n";
+  }
+
+  private static Path requireExisting(Path path) {
+    if (Files.notExists(path)) {
+      throw new CorruptionException(path + " is missing");
+    }
+    return path;
+  }
+
+  private static void createDirectoryDurably(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectoryDurably(parent);
+      Files.createDirectories(directory);
+      new LocalFileSystem(parent, false).syncDirectory();
+    }
+  }
+
+  private static void deleteRecursively(Path directory) throws IOException {
+    if (Files.exists(directory)) {
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package dev.tiller.storage.checkpoint;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.StorageException;
+
+/**
+ * An ordered key-value store for rows that outlive the write-ahead log.
+ *
+ * <p>Methods are thread-safe and block, so event loops must not call them. They throw {@link
+ * CorruptionException} for damaged data and {@link StorageException} for any other failure. A crash
+ * leaves a prefix of the written batches that includes every flushed batch.
+ */
+public interface CheckpointStore extends CheckpointReader, AutoCloseable {
+  /** Applies a batch atomically. It is visible at once and durable after {@link #flush}. */
+  void write(CheckpointBatch batch);
+
+  /** Makes every batch written before this call durable. */
+  void flush();
+
+  /** Opens a view of the batches written before this call. */
+  CheckpointSnapshot openSnapshot();
+
+  /** Returns the approximate size of the rows in a range. */
+  long estimateRangeBytes(ByteString startKey, ByteString endKey);
+
+  /**
+   * Frees the disk space of deleted rows in a range, in time proportional to the range's size. The
+   * store also does this in the background wherever deletions are dense.
+   */
+  void reclaimSpace(ByteString startKey, ByteString endKey);
+
+  /** Returns the space available to this process on the store's volume. */
+  long getFreeDiskBytes();
+
+  /** Waits for running calls and closes open snapshots. Unflushed batches may be lost. */
+  @Override
+  void close();
+}

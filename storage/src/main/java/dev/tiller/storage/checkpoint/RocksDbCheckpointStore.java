@@ -1,0 +1,327 @@
+package dev.tiller.storage.checkpoint;
+
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.StorageException;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Range;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * A {@link CheckpointStore} in one RocksDB column family, with RocksDB's own log disabled. A batch
+ * never spans memtables and memtables become durable in order, so a crash leaves a prefix.
+ */
+public final class RocksDbCheckpointStore implements CheckpointStore {
+  @FunctionalInterface
+  private interface NativeQuery<T> {
+    T call() throws RocksDBException;
+  }
+
+  @FunctionalInterface
+  private interface NativeUpdate {
+    void run() throws RocksDBException;
+  }
+
+  private final Path directory;
+  private final RocksDbOptions options;
+  private final RocksDB database;
+  private final MeterRegistry registry;
+  private final Meter writtenBytes;
+  private final Set<RocksDbSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
+
+  /** Shared by native calls and exclusive for {@link #close}: use after free crashes the JVM. */
+  private final ReadWriteLock lifecycleLock = new ReentrantReadWriteLock();
+
+  private boolean closed;
+
+  private RocksDbCheckpointStore(
+      Path directory, RocksDbOptions options, RocksDB database, MeterRegistry registry) {
+    this.directory = directory;
+    this.options = options;
+    this.database = database;
+    this.registry = registry;
+    this.writtenBytes =
+        FunctionCounter.builder(
+                "tiller.checkpoint.bytes", this, RocksDbCheckpointStore::getWrittenBytes)
+            .register(registry);
+  }
+
+  /** Creates an empty store in {@code directory}, whose parent must exist. */
+  public static void create(Path directory) {
+    try (RocksDbOptions options = new RocksDbOptions(RocksDbSettings.DEFAULTS)) {
+      options.getOptions().setCreateIfMissing(true).setErrorIfExists(true);
+      RocksDB.open(options.getOptions(), directory.toString()).closeE();
+    } catch (RocksDBException e) {
+      throw translateException("cannot create checkpoint store " + directory, e);
+    }
+  }
+
+  /** Opens a store made by {@link #create}. A missing file is a {@link CorruptionException}. */
+  public static RocksDbCheckpointStore open(
+      Path directory, RocksDbSettings settings, MeterRegistry registry) {
+    RocksDbOptions options = new RocksDbOptions(settings);
+    try {
+      RocksDB database = RocksDB.open(options.getOptions(), directory.toString());
+      return new RocksDbCheckpointStore(directory, options, database, registry);
+    } catch (RocksDBException e) {
+      options.close();
+      throw translateException("cannot open checkpoint store " + directory, e);
+    }
+  }
+
+  @Override
+  public void write(CheckpointBatch batch) {
+    runUpdate(
+        "write",
+        () -> {
+          try (WriteBatch nativeBatch = new WriteBatch();
+              WriteOptions writeOptions = new WriteOptions()) {
+            for (CheckpointBatch.Operation operation : batch.getOperations()) {
+              addOperation(nativeBatch, operation);
+            }
+            writeOptions.setDisableWAL(true).setMemtableInsertHintPerBatch(true);
+            database.write(writeOptions, nativeBatch);
+          }
+        });
+  }
+
+  private static void addOperation(WriteBatch nativeBatch, CheckpointBatch.Operation operation)
+      throws RocksDBException {
+    if (operation instanceof CheckpointBatch.Put put) {
+      nativeBatch.put(put.key().toByteArray(), put.value().toByteArray());
+    } else if (operation instanceof CheckpointBatch.Delete delete) {
+      nativeBatch.delete(delete.key().toByteArray());
+    } else if (operation instanceof CheckpointBatch.DeleteRange range) {
+      nativeBatch.deleteRange(range.startKey().toByteArray(), range.endKey().toByteArray());
+    }
+  }
+
+  @Override
+  public void flush() {
+    runUpdate(
+        "flush",
+        () -> {
+          try (FlushOptions flushOptions = new FlushOptions()) {
+            database.flush(flushOptions.setWaitForFlush(true).setAllowWriteStall(true));
+          }
+        });
+  }
+
+  @Override
+  public List<@Nullable ByteString> multiGet(List<ByteString> keys) {
+    return runQuery("read", () -> readValues(null, keys));
+  }
+
+  @Override
+  public ScanResult scan(ByteString startKey, ByteString endKey, int maxRows, long maxBytes) {
+    return runQuery("scan", () -> readRange(null, startKey, endKey, maxRows, maxBytes));
+  }
+
+  /** Reads keys singly, because the Java binding's list multi-get reports an error as null. */
+  private List<@Nullable ByteString> readValues(@Nullable Snapshot snapshot, List<ByteString> keys)
+      throws RocksDBException {
+    try (ReadOptions readOptions = new ReadOptions()) {
+      readOptions.setSnapshot(snapshot);
+      List<@Nullable ByteString> values = new ArrayList<>(keys.size());
+      for (ByteString key : keys) {
+        byte[] value = database.get(readOptions, key.toByteArray());
+        values.add(value == null ? null : unsafeWrap(value));
+      }
+      return values;
+    }
+  }
+
+  private ScanResult readRange(
+      @Nullable Snapshot snapshot,
+      ByteString startKey,
+      ByteString endKey,
+      int maxRows,
+      long maxBytes)
+      throws RocksDBException {
+    try (Slice upperBound = new Slice(endKey.toByteArray());
+        ReadOptions readOptions = new ReadOptions();
+        RocksIterator iterator =
+            database.newIterator(
+                readOptions.setSnapshot(snapshot).setIterateUpperBound(upperBound))) {
+      List<KeyValue> rows = new ArrayList<>();
+      long sizeBytes = 0;
+      for (iterator.seek(startKey.toByteArray()); iterator.isValid(); iterator.next()) {
+        KeyValue row = new KeyValue(unsafeWrap(iterator.key()), unsafeWrap(iterator.value()));
+        rows.add(row);
+        sizeBytes += row.key().size() + row.value().size();
+        if (rows.size() >= maxRows || sizeBytes >= maxBytes) {
+          return new ScanResult(rows, true);
+        }
+      }
+      iterator.status();
+      return new ScanResult(rows, false);
+    }
+  }
+
+  @Override
+  public CheckpointSnapshot openSnapshot() {
+    return runQuery(
+        "snapshot",
+        () -> {
+          RocksDbSnapshot snapshot = new RocksDbSnapshot(database.getSnapshot());
+          openSnapshots.add(snapshot);
+          return snapshot;
+        });
+  }
+
+  @Override
+  public long estimateRangeBytes(ByteString startKey, ByteString endKey) {
+    return runQuery(
+        "size estimate",
+        () -> {
+          try (Slice start = new Slice(startKey.toByteArray());
+              Slice end = new Slice(endKey.toByteArray())) {
+            return database
+                .getApproximateSizes(
+                    List.of(new Range(start, end)),
+                    SizeApproximationFlag.INCLUDE_FILES,
+                    SizeApproximationFlag.INCLUDE_BLOB_FILES,
+                    SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+          }
+        });
+  }
+
+  @Override
+  public void reclaimSpace(ByteString startKey, ByteString endKey) {
+    runUpdate(
+        "compaction",
+        () -> {
+          try (CompactRangeOptions compaction = new CompactRangeOptions()) {
+            database.compactRange(
+                database.getDefaultColumnFamily(),
+                startKey.toByteArray(),
+                endKey.toByteArray(),
+                compaction.setExclusiveManualCompaction(false));
+          }
+        });
+  }
+
+  @Override
+  public long getFreeDiskBytes() {
+    return directory.toFile().getUsableSpace();
+  }
+
+  private double getWrittenBytes() {
+    return runQuery("statistics query", options::getWrittenBytes).doubleValue();
+  }
+
+  @Override
+  public void close() {
+    lifecycleLock.writeLock().lock();
+    try {
+      if (!closed) {
+        closed = true;
+        registry.remove(writtenBytes);
+        List.copyOf(openSnapshots).forEach(RocksDbSnapshot::close);
+        database.close();
+        options.close();
+      }
+    } finally {
+      lifecycleLock.writeLock().unlock();
+    }
+  }
+
+  private void runUpdate(String operationName, NativeUpdate update) {
+    runQuery(
+        operationName,
+        () -> {
+          update.run();
+          return true;
+        });
+  }
+
+  private <T> T runQuery(String operationName, NativeQuery<T> query) {
+    lifecycleLock.readLock().lock();
+    try {
+      if (closed) {
+        throw new StorageException("checkpoint store " + directory + " is closed");
+      }
+      return query.call();
+    } catch (RocksDBException e) {
+      throw translateException(operationName + " failed in checkpoint store " + directory, e);
+    } finally {
+      lifecycleLock.readLock().unlock();
+    }
+  }
+
+  private static StorageException translateException(String message, RocksDBException cause) {
+    // The Java binding has no status subcode for a missing file, so only the text identifies it.
+    String reason = String.valueOf(cause.getMessage());
+    Status status = cause.getStatus();
+    boolean corrupt =
+        (status != null && status.getCode() == Status.Code.Corruption)
+            || reason.contains("No such file or directory")
+            || reason.contains("does not exist");
+    return corrupt ? new CorruptionException(message, cause) : new StorageException(message, cause);
+  }
+
+  /** Its monitor excludes release during a read, and is acquired after {@code lifecycleLock}. */
+  private final class RocksDbSnapshot implements CheckpointSnapshot {
+    private final Snapshot snapshot;
+
+    RocksDbSnapshot(Snapshot snapshot) {
+      this.snapshot = snapshot;
+    }
+
+    @Override
+    public List<@Nullable ByteString> multiGet(List<ByteString> keys) {
+      return runQuery("snapshot read", () -> queryIfOpen(() -> readValues(snapshot, keys)));
+    }
+
+    @Override
+    public ScanResult scan(ByteString startKey, ByteString endKey, int maxRows, long maxBytes) {
+      return runQuery(
+          "snapshot scan",
+          () -> queryIfOpen(() -> readRange(snapshot, startKey, endKey, maxRows, maxBytes)));
+    }
+
+    private synchronized <T> T queryIfOpen(NativeQuery<T> query) throws RocksDBException {
+      if (!openSnapshots.contains(this)) {
+        throw new StorageException("snapshot of checkpoint store " + directory + " is closed");
+      }
+      return query.call();
+    }
+
+    @Override
+    public void close() {
+      lifecycleLock.readLock().lock();
+      try {
+        synchronized (this) {
+          if (openSnapshots.remove(this)) {
+            database.releaseSnapshot(snapshot);
+          }
+        }
+      } finally {
+        lifecycleLock.readLock().unlock();
+      }
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package dev.tiller.storage.checkpoint;
+
+import java.util.EnumSet;
+import java.util.List;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Filter;
+import org.rocksdb.HistogramType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.Statistics;
+import org.rocksdb.TablePropertiesCollectorFactory;
+import org.rocksdb.TickerType;
+
+/** Owns the native objects that configure one RocksDB instance, and must outlive it. */
+final class RocksDbOptions implements AutoCloseable {
+  private static final int MEMTABLE_COUNT = 3;
+  private static final int CACHE_SHARD_BITS = 3;
+  private static final double CACHE_METADATA_FRACTION = 0.8;
+  private static final double BLOOM_BITS_PER_KEY = 10;
+  private static final int LEVEL0_COMPACTION_FILE_COUNT = 8;
+  private static final int TOMBSTONE_WINDOW_ROW_COUNT = 32_768;
+  private static final double TOMBSTONE_FRACTION = 0.5;
+  private static final double BLOB_GARBAGE_FRACTION = 0.5;
+  private static final int MAX_OPEN_FILE_COUNT = 4096;
+  private static final long MIB = 1 << 20;
+
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private final Statistics statistics = new Statistics(EnumSet.allOf(HistogramType.class));
+  private final Filter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
+  private final TablePropertiesCollectorFactory tombstoneCollector =
+      TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
+          TOMBSTONE_WINDOW_ROW_COUNT,
+          (long) (TOMBSTONE_WINDOW_ROW_COUNT * TOMBSTONE_FRACTION),
+          TOMBSTONE_FRACTION);
+  private final Cache cache;
+  private final Options options = new Options();
+
+  RocksDbOptions(RocksDbSettings settings) {
+    cache = new LRUCache(settings.cacheBytes(), CACHE_SHARD_BITS, false, CACHE_METADATA_FRACTION);
+    options
+        .setStatistics(statistics)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setMaxLogFileSize(MIB)
+        .setKeepLogFileNum(2)
+        .setMaxOpenFiles(MAX_OPEN_FILE_COUNT)
+        .setMaxBackgroundJobs(settings.backgroundJobCount())
+        .setAvoidFlushDuringShutdown(true)
+        .setAllowFAllocate(false)
+        // Incremental writeback keeps a table's final sync from delaying the log's flushes.
+        .setBytesPerSync(MIB)
+        .setWriteBufferSize(settings.memtableBytes())
+        .setMaxWriteBufferNumber(MEMTABLE_COUNT)
+        .setCompressionType(CompressionType.NO_COMPRESSION)
+        .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILE_COUNT)
+        .setLevel0SlowdownWritesTrigger(5 * LEVEL0_COMPACTION_FILE_COUNT)
+        .setLevel0StopWritesTrigger(8 * LEVEL0_COMPACTION_FILE_COUNT)
+        .setMaxBytesForLevelBase(LEVEL0_COMPACTION_FILE_COUNT * settings.memtableBytes())
+        .setEnableBlobFiles(true)
+        .setMinBlobSize(settings.minBlobBytes())
+        .setBlobFileSize(settings.memtableBytes())
+        .setEnableBlobGarbageCollection(true)
+        .setBlobGarbageCollectionForceThreshold(BLOB_GARBAGE_FRACTION)
+        .setTableFormatConfig(
+            new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setFilterPolicy(filter)
+                .setCacheIndexAndFilterBlocks(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                .setPinL0FilterAndIndexBlocksInCache(true));
+    options.setTablePropertiesCollectorFactory(List.of(tombstoneCollector));
+  }
+
+  Options getOptions() {
+    return options;
+  }
+
+  /** Returns the bytes that flushes and compactions have written to table and blob files. */
+  long getWrittenBytes() {
+    return statistics.getTickerCount(TickerType.FLUSH_WRITE_BYTES)
+        + statistics.getTickerCount(TickerType.COMPACT_WRITE_BYTES);
+  }
+
+  @Override
+  public void close() {
+    options.close();
+    cache.close();
+    tombstoneCollector.close();
+    filter.close();
+    statistics.close();
+  }
+}

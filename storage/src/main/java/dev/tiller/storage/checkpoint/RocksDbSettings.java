@@ -1,0 +1,24 @@
+package dev.tiller.storage.checkpoint;
+
+/**
+ * Resource limits of a {@link RocksDbCheckpointStore}. Its native memory is at most {@code
+ * cacheBytes} plus three memtables, plus a few MiB for each background job.
+ *
+ * @param cacheBytes the capacity of the cache of data, index and filter blocks
+ * @param memtableBytes the size at which a memtable is flushed
+ * @param minBlobBytes the size from which values are stored in blob files, outside compaction
+ * @param backgroundJobCount the number of concurrent flushes and compactions
+ */
+public record RocksDbSettings(
+    long cacheBytes, long memtableBytes, int minBlobBytes, int backgroundJobCount) {
+  public static final RocksDbSettings DEFAULTS =
+      new RocksDbSettings(128L << 20, 64L << 20, 1024, 4);
+
+  public RocksDbSettings {
+    if (cacheBytes <= 0 || memtableBytes <= 0 || minBlobBytes <= 0 || backgroundJobCount <= 0) {
+      throw new IllegalArgumentException(
+          "cacheBytes=%d, memtableBytes=%d, minBlobBytes=%d, backgroundJobCount=%d must be positive"
+              .formatted(cacheBytes, memtableBytes, minBlobBytes, backgroundJobCount));
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package dev.tiller.storage.file;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** The files of one directory. Methods block and may be called from any thread. */
+public interface FileSystem {
+  /** Returns the file names in ascending order. */
+  List<String> listFiles() throws IOException;
+
+  /** Opens a file, creating it if absent. Creation is durable after {@link #syncDirectory}. */
+  BlockFile openFile(String name) throws IOException;
+
+  /** Deletes a file if it exists. Deletion is durable after {@link #syncDirectory}. */
+  void deleteFile(String name) throws IOException;
+
+  /** Makes all earlier creations and deletions durable. */
+  void syncDirectory() throws IOException;
+
+  /** Returns the content of a file written by {@link #replaceFile}. */
+  byte[] readFile(String name) throws IOException;
+
+  /** Creates or replaces a small file atomically and durably. */
+  void replaceFile(String name, byte[] content) throws IOException;
+
+  /** Allocates a zeroed buffer that meets the memory alignment that {@link BlockFile} requires. */
+  ByteBuffer allocateBuffer(int capacityBytes);
+}

@@ -1,0 +1,116 @@
+package dev.tiller.storage.wal;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** A cursor that decodes the log through one window of blocks. Not thread-safe. */
+final class RecordReader {
+  /** The result of {@link #readBatchHeader} for a header that does not verify. */
+  static final long INVALID_HEADER = -1;
+
+  private final SegmentFiles files;
+  private final Manifest manifest;
+  private final ByteBuffer window;
+  private final int readAheadBytes;
+  private final PositionedChecksum checksum = new PositionedChecksum();
+  private final byte[] intBytes = new byte[Integer.BYTES];
+  private final ByteBuffer intView = ByteBuffer.wrap(intBytes);
+  private long windowPosition;
+  private long position;
+
+  RecordReader(SegmentFiles files, ByteBuffer window, int readAheadBytes) {
+    this.files = files;
+    this.manifest = files.getManifest();
+    this.window = window.limit(0);
+    this.readAheadBytes = readAheadBytes;
+  }
+
+  /** Returns the position after the header or record that was read last. */
+  long getPosition() {
+    return position;
+  }
+
+  long readStamp(long sectorPosition) throws IOException {
+    return window.getLong(loadWindow(sectorPosition, WalFormat.STAMP_BYTES));
+  }
+
+  /** Returns the position after the batch's last record, or {@link #INVALID_HEADER}. */
+  long readBatchHeader(long batchPosition) throws IOException {
+    position = batchPosition;
+    int sizeBytes = readInt();
+    checksum.reset(batchPosition, sizeBytes);
+    long endPosition = batchPosition + sizeBytes;
+    boolean valid =
+        readInt() == checksum.getValue()
+            && endPosition > position
+            && endPosition <= manifest.getEndPosition();
+    return valid ? endPosition : INVALID_HEADER;
+  }
+
+  /** Returns a record's payload, or null if it fails its checksum or passes {@code endPosition}. */
+  @Nullable ByteString readRecord(long recordPosition, long endPosition) throws IOException {
+    position = recordPosition;
+    if (getPositionAfter(Integer.BYTES) > endPosition) {
+      return null;
+    }
+    int sizeBytes = readInt();
+    if (sizeBytes < 0
+        || sizeBytes > WalFormat.MAX_RECORD_BYTES
+        || getPositionAfter(sizeBytes + Integer.BYTES) > endPosition) {
+      return null;
+    }
+    byte[] payload = new byte[sizeBytes];
+    readBytes(payload);
+    checksum.reset(recordPosition, sizeBytes);
+    checksum.update(payload, 0, sizeBytes);
+    return readInt() == checksum.getValue() ? UnsafeByteOperations.unsafeWrap(payload) : null;
+  }
+
+  /** Returns where the cursor would be after {@code dataBytes} and the stamps among them. */
+  private long getPositionAfter(int dataBytes) {
+    int sectorBytes = manifest.sectorBytes();
+    int dataBytesPerSector = sectorBytes - WalFormat.STAMP_BYTES;
+    long overflowBytes =
+        Math.max(0, position + dataBytes - WalFormat.alignUp(position, sectorBytes));
+    long stampCount = (overflowBytes + dataBytesPerSector - 1) / dataBytesPerSector;
+    return position + dataBytes + stampCount * WalFormat.STAMP_BYTES;
+  }
+
+  private int readInt() throws IOException {
+    readBytes(intBytes);
+    return intView.getInt(0);
+  }
+
+  private void readBytes(byte[] destination) throws IOException {
+    int sectorBytes = manifest.sectorBytes();
+    int copiedBytes = 0;
+    while (copiedBytes < destination.length) {
+      if ((position & (sectorBytes - 1)) == 0) {
+        position += WalFormat.STAMP_BYTES;
+      }
+      int remainingBytes = destination.length - copiedBytes;
+      int chunkBytes = Math.min(remainingBytes, sectorBytes - (int) (position & (sectorBytes - 1)));
+      window.get(loadWindow(position, remainingBytes), destination, copiedBytes, chunkBytes);
+      copiedBytes += chunkBytes;
+      position += chunkBytes;
+    }
+  }
+
+  /** Ensures that the window holds the block of {@code target}; returns the index of the target. */
+  private int loadWindow(long target, int expectedBytes) throws IOException {
+    if (target < windowPosition || target >= windowPosition + window.limit()) {
+      Segment segment = manifest.findSegment(target);
+      long endPosition =
+          Math.min(
+              WalFormat.alignUp(target + expectedBytes + readAheadBytes, manifest.blockBytes()),
+              segment.getEndPosition());
+      windowPosition = WalFormat.alignDown(target, manifest.blockBytes());
+      window.clear().limit((int) Math.min(window.capacity(), endPosition - windowPosition));
+      files.getFile(segment).read(window, windowPosition - segment.startPosition());
+    }
+    return (int) (target - windowPosition);
+  }
+}

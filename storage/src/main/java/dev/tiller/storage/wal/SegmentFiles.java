@@ -1,0 +1,158 @@
+package dev.tiller.storage.wal;
+
+import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.StorageException;
+import dev.tiller.storage.file.BlockFile;
+import dev.tiller.storage.file.FileSystem;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A log's manifest and open segment files. Any thread may read and write segments; one thread at a
+ * time may change the set of segments.
+ */
+final class SegmentFiles implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
+
+  private final FileSystem fileSystem;
+  private final Map<Long, BlockFile> filesById = new ConcurrentHashMap<>();
+  private volatile Manifest manifest;
+
+  private SegmentFiles(FileSystem fileSystem, Manifest manifest) {
+    this.fileSystem = fileSystem;
+    this.manifest = manifest;
+  }
+
+  /** Opens the segments that the manifest lists and deletes the others. */
+  static SegmentFiles open(FileSystem fileSystem, WalSettings settings) throws IOException {
+    // A killed process may have left a manifest that is visible but not yet durable.
+    fileSystem.syncDirectory();
+    List<String> fileNames = new ArrayList<>(fileSystem.listFiles());
+    boolean hasManifest = fileNames.contains(Manifest.FILE_NAME);
+    fileNames.removeIf(name -> !name.startsWith(Segment.FILE_PREFIX));
+    if (!hasManifest) {
+      if (!fileNames.isEmpty()) {
+        throw new CorruptionException("WAL has " + fileNames.size() + " segments but no manifest");
+      }
+      fileSystem.replaceFile(Manifest.FILE_NAME, Manifest.createEmpty(settings).encode());
+    }
+    SegmentFiles files = new SegmentFiles(fileSystem, readManifest(fileSystem, settings));
+    try {
+      files.openListedSegments(fileNames);
+    } catch (IOException | RuntimeException e) {
+      files.close();
+      throw e;
+    }
+    return files;
+  }
+
+  private static Manifest readManifest(FileSystem fileSystem, WalSettings settings)
+      throws IOException {
+    Manifest manifest = Manifest.decode(fileSystem.readFile(Manifest.FILE_NAME));
+    if (manifest.sectorBytes() != settings.sectorBytes()
+        || manifest.blockBytes() != settings.blockBytes()) {
+      throw new StorageException(
+          "WAL was created with sectorBytes=%d and blockBytes=%d, but is opened with %s"
+              .formatted(manifest.sectorBytes(), manifest.blockBytes(), settings));
+    }
+    return manifest;
+  }
+
+  private void openListedSegments(List<String> unlistedNames) throws IOException {
+    for (Segment segment : manifest.segments()) {
+      if (!unlistedNames.remove(segment.getFileName())) {
+        throw new CorruptionException("WAL file " + segment.getFileName() + " is missing");
+      }
+      long sizeBytes = openFile(segment).getSizeBytes();
+      if (sizeBytes < segment.sizeBytes()) {
+        throw new CorruptionException(
+            "WAL file %s has %d bytes, expected %d"
+                .formatted(segment.getFileName(), sizeBytes, segment.sizeBytes()));
+      }
+    }
+    for (String name : unlistedNames) {
+      fileSystem.deleteFile(name);
+    }
+  }
+
+  Manifest getManifest() {
+    return manifest;
+  }
+
+  /** Makes {@code newManifest} durable, and only then visible to writers. */
+  void commitManifest(Manifest newManifest) throws IOException {
+    fileSystem.replaceFile(Manifest.FILE_NAME, newManifest.encode());
+    manifest = newManifest;
+  }
+
+  BlockFile openFile(Segment segment) throws IOException {
+    BlockFile file = fileSystem.openFile(segment.getFileName());
+    filesById.put(segment.fileId(), file);
+    return file;
+  }
+
+  BlockFile getFile(Segment segment) throws IOException {
+    BlockFile file = filesById.get(segment.fileId());
+    if (file == null) {
+      throw new ClosedChannelException();
+    }
+    return file;
+  }
+
+  void deleteFile(Segment segment) throws IOException {
+    getFile(segment).close();
+    filesById.remove(segment.fileId());
+    fileSystem.deleteFile(segment.getFileName());
+  }
+
+  /** Overwrites part of a segment from the zeroed buffer {@code zeros}, without syncing. */
+  void writeZeros(Segment segment, long startPosition, long endPosition, ByteBuffer zeros)
+      throws IOException {
+    for (long position = startPosition; position < endPosition; position += zeros.capacity()) {
+      zeros.clear().limit((int) Math.min(zeros.capacity(), endPosition - position));
+      getFile(segment).write(zeros, position - segment.startPosition());
+    }
+  }
+
+  /**
+   * Writes a batch and returns the file that remains to be synced. Each filled segment is synced
+   * before the next is written, so recovery finds a torn batch's header before its continuation.
+   */
+  BlockFile writeBatch(Batch batch) throws IOException {
+    long position = batch.startPosition();
+    Segment segment = manifest.findSegment(position);
+    for (ByteBuffer buffer : batch.buffers()) {
+      int offset = 0;
+      while (offset < buffer.limit()) {
+        if (position == segment.getEndPosition()) {
+          getFile(segment).sync();
+          segment = manifest.findSegment(position);
+        }
+        int length = (int) Math.min(buffer.limit() - offset, segment.getEndPosition() - position);
+        getFile(segment).write(buffer.slice(offset, length), position - segment.startPosition());
+        offset += length;
+        position += length;
+      }
+    }
+    return getFile(segment);
+  }
+
+  @Override
+  public void close() {
+    for (Map.Entry<Long, BlockFile> entry : filesById.entrySet()) {
+      try {
+        entry.getValue().close();
+      } catch (IOException e) {
+        LOG.warn("Cannot close WAL segment {}", entry.getKey(), e);
+      }
+    }
+    filesById.clear();
+  }
+}

@@ -1,0 +1,28 @@
+package dev.tiller.storage.wal;
+
+/**
+ * Constants of the on-disk format, which {@code docs/storage.md} specifies.
+ *
+ * <pre>
+ * sector = stamp:int64 data                   stamp is the position of the sector's batch
+ * batch  = size:int32 checksum:int32 record+  in the data of consecutive sectors, padded to a block
+ * record = size:int32 payload checksum:int32
+ * </pre>
+ */
+final class WalFormat {
+  static final int VERSION = 1;
+  static final int STAMP_BYTES = Long.BYTES;
+  static final int BATCH_HEADER_BYTES = 2 * Integer.BYTES;
+  static final int MAX_RECORD_BYTES = 256 << 20;
+  static final int MAX_BATCH_BYTES = 1 << 30;
+
+  private WalFormat() {}
+
+  static long alignDown(long position, int unitBytes) {
+    return position - position % unitBytes;
+  }
+
+  static long alignUp(long position, int unitBytes) {
+    return alignDown(position + unitBytes - 1, unitBytes);
+  }
+}

@@ -1,0 +1,163 @@
+package dev.tiller.storage.wal;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.file.FileSystem;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replays a log and classifies the first batch that does not verify.
+ *
+ * <p>A batch is written only after its predecessor is durable, and a sector is written atomically.
+ * The batch is therefore torn only if one of its sectors lacks its stamp and no later batch exists.
+ * Every other mismatch is corruption, even in the last batch.
+ */
+final class WalRecovery {
+  /**
+   * The recovered extent of a log.
+   *
+   * @param replayCandidates the first batch position at or after the end of each filled segment
+   */
+  record Result(long endPosition, List<Long> replayCandidates) {}
+
+  private record DecodedRecord(long position, ByteString payload) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(WalRecovery.class);
+
+  /** Direct reads have no kernel read-ahead, so replay issues larger requests than the writer. */
+  private static final int WINDOW_BUFFER_COUNT = 4;
+
+  private final WalSettings settings;
+  private final FileSystem fileSystem;
+  private final SegmentFiles files;
+  private final Manifest manifest;
+  private final RecordReader reader;
+
+  WalRecovery(WalSettings settings, FileSystem fileSystem, SegmentFiles files) {
+    this.settings = settings;
+    this.fileSystem = fileSystem;
+    this.files = files;
+    this.manifest = files.getManifest();
+    int windowBytes = WINDOW_BUFFER_COUNT * settings.bufferBytes();
+    this.reader = new RecordReader(files, fileSystem.allocateBuffer(windowBytes), windowBytes);
+  }
+
+  /** Passes the records of every complete batch to {@code handler} and erases a torn batch. */
+  Result replay(RecordHandler handler) throws IOException {
+    // A killed process may have left a complete batch that is readable but not yet durable.
+    for (Segment segment : manifest.segments()) {
+      files.getFile(segment).sync();
+    }
+    List<Long> replayCandidates = new ArrayList<>();
+    long position = manifest.replayPosition();
+    while (position < manifest.getEndPosition()) {
+      long recordsEnd = reader.readBatchHeader(position);
+      boolean hasHeader = recordsEnd != RecordReader.INVALID_HEADER;
+      if (hasHeader != (reader.readStamp(position) == position)) {
+        throw createCorruption(position, "has a damaged header");
+      }
+      if (!hasHeader) {
+        eraseTail(position, position + settings.blockBytes());
+        break;
+      }
+      long nextPosition = WalFormat.alignUp(recordsEnd, settings.blockBytes());
+      if (!replayBatch(recordsEnd, handler)) {
+        requireUnwrittenSector(position, recordsEnd);
+        eraseTail(position, nextPosition);
+        break;
+      }
+      if (manifest.fillsSegment(position, nextPosition)) {
+        replayCandidates.add(nextPosition);
+      }
+      position = nextPosition;
+    }
+    return new Result(position, replayCandidates);
+  }
+
+  private boolean replayBatch(long recordsEnd, RecordHandler handler) throws IOException {
+    List<DecodedRecord> records = new ArrayList<>();
+    while (reader.getPosition() < recordsEnd) {
+      long position = reader.getPosition();
+      ByteString payload = reader.readRecord(position, recordsEnd);
+      if (payload == null) {
+        return false;
+      }
+      records.add(new DecodedRecord(position, payload));
+    }
+    records.forEach(record -> handler.onRecord(record.position(), record.payload()));
+    return true;
+  }
+
+  private void requireUnwrittenSector(long batchPosition, long recordsEnd) throws IOException {
+    for (long sector = batchPosition; sector < recordsEnd; sector += settings.sectorBytes()) {
+      if (reader.readStamp(sector) != batchPosition) {
+        return;
+      }
+    }
+    throw createCorruption(batchPosition, "was completely written but fails its checksum");
+  }
+
+  /**
+   * Verifies that no batch follows {@code batchPosition} and erases the sectors stamped with it.
+   * The next batch gets the same stamp, so leftovers would make a second tear look like corruption.
+   */
+  private void eraseTail(long batchPosition, long knownEndPosition) throws IOException {
+    long scanEnd = manifest.findSegment(knownEndPosition - 1).getEndPosition();
+    long tornEnd = batchPosition;
+    for (long sector = batchPosition; sector < scanEnd; sector += settings.sectorBytes()) {
+      long stamp = reader.readStamp(sector);
+      requireNoLaterBatch(batchPosition, sector, stamp);
+      if (stamp == batchPosition) {
+        tornEnd = WalFormat.alignUp(sector + 1, settings.blockBytes());
+      }
+    }
+    RecordReader blockReader =
+        new RecordReader(files, fileSystem.allocateBuffer(settings.blockBytes()), 0);
+    for (Segment segment : manifest.segments()) {
+      long sector = segment.startPosition();
+      if (sector >= scanEnd) {
+        long stamp = blockReader.readStamp(sector);
+        requireNoLaterBatch(batchPosition, sector, stamp);
+        if (stamp == batchPosition) {
+          throw createCorruption(batchPosition, "has no header but continues at " + sector);
+        }
+      }
+    }
+    if (tornEnd > batchPosition) {
+      LOG.info("Discarding a torn WAL batch at positions {} to {}", batchPosition, tornEnd);
+      eraseRange(batchPosition, tornEnd);
+    }
+  }
+
+  private void requireNoLaterBatch(long batchPosition, long sector, long stamp) {
+    if (stamp > batchPosition && stamp <= sector && stamp % settings.blockBytes() == 0) {
+      throw createCorruption(batchPosition, "is damaged and precedes the batch at " + stamp);
+    }
+  }
+
+  /** Erases the last segment first, so that after a crash the header still gives the extent. */
+  private void eraseRange(long startPosition, long endPosition) throws IOException {
+    ByteBuffer zeros = fileSystem.allocateBuffer(settings.bufferBytes());
+    long partEnd = endPosition;
+    while (partEnd > startPosition) {
+      Segment segment = manifest.findSegment(partEnd - 1);
+      long partStart = Math.max(startPosition, segment.startPosition());
+      files.writeZeros(segment, partStart, partEnd, zeros);
+      files.getFile(segment).sync();
+      partEnd = partStart;
+    }
+  }
+
+  private CorruptionException createCorruption(long batchPosition, String reason) {
+    Segment segment = manifest.findSegment(batchPosition);
+    long offset = batchPosition - segment.startPosition();
+    return new CorruptionException(
+        "WAL batch at position %d (%s, offset %d) %s"
+            .formatted(batchPosition, segment.getFileName(), offset, reason));
+  }
+}

@@ -1,0 +1,11 @@
+package dev.tiller.storage.wal;
+
+/**
+ * The space that a write-ahead log occupies.
+ *
+ * @param retainedBytes the bytes from the released position to the append position
+ * @param allocatedBytes the total size of the segment files
+ * @param allocationFailed whether the log could not grow, usually because the disk is full; the
+ *     host should release records at once, because exhausting the existing segments is fatal
+ */
+public record WalUsage(long retainedBytes, long allocatedBytes, boolean allocationFailed) {}

@@ -1,0 +1,317 @@
+package dev.tiller.storage.wal;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.StorageException;
+import dev.tiller.storage.file.BlockFile;
+import io.micrometer.core.instrument.Counter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A log of opaque records shared by all event loops of a broker, with group commit: one batch is
+ * written and synced while the next fills.
+ *
+ * <p>Positions are positive and increase. A crash keeps a prefix of the records that includes every
+ * durable one. Thread-safe. Only {@link #open}, {@link #read}, {@link #readAll} and {@link #close}
+ * block.
+ */
+public final class WriteAheadLog implements AutoCloseable {
+  /** The largest payload of one record, independent of the segment and buffer sizes. */
+  public static final int MAX_RECORD_BYTES = WalFormat.MAX_RECORD_BYTES;
+
+  private static final int READ_AHEAD_BLOCK_COUNT = 16;
+
+  private final WalSettings settings;
+  private final WalEnvironment environment;
+  private final SegmentFiles files;
+  private final SegmentAllocator allocator;
+  private final Counter writtenBytes;
+  private final Counter flushCount;
+
+  /** Holds at most one buffer for each thread that has read concurrently. */
+  private final Queue<ByteBuffer> readBuffers = new ConcurrentLinkedQueue<>();
+
+  /** Guards all following fields; the volatile ones may be read without it. */
+  private final Object lock = new Object();
+
+  private final BatchEncoder encoder;
+  private final List<WalAppender> appenders = new ArrayList<>();
+  private boolean flushScheduled;
+  private volatile boolean stopped;
+  private volatile long appendPosition;
+  private volatile long durablePosition;
+
+  private WriteAheadLog(
+      WalSettings settings,
+      WalEnvironment environment,
+      SegmentFiles files,
+      WalRecovery.Result recovered) {
+    this.settings = settings;
+    this.environment = environment;
+    this.files = files;
+    this.allocator = new SegmentAllocator(settings, environment, files, recovered, this::onFailure);
+    this.writtenBytes = environment.meterRegistry().counter("tiller.wal.bytes");
+    this.flushCount = environment.meterRegistry().counter("tiller.wal.flushes");
+    this.encoder = new BatchEncoder(settings, environment.fileSystem(), recovered.endPosition());
+    this.appendPosition = recovered.endPosition();
+    this.durablePosition = recovered.endPosition();
+  }
+
+  /**
+   * Opens or creates a log and passes its records, all durable, to {@code replayHandler}. Replay
+   * includes every unreleased record and may start with released ones.
+   *
+   * @throws CorruptionException if durable data is damaged or missing; the records replayed so far
+   *     are then an incomplete history
+   */
+  public static WriteAheadLog open(
+      WalSettings settings, WalEnvironment environment, RecordHandler replayHandler) {
+    try {
+      SegmentFiles files = SegmentFiles.open(environment.fileSystem(), settings);
+      try {
+        WalRecovery.Result recovered =
+            new WalRecovery(settings, environment.fileSystem(), files).replay(replayHandler);
+        WriteAheadLog log = new WriteAheadLog(settings, environment, files, recovered);
+        log.allocator.scheduleTask();
+        return log;
+      } catch (IOException | RuntimeException e) {
+        files.close();
+        throw e;
+      }
+    } catch (IOException e) {
+      throw new StorageException("cannot open the WAL", e);
+    }
+  }
+
+  /**
+   * Creates an appender that lasts as long as the log. {@code onDurable} runs on {@code executor}
+   * with the durable position, after each flush that held records of this appender or completed
+   * during back-pressure.
+   */
+  public WalAppender newAppender(Executor executor, LongConsumer onDurable) {
+    WalAppender appender = new WalAppender(this, executor, onDurable);
+    synchronized (lock) {
+      appenders.add(appender);
+    }
+    return appender;
+  }
+
+  /** Returns whether callers must stop admitting new work. Appends are accepted regardless. */
+  public boolean isBackPressured() {
+    return appendPosition - durablePosition >= settings.maxPendingBytes();
+  }
+
+  /** Returns a position greater than every earlier record's and at most every later record's. */
+  public long getAppendPosition() {
+    return appendPosition;
+  }
+
+  /** Returns the position before which every record is durable. */
+  public long getDurablePosition() {
+    return durablePosition;
+  }
+
+  /** Returns the position before which records are unavailable, or zero if there are none. */
+  public long getReleasedPosition() {
+    return allocator.getReleasedPosition();
+  }
+
+  public WalUsage getUsage() {
+    Manifest manifest = files.getManifest();
+    long startPosition = Math.max(allocator.getReleasedPosition(), manifest.replayPosition());
+    return new WalUsage(
+        appendPosition - startPosition,
+        manifest.getAllocatedBytes(),
+        allocator.hasAllocationFailed());
+  }
+
+  /** Allows the space of all records before {@code position} to be reused. */
+  public void release(long position) {
+    if (position > appendPosition) {
+      throw new IllegalArgumentException(
+          "release position " + position + " exceeds append position " + appendPosition);
+    }
+    if (!stopped) {
+      allocator.release(position);
+    }
+  }
+
+  /** Returns the payload of the durable record at {@code position}, or null if it was released. */
+  public @Nullable ByteString read(long position) {
+    List<ByteString> payloads = readAll(new long[] {position});
+    return payloads == null ? null : payloads.get(0);
+  }
+
+  /**
+   * Returns the payloads of durable records, or null if any was released. Neighbouring records
+   * share disk reads.
+   *
+   * @throws CorruptionException if a record is damaged
+   */
+  public @Nullable List<ByteString> readAll(long[] ascendingPositions) {
+    if (ascendingPositions.length == 0) {
+      return List.of();
+    }
+    if (ascendingPositions[0] < getReleasedPosition()) {
+      return null;
+    }
+    try {
+      return readRecords(ascendingPositions);
+    } catch (StorageException e) {
+      // A concurrent release may have deleted or overwritten the segment during the read.
+      if (ascendingPositions[0] < getReleasedPosition()) {
+        return null;
+      }
+      throw e;
+    }
+  }
+
+  private List<ByteString> readRecords(long[] positions) {
+    long endPosition = durablePosition;
+    ByteBuffer pooled = readBuffers.poll();
+    ByteBuffer window =
+        pooled != null ? pooled : environment.fileSystem().allocateBuffer(settings.bufferBytes());
+    try {
+      RecordReader reader =
+          new RecordReader(files, window, READ_AHEAD_BLOCK_COUNT * settings.blockBytes());
+      List<ByteString> payloads = new ArrayList<>(positions.length);
+      for (long position : positions) {
+        if (position >= endPosition) {
+          throw new IllegalArgumentException(
+              "position " + position + " is not below durable position " + endPosition);
+        }
+        ByteString payload = reader.readRecord(position, endPosition);
+        if (payload == null) {
+          throw new CorruptionException("WAL record at position " + position + " is damaged");
+        }
+        payloads.add(payload);
+      }
+      return payloads;
+    } catch (IOException e) {
+      throw new StorageException("cannot read the WAL from position " + positions[0], e);
+    } finally {
+      readBuffers.add(window);
+    }
+  }
+
+  long appendRecord(WalAppender appender, int payloadBytes, BatchEncoder.PayloadWriter writer) {
+    if (payloadBytes > MAX_RECORD_BYTES) {
+      throw new IllegalArgumentException(
+          "payload of " + payloadBytes + " bytes exceeds the limit of " + MAX_RECORD_BYTES);
+    }
+    synchronized (lock) {
+      if (stopped) {
+        return appendPosition;
+      }
+      try {
+        appender.lastRecordPosition = encoder.appendRecord(payloadBytes, writer);
+      } catch (IOException | RuntimeException | OutOfMemoryError e) {
+        // The open batch now holds a partial record and must never reach the disk.
+        onFailure(new StorageException("cannot encode a WAL record", e));
+        return appendPosition;
+      }
+      appendPosition = encoder.getPosition();
+      if (!flushScheduled) {
+        flushScheduled = true;
+        environment.flushExecutor().execute(this::sealBatch);
+      }
+      return appender.lastRecordPosition;
+    }
+  }
+
+  private void sealBatch() {
+    Batch batch;
+    List<WalAppender> batchAppenders = new ArrayList<>();
+    synchronized (lock) {
+      if (stopped || encoder.isEmpty()) {
+        flushScheduled = false;
+        return;
+      }
+      batch = encoder.sealBatch();
+      appendPosition = batch.endPosition();
+      for (WalAppender appender : appenders) {
+        if (appender.lastRecordPosition >= batch.startPosition()) {
+          batchAppenders.add(appender);
+        }
+      }
+    }
+    Runnable write = () -> writeBatch(batch, batchAppenders);
+    if (allocator.reserveCapacity(batch.endPosition(), write)) {
+      write.run();
+    }
+  }
+
+  private void writeBatch(Batch batch, List<WalAppender> batchAppenders) {
+    if (stopped) {
+      return;
+    }
+    try {
+      BlockFile file = files.writeBatch(batch);
+      continueFlush(() -> syncBatch(file, batch, batchAppenders));
+    } catch (IOException | StorageException e) {
+      onFailure(new StorageException("WAL write failed at position " + batch.startPosition(), e));
+    }
+  }
+
+  private void syncBatch(BlockFile file, Batch batch, List<WalAppender> batchAppenders) {
+    try {
+      file.sync();
+    } catch (IOException e) {
+      // Retrying is unsafe: the kernel may have dropped the data and report success next time.
+      onFailure(new StorageException("WAL sync failed at position " + batch.startPosition(), e));
+      return;
+    }
+    List<WalAppender> recipients;
+    synchronized (lock) {
+      if (stopped) {
+        return;
+      }
+      recipients = isBackPressured() ? List.copyOf(appenders) : batchAppenders;
+      durablePosition = batch.endPosition();
+      encoder.recycleBuffers(batch);
+    }
+    writtenBytes.increment((double) batch.getSizeBytes());
+    flushCount.increment();
+    for (WalAppender appender : recipients) {
+      appender.notifyDurable(batch.endPosition());
+    }
+    allocator.onBatchDurable(batch);
+    environment.flushPacer().awaitNextFlush(batch.getSizeBytes());
+    continueFlush(this::sealBatch);
+  }
+
+  /** Each step is its own task, so that a shared executor interleaves other work between them. */
+  private void continueFlush(Runnable step) {
+    if (!stopped) {
+      environment.flushExecutor().execute(step);
+    }
+  }
+
+  private void onFailure(StorageException failure) {
+    synchronized (lock) {
+      if (stopped) {
+        return;
+      }
+      stopped = true;
+    }
+    environment.fatalErrorHandler().accept(failure);
+  }
+
+  /** Closes the files without flushing. Records appended afterwards never become durable. */
+  @Override
+  public void close() {
+    synchronized (lock) {
+      stopped = true;
+    }
+    allocator.close();
+    files.close();
+  }
+}
