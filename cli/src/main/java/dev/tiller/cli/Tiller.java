@@ -1,0 +1,57 @@
+package dev.tiller.cli;
+
+import java.io.PrintWriter;
+import java.util.Objects;
+import picocli.AutoComplete;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code tiller} command. */
+@Command(
+    name = "tiller",
+    description = "A replicated work queue in which every message takes effect exactly once.",
+    mixinStandardHelpOptions = true,
+    versionProvider = Tiller.VersionProvider.class,
+    scope = ScopeType.INHERIT,
+    usageHelpAutoWidth = true,
+    subcommands = {
+      CommandLine.HelpCommand.class,
+      AutoComplete.GenerateCompletion.class,
+    })
+public final class Tiller {
+  private Tiller() {}
+
+  /** Runs a command and exits with 0 on success, 1 on failure and 2 on invalid usage. */
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  /**
+   * Creates the parser. A failed command prints its message, with a trace if TILLER_DEBUG is set.
+   */
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new Tiller())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler(
+            (exception, command, parseResult) -> reportFailure(exception, command.getErr()));
+  }
+
+  private static int reportFailure(Exception exception, PrintWriter error) {
+    error.println(
+        "error: " + Objects.requireNonNullElse(exception.getMessage(), exception.toString()));
+    if (System.getenv("TILLER_DEBUG") != null) {
+      exception.printStackTrace(error);
+    }
+    error.flush();
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"tiller " + Tiller.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

@@ -1,0 +1,190 @@
+package dev.tiller.testsupport;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.shard.Row;
+import dev.tiller.shard.RowKey;
+import dev.tiller.shard.RowStore;
+import dev.tiller.shard.ScanResult;
+import dev.tiller.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * One leader's {@link RowStore} over a map of committed rows. To model a failover, call {@link
+ * #stop} and create another store over the same map. It rejects an insert of an existing row.
+ */
+public final class InMemoryRowStore implements RowStore {
+  private record Batch(List<Runnable> writes, List<Runnable> actions) {
+    Batch() {
+      this(new ArrayList<>(), new ArrayList<>());
+    }
+  }
+
+  private final EventLoop loop;
+  private final NavigableMap<RowKey, ByteString> committedRows;
+  private final Set<RowKey> writtenKeys;
+  private final Queue<Batch> sealedBatches = new ArrayDeque<>();
+  private Batch openBatch = new Batch();
+  private Runnable beforeSeal = () -> {};
+  private long committedBatch;
+  private boolean sealScheduled;
+  private boolean commitsPaused;
+  private boolean inlineReads;
+  private boolean overloaded;
+  private boolean diskFull;
+  private boolean stopped;
+
+  /** Creates a store that commits each batch to {@code committedRows} right after sealing it. */
+  public InMemoryRowStore(EventLoop loop, NavigableMap<RowKey, ByteString> committedRows) {
+    this.loop = loop;
+    this.committedRows = committedRows;
+    writtenKeys = new HashSet<>(committedRows.keySet());
+  }
+
+  /** Sets the service's {@code beforeSeal} method. */
+  public void setBeforeSeal(Runnable beforeSeal) {
+    this.beforeSeal = beforeSeal;
+  }
+
+  /** Chooses whether point reads complete inline or, by default, in a later task. */
+  public void setInlineReads(boolean inlineReads) {
+    this.inlineReads = inlineReads;
+  }
+
+  /** Holds sealed batches uncommitted, as a leader without a majority does, or releases them. */
+  public void setCommitsPaused(boolean paused) {
+    commitsPaused = paused;
+    runLater(this::commitBatches);
+  }
+
+  /** Ends leadership: uncommitted batches are lost and no further callback runs. */
+  public void stop() {
+    stopped = true;
+  }
+
+  @Override
+  public void insert(RowKey key, ByteString value) {
+    if (writtenKeys.contains(key)) {
+      throw new IllegalStateException("insert of the existing row " + key);
+    }
+    put(key, value);
+  }
+
+  @Override
+  public void put(RowKey key, ByteString value) {
+    writtenKeys.add(key);
+    useOpenBatch().writes().add(() -> committedRows.put(key, value));
+  }
+
+  @Override
+  public void delete(RowKey key) {
+    writtenKeys.remove(key);
+    useOpenBatch().writes().add(() -> committedRows.remove(key));
+  }
+
+  @Override
+  public void afterCommit(Runnable action) {
+    useOpenBatch().actions().add(action);
+  }
+
+  @Override
+  public long getOpenBatch() {
+    return committedBatch + sealedBatches.size() + 1;
+  }
+
+  @Override
+  public long getCommittedBatch() {
+    return committedBatch;
+  }
+
+  @Override
+  public void get(RowKey key, ReadCallback callback) {
+    ByteString value = committedRows.get(key);
+    if (inlineReads) {
+      callback.onRead(value);
+    } else {
+      runLater(() -> callback.onRead(value));
+    }
+  }
+
+  @Override
+  public void scan(
+      RowKey from, RowKey to, int maxRows, int maxBytes, Consumer<ScanResult> callback) {
+    List<Row> rows = new ArrayList<>();
+    RowKey nextKey = null;
+    long byteCount = 0;
+    for (Map.Entry<RowKey, ByteString> entry : committedRows.subMap(from, to).entrySet()) {
+      if (rows.size() >= maxRows || byteCount >= maxBytes) {
+        nextKey = entry.getKey();
+        break;
+      }
+      rows.add(new Row(entry.getKey(), entry.getValue()));
+      byteCount += entry.getValue().size();
+    }
+    ScanResult result = new ScanResult(rows, nextKey);
+    runLater(() -> callback.accept(result));
+  }
+
+  @Override
+  public boolean isOverloaded() {
+    return overloaded;
+  }
+
+  @Override
+  public boolean isDiskFull() {
+    return diskFull;
+  }
+
+  public void setOverloaded(boolean overloaded) {
+    this.overloaded = overloaded;
+  }
+
+  public void setDiskFull(boolean diskFull) {
+    this.diskFull = diskFull;
+  }
+
+  private Batch useOpenBatch() {
+    if (stopped) {
+      throw new IllegalStateException("the store was used after leadership ended");
+    }
+    if (!sealScheduled) {
+      sealScheduled = true;
+      runLater(this::sealBatch);
+    }
+    return openBatch;
+  }
+
+  private void sealBatch() {
+    beforeSeal.run();
+    sealScheduled = false;
+    sealedBatches.add(openBatch);
+    openBatch = new Batch();
+    runLater(this::commitBatches);
+  }
+
+  private void commitBatches() {
+    while (!commitsPaused && !stopped && !sealedBatches.isEmpty()) {
+      Batch batch = sealedBatches.remove();
+      committedBatch++;
+      batch.writes().forEach(Runnable::run);
+      batch.actions().forEach(this::runUnlessStopped);
+    }
+  }
+
+  private void runLater(Runnable task) {
+    loop.execute(() -> runUnlessStopped(task));
+  }
+
+  private void runUnlessStopped(Runnable task) {
+    if (!stopped) {
+      task.run();
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.tiller.testsupport;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tiller.protocol.ProtocolVersion;
+import dev.tiller.protocol.wire.Hello;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.RequestFrame;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.ResponseFrame;
+import dev.tiller.shard.Call;
+import dev.tiller.transport.Connection;
+import dev.tiller.transport.ConnectionHandler;
+import dev.tiller.transport.EventLoop;
+import dev.tiller.transport.Network;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The broker's side of a connection for tests: accepts any Hello and hands over each request. */
+public final class MockBroker implements ConnectionHandler {
+  private final Connection connection;
+  private final Consumer<Call> callHandler;
+  private final List<RecordingCall> calls = new ArrayList<>();
+  private @Nullable TestPrincipal principal;
+
+  private MockBroker(Connection connection, Consumer<Call> callHandler) {
+    this.connection = connection;
+    this.callHandler = callHandler;
+  }
+
+  /**
+   * Passes every request that arrives at {@code address}, pings included, to {@code callHandler}.
+   */
+  public static Network.Listener listen(
+      Network network, EventLoop loop, String address, Consumer<Call> callHandler) {
+    return network.listen(
+        address, List.of(loop), connection -> new MockBroker(connection, callHandler));
+  }
+
+  @Override
+  public void onFrame(ByteString frame) {
+    try {
+      if (principal == null) {
+        principal =
+            Hello.parseFrom(frame).getFromBroker() ? TestPrincipal.BROKER : TestPrincipal.ADMIN;
+        connection.send(ResponseFrame.newBuilder().setVersion(ProtocolVersion.MAX).build());
+        return;
+      }
+      for (Request request : RequestFrame.parseFrom(frame).getRequestsList()) {
+        RecordingCall call = new RecordingCall(request, principal, this::sendResponse);
+        calls.add(call);
+        callHandler.accept(call);
+      }
+    } catch (InvalidProtocolBufferException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  @Override
+  public void onClosed(String reason) {
+    calls.forEach(RecordingCall::disconnect);
+  }
+
+  private void sendResponse(Response response) {
+    connection.send(ResponseFrame.newBuilder().addResponses(response).build());
+  }
+}

@@ -1,0 +1,61 @@
+package dev.tiller.transport.netty;
+
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tiller.transport.Connection;
+import dev.tiller.transport.ConnectionHandler;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a byte stream into length-prefixed frames. Unlike Netty's cumulating decoders, it copies
+ * each byte once, straight into the array that becomes the frame.
+ */
+final class FrameDecoder {
+  /** A larger frame's array grows as its bytes arrive, so a length alone reserves little memory. */
+  private static final int MAX_INITIAL_BYTES = 2 << 20;
+
+  private int maxFrameBytes = Connection.MAX_FRAME_BYTES;
+  private int headerByteCount;
+  private long frameLength;
+  private byte @Nullable [] frame;
+  private int filledByteCount;
+
+  void setMaxFrameBytes(int maxFrameBytes) {
+    this.maxFrameBytes = maxFrameBytes;
+  }
+
+  /**
+   * Consumes input up to the end of one frame. Returns false after reporting an oversized frame.
+   */
+  boolean decodeNext(ByteBuf input, ConnectionHandler handler) {
+    if (frame == null) {
+      while (headerByteCount < Integer.BYTES && input.isReadable()) {
+        frameLength = frameLength << 8 | input.readUnsignedByte();
+        headerByteCount++;
+      }
+      if (headerByteCount < Integer.BYTES) {
+        return true;
+      }
+      if (frameLength > maxFrameBytes) {
+        handler.onOversizedFrame(frameLength, maxFrameBytes);
+        return false;
+      }
+      frame = new byte[(int) Math.min(frameLength, MAX_INITIAL_BYTES)];
+    } else if (filledByteCount == frame.length) {
+      frame = Arrays.copyOf(frame, (int) Math.min(frameLength, 4L * frame.length));
+    }
+    int byteCount = Math.min(input.readableBytes(), frame.length - filledByteCount);
+    input.readBytes(frame, filledByteCount, byteCount);
+    filledByteCount += byteCount;
+    if (filledByteCount == frameLength) {
+      byte[] completeFrame = frame;
+      frame = null;
+      headerByteCount = 0;
+      frameLength = 0;
+      filledByteCount = 0;
+      handler.onFrame(UnsafeByteOperations.unsafeWrap(completeFrame));
+    }
+    return true;
+  }
+}

@@ -1,0 +1,137 @@
+package dev.tiller.transport.netty;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.MessageLite;
+import dev.tiller.transport.Connection;
+import dev.tiller.transport.ConnectionHandler;
+import dev.tiller.transport.EventLoop;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Connection} over a Netty channel. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close surfaces as onClosed.
+final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> implements Connection {
+  /** How long a closing connection may take to write its last frames. */
+  private static final int CLOSE_TIMEOUT_MS = 1000;
+
+  private static final int MAX_WRITABLE_EARLY_FRAMES = 16;
+
+  private final NettyEventLoop loop;
+  private final FrameDecoder decoder = new FrameDecoder();
+  private final List<MessageLite> earlyFrames = new ArrayList<>();
+  private final ConnectionHandler handler;
+  private @Nullable Channel channel;
+  private boolean closed;
+
+  NettyConnection(NettyEventLoop loop, Function<Connection, ConnectionHandler> handlerFactory) {
+    this.loop = loop;
+    handler = handlerFactory.apply(this);
+  }
+
+  @Override
+  public EventLoop getLoop() {
+    return loop;
+  }
+
+  @Override
+  public void send(MessageLite frame) {
+    if (closed) {
+      return;
+    }
+    if (channel == null) {
+      earlyFrames.add(frame);
+      return;
+    }
+    int frameBytes = frame.getSerializedSize();
+    ByteBuf buffer = channel.alloc().directBuffer(Integer.BYTES + frameBytes).writeInt(frameBytes);
+    try {
+      CodedOutputStream output =
+          CodedOutputStream.newInstance(buffer.internalNioBuffer(Integer.BYTES, frameBytes));
+      frame.writeTo(output);
+      output.flush();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    channel.writeAndFlush(buffer.writerIndex(Integer.BYTES + frameBytes), channel.voidPromise());
+  }
+
+  @Override
+  public boolean isWritable() {
+    return !closed
+        && (channel == null
+            ? earlyFrames.size() < MAX_WRITABLE_EARLY_FRAMES
+            : channel.isWritable());
+  }
+
+  @Override
+  public void setMaxIncomingFrameBytes(int maxBytes) {
+    decoder.setMaxFrameBytes(maxBytes);
+  }
+
+  @Override
+  public void close() {
+    if (!closed && channel != null) {
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      loop.schedule(CLOSE_TIMEOUT_MS, channel::close);
+    }
+    reportClosed("closed by this side");
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    if (closed) {
+      context.close();
+      return;
+    }
+    channel = context.channel();
+    List<MessageLite> frames = List.copyOf(earlyFrames);
+    earlyFrames.clear();
+    frames.forEach(this::send);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+    loop.runGuarded(
+        () -> {
+          while (!closed && input.isReadable()) {
+            if (!decoder.decodeNext(input, handler)) {
+              close();
+            }
+          }
+        });
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    reportClosed("closed by the peer");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    reportFailure(cause);
+    context.close();
+  }
+
+  void reportFailure(Throwable cause) {
+    reportClosed(Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+  }
+
+  private void reportClosed(String reason) {
+    if (!closed) {
+      closed = true;
+      earlyFrames.clear();
+      loop.execute(() -> handler.onClosed(reason));
+    }
+  }
+}
