@@ -23,6 +23,11 @@ public interface Call {
    */
   void respond(Response.Builder response);
 
+  /** Returns whether the caller reads so slowly that no more deliveries should be made for now. */
+  default boolean isBackPressured() {
+    return false;
+  }
+
   /** Sets the action to run on the handling loop if the connection closes before the call ends. */
   void setDisconnectHandler(Runnable handler);
 

@@ -15,11 +15,16 @@ final class FrameDecoder {
   /** A larger frame's array grows as its bytes arrive, so a length alone reserves little memory. */
   private static final int MAX_INITIAL_BYTES = 2 << 20;
 
+  private final TrafficCounters counters;
   private int maxFrameBytes = Connection.MAX_FRAME_BYTES;
   private int headerByteCount;
   private long frameLength;
   private byte @Nullable [] frame;
   private int filledByteCount;
+
+  FrameDecoder(TrafficCounters counters) {
+    this.counters = counters;
+  }
 
   void setMaxFrameBytes(int maxFrameBytes) {
     this.maxFrameBytes = maxFrameBytes;
@@ -54,6 +59,8 @@ final class FrameDecoder {
       headerByteCount = 0;
       frameLength = 0;
       filledByteCount = 0;
+      counters.receivedFrames().increment();
+      counters.receivedBytes().add(Integer.BYTES + (long) completeFrame.length);
       handler.onFrame(UnsafeByteOperations.unsafeWrap(completeFrame));
     }
     return true;

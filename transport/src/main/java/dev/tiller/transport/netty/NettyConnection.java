@@ -28,14 +28,20 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   private static final int MAX_WRITABLE_EARLY_FRAMES = 16;
 
   private final NettyEventLoop loop;
-  private final FrameDecoder decoder = new FrameDecoder();
+  private final TrafficCounters counters;
+  private final FrameDecoder decoder;
   private final List<MessageLite> earlyFrames = new ArrayList<>();
   private final ConnectionHandler handler;
   private @Nullable Channel channel;
   private boolean closed;
 
-  NettyConnection(NettyEventLoop loop, Function<Connection, ConnectionHandler> handlerFactory) {
+  NettyConnection(
+      NettyEventLoop loop,
+      TrafficCounters counters,
+      Function<Connection, ConnectionHandler> handlerFactory) {
     this.loop = loop;
+    this.counters = counters;
+    decoder = new FrameDecoder(counters);
     handler = handlerFactory.apply(this);
   }
 
@@ -63,6 +69,8 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
+    counters.sentFrames().increment();
+    counters.sentBytes().add(Integer.BYTES + (long) frameBytes);
     channel.writeAndFlush(buffer.writerIndex(Integer.BYTES + frameBytes), channel.voidPromise());
   }
 

@@ -40,6 +40,7 @@ public final class NettyTransport implements Network, AutoCloseable {
   private final EventLoopGroup group;
   private final List<NettyEventLoop> loops = new ArrayList<>();
   private final TlsContexts tls;
+  private final TrafficCounters counters = new TrafficCounters();
 
   /** Name lookups block, so they stay off the loops. */
   private final ExecutorService resolver;
@@ -64,6 +65,10 @@ public final class NettyTransport implements Network, AutoCloseable {
     return List.copyOf(loops);
   }
 
+  public TrafficCounters getCounters() {
+    return counters;
+  }
+
   /** Returns whether the calling thread is one of the loops, on which nothing may block. */
   public boolean isLoopThread() {
     for (NettyEventLoop loop : loops) {
@@ -77,7 +82,7 @@ public final class NettyTransport implements Network, AutoCloseable {
   @Override
   public Connection connect(EventLoop loop, String address, ConnectionHandler handler) {
     NettyEventLoop nettyLoop = (NettyEventLoop) loop;
-    NettyConnection connection = new NettyConnection(nettyLoop, unused -> handler);
+    NettyConnection connection = new NettyConnection(nettyLoop, counters, unused -> handler);
     resolver.execute(
         () -> {
           try {
@@ -134,7 +139,7 @@ public final class NettyTransport implements Network, AutoCloseable {
             .filter(candidate -> candidate.getDelegate().inEventLoop())
             .findAny()
             .orElseThrow();
-    channel.pipeline().addLast(new NettyConnection(loop, acceptor));
+    channel.pipeline().addLast(new NettyConnection(loop, counters, acceptor));
   }
 
   private void openChannel(
