@@ -1,6 +1,6 @@
 package dev.tiller.storage;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.checkpoint.RocksDbCheckpointStore;
@@ -32,6 +32,7 @@ import java.util.zip.CRC32C;
 public final class DataDirectory implements AutoCloseable {
   private static final int FORMAT_VERSION = 1;
   private static final String FORMAT_FILE = "format";
+  private static final String CORRUPTION_FILE = "corrupt";
   private static final Pattern FORMAT_PATTERN = Pattern.compile("tiller (\\d{1,9}) \\w+\n");
   private static final String WAL_DIRECTORY = "wal";
   private static final String CHECKPOINT_DIRECTORY = "checkpoint";
@@ -88,6 +89,19 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   /**
+   * Records corruption found while running, which opening alone would not detect again. Until
+   * {@link #quarantine}, opening the log or the checkpoint store throws {@link
+   * CorruptionException}. May be called from any thread.
+   */
+  public synchronized void markCorrupt(String reason) {
+    try {
+      new LocalFileSystem(store, false).replaceFile(CORRUPTION_FILE, reason.getBytes(UTF_8));
+    } catch (IOException e) {
+      throw new StorageException("cannot mark " + store + " as corrupt", e);
+    }
+  }
+
+  /**
    * Moves the closed log and checkpoint store to {@code quarantine}, replacing an earlier one, and
    * creates empty ones. For corrupt data that other replicas can replace.
    */
@@ -128,7 +142,7 @@ public final class DataDirectory implements AutoCloseable {
       Files.createDirectories(temporary.resolve(WAL_DIRECTORY));
       RocksDbCheckpointStore.create(temporary.resolve(CHECKPOINT_DIRECTORY));
       new LocalFileSystem(temporary, false)
-          .replaceFile(FORMAT_FILE, formatVersionLine(FORMAT_VERSION).getBytes(US_ASCII));
+          .replaceFile(FORMAT_FILE, formatVersionLine(FORMAT_VERSION).getBytes(UTF_8));
       Files.move(temporary, store, StandardCopyOption.ATOMIC_MOVE);
     }
     new LocalFileSystem(root, false).syncDirectory();
@@ -136,17 +150,16 @@ public final class DataDirectory implements AutoCloseable {
 
   private Path resolveComponent(String name) {
     verifyFormatVersion();
+    Path marker = store.resolve(CORRUPTION_FILE);
+    if (Files.exists(marker)) {
+      throw new CorruptionException(store + " was marked as corrupt: " + readText(marker));
+    }
     return requireExisting(store.resolve(name));
   }
 
   private void verifyFormatVersion() {
     Path path = requireExisting(store.resolve(FORMAT_FILE));
-    String line;
-    try {
-      line = new String(Files.readAllBytes(path), US_ASCII);
-    } catch (IOException e) {
-      throw new StorageException("cannot read " + path, e);
-    }
+    String line = readText(path);
     Matcher matcher = FORMAT_PATTERN.matcher(line);
     int version = matcher.matches() ? Integer.parseInt(matcher.group(1)) : FORMAT_VERSION;
     if (!line.equals(formatVersionLine(version))) {
@@ -162,8 +175,16 @@ public final class DataDirectory implements AutoCloseable {
   static String formatVersionLine(int version) {
     String text = "tiller " + version;
     CRC32C crc = new CRC32C();
-    crc.update(text.getBytes(US_ASCII));
+    crc.update(text.getBytes(UTF_8));
     return text + " " + Long.toHexString(crc.getValue()) + "\n";
+  }
+
+  private static String readText(Path path) {
+    try {
+      return new String(Files.readAllBytes(path), UTF_8);
+    } catch (IOException e) {
+      throw new StorageException("cannot read " + path, e);
+    }
   }
 
   private static Path requireExisting(Path path) {

@@ -1,0 +1,119 @@
+package dev.tiller.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.storage.checkpoint.RocksDbSettings;
+import dev.tiller.storage.wal.FlushPacer;
+import dev.tiller.storage.wal.WalAppender;
+import dev.tiller.storage.wal.WalEnvironment;
+import dev.tiller.storage.wal.WalSettings;
+import dev.tiller.storage.wal.WriteAheadLog;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataDirectoryTest {
+  @TempDir Path root;
+
+  @Test
+  void lockedDirectoryIsRefusedUntilItIsClosed() {
+    DataDirectory directory = DataDirectory.open(root);
+    assertThatThrownBy(() -> DataDirectory.open(root)).hasMessageContaining("holds its lock");
+    directory.close();
+    DataDirectory.open(root).close();
+  }
+
+  @Test
+  void otherFormatVersionIsRefusedButNotReportedAsCorruption() throws IOException {
+    try (DataDirectory directory = DataDirectory.open(root)) {
+      Path formatFile = root.resolve("store/format");
+      Files.writeString(formatFile, DataDirectory.formatVersionLine(2));
+      assertThatThrownBy(directory::openWalFileSystem)
+          .isExactlyInstanceOf(StorageException.class)
+          .hasMessageContaining("format version 2");
+
+      Files.writeString(formatFile, DataDirectory.formatVersionLine(1).replace(" 1 ", " 3 "));
+      assertThatThrownBy(directory::openWalFileSystem).isInstanceOf(CorruptionException.class);
+    }
+  }
+
+  @Test
+  void directoryMarkedAsCorruptOpensOnlyAfterQuarantine() throws IOException {
+    try (DataDirectory directory = DataDirectory.open(root)) {
+      directory.openWalFileSystem().replaceFile("data", new byte[1]);
+      directory.markCorrupt("checksum mismatch");
+    }
+    try (DataDirectory directory = DataDirectory.open(root)) {
+      assertThatThrownBy(directory::openWalFileSystem)
+          .isInstanceOf(CorruptionException.class)
+          .hasMessageContaining("checksum mismatch");
+
+      directory.quarantine();
+
+      assertThat(directory.openWalFileSystem().listFiles()).isEmpty();
+      assertThat(root.resolve("quarantine/wal/data")).exists();
+      directory.openCheckpointStore(RocksDbSettings.DEFAULTS, new SimpleMeterRegistry()).close();
+    }
+  }
+
+  @Test
+  void recordsOfConcurrentAppendersAreReplayedFromRealFiles() {
+    ExecutorService executor = Executors.newCachedThreadPool();
+    Map<Long, ByteString> appended = new ConcurrentHashMap<>();
+    Map<Long, ByteString> replayed = new HashMap<>();
+    List<StorageException> fatalErrors = new CopyOnWriteArrayList<>();
+    try (DataDirectory directory = DataDirectory.open(root)) {
+      WalEnvironment environment =
+          new WalEnvironment(
+              directory.openWalFileSystem(),
+              executor,
+              executor,
+              FlushPacer.NONE,
+              new SimpleMeterRegistry(),
+              fatalErrors::add);
+      try (WriteAheadLog log =
+          WriteAheadLog.open(WalSettings.DEFAULTS, environment, replayed::put)) {
+        Stream.generate(
+                () -> CompletableFuture.runAsync(() -> appendRecords(log, appended), executor))
+            .limit(4)
+            .toList()
+            .forEach(CompletableFuture::join);
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> log.getDurablePosition() == log.getAppendPosition());
+        appended.forEach((position, payload) -> assertThat(log.read(position)).isEqualTo(payload));
+      }
+      WriteAheadLog.open(WalSettings.DEFAULTS, environment, replayed::put).close();
+    } finally {
+      executor.shutdown();
+    }
+
+    assertThat(fatalErrors).isEmpty();
+    assertThat(replayed).hasSize(800).isEqualTo(appended);
+  }
+
+  private static void appendRecords(WriteAheadLog log, Map<Long, ByteString> appended) {
+    WalAppender appender = log.newAppender(Runnable::run, position -> {});
+    ByteString header = ByteString.copyFromUtf8(Thread.currentThread().getName());
+    for (int i = 0; i < 200; i++) {
+      ByteString body = ByteString.copyFromUtf8(Integer.toString(i).repeat(20 * i));
+      appended.put(appender.append(header, body), header.concat(body));
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package dev.tiller.storage.checkpoint;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.StorageException;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RocksDbCheckpointStoreTest {
+  private static final int ROW_COUNT = 1000;
+  private static final ByteString SMALL_VALUE = copyFromUtf8("value");
+  private static final ByteString BLOB_VALUE = copyFromUtf8("x".repeat(4000));
+  private static final long BLOB_BYTES = (long) ROW_COUNT * BLOB_VALUE.size();
+  private static final ByteString START_KEY = createKey(0);
+  private static final ByteString END_KEY = createKey(ROW_COUNT);
+
+  private final MeterRegistry registry = new SimpleMeterRegistry();
+  @TempDir Path directory;
+  private CheckpointStore store;
+
+  @BeforeEach
+  void createStore() {
+    RocksDbCheckpointStore.create(directory);
+    openStore();
+  }
+
+  @AfterEach
+  void closeStore() {
+    store.close();
+  }
+
+  @Test
+  void operationsOfABatchApplyInOrder() {
+    putRows(SMALL_VALUE);
+    CheckpointBatch batch = new CheckpointBatch();
+    batch.deleteRange(createKey(1), createKey(3));
+    batch.put(createKey(2), ByteString.EMPTY);
+    batch.delete(createKey(4));
+    store.write(batch);
+
+    assertThat(store.multiGet(createKeys(5)))
+        .containsExactly(SMALL_VALUE, null, ByteString.EMPTY, SMALL_VALUE, null);
+  }
+
+  @Test
+  void scanStopsAtEachLimitAndResumes() {
+    putRows(SMALL_VALUE);
+
+    ScanResult first = store.scan(START_KEY, createKey(5), 3, Long.MAX_VALUE);
+    ScanResult second = store.scan(first.getResumeKey(), createKey(5), 3, 1);
+    ScanResult third = store.scan(second.getResumeKey(), createKey(5), 3, Long.MAX_VALUE);
+
+    assertThat(first.rows()).extracting(KeyValue::key).isEqualTo(createKeys(3));
+    assertThat(second)
+        .isEqualTo(new ScanResult(List.of(new KeyValue(createKey(3), SMALL_VALUE)), true));
+    assertThat(third)
+        .isEqualTo(new ScanResult(List.of(new KeyValue(createKey(4), SMALL_VALUE)), false));
+  }
+
+  @Test
+  void snapshotIgnoresLaterWrites() {
+    putRows(BLOB_VALUE);
+    try (CheckpointSnapshot snapshot = store.openSnapshot()) {
+      deleteRows();
+      store.reclaimSpace(START_KEY, END_KEY);
+
+      assertThat(scanAll(snapshot)).hasSize(ROW_COUNT);
+      assertThat(snapshot.multiGet(createKeys(1))).containsExactly(BLOB_VALUE);
+      assertThat(scanAll(store)).isEmpty();
+    }
+  }
+
+  @Test
+  void onlyFlushedBatchesSurviveReopening() {
+    putRows(SMALL_VALUE);
+    store.flush();
+    deleteRows();
+
+    store.close();
+    openStore();
+
+    assertThat(scanAll(store)).hasSize(ROW_COUNT);
+  }
+
+  @Test
+  void sizeEstimateAndByteCounterIncludeBlobFiles() {
+    putRows(BLOB_VALUE);
+    store.flush();
+
+    assertThat(store.estimateRangeBytes(START_KEY, END_KEY))
+        .isBetween(BLOB_BYTES / 2, 2 * BLOB_BYTES);
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(registry.get("tiller.checkpoint.bytes").functionCounter().count())
+                    .isBetween(1.0 * BLOB_BYTES, 1.1 * BLOB_BYTES));
+    assertThat(store.getFreeDiskBytes()).isPositive();
+  }
+
+  @Test
+  void flushedDeletionsFreeDiskSpaceInTheBackground() {
+    putRows(BLOB_VALUE);
+    store.flush();
+    assertThat(getDirectoryBytes()).isGreaterThan(BLOB_BYTES);
+
+    deleteRows();
+    store.flush();
+
+    await().atMost(Duration.ofMinutes(1)).until(() -> getDirectoryBytes() < BLOB_BYTES / 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".sst", ".blob"})
+  void damagedRowIsReportedAsCorruptionAndNeverAsAbsent(String nameFragment) throws IOException {
+    Path file = closeAndFindFile(nameFragment);
+    byte[] content = Files.readAllBytes(file);
+    content[content.length / 2] ^= 1;
+    Files.write(file, content);
+    openStore();
+
+    assertThatThrownBy(() -> store.multiGet(createKeys(ROW_COUNT)))
+        .isInstanceOf(CorruptionException.class);
+    assertThatThrownBy(() -> scanAll(store)).isInstanceOf(CorruptionException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".sst", ".blob", "CURRENT", "MANIFEST"})
+  void missingFileIsReportedAsCorruption(String nameFragment) throws IOException {
+    Files.delete(closeAndFindFile(nameFragment));
+
+    assertThatThrownBy(() -> scanAll(openStore())).isInstanceOf(CorruptionException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".sst", ".blob", "CURRENT"})
+  void truncatedFileIsReportedAsCorruption(String nameFragment) throws IOException {
+    Path file = closeAndFindFile(nameFragment);
+    byte[] content = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(content, content.length / 2));
+
+    assertThatThrownBy(() -> scanAll(openStore())).isInstanceOf(CorruptionException.class);
+  }
+
+  @Test
+  void callsAfterCloseThrowInsteadOfUsingFreedMemory() {
+    CheckpointSnapshot snapshot = store.openSnapshot();
+    store.close();
+
+    assertThatThrownBy(() -> scanAll(store)).isExactlyInstanceOf(StorageException.class);
+    assertThatThrownBy(() -> scanAll(snapshot)).isExactlyInstanceOf(StorageException.class);
+    snapshot.close();
+  }
+
+  private CheckpointStore openStore() {
+    store = RocksDbCheckpointStore.open(directory, RocksDbSettings.DEFAULTS, registry);
+    return store;
+  }
+
+  private Path closeAndFindFile(String nameFragment) {
+    putRows(BLOB_VALUE);
+    store.flush();
+    store.close();
+    return directory.toFile().listFiles((parent, name) -> name.contains(nameFragment))[0].toPath();
+  }
+
+  private long getDirectoryBytes() {
+    return Arrays.stream(directory.toFile().listFiles()).mapToLong(File::length).sum();
+  }
+
+  private void putRows(ByteString value) {
+    CheckpointBatch batch = new CheckpointBatch();
+    createKeys(ROW_COUNT).forEach(key -> batch.put(key, value));
+    store.write(batch);
+  }
+
+  private void deleteRows() {
+    CheckpointBatch batch = new CheckpointBatch();
+    createKeys(ROW_COUNT).forEach(batch::delete);
+    store.write(batch);
+  }
+
+  private static List<KeyValue> scanAll(CheckpointReader reader) {
+    return reader.scan(START_KEY, END_KEY, Integer.MAX_VALUE, Long.MAX_VALUE).rows();
+  }
+
+  private static List<ByteString> createKeys(int keyCount) {
+    return IntStream.range(0, keyCount).mapToObj(RocksDbCheckpointStoreTest::createKey).toList();
+  }
+
+  private static ByteString createKey(int index) {
+    return copyFromUtf8("key-%06d".formatted(index));
+  }
+}

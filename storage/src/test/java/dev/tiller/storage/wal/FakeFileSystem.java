@@ -1,0 +1,128 @@
+package dev.tiller.storage.wal;
+
+import dev.tiller.storage.file.BlockFile;
+import dev.tiller.storage.file.FileSystem;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+
+/** In-memory files whose bytes a test can edit and whose operations it can intercept. */
+final class FakeFileSystem implements FileSystem {
+  enum Operation {
+    READ,
+    WRITE,
+    EXTEND,
+    SYNC,
+    REPLACE
+  }
+
+  @FunctionalInterface
+  interface Interceptor {
+    void beforeOperation(Operation operation) throws IOException;
+  }
+
+  final Map<String, FakeFile> files = new TreeMap<>();
+  Interceptor interceptor = operation -> {};
+
+  void failOn(Operation failing) {
+    interceptor =
+        operation -> {
+          if (operation == failing) {
+            throw new IOException("injected " + operation + " failure");
+          }
+        };
+  }
+
+  void clearInterceptor() {
+    interceptor = operation -> {};
+  }
+
+  /** Reverts each unsynced sector with one probability drawn from {@code random}. */
+  void losePower(Random random, int sectorBytes) {
+    double lossProbability = random.nextDouble();
+    for (FakeFile file : files.values()) {
+      for (int offset = 0; offset + sectorBytes <= file.durable.length; offset += sectorBytes) {
+        if (random.nextDouble() < lossProbability) {
+          System.arraycopy(file.durable, offset, file.content, offset, sectorBytes);
+        }
+      }
+      file.content = Arrays.copyOf(file.content, file.durable.length);
+      file.durable = file.content.clone();
+    }
+  }
+
+  @Override
+  public List<String> listFiles() {
+    return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public FakeFile openFile(String name) {
+    return files.computeIfAbsent(name, unused -> new FakeFile());
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    files.remove(name);
+  }
+
+  @Override
+  public void syncDirectory() throws IOException {
+    interceptor.beforeOperation(Operation.SYNC);
+  }
+
+  @Override
+  public byte[] readFile(String name) {
+    return files.get(name).content.clone();
+  }
+
+  @Override
+  public void replaceFile(String name, byte[] content) throws IOException {
+    interceptor.beforeOperation(Operation.REPLACE);
+    FakeFile file = openFile(name);
+    file.content = content.clone();
+    file.durable = content.clone();
+  }
+
+  @Override
+  public ByteBuffer allocateBuffer(int capacityBytes) {
+    return ByteBuffer.allocate(capacityBytes);
+  }
+
+  final class FakeFile implements BlockFile {
+    byte[] content = new byte[0];
+    private byte[] durable = new byte[0];
+
+    @Override
+    public void read(ByteBuffer destination, long offset) throws IOException {
+      interceptor.beforeOperation(Operation.READ);
+      destination.put(content, (int) offset, destination.remaining());
+    }
+
+    @Override
+    public void write(ByteBuffer source, long offset) throws IOException {
+      int endOffset = (int) offset + source.remaining();
+      interceptor.beforeOperation(endOffset > content.length ? Operation.EXTEND : Operation.WRITE);
+      content = Arrays.copyOf(content, Math.max(content.length, endOffset));
+      source.get(content, (int) offset, source.remaining());
+    }
+
+    @Override
+    public void sync() throws IOException {
+      interceptor.beforeOperation(Operation.SYNC);
+      durable = content.clone();
+    }
+
+    @Override
+    public long getSizeBytes() {
+      return content.length;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,22 @@
+package dev.tiller.storage.wal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ThroughputFlushPacerTest {
+  @ParameterizedTest
+  @CsvSource({"10000, 100000", "100000, 1000000", "600000, 2000000"})
+  void intervalIsProportionalToTheWriteRateUpToTwoMilliseconds(
+      long bytesPerMs, long expectedNanos) {
+    ThroughputFlushPacer pacer = new ThroughputFlushPacer();
+    long intervalNanos = 0;
+    for (int i = 0; i < 1000; i++) {
+      intervalNanos = pacer.updateInterval(bytesPerMs, 1_000_000);
+    }
+
+    assertThat(intervalNanos).isCloseTo(expectedNanos, withinPercentage(1));
+  }
+}

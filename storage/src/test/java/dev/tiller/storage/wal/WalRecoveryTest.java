@@ -1,0 +1,86 @@
+package dev.tiller.storage.wal;
+
+import static dev.tiller.storage.wal.WalFixture.SETTINGS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.wal.FakeFileSystem.FakeFile;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+class WalRecoveryTest {
+  private final WalFixture fixture = new WalFixture(1);
+
+  @Test
+  void tornBatchIsDiscardedAsAWhole() {
+    long durable = fixture.appendDurableRecord(10);
+    fixture.appendRecord(10);
+    long torn = fixture.appendDurableRecord(100);
+    zeroSector(torn + 2 * SETTINGS.sectorBytes());
+
+    assertThat(fixture.reopenLog()).containsOnlyKeys(durable);
+  }
+
+  @Test
+  void unwrittenSectorBeforeALaterBatchIsCorruption() {
+    long position = fixture.appendDurableRecord(100);
+    fixture.appendDurableRecord(10);
+    zeroSector(position);
+
+    assertThatThrownBy(fixture::reopenLog)
+        .isInstanceOf(CorruptionException.class)
+        .hasMessageContaining("precedes the batch");
+  }
+
+  @Test
+  void everyBitFlipInTheDataOfTheLastBatchIsCorruption() {
+    long startPosition = fixture.log.getAppendPosition();
+    fixture.appendRecord(100);
+    long endPosition = fixture.log.getAppendPosition();
+    fixture.runAllTasks();
+
+    for (long position = startPosition; position < endPosition; position++) {
+      if (position % SETTINGS.sectorBytes() >= WalFormat.STAMP_BYTES) {
+        for (int bitIndex = 0; bitIndex < Byte.SIZE; bitIndex++) {
+          fixture.flipBit(position, bitIndex);
+          assertThatThrownBy(fixture::reopenLog).isInstanceOf(CorruptionException.class);
+          fixture.flipBit(position, bitIndex);
+        }
+      }
+    }
+  }
+
+  @Test
+  void everyMissingOrTruncatedFileIsCorruption() {
+    fixture.appendDurableRecord(3000);
+
+    for (String name : fixture.fileSystem.listFiles()) {
+      FakeFile file = fixture.fileSystem.files.remove(name);
+      assertThatThrownBy(fixture::reopenLog, name).isInstanceOf(CorruptionException.class);
+      fixture.fileSystem.openFile(name).content =
+          Arrays.copyOf(file.content, file.content.length - 1);
+      assertThatThrownBy(fixture::reopenLog, name).isInstanceOf(CorruptionException.class);
+      fixture.fileSystem.files.put(name, file);
+    }
+  }
+
+  @Test
+  void replayedRecordsAreDurableEvenIfTheKilledProcessNeverSyncedThem() {
+    long position = fixture.appendRecord(200);
+    fixture.flushTasks.remove().run();
+    assertThat(fixture.reopenLog()).containsOnlyKeys(position);
+
+    fixture.fileSystem.losePower(fixture.random, SETTINGS.sectorBytes());
+
+    assertThat(fixture.reopenLog()).containsOnlyKeys(position);
+  }
+
+  private void zeroSector(long position) {
+    Segment segment = fixture.findSegment(position);
+    int offset =
+        (int) (WalFormat.alignDown(position, SETTINGS.sectorBytes()) - segment.startPosition());
+    byte[] content = fixture.fileSystem.openFile(segment.getFileName()).content;
+    Arrays.fill(content, offset, offset + SETTINGS.sectorBytes(), (byte) 0);
+  }
+}
