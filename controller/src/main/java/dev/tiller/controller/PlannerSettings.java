@@ -1,0 +1,72 @@
+package dev.tiller.controller;
+
+/**
+ * Parameters of placement, repair, splitting and balancing.
+ *
+ * @param shardsPerBroker how many busy shards a broker should lead: one per event loop
+ * @param repairDelayMs a broker that is down this long has its replicas replaced
+ * @param loadWindowMs the time constant of the load average, and how long an imbalance must last
+ * @param minSplitOperationsPerS a shard with less load is never split by load
+ * @param maxShardBytes a larger shard is split
+ * @param expectedSendsPerShard the part of a queue's expected rate that one shard is planned for
+ * @param maxMovesPerBroker the most replicas that one broker sends or receives at a time
+ * @param maxPeerCount balancing moves no replica to a broker that would have more replication peers
+ */
+public record PlannerSettings(
+    int shardsPerBroker,
+    int repairDelayMs,
+    int loadWindowMs,
+    int minSplitOperationsPerS,
+    long maxShardBytes,
+    int expectedSendsPerShard,
+    int maxMovesPerBroker,
+    int maxPeerCount) {
+  /** The production settings. */
+  public static final PlannerSettings DEFAULT =
+      new PlannerSettings(3, 30_000, 2000, 1000, 4L << 30, 5000, 2, 12);
+
+  /** No shard is split once the cluster has this many. */
+  public static final int MAX_SHARD_COUNT = 65_536;
+
+  /** The highest {@link #shardsPerBroker}. */
+  public static final int MAX_SHARDS_PER_BROKER = 64;
+
+  /** Checks the settings that an operator can choose. */
+  public PlannerSettings {
+    if (shardsPerBroker < 1 || shardsPerBroker > MAX_SHARDS_PER_BROKER) {
+      throw new IllegalArgumentException(
+          "shardsPerBroker is %d but must be from 1 to %d"
+              .formatted(shardsPerBroker, MAX_SHARDS_PER_BROKER));
+    }
+    if (repairDelayMs < 0) {
+      throw new IllegalArgumentException(
+          "repairDelayMs is " + repairDelayMs + " but must not be negative");
+    }
+  }
+
+  /** Returns a copy with another {@link #shardsPerBroker}. */
+  public PlannerSettings withShardsPerBroker(int shardCount) {
+    return new PlannerSettings(
+        shardCount,
+        repairDelayMs,
+        loadWindowMs,
+        minSplitOperationsPerS,
+        maxShardBytes,
+        expectedSendsPerShard,
+        maxMovesPerBroker,
+        maxPeerCount);
+  }
+
+  /** Returns a copy with another {@link #repairDelayMs}. */
+  public PlannerSettings withRepairDelayMs(int delayMs) {
+    return new PlannerSettings(
+        shardsPerBroker,
+        delayMs,
+        loadWindowMs,
+        minSplitOperationsPerS,
+        maxShardBytes,
+        expectedSendsPerShard,
+        maxMovesPerBroker,
+        maxPeerCount);
+  }
+}

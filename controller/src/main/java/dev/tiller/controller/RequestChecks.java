@@ -1,0 +1,99 @@
+package dev.tiller.controller;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tiller.controller.wire.InternalRequest;
+import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.shard.Principal;
+
+/** Checks that the controller and the agents share. Each throws {@link RefusalException}. */
+public final class RequestChecks {
+  /** The most brokers in a cluster. */
+  public static final int MAX_BROKER_COUNT = 4096;
+
+  /** A DNS name of the greatest length, a colon and a port. */
+  private static final int MAX_ADDRESS_LENGTH = 259;
+
+  private RequestChecks() {}
+
+  /** Requires the admin right on the empty prefix. */
+  public static void requireClusterAdmin(Principal principal) {
+    if (!principal.hasRight(Principal.Right.ADMIN, "")) {
+      throw new RefusalException(
+          FailureCode.PERMISSION_DENIED,
+          "token \"" + principal.getName() + "\" lacks the admin right on the cluster");
+    }
+  }
+
+  /** Requires a valid queue name on which the caller has some right. */
+  public static void requireAnyRight(Principal principal, String queueName) {
+    RefusalException.throwIfPresent(Validation.checkName("queue", queueName));
+    if (!hasAnyRight(principal, queueName)) {
+      throw new RefusalException(
+          FailureCode.PERMISSION_DENIED,
+          "token \"%s\" has no right on queue \"%s\"".formatted(principal.getName(), queueName));
+    }
+  }
+
+  /** Returns whether the caller may know of a queue. */
+  public static boolean hasAnyRight(Principal principal, String queueName) {
+    return principal.hasRight(Principal.Right.SEND, queueName)
+        || principal.hasRight(Principal.Right.CONSUME, queueName)
+        || principal.hasRight(Principal.Right.ADMIN, queueName);
+  }
+
+  /** Returns the refusal of a request for a queue that does not exist. */
+  public static RefusalException createQueueNotFoundRefusal(String queueName) {
+    return new RefusalException(
+        FailureCode.QUEUE_NOT_FOUND, "queue \"" + queueName + "\" does not exist");
+  }
+
+  /** Parses a request that only a broker may make. The result does not alias {@code encoded}. */
+  public static InternalRequest parseInternalRequest(Principal principal, ByteString encoded) {
+    if (!principal.isBroker()) {
+      throw new RefusalException(
+          FailureCode.PERMISSION_DENIED, "only a broker may make an internal request");
+    }
+    try {
+      return InternalRequest.parseFrom(encoded);
+    } catch (InvalidProtocolBufferException exception) {
+      throw new RefusalException(
+          FailureCode.INVALID_REQUEST, "malformed internal request: " + exception.getMessage());
+    }
+  }
+
+  /** Requires 1, 3 or 5 replicas, and a broker for each. */
+  public static void checkReplicaCount(String parameter, int replicaCount, long brokerCount) {
+    if (replicaCount != 1 && replicaCount != 3 && replicaCount != 5) {
+      throw new RefusalException(
+          FailureCode.INVALID_REQUEST,
+          "%s is %d but must be 1, 3 or 5".formatted(parameter, replicaCount));
+    }
+    if (replicaCount > brokerCount) {
+      throw new RefusalException(
+          FailureCode.INVALID_REQUEST,
+          "%s is %d but the broker count is %d".formatted(parameter, replicaCount, brokerCount));
+    }
+  }
+
+  /** Requires the form {@code host:port}. */
+  public static void checkAddress(String address) {
+    RefusalException.throwIfPresent(
+        Validation.checkRange("broker address length", address.length(), 1, MAX_ADDRESS_LENGTH));
+    if (!address.matches("\\p{Graph}+:\\d{1,5}")) {
+      throw new RefusalException(
+          FailureCode.INVALID_REQUEST,
+          "broker address \"%s\" must have the form host:port"
+              .formatted(address.replaceAll("\\p{Cc}", "?")));
+    }
+    int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
+    RefusalException.throwIfPresent(Validation.checkRange("port of " + address, port, 1, 65_535));
+  }
+
+  /** Returns the refusal of a request whose body is absent or from a later release. */
+  public static RefusalException createUnknownRequestRefusal() {
+    return new RefusalException(
+        FailureCode.INVALID_REQUEST, "the request has no body that this broker supports");
+  }
+}

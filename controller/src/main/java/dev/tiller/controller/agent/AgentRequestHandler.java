@@ -1,0 +1,179 @@
+package dev.tiller.controller.agent;
+
+import dev.tiller.controller.RefusalException;
+import dev.tiller.controller.RequestChecks;
+import dev.tiller.controller.wire.InternalRequest;
+import dev.tiller.controller.wire.InternalResponse;
+import dev.tiller.controller.wire.QueueRecord;
+import dev.tiller.controller.wire.ReplicaReport;
+import dev.tiller.protocol.wire.AgentRequest;
+import dev.tiller.protocol.wire.AgentResponse;
+import dev.tiller.protocol.wire.BrokerDescription;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.LocalReplica;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.ShardRoute;
+import dev.tiller.protocol.wire.VouchForDisk;
+import dev.tiller.protocol.wire.VouchResult;
+import dev.tiller.shard.Call;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers the requests that a broker's control agent serves. Owned by the agent's loop. */
+final class AgentRequestHandler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AgentRequestHandler.class);
+
+  private final AgentContext context;
+  private final LocalView localView;
+  private final MetadataSynchronizer synchronizer;
+  private final BootstrapParticipant bootstrap;
+  private final long incarnation;
+
+  AgentRequestHandler(
+      AgentContext context, LocalView localView, MetadataSynchronizer synchronizer) {
+    this.context = context;
+    this.localView = localView;
+    this.synchronizer = synchronizer;
+    bootstrap = new BootstrapParticipant(context);
+    incarnation = context.environment().random().nextLong();
+  }
+
+  void onCall(Call call) {
+    Request request = call.getRequest();
+    try {
+      switch (request.getBodyCase()) {
+        case GET_ROUTING -> sendRouting(call);
+        case LOOKUP_QUEUE -> lookUpQueue(call, request.getLookupQueue().getName());
+        case AGENT -> handleAgentRequest(call, request.getAgent());
+        default -> throw RequestChecks.createUnknownRequestRefusal();
+      }
+    } catch (RefusalException refusal) {
+      call.fail(refusal.getFailure());
+    }
+  }
+
+  private void sendRouting(Call call) {
+    if (context.getClusterId().isEmpty()) {
+      throw context.createNoClusterRefusal();
+    }
+    localView.pollReplicas(
+        reports -> call.respond(Response.newBuilder().setRouting(localView.getRouting())));
+  }
+
+  private void lookUpQueue(Call call, String name) {
+    RequestChecks.requireAnyRight(call.getPrincipal(), name);
+    if (context.metadata().getQueues().containsKey(name)) {
+      answerLookup(call, name, null);
+    } else {
+      synchronizer.refreshFromController(failure -> answerLookup(call, name, failure));
+    }
+  }
+
+  private void answerLookup(Call call, String name, @Nullable Failure refreshFailure) {
+    QueueRecord queue = context.metadata().getQueues().get(name);
+    if (queue != null) {
+      call.respond(Response.newBuilder().setQueue(queue.getQueue()));
+    } else if (refreshFailure != null) {
+      call.fail(refreshFailure);
+    } else {
+      call.fail(RequestChecks.createQueueNotFoundRefusal(name).getFailure());
+    }
+  }
+
+  private void handleAgentRequest(Call call, AgentRequest request) {
+    if (request.hasInternal()) {
+      handleInternalRequest(
+          call, RequestChecks.parseInternalRequest(call.getPrincipal(), request.getInternal()));
+      return;
+    }
+    RequestChecks.requireClusterAdmin(call.getPrincipal());
+    switch (request.getBodyCase()) {
+      case INIT_CLUSTER ->
+          new ClusterInitialization(context, call, request.getInitCluster()).start();
+      case VOUCH_FOR_DISK -> vouchForDisk(call, request.getVouchForDisk());
+      case DESCRIBE_BROKER -> localView.pollReplicas(reports -> describeBroker(call, reports));
+      default -> throw RequestChecks.createUnknownRequestRefusal();
+    }
+  }
+
+  private void handleInternalRequest(Call call, InternalRequest request) {
+    InternalResponse.Builder response = InternalResponse.newBuilder();
+    switch (request.getBodyCase()) {
+      case FETCH_METADATA ->
+          sendInternalResponse(
+              call, response.setMetadataPage(synchronizer.serveFetch(request.getFetchMetadata())));
+      case PREPARE_BOOTSTRAP ->
+          sendInternalResponse(call, response.setBootstrapPromise(bootstrap.makePromise()));
+      case BOOTSTRAP_ORDER ->
+          bootstrap.executeOrder(
+              request.getBootstrapOrder(), () -> sendInternalResponse(call, response));
+      default -> throw RequestChecks.createUnknownRequestRefusal();
+    }
+  }
+
+  private void describeBroker(Call call, List<ReplicaReport> reports) {
+    int brokerId = context.membership().getBrokerId();
+    BrokerDescription.Builder description =
+        BrokerDescription.newBuilder()
+            .setClusterId(brokerId == 0 ? "" : context.getClusterId())
+            .setBrokerId(brokerId)
+            .setAddress(context.configuration().address())
+            .setZone(context.configuration().zone())
+            .setIncarnation(incarnation);
+    for (ReplicaReport report : reports) {
+      description.addReplicas(
+          LocalReplica.newBuilder()
+              .setRoute(report.getRoute())
+              .setVerified(report.getVerified())
+              .setWaitReason(report.getWaitReason()));
+    }
+    sendResponse(call, AgentResponse.newBuilder().setBrokerDescription(description));
+  }
+
+  private void vouchForDisk(Call call, VouchForDisk request) {
+    if (request.getIncarnation() != incarnation) {
+      throw new RefusalException(
+          FailureCode.CONFLICT, "the broker restarted after the request's incarnation was read");
+    }
+    Set<Integer> selectedIds = Set.copyOf(request.getShardIdsList());
+    localView.pollReplicas(
+        reports ->
+            vouchForReplicas(
+                call,
+                reports.stream()
+                    .filter(report -> !report.getVerified())
+                    .map(ReplicaReport::getRoute)
+                    // A replica without state has certainly lost its data.
+                    .filter(route -> route.getStartKey() != route.getEndKey())
+                    .map(ShardRoute::getShardId)
+                    .filter(shardId -> selectedIds.isEmpty() || selectedIds.contains(shardId))
+                    .toList()));
+  }
+
+  private void vouchForReplicas(Call call, List<Integer> shardIds) {
+    LOGGER.warn("An operator vouched for the replicas of shards {}", shardIds);
+    AgentEnvironment environment = context.environment();
+    CompletableFuture<?>[] results =
+        shardIds.stream()
+            .map(environment.replicas()::vouchForReplica)
+            .toArray(CompletableFuture<?>[]::new);
+    VouchResult result = VouchResult.newBuilder().addAllShardIds(shardIds).build();
+    environment.runWhenComplete(
+        CompletableFuture.allOf(results),
+        unused -> sendResponse(call, AgentResponse.newBuilder().setVouchResult(result)));
+  }
+
+  private static void sendInternalResponse(Call call, InternalResponse.Builder response) {
+    sendResponse(call, AgentResponse.newBuilder().setInternal(response.build().toByteString()));
+  }
+
+  private static void sendResponse(Call call, AgentResponse.Builder response) {
+    call.respond(Response.newBuilder().setAgent(response));
+  }
+}

@@ -1,0 +1,203 @@
+package dev.tiller.controller.agent;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.controller.RefusalException;
+import dev.tiller.controller.RequestChecks;
+import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.metadata.InitialMetadata;
+import dev.tiller.controller.wire.BootstrapOrder;
+import dev.tiller.controller.wire.BootstrapPromise;
+import dev.tiller.controller.wire.BrokerRecord;
+import dev.tiller.controller.wire.ClusterRecord;
+import dev.tiller.controller.wire.InternalRequest;
+import dev.tiller.controller.wire.PrepareBootstrap;
+import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.TokenSecrets;
+import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.AgentResponse;
+import dev.tiller.protocol.wire.ClusterInitialized;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.InitCluster;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.shard.Call;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Coordinates one attempt of {@code InitCluster}. It collects a promise from every named broker,
+ * continues the cluster that an earlier attempt began or else plans a new one, and sends the
+ * bootstrap orders. Owned by the agent's loop.
+ */
+final class ClusterInitialization {
+  private final AgentContext context;
+  private final Call call;
+  private final List<String> addresses;
+  private final int replicaCount;
+  private final Map<String, BootstrapPromise> promises = new TreeMap<>();
+  private int completedOrderCount;
+  private boolean failed;
+
+  /** Validates the request, and throws {@link RefusalException} if it is invalid. */
+  ClusterInitialization(AgentContext context, Call call, InitCluster request) {
+    this.context = context;
+    this.call = call;
+    addresses = List.copyOf(request.getBrokerAddressesList());
+    int defaultReplicaCount = addresses.size() < 3 ? 1 : 3;
+    replicaCount = request.getReplicaCount() == 0 ? defaultReplicaCount : request.getReplicaCount();
+    RefusalException.throwIfPresent(
+        Validation.checkRange("broker count", addresses.size(), 1, RequestChecks.MAX_BROKER_COUNT));
+    RequestChecks.checkReplicaCount("replica_count", replicaCount, addresses.size());
+    Set<String> distinctAddresses = new HashSet<>();
+    for (String address : addresses) {
+      RequestChecks.checkAddress(address);
+      if (!distinctAddresses.add(address)) {
+        throw new RefusalException(
+            FailureCode.INVALID_REQUEST, "broker_addresses lists " + address + " twice");
+      }
+    }
+  }
+
+  void start() {
+    for (String address : addresses) {
+      context
+          .client()
+          .getAgent(address)
+          .sendRequest(
+              InternalRequest.newBuilder()
+                  .setPrepareBootstrap(PrepareBootstrap.getDefaultInstance()),
+              response -> onPromise(address, response.getBootstrapPromise()),
+              failure -> failBeforeOrders(address, failure));
+    }
+  }
+
+  private void onPromise(String address, BootstrapPromise promise) {
+    if (!promise.getAddress().equals(address)) {
+      failCall(
+          FailureCode.INVALID_REQUEST,
+          address,
+          "it must be named by its advertised address " + promise.getAddress());
+      return;
+    }
+    promises.put(address, promise);
+    if (promises.size() < addresses.size()) {
+      return;
+    }
+    BootstrapPromise newest =
+        Collections.max(
+            promises.values(), Comparator.comparingLong(BootstrapPromise::getMetadataVersion));
+    if (newest.getClusterId().isEmpty()) {
+      sendOrders(planCluster());
+    } else {
+      context
+          .client()
+          .fetchMetadata(
+              context.client().getAgent(newest.getAddress()),
+              0,
+              update -> continueCluster(ClusterMetadata.fromRecords(update.records())),
+              failure -> failBeforeOrders(newest.getAddress(), failure));
+    }
+  }
+
+  private ClusterMetadata planCluster() {
+    List<BrokerRecord> brokers = new ArrayList<>();
+    for (String address : addresses) {
+      brokers.add(
+          BrokerRecord.newBuilder()
+              .setBrokerId(brokers.size() + 1)
+              .setAddress(address)
+              .setZone(requireNonNull(promises.get(address)).getZone())
+              .build());
+    }
+    ClusterRecord identity =
+        ClusterRecord.newBuilder()
+            .setClusterId(HexFormat.of().toHexDigits(context.environment().random().nextLong()))
+            .setInitFingerprint(computeFingerprint())
+            .setReplicaCount(replicaCount)
+            .build();
+    return InitialMetadata.createMetadata(
+        identity, brokers, context.getSettings().planner().shardsPerBroker());
+  }
+
+  private void continueCluster(ClusterMetadata metadata) {
+    ClusterRecord cluster = metadata.getCluster();
+    boolean sameRequest = cluster.getInitFingerprint().equals(computeFingerprint());
+    for (BootstrapPromise promise : promises.values()) {
+      String clusterId = promise.getClusterId();
+      if (!clusterId.isEmpty() && !(sameRequest && clusterId.equals(cluster.getClusterId()))) {
+        failCall(
+            FailureCode.CONFLICT,
+            promise.getAddress(),
+            "it already belongs to cluster " + clusterId);
+        return;
+      }
+    }
+    if (metadata.getShards().stream().anyMatch(ShardRecord::getAwaitingBootstrap)) {
+      sendOrders(metadata);
+    } else {
+      reportSuccess(metadata);
+    }
+  }
+
+  /** The first broker accepts only one of several concurrent attempts, so it is asked alone. */
+  private void sendOrders(ClusterMetadata metadata) {
+    List<String> otherAddresses = addresses.subList(1, addresses.size());
+    sendOrder(
+        metadata,
+        addresses.get(0),
+        () -> otherAddresses.forEach(address -> sendOrder(metadata, address, () -> {})));
+  }
+
+  private void sendOrder(ClusterMetadata metadata, String address, Runnable onCompleted) {
+    BootstrapOrder.Builder order =
+        BootstrapOrder.newBuilder()
+            .setNonce(requireNonNull(promises.get(address)).getNonce())
+            .addAllRecords(metadata.listRecords());
+    context
+        .client()
+        .getAgent(address)
+        .sendRequest(
+            InternalRequest.newBuilder().setBootstrapOrder(order),
+            response -> {
+              onCompleted.run();
+              if (++completedOrderCount == addresses.size()) {
+                reportSuccess(metadata);
+              }
+            },
+            failure -> failCall(FailureCode.OUTCOME_UNKNOWN, address, failure.getDetail()));
+  }
+
+  private ByteString computeFingerprint() {
+    return TokenSecrets.hashSecret(replicaCount + " " + String.join(" ", addresses));
+  }
+
+  private void reportSuccess(ClusterMetadata metadata) {
+    ClusterInitialized.Builder result =
+        ClusterInitialized.newBuilder().setClusterId(metadata.getCluster().getClusterId());
+    call.respond(
+        Response.newBuilder().setAgent(AgentResponse.newBuilder().setClusterInitialized(result)));
+  }
+
+  private void failBeforeOrders(String address, Failure failure) {
+    FailureCode code =
+        Failures.isRetriable(failure.getCode()) ? FailureCode.UNAVAILABLE : failure.getCode();
+    failCall(code, address, failure.getDetail());
+  }
+
+  private void failCall(FailureCode code, String address, String detail) {
+    if (!failed) {
+      failed = true;
+      call.fail(code, "broker " + address + ": " + detail);
+    }
+  }
+}

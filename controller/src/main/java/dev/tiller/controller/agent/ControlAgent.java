@@ -1,0 +1,203 @@
+package dev.tiller.controller.agent;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.controller.StoppableLoop;
+import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.wire.BrokerRecord;
+import dev.tiller.controller.wire.ReplicaReport;
+import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.controller.wire.TokenRecord;
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.TokenSecrets;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Routing;
+import dev.tiller.shard.Call;
+import dev.tiller.shard.Catalog;
+import dev.tiller.shard.Principal;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A broker's part of the control plane. It obtains the broker's identity, starts its replicas,
+ * caches the cluster's metadata and executes the controller's commands. Everything that it supplies
+ * comes from the cache, so the broker keeps serving while the controller is unavailable.
+ *
+ * <p>Thread-safe. Callbacks run on the agent's loop unless a method says otherwise.
+ */
+public final class ControlAgent implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ControlAgent.class);
+
+  private final ClusterMetadata metadata = new ClusterMetadata();
+  private final StoppableLoop loop;
+  private final AgentContext context;
+  private final LocalView localView;
+  private final MetadataSynchronizer synchronizer;
+  private final HeartbeatSender heartbeats;
+  private final AgentRequestHandler requestHandler;
+  private boolean removed;
+
+  /**
+   * Restores the identity and the metadata cache, if the broker has them.
+   *
+   * @throws IllegalArgumentException if the data belongs to a broker with another address
+   */
+  public ControlAgent(AgentConfiguration configuration, AgentEnvironment brokerEnvironment) {
+    loop = new StoppableLoop(brokerEnvironment.loop());
+    AgentEnvironment environment =
+        new AgentEnvironment(
+            loop,
+            brokerEnvironment.network(),
+            brokerEnvironment.random(),
+            brokerEnvironment.replicas(),
+            brokerEnvironment.localRecords(),
+            brokerEnvironment.listener());
+    Membership membership =
+        new Membership(configuration, environment, metadata, this::onTopologyChanged);
+    // A network accepts only the loops of its own implementation.
+    ControlClient client = new ControlClient(configuration, brokerEnvironment, metadata);
+    context = new AgentContext(configuration, environment, metadata, membership, client);
+    localView = new LocalView(context);
+    synchronizer = new MetadataSynchronizer(context);
+    heartbeats = new HeartbeatSender(context, localView, synchronizer);
+    requestHandler = new AgentRequestHandler(context, localView, synchronizer);
+  }
+
+  /** Joins the cluster if necessary, and then calls {@code ReplicaManager.start}. Call it once. */
+  public void start() {
+    loop.execute(
+        () -> {
+          context.membership().runWhenJoined(this::onJoined);
+          new ClusterJoiner(context, synchronizer).joinCluster();
+        });
+  }
+
+  /**
+   * Answers a {@code GetRouting}, {@code LookupQueue} or {@code AgentRequest} on the agent's loop.
+   */
+  public void onCall(Call call) {
+    loop.execute(() -> requestHandler.onCall(call));
+  }
+
+  /**
+   * Finds the principal of an access token. A cached token is accepted inline. Any other is refused
+   * with {@code UNAUTHENTICATED} if the controller does not know it either, and with a retriable
+   * failure if the controller cannot be asked.
+   */
+  public void authenticateToken(
+      String secret, Consumer<Principal> onAccepted, Consumer<Failure> onRefused) {
+    ByteString secretHash = TokenSecrets.hashSecret(secret);
+    MetadataSynchronizer.Callback answer =
+        failure -> {
+          TokenRecord token = metadata.findToken(secretHash);
+          if (token != null) {
+            onAccepted.accept(new TokenPrincipal(metadata, token));
+          } else if (failure != null) {
+            onRefused.accept(failure);
+          } else {
+            onRefused.accept(
+                Failures.create(
+                    FailureCode.UNAUTHENTICATED, "the token is missing, unknown or revoked"));
+          }
+        };
+    if (secret.isEmpty() || metadata.findToken(secretHash) != null) {
+      answer.onRefreshed(null);
+    } else {
+      loop.execute(() -> synchronizer.refreshFromController(answer));
+    }
+  }
+
+  /** Returns the broker's ID, or 0 until it has joined. */
+  public int getBrokerId() {
+    return context.membership().getBrokerId();
+  }
+
+  /**
+   * Returns the ID of the cluster that the broker belongs to or is joining, or the empty string.
+   */
+  public String getClusterId() {
+    return context.getClusterId();
+  }
+
+  /** Returns a live view of the queue catalog. */
+  public Catalog getCatalog() {
+    return new RefreshingCatalog(metadata, synchronizer);
+  }
+
+  /** Returns this broker's current view of brokers and shards. */
+  public Routing getRouting() {
+    return localView.getRouting();
+  }
+
+  /** Returns a broker's advertised address, or null if the broker is unknown or removed. */
+  public @Nullable String findBrokerAddress(int brokerId) {
+    BrokerRecord broker = metadata.findBroker(brokerId);
+    return broker == null ? null : broker.getAddress();
+  }
+
+  /** Reports whether every replica that this broker should have is verified and knows a leader. */
+  public void checkReadiness(Consumer<Boolean> callback) {
+    loop.execute(() -> localView.pollReplicas(reports -> callback.accept(isReady(reports))));
+  }
+
+  /**
+   * Begins a graceful shutdown. The future completes once other brokers lead this broker's shards,
+   * or after {@link ControlSettings#brokerTimeoutMs}. The broker must keep serving until then.
+   */
+  public CompletableFuture<Void> handOverLeadership() {
+    CompletableFuture<Void> finished = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          context.membership().runWhenJoined(heartbeats::announceShutdown);
+          new LeadershipHandover(context, localView, () -> finished.complete(null))
+              .transferLeaderships();
+        });
+    return finished;
+  }
+
+  /** Stops all activity and closes the agent's connections. */
+  @Override
+  public void close() {
+    loop.stop(context.client()::close);
+  }
+
+  private boolean isReady(List<ReplicaReport> reports) {
+    int brokerId = getBrokerId();
+    Set<Integer> readyShardIds =
+        reports.stream()
+            .filter(report -> report.getVerified() && report.getRoute().getLeaderId() != 0)
+            .map(report -> report.getRoute().getShardId())
+            .collect(Collectors.toSet());
+    return metadata.findBroker(brokerId) != null
+        && metadata.getShards().stream()
+            .map(ShardRecord::getRoute)
+            .filter(route -> route.getReplicaIdsList().contains(brokerId))
+            .allMatch(route -> readyShardIds.contains(route.getShardId()));
+  }
+
+  private void onJoined() {
+    LOGGER.info("Running as broker {} of cluster {}", getBrokerId(), getClusterId());
+    context.environment().listener().onJoined(getClusterId(), getBrokerId());
+    context.environment().replicas().start(getBrokerId());
+    onTopologyChanged();
+    heartbeats.start();
+  }
+
+  private void onTopologyChanged() {
+    localView.publishRouting();
+    int brokerId = getBrokerId();
+    if (brokerId != 0 && metadata.findBroker(brokerId) == null && !removed) {
+      removed = true;
+      LOGGER.warn(
+          "Broker {} was removed from the cluster; empty its data directory to join again",
+          brokerId);
+      context.environment().listener().onRemoved();
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package dev.tiller.controller.agent;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.metadata.MetadataUpdate;
+import dev.tiller.controller.metadata.PageAssembler;
+import dev.tiller.controller.wire.FetchMetadata;
+import dev.tiller.controller.wire.InternalRequest;
+import dev.tiller.controller.wire.InternalResponse;
+import dev.tiller.controller.wire.MetadataPage;
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.ProtocolVersion;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.routing.ConnectionPool;
+import dev.tiller.protocol.routing.RouterSettings;
+import dev.tiller.protocol.routing.ShardRouter;
+import dev.tiller.protocol.wire.AgentRequest;
+import dev.tiller.protocol.wire.ControllerRequest;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Hello;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Routing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Makes an agent's requests to the controller and to other agents. Owned by the agent's loop. */
+final class ControlClient {
+  /** The controller, or one agent. */
+  interface Endpoint {
+    /** Makes a request. Exactly one of the callbacks runs, and never inline. */
+    void sendRequest(
+        InternalRequest.Builder request,
+        Consumer<InternalResponse> onSuccess,
+        Consumer<Failure> onFailure);
+  }
+
+  private final AgentConfiguration configuration;
+  private final ClusterMetadata metadata;
+  private final ConnectionPool pool;
+  private final ShardRouter router;
+  private boolean closed;
+
+  ControlClient(
+      AgentConfiguration configuration, AgentEnvironment environment, ClusterMetadata metadata) {
+    this.configuration = configuration;
+    this.metadata = metadata;
+    RouterSettings base = configuration.routerSettings();
+    // Every broker retries while the controller is down, so they retry more slowly than clients.
+    int maxRetryDelayMs = configuration.settings().heartbeatIntervalMs() / 2;
+    RouterSettings settings =
+        new RouterSettings(
+            base.pingIntervalMs(),
+            base.silenceTimeoutMs(),
+            base.connectTimeoutMs(),
+            maxRetryDelayMs);
+    pool =
+        new ConnectionPool(environment.loop(), environment.network(), this::createHello, settings);
+    List<String> seedAddresses = new ArrayList<>(configuration.seedAddresses());
+    seedAddresses.add(configuration.address());
+    router = new ShardRouter(pool, seedAddresses);
+  }
+
+  /** Returns the controller's leader. Requests to it are retried until the broker timeout. */
+  Endpoint getController() {
+    return (request, onSuccess, onFailure) -> {
+      ControllerRequest.Builder body =
+          ControllerRequest.newBuilder().setInternal(request.build().toByteString());
+      router.callKey(
+          RouteKeys.CONTROLLER_KEY,
+          Request.newBuilder().setController(body),
+          configuration.settings().brokerTimeoutMs(),
+          (response, earlierOutcomeUnknown) -> deliverResponse(response, onSuccess, onFailure));
+    };
+  }
+
+  /** Returns the agent at {@code address}. Requests to it are attempted once. */
+  Endpoint getAgent(String address) {
+    return (request, onSuccess, onFailure) -> {
+      AgentRequest.Builder body =
+          AgentRequest.newBuilder().setInternal(request.build().toByteString());
+      pool.send(
+          address,
+          Request.newBuilder().setAgent(body),
+          response -> deliverResponse(response, onSuccess, onFailure));
+    };
+  }
+
+  /** Fetches the changes after {@code baseVersion}, in as many pages as they need. */
+  void fetchMetadata(
+      Endpoint source,
+      long baseVersion,
+      Consumer<MetadataUpdate> onSuccess,
+      Consumer<Failure> onFailure) {
+    fetchPages(source, new PageAssembler(baseVersion), onSuccess, onFailure);
+  }
+
+  void applyRouting(Routing routing) {
+    router.applyRouting(routing);
+  }
+
+  /** Closes the connections. No callback runs afterwards. */
+  void close() {
+    closed = true;
+    pool.close();
+  }
+
+  private void fetchPages(
+      Endpoint source,
+      PageAssembler assembler,
+      Consumer<MetadataUpdate> onSuccess,
+      Consumer<Failure> onFailure) {
+    FetchMetadata.Builder fetch =
+        FetchMetadata.newBuilder()
+            .setAfterVersion(assembler.getCursor())
+            .setRequesterAddress(configuration.address());
+    source.sendRequest(
+        InternalRequest.newBuilder().setFetchMetadata(fetch),
+        response -> {
+          MetadataPage page = response.getMetadataPage();
+          String clusterId = metadata.getCluster().getClusterId();
+          if (!clusterId.isEmpty() && !clusterId.equals(page.getClusterId())) {
+            onFailure.accept(
+                Failures.create(
+                    FailureCode.CONFLICT,
+                    "the metadata is of cluster %s, not %s"
+                        .formatted(page.getClusterId(), clusterId)));
+            return;
+          }
+          MetadataUpdate update = assembler.addPage(page);
+          if (update == null) {
+            fetchPages(source, assembler, onSuccess, onFailure);
+          } else {
+            onSuccess.accept(update);
+          }
+        },
+        onFailure);
+  }
+
+  private Hello createHello() {
+    return ProtocolVersion.createHello(configuration.credential())
+        .setFromBroker(true)
+        .setClusterId(metadata.getCluster().getClusterId())
+        .build();
+  }
+
+  private void deliverResponse(
+      Response response, Consumer<InternalResponse> onSuccess, Consumer<Failure> onFailure) {
+    if (closed) {
+      return;
+    }
+    if (response.hasFailure()) {
+      onFailure.accept(response.getFailure());
+      return;
+    }
+    ByteString encoded =
+        response.hasAgent()
+            ? response.getAgent().getInternal()
+            : response.getController().getInternal();
+    InternalResponse parsed;
+    try {
+      parsed = InternalResponse.parseFrom(encoded);
+    } catch (InvalidProtocolBufferException exception) {
+      onFailure.accept(
+          Failures.create(
+              FailureCode.OUTCOME_UNKNOWN,
+              "malformed internal response: " + exception.getMessage()));
+      return;
+    }
+    onSuccess.accept(parsed);
+  }
+}

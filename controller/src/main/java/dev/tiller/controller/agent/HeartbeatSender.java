@@ -1,0 +1,180 @@
+package dev.tiller.controller.agent;
+
+import dev.tiller.controller.metadata.MetadataUpdate;
+import dev.tiller.controller.metadata.PageAssembler;
+import dev.tiller.controller.wire.Heartbeat;
+import dev.tiller.controller.wire.HeartbeatReply;
+import dev.tiller.controller.wire.InternalRequest;
+import dev.tiller.controller.wire.ReplicaCommand;
+import dev.tiller.controller.wire.ReplicaReport;
+import dev.tiller.protocol.ProtocolVersion;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.ShardRoute;
+import dev.tiller.shard.replica.ReplicaManager;
+import dev.tiller.shard.replica.SplitPoint;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one heartbeat pending at the controller, and applies the metadata and commands of each
+ * reply. Owned by the agent's loop.
+ */
+final class HeartbeatSender {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatSender.class);
+
+  private final AgentContext context;
+  private final LocalView localView;
+  private final MetadataSynchronizer synchronizer;
+
+  /** Only the reply to the newest heartbeat triggers the next one. */
+  private long newestSequence;
+
+  private List<ShardRoute> reportedRoutes = List.of();
+  private boolean controllerReachable = true;
+  private boolean stopping;
+
+  HeartbeatSender(AgentContext context, LocalView localView, MetadataSynchronizer synchronizer) {
+    this.context = context;
+    this.localView = localView;
+    this.synchronizer = synchronizer;
+  }
+
+  void start() {
+    sendHeartbeat();
+    schedulePoll();
+  }
+
+  /** Tells the controller to give this broker no more leadership, and ignores its commands. */
+  void announceShutdown() {
+    stopping = true;
+    sendHeartbeat();
+  }
+
+  /** Sends a heartbeat early if a local replica's range, members or leader changed. */
+  void reportChanges() {
+    localView.pollReplicas(
+        reports -> {
+          if (controllerReachable && !extractRoutes(reports).equals(reportedRoutes)) {
+            sendReports(reports);
+          }
+        });
+  }
+
+  private void schedulePoll() {
+    context
+        .getLoop()
+        .schedule(
+            context.getSettings().heartbeatIntervalMs() / 2,
+            () -> {
+              reportChanges();
+              schedulePoll();
+            });
+  }
+
+  private void sendHeartbeat() {
+    localView.pollReplicas(this::sendReports);
+  }
+
+  private void sendReports(List<ReplicaReport> reports) {
+    long sequence = ++newestSequence;
+    Runnable sendNext =
+        () -> {
+          if (sequence == newestSequence) {
+            sendHeartbeat();
+          }
+        };
+    reportedRoutes = extractRoutes(reports);
+    long version = context.metadata().getVersion();
+    Heartbeat.Builder heartbeat =
+        Heartbeat.newBuilder()
+            .setClusterId(context.getClusterId())
+            .setBrokerId(context.membership().getBrokerId())
+            .setZone(context.configuration().zone())
+            .setMetadataVersion(version)
+            .setSampledAtMs(context.getLoop().getMonotonicMs())
+            .addAllReplicas(reports)
+            .setStopping(stopping)
+            .setFreeDiskBytes(context.environment().replicas().getFreeDiskBytes())
+            .setMaxProtocolVersion(ProtocolVersion.MAX);
+    context
+        .client()
+        .getController()
+        .sendRequest(
+            InternalRequest.newBuilder().setHeartbeat(heartbeat),
+            response -> onReply(response.getHeartbeatReply(), version, sendNext),
+            failure -> onFailure(failure, sendNext));
+  }
+
+  private void onReply(HeartbeatReply reply, long reportedVersion, Runnable sendNext) {
+    if (!controllerReachable) {
+      controllerReachable = true;
+      LOGGER.info("The controller is reachable again");
+    }
+    if (reply.hasMetadataPage()) {
+      MetadataUpdate update = new PageAssembler(reportedVersion).addPage(reply.getMetadataPage());
+      if (update == null) {
+        synchronizer.refreshFromController(failure -> sendNext.run());
+        return;
+      }
+      context.membership().applyUpdate(update);
+    }
+    if (!stopping) {
+      for (ReplicaCommand command : reply.getCommandsList()) {
+        context.environment().runWhenComplete(executeCommand(command), accepted -> reportChanges());
+      }
+    }
+    sendNext.run();
+  }
+
+  private void onFailure(Failure failure, Runnable sendNext) {
+    if (controllerReachable) {
+      controllerReachable = false;
+      LOGGER.warn("Heartbeat failed; serving from cached metadata: {}", failure.getDetail());
+    }
+    MetadataSynchronizer.Callback retry =
+        refreshFailure ->
+            context.getLoop().schedule(context.getSettings().heartbeatIntervalMs() / 2, sendNext);
+    if (failure.getCode() == FailureCode.NOT_FOUND) {
+      // The metadata will show that this broker was removed.
+      synchronizer.refreshFromController(retry);
+    } else {
+      // A silent peer must not delay the next heartbeat.
+      synchronizer.refreshFromPeer(refreshFailure -> {});
+      retry.onRefreshed(failure);
+    }
+  }
+
+  private CompletableFuture<Boolean> executeCommand(ReplicaCommand command) {
+    ReplicaManager replicas = context.environment().replicas();
+    int shardId = command.getShardId();
+    ReplicaCommand.Split split = command.getSplit();
+    return switch (command.getBodyCase()) {
+      case CHANGE_MEMBERSHIP ->
+          replicas.changeMembership(shardId, command.getChangeMembership().getTargetVoterIdsList());
+      case TRANSFER_LEADERSHIP_TO ->
+          replicas.transferLeadership(shardId, command.getTransferLeadershipTo());
+      case SPLIT ->
+          replicas.splitShard(
+              shardId, split.getExpectedEndKey(), split.getChildShardId(), toSplitPoint(split));
+      case REMOVE_AT_MEMBERSHIP_INDEX ->
+          replicas.removeReplica(shardId, command.getRemoveAtMembershipIndex());
+      // A controller of a later release repeats the command until this broker is upgraded.
+      case BODY_NOT_SET -> CompletableFuture.completedFuture(false);
+    };
+  }
+
+  private static SplitPoint toSplitPoint(ReplicaCommand.Split split) {
+    return switch (split.getPointCase()) {
+      case AT_KEY -> new SplitPoint.AtKey(split.getAtKey());
+      case BY_SIZE -> new SplitPoint.BySize();
+      case BY_LOAD, POINT_NOT_SET -> new SplitPoint.ByLoad();
+    };
+  }
+
+  private static List<ShardRoute> extractRoutes(List<ReplicaReport> reports) {
+    return reports.stream().map(ReplicaReport::getRoute).toList();
+  }
+}

@@ -1,0 +1,78 @@
+package dev.tiller.controller.agent;
+
+import dev.tiller.controller.wire.ReplicaReport;
+import dev.tiller.protocol.wire.ShardRoute;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Transfers every local leadership before a shutdown, without the controller. Owned by the agent's
+ * loop.
+ */
+final class LeadershipHandover {
+  private final AgentContext context;
+  private final LocalView localView;
+  private final Runnable onFinished;
+  private final long deadlineMs;
+  private final Map<Integer, Integer> targetIdsByShard = new HashMap<>();
+
+  LeadershipHandover(AgentContext context, LocalView localView, Runnable onFinished) {
+    this.context = context;
+    this.localView = localView;
+    this.onFinished = onFinished;
+    deadlineMs = context.getLoop().getMonotonicMs() + context.getSettings().brokerTimeoutMs();
+  }
+
+  /** Repeats until each shard that was led here has another leader, or the deadline passes. */
+  void transferLeaderships() {
+    localView.pollReplicas(
+        reports -> {
+          List<ReplicaReport> unfinished = reports.stream().filter(this::isUnfinished).toList();
+          if (unfinished.isEmpty() || context.getLoop().getMonotonicMs() >= deadlineMs) {
+            onFinished.run();
+            return;
+          }
+          unfinished.stream().filter(ReplicaReport::getLeading).forEach(this::transferLeadership);
+          context
+              .getLoop()
+              .schedule(context.getSettings().getCoalescingDelayMs(), this::transferLeaderships);
+        });
+  }
+
+  /** The successor may need this broker's vote, so stepping down does not finish a transfer. */
+  private boolean isUnfinished(ReplicaReport report) {
+    ShardRoute route = report.getRoute();
+    return report.getLeading()
+        ? route.getReplicaIdsCount() > 1
+        : route.getLeaderId() == 0 && targetIdsByShard.containsKey(route.getShardId());
+  }
+
+  /**
+   * Keeps an earlier target while it is usable, and otherwise spreads the shards over followers.
+   */
+  private void transferLeadership(ReplicaReport report) {
+    int shardId = report.getRoute().getShardId();
+    List<Integer> candidateIds =
+        report.getRoute().getReplicaIdsList().stream()
+            .filter(id -> id != context.membership().getBrokerId())
+            .filter(id -> !report.getLaggingFollowerIdsList().contains(id))
+            .toList();
+    if (candidateIds.isEmpty()) {
+      return;
+    }
+    int targetId = targetIdsByShard.getOrDefault(shardId, 0);
+    if (!candidateIds.contains(targetId)) {
+      targetId =
+          Collections.min(
+              candidateIds,
+              Comparator.comparingInt(id -> Collections.frequency(targetIdsByShard.values(), id)));
+      targetIdsByShard.put(shardId, targetId);
+    }
+    AgentEnvironment environment = context.environment();
+    environment.runWhenComplete(
+        environment.replicas().transferLeadership(shardId, targetId), started -> {});
+  }
+}

@@ -1,0 +1,82 @@
+package dev.tiller.controller.agent;
+
+import dev.tiller.controller.wire.BrokerRecord;
+import dev.tiller.controller.wire.ReplicaReport;
+import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.protocol.wire.BrokerRoute;
+import dev.tiller.protocol.wire.Routing;
+import dev.tiller.protocol.wire.ShardRoute;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The status of the local replicas, and the routing that results from laying it over the metadata
+ * cache. Splits and elections thus reach clients without the controller. Owned by the agent's loop,
+ * except for {@link #getRouting}.
+ */
+final class LocalView {
+  private final AgentContext context;
+  private List<ReplicaReport> reports = List.of();
+  private List<ShardRoute> fresherRoutes = List.of();
+  private volatile Routing routing = Routing.getDefaultInstance();
+
+  LocalView(AgentContext context) {
+    this.context = context;
+  }
+
+  Routing getRouting() {
+    return routing;
+  }
+
+  /** Reads the replicas' status, updates the routing, and passes the status to {@code action}. */
+  void pollReplicas(Consumer<List<ReplicaReport>> action) {
+    if (context.membership().getBrokerId() == 0) {
+      action.accept(List.of());
+      return;
+    }
+    AgentEnvironment environment = context.environment();
+    environment.runWhenComplete(
+        environment.replicas().listReplicas(),
+        statuses -> {
+          reports = statuses.stream().map(ReplicaReports::createReport).toList();
+          if (!selectFresherRoutes().equals(fresherRoutes)) {
+            publishRouting();
+          }
+          action.accept(reports);
+        });
+  }
+
+  void publishRouting() {
+    Routing.Builder builder = Routing.newBuilder();
+    for (BrokerRecord broker : context.metadata().getBrokers()) {
+      builder.addBrokers(
+          BrokerRoute.newBuilder()
+              .setBrokerId(broker.getBrokerId())
+              .setAddress(broker.getAddress()));
+    }
+    context.metadata().getShards().forEach(shard -> builder.addShards(shard.getRoute()));
+    fresherRoutes = selectFresherRoutes();
+    routing = builder.addAllShards(fresherRoutes).build();
+    context.client().applyRouting(routing);
+    context.environment().listener().onRoutingChanged(routing);
+  }
+
+  private List<ShardRoute> selectFresherRoutes() {
+    return reports.stream().filter(this::isFresherThanCache).map(ReplicaReport::getRoute).toList();
+  }
+
+  private boolean isFresherThanCache(ReplicaReport report) {
+    ShardRoute route = report.getRoute();
+    if (route.getStartKey() == route.getEndKey()) {
+      return false;
+    }
+    ShardRecord cached = context.metadata().findShard(route.getShardId());
+    if (cached == null || report.getMembershipIndex() > cached.getMembershipIndex()) {
+      return true;
+    }
+    boolean otherLeader =
+        route.getLeaderId() != 0 && route.getLeaderId() != cached.getRoute().getLeaderId();
+    return report.getMembershipIndex() == cached.getMembershipIndex()
+        && (otherLeader || route.getEndKey() < cached.getRoute().getEndKey());
+  }
+}

@@ -1,0 +1,141 @@
+package dev.tiller.controller.agent;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.metadata.MetadataUpdate;
+import dev.tiller.controller.wire.MetadataRecord;
+import dev.tiller.controller.wire.SavedMembership;
+import dev.tiller.controller.wire.ShardRecord;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A broker's ID and metadata cache, and their durable copy. Owned by the agent's loop, except for
+ * {@link #getBrokerId}.
+ */
+final class Membership {
+  private static final String RECORD_NAME = "membership";
+
+  private final AgentConfiguration configuration;
+  private final AgentEnvironment environment;
+  private final ClusterMetadata metadata;
+  private final Runnable onTopologyChanged;
+  private final List<Runnable> joinActions = new ArrayList<>();
+  private int assignedBrokerId;
+  private volatile int durableBrokerId;
+  private boolean saveScheduled;
+  private long nextSaveMs = Long.MIN_VALUE;
+
+  Membership(
+      AgentConfiguration configuration,
+      AgentEnvironment environment,
+      ClusterMetadata metadata,
+      Runnable onTopologyChanged) {
+    this.configuration = configuration;
+    this.environment = environment;
+    this.metadata = metadata;
+    this.onTopologyChanged = onTopologyChanged;
+    ByteString encoded = environment.localRecords().getRecord(RECORD_NAME);
+    if (encoded != null) {
+      restoreMembership(encoded);
+    }
+  }
+
+  /** Returns the broker's ID once that is durable, and 0 before. */
+  int getBrokerId() {
+    return durableBrokerId;
+  }
+
+  boolean hasAssignedId() {
+    return assignedBrokerId != 0;
+  }
+
+  /** Runs {@code action} once the broker's ID is durable, in order of registration. */
+  void runWhenJoined(Runnable action) {
+    if (durableBrokerId != 0) {
+      action.run();
+    } else {
+      joinActions.add(action);
+    }
+  }
+
+  /** Takes the ID that the metadata lists for this broker's address. Returns whether it has one. */
+  boolean adoptListedId() {
+    if (assignedBrokerId == 0) {
+      assignedBrokerId = metadata.findBrokerId(configuration.address());
+      if (assignedBrokerId != 0) {
+        saveMembership();
+      }
+    }
+    return assignedBrokerId != 0;
+  }
+
+  void applyUpdate(MetadataUpdate update) {
+    boolean needsSave = !update.records().stream().allMatch(this::changesOnlyHints);
+    if (!metadata.applyUpdate(update)) {
+      return;
+    }
+    if (needsSave && assignedBrokerId != 0) {
+      scheduleSave();
+    }
+    if (update.records().stream().anyMatch(record -> record.hasShard() || record.hasBroker())) {
+      onTopologyChanged.run();
+    }
+  }
+
+  /** A new leader or move target is not worth rewriting a cache of megabytes. */
+  private boolean changesOnlyHints(MetadataRecord record) {
+    ShardRecord shard = record.getShard();
+    ShardRecord cached = metadata.findShard(shard.getRoute().getShardId());
+    return record.hasShard()
+        && cached != null
+        && cached.getRoute().getEndKey() == shard.getRoute().getEndKey()
+        && cached.getMembershipIndex() == shard.getMembershipIndex()
+        && cached.getAwaitingBootstrap() == shard.getAwaitingBootstrap();
+  }
+
+  private void restoreMembership(ByteString encoded) {
+    SavedMembership saved;
+    try {
+      saved = SavedMembership.parseFrom(encoded);
+    } catch (InvalidProtocolBufferException exception) {
+      throw new IllegalStateException("the broker's membership record is malformed", exception);
+    }
+    if (!saved.getAddress().equals(configuration.address())) {
+      throw new IllegalArgumentException(
+          "the advertised address is %s but the data directory belongs to broker %d at %s"
+              .formatted(configuration.address(), saved.getBrokerId(), saved.getAddress()));
+    }
+    metadata.applyUpdate(new MetadataUpdate(saved.getRecordsList(), true));
+    assignedBrokerId = saved.getBrokerId();
+    durableBrokerId = assignedBrokerId;
+  }
+
+  private void scheduleSave() {
+    if (!saveScheduled) {
+      saveScheduled = true;
+      long nowMs = environment.loop().getMonotonicMs();
+      environment.loop().schedule(Math.max(nowMs, nextSaveMs) - nowMs, this::saveMembership);
+    }
+  }
+
+  private void saveMembership() {
+    saveScheduled = false;
+    nextSaveMs =
+        environment.loop().getMonotonicMs() + configuration.settings().cacheSaveIntervalMs();
+    SavedMembership saved =
+        SavedMembership.newBuilder()
+            .setBrokerId(assignedBrokerId)
+            .setAddress(configuration.address())
+            .addAllRecords(metadata.listRecords())
+            .build();
+    environment.runWhenComplete(
+        environment.localRecords().putRecord(RECORD_NAME, saved.toByteString()),
+        unused -> {
+          durableBrokerId = assignedBrokerId;
+          joinActions.forEach(Runnable::run);
+          joinActions.clear();
+        });
+  }
+}

@@ -1,0 +1,27 @@
+package dev.tiller.controller.agent;
+
+import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.shard.Catalog;
+import org.jspecify.annotations.Nullable;
+
+/** The cached catalog. A miss starts a refresh, so that the client's retry finds the queue. */
+record RefreshingCatalog(Catalog cache, MetadataSynchronizer synchronizer) implements Catalog {
+  @Override
+  public @Nullable QueueDescriptor findQueue(int queueId) {
+    QueueDescriptor queue = cache.findQueue(queueId);
+    if (queue == null && !cache.isDeleted(queueId)) {
+      synchronizer.requestRefresh();
+    }
+    return queue;
+  }
+
+  @Override
+  public boolean isDeleted(int queueId) {
+    return cache.isDeleted(queueId);
+  }
+
+  @Override
+  public long getDeletionCount() {
+    return cache.getDeletionCount();
+  }
+}

@@ -1,0 +1,60 @@
+package dev.tiller.controller.agent;
+
+import dev.tiller.controller.wire.ReplicaReport;
+import dev.tiller.protocol.wire.ShardRoute;
+import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.replica.ReplicaStatus;
+import java.util.stream.Collectors;
+
+/** Converts the status of a local replica to its wire form. */
+final class ReplicaReports {
+  private ReplicaReports() {}
+
+  static ReplicaReport createReport(ReplicaStatus status) {
+    ReplicaStatus.Members members = status.membership();
+    ShardRoute.Builder route =
+        ShardRoute.newBuilder()
+            .setShardId(status.shardId())
+            .addAllReplicaIds(members.voterIds())
+            .setLeaderId(status.leaderId());
+    KeyRange range = status.range();
+    if (range != null) {
+      route.setStartKey(range.start()).setEndKey(range.end());
+    }
+    return ReplicaReport.newBuilder()
+        .setRoute(route)
+        .addAllLearnerIds(members.learnerIds())
+        .setMembershipIndex(members.index())
+        .setMembershipCommitted(members.committed())
+        .setLeading(status.role() == ReplicaStatus.Role.LEADER)
+        .setTerm(status.term())
+        .setVerified(status.verified())
+        .addAllLaggingFollowerIds(status.laggingFollowerIds())
+        .setWaitReason(describeWait(status))
+        .setOperationCount(status.operationCount())
+        .setStoredBytes(status.approximateBytes())
+        .build();
+  }
+
+  private static String describeWait(ReplicaStatus status) {
+    if (!status.awaitedBrokers().isEmpty()) {
+      return status.awaitedBrokers().stream()
+          .map(ReplicaReports::describeAwaitedBroker)
+          .collect(Collectors.joining("; "));
+    }
+    if (status.range() == null) {
+      return "the replica is empty and waits for a snapshot";
+    }
+    return status.verified() ? "" : "the replica restarted and its disk is unverified";
+  }
+
+  private static String describeAwaitedBroker(ReplicaStatus.AwaitedBroker awaited) {
+    String condition =
+        switch (awaited.reason()) {
+          case UNREACHABLE -> "is unreachable";
+          case UNVERIFIED -> "restarted and its disk is unverified";
+          case EMPTY -> "restarted with an empty disk";
+        };
+    return "broker " + awaited.brokerId() + " " + condition;
+  }
+}

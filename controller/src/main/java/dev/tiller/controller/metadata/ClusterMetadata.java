@@ -1,0 +1,282 @@
+package dev.tiller.controller.metadata;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.controller.wire.BrokerRecord;
+import dev.tiller.controller.wire.ClusterRecord;
+import dev.tiller.controller.wire.MetadataPage;
+import dev.tiller.controller.wire.MetadataRecord;
+import dev.tiller.controller.wire.QueueRecord;
+import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.controller.wire.TokenRecord;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.shard.Catalog;
+import dev.tiller.shard.RowKey;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One copy of the cluster's metadata: the newest version of each record, and recent tombstones. It
+ * is a compacted log, so any copy can bring an older one up to date without a history of changes.
+ *
+ * <p>Owned by one loop. Only the methods that say so, and those of {@link Catalog}, are
+ * thread-safe.
+ */
+public final class ClusterMetadata implements Catalog {
+  private final NavigableMap<Long, MetadataRecord> recordsByVersion = new TreeMap<>();
+  private final Map<RowKey, MetadataRecord> recordsByKey = new HashMap<>();
+  private final NavigableMap<Long, MetadataRecord> tombstones = new TreeMap<>();
+  private final Map<Integer, BrokerRecord> brokers = new ConcurrentSkipListMap<>();
+  private final Map<Integer, ShardRecord> shardsById = new HashMap<>();
+  private final NavigableMap<Long, ShardRecord> shardsByStartKey = new TreeMap<>();
+  private final Map<Integer, QueueDescriptor> queuesById = new ConcurrentHashMap<>();
+  private final NavigableMap<String, QueueRecord> queuesByName = new TreeMap<>();
+  private final Map<ByteString, TokenRecord> tokensByHash = new ConcurrentHashMap<>();
+  private final NavigableMap<String, TokenRecord> tokensByName = new TreeMap<>();
+  private final AtomicLong deletionCount = new AtomicLong();
+  private volatile ClusterRecord cluster = ClusterRecord.getDefaultInstance();
+  private long version;
+
+  /** Creates a copy from all records of another, in order of version. */
+  public static ClusterMetadata fromRecords(List<MetadataRecord> records) {
+    ClusterMetadata metadata = new ClusterMetadata();
+    metadata.applyUpdate(new MetadataUpdate(records, true));
+    return metadata;
+  }
+
+  /** Advances this copy to the update's version, and returns false if it is already there. */
+  public boolean applyUpdate(MetadataUpdate update) {
+    if (update.getVersion() <= version) {
+      return false;
+    }
+    if (update.snapshot()) {
+      removeRecordsAbsentFrom(update.records());
+    }
+    boolean queueDeleted = update.snapshot();
+    ClusterRecord newCluster = cluster;
+    for (MetadataRecord record : update.records()) {
+      if (record.getVersion() > version) {
+        addRecord(record);
+        queueDeleted |= record.getDeleted() && record.hasQueue();
+        newCluster = record.hasCluster() ? record.getCluster() : newCluster;
+      }
+    }
+    version = update.getVersion();
+    // Published after the queues: isDeleted takes an absent queue with an issued number as deleted.
+    cluster = newCluster;
+    List.copyOf(tombstones.headMap(newCluster.getTombstoneHorizon(), true).values())
+        .forEach(this::removeRecord);
+    if (queueDeleted) {
+      deletionCount.incrementAndGet();
+    }
+    return true;
+  }
+
+  /** Returns up to {@code maxRecords} of the records above {@code afterVersion}. */
+  public MetadataPage createPage(long afterVersion, int maxRecords) {
+    MetadataPage.Builder page =
+        MetadataPage.newBuilder()
+            .setClusterId(cluster.getClusterId())
+            .setVersion(version)
+            .setTombstoneHorizon(cluster.getTombstoneHorizon());
+    Iterator<MetadataRecord> records =
+        recordsByVersion.tailMap(afterVersion, false).values().iterator();
+    while (records.hasNext() && page.getRecordsCount() < maxRecords) {
+      page.addRecords(records.next());
+    }
+    return page.build();
+  }
+
+  /** Returns all records in order of version. */
+  public List<MetadataRecord> listRecords() {
+    return List.copyOf(recordsByVersion.values());
+  }
+
+  /** Returns the highest version of any record, or 0 for an empty copy. */
+  public long getVersion() {
+    return version;
+  }
+
+  /** Returns the cluster's record, whose ID is empty in an empty copy. Thread-safe. */
+  public ClusterRecord getCluster() {
+    return cluster;
+  }
+
+  /** Returns the brokers in order of ID. */
+  public Collection<BrokerRecord> getBrokers() {
+    return Collections.unmodifiableCollection(brokers.values());
+  }
+
+  /** Returns a broker, or null if there is none. Thread-safe. */
+  public @Nullable BrokerRecord findBroker(int brokerId) {
+    return brokers.get(brokerId);
+  }
+
+  /** Returns the ID of the broker that advertises {@code address}, or 0. */
+  public int findBrokerId(String address) {
+    return brokers.values().stream()
+        .filter(broker -> broker.getAddress().equals(address))
+        .mapToInt(BrokerRecord::getBrokerId)
+        .findFirst()
+        .orElse(0);
+  }
+
+  /** Returns the shards in order of range, the controller's first. */
+  public Collection<ShardRecord> getShards() {
+    return Collections.unmodifiableCollection(shardsByStartKey.values());
+  }
+
+  /** Returns a shard, or null if there is none. */
+  public @Nullable ShardRecord findShard(int shardId) {
+    return shardsById.get(shardId);
+  }
+
+  /** Returns the last shard that starts at or below {@code routeKey}. */
+  public ShardRecord getShardAt(long routeKey) {
+    return requireNonNull(shardsByStartKey.floorEntry(routeKey)).getValue();
+  }
+
+  /** Returns the number of voters that {@code shard} should have. */
+  public int getReplicaCount(ShardRecord shard) {
+    return shard.getRoute().getShardId() == RouteKeys.CONTROLLER_SHARD_ID
+        ? cluster.getControllerReplicaCount()
+        : cluster.getReplicaCount();
+  }
+
+  /** Returns the number of shards that hold a part of a queue. */
+  public int countShards(int queueId) {
+    return 1
+        + shardsByStartKey
+            .subMap(RouteKeys.getQueueStart(queueId), false, RouteKeys.getQueueEnd(queueId), false)
+            .size();
+  }
+
+  /** Returns the queues by name. */
+  public NavigableMap<String, QueueRecord> getQueues() {
+    return Collections.unmodifiableNavigableMap(queuesByName);
+  }
+
+  @Override
+  public @Nullable QueueDescriptor findQueue(int queueId) {
+    return queuesById.get(queueId);
+  }
+
+  @Override
+  public boolean isDeleted(int queueId) {
+    return RouteKeys.toQueueNumber(queueId) <= cluster.getLastQueueNumber()
+        && !queuesById.containsKey(queueId);
+  }
+
+  @Override
+  public long getDeletionCount() {
+    return deletionCount.get();
+  }
+
+  /** Returns the tokens by name. */
+  public NavigableMap<String, TokenRecord> getTokens() {
+    return Collections.unmodifiableNavigableMap(tokensByName);
+  }
+
+  /** Returns a token, or null if there is none. Thread-safe. */
+  public @Nullable TokenRecord findToken(ByteString secretHash) {
+    return tokensByHash.get(secretHash);
+  }
+
+  /** Returns the tombstones by version. */
+  public NavigableMap<Long, MetadataRecord> getTombstones() {
+    return Collections.unmodifiableNavigableMap(tombstones);
+  }
+
+  /** Returns whether a record or a tombstone has the key of {@code record}. */
+  public boolean containsKeyOf(MetadataRecord record) {
+    return recordsByKey.containsKey(RecordKeys.getKey(record));
+  }
+
+  private void removeRecordsAbsentFrom(List<MetadataRecord> snapshot) {
+    Set<RowKey> keys = snapshot.stream().map(RecordKeys::getKey).collect(Collectors.toSet());
+    for (MetadataRecord record : listRecords()) {
+      if (!keys.contains(RecordKeys.getKey(record))) {
+        removeRecord(record);
+      }
+    }
+  }
+
+  private void addRecord(MetadataRecord record) {
+    MetadataRecord previous = recordsByKey.put(RecordKeys.getKey(record), record);
+    if (previous != null) {
+      recordsByVersion.remove(previous.getVersion());
+    }
+    recordsByVersion.put(record.getVersion(), record);
+    if (!record.getDeleted()) {
+      addToIndexes(record);
+      return;
+    }
+    tombstones.put(record.getVersion(), record);
+    if (previous != null) {
+      removeFromIndexes(previous);
+    }
+  }
+
+  private void removeRecord(MetadataRecord record) {
+    recordsByKey.remove(RecordKeys.getKey(record), record);
+    recordsByVersion.remove(record.getVersion());
+    removeFromIndexes(record);
+  }
+
+  private void addToIndexes(MetadataRecord record) {
+    switch (record.getBodyCase()) {
+      case BROKER -> brokers.put(record.getBroker().getBrokerId(), record.getBroker());
+      case SHARD -> {
+        ShardRecord shard = record.getShard();
+        shardsById.put(shard.getRoute().getShardId(), shard);
+        shardsByStartKey.put(shard.getRoute().getStartKey(), shard);
+      }
+      case QUEUE -> {
+        QueueDescriptor queue = record.getQueue().getQueue();
+        queuesById.put(queue.getQueueId(), queue);
+        queuesByName.put(queue.getName(), record.getQueue());
+      }
+      case TOKEN -> {
+        TokenRecord token = record.getToken();
+        tokensByHash.put(token.getSecretHash(), token);
+        tokensByName.put(token.getEntry().getName(), token);
+      }
+      case CLUSTER, BODY_NOT_SET -> {}
+    }
+  }
+
+  private void removeFromIndexes(MetadataRecord record) {
+    if (record.getDeleted()) {
+      tombstones.remove(record.getVersion());
+      return;
+    }
+    switch (record.getBodyCase()) {
+      case BROKER -> brokers.remove(record.getBroker().getBrokerId());
+      case QUEUE -> {
+        queuesById.remove(record.getQueue().getQueue().getQueueId());
+        queuesByName.remove(record.getQueue().getQueue().getName());
+      }
+      case TOKEN -> {
+        tokensByHash.remove(record.getToken().getSecretHash());
+        tokensByName.remove(record.getToken().getEntry().getName());
+      }
+      case CLUSTER, SHARD, BODY_NOT_SET ->
+          throw new IllegalStateException(
+              "a " + record.getBodyCase() + " record cannot be deleted");
+    }
+  }
+}

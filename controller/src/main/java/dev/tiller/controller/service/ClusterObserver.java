@@ -1,0 +1,179 @@
+package dev.tiller.controller.service;
+
+import dev.tiller.controller.ControlSettings;
+import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.wire.Heartbeat;
+import dev.tiller.controller.wire.ReplicaReport;
+import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.protocol.wire.ShardRoute;
+import dev.tiller.transport.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives the state of brokers and shards from heartbeats. Ranges, members and leaders go into the
+ * metadata. Liveness and load stay in memory, and a new controller leader learns them again within
+ * a few heartbeats. Owned by the shard's loop.
+ */
+final class ClusterObserver {
+  private record ReceivedHeartbeat(
+      Heartbeat heartbeat, long receivedAtMs, Map<Integer, ReplicaReport> reportsByShard) {}
+
+  private final MetadataStore store;
+  private final ClusterMetadata metadata;
+  private final EventLoop loop;
+  private final ControlSettings settings;
+  private final Map<Integer, ReceivedHeartbeat> heartbeats = new HashMap<>();
+  private final Map<Integer, LoadAverage> loads = new HashMap<>();
+  private final Map<Integer, Long> changeTimesMs = new HashMap<>();
+
+  /** Stands in for a broker's first heartbeat, so that its timeout starts with this leadership. */
+  private final ReceivedHeartbeat initialHeartbeat;
+
+  ClusterObserver(MetadataStore store, EventLoop loop, ControlSettings settings) {
+    this.store = store;
+    this.metadata = store.getMetadata();
+    this.loop = loop;
+    this.settings = settings;
+    initialHeartbeat =
+        new ReceivedHeartbeat(Heartbeat.getDefaultInstance(), loop.getMonotonicMs(), Map.of());
+  }
+
+  void recordHeartbeat(Heartbeat heartbeat) {
+    Map<Integer, ReplicaReport> reportsByShard = new HashMap<>();
+    for (ReplicaReport report : heartbeat.getReplicasList()) {
+      ShardRoute route = report.getRoute();
+      reportsByShard.put(route.getShardId(), report);
+      if (route.getStartKey() != route.getEndKey()) {
+        recordReport(heartbeat, report);
+      }
+    }
+    heartbeats.put(
+        heartbeat.getBrokerId(),
+        new ReceivedHeartbeat(heartbeat, loop.getMonotonicMs(), reportsByShard));
+  }
+
+  void forgetBroker(int brokerId) {
+    heartbeats.remove(brokerId);
+  }
+
+  /** Returns a broker's last heartbeat, or the default instance if this leader has had none. */
+  Heartbeat getHeartbeat(int brokerId) {
+    return getReceivedHeartbeat(brokerId).heartbeat();
+  }
+
+  long getSilenceMs(int brokerId) {
+    return loop.getMonotonicMs() - getReceivedHeartbeat(brokerId).receivedAtMs();
+  }
+
+  /** Returns whether a broker timed out. Directly after an election it is neither down nor up. */
+  boolean isDown(int brokerId) {
+    return getSilenceMs(brokerId) >= settings.brokerTimeoutMs();
+  }
+
+  boolean isUp(int brokerId) {
+    return heartbeats.containsKey(brokerId) && !isDown(brokerId);
+  }
+
+  /** Returns a broker's report on a shard, or null if it has no replica or is down. */
+  @Nullable ReplicaReport findReport(int brokerId, int shardId) {
+    return isDown(brokerId) ? null : getReceivedHeartbeat(brokerId).reportsByShard().get(shardId);
+  }
+
+  /** Returns the report of a shard's leader, or null if no broker that is up leads it. */
+  @Nullable ReplicaReport findLeaderReport(ShardRecord shard) {
+    ReplicaReport report =
+        findReport(shard.getRoute().getLeaderId(), shard.getRoute().getShardId());
+    return report != null && report.getLeading() ? report : null;
+  }
+
+  double getOperationsPerS(int shardId) {
+    return getLoad(shardId).getOperationsPerS();
+  }
+
+  /** Returns how long this leader has seen the shard with its current range, members and leader. */
+  long getUnchangedMs(int shardId) {
+    return loop.getMonotonicMs()
+        - changeTimesMs.getOrDefault(shardId, initialHeartbeat.receivedAtMs());
+  }
+
+  private ReceivedHeartbeat getReceivedHeartbeat(int brokerId) {
+    return heartbeats.getOrDefault(brokerId, initialHeartbeat);
+  }
+
+  private LoadAverage getLoad(int shardId) {
+    return loads.computeIfAbsent(shardId, id -> new LoadAverage(settings.planner().loadWindowMs()));
+  }
+
+  private void recordReport(Heartbeat heartbeat, ReplicaReport report) {
+    int shardId = report.getRoute().getShardId();
+    ShardRecord shard = metadata.findShard(shardId);
+    if (shard == null) {
+      if (!report.getMembershipCommitted()) {
+        return;
+      }
+      shard = recordSplit(report);
+    }
+    ReplicaReport leaderReport = findLeaderReport(shard);
+    boolean fromLeader =
+        report.getLeading() && (leaderReport == null || report.getTerm() >= leaderReport.getTerm());
+    if (fromLeader) {
+      if (leaderReport == null || report.getTerm() != leaderReport.getTerm()) {
+        getLoad(shardId).discardLastSample();
+      }
+      getLoad(shardId).addSample(report.getOperationCount(), heartbeat.getSampledAtMs());
+    }
+    boolean newLeader =
+        fromLeader
+            && (shard.getAwaitingBootstrap()
+                || shard.getRoute().getLeaderId() != heartbeat.getBrokerId());
+    boolean newMembers =
+        report.getMembershipCommitted() && report.getMembershipIndex() > shard.getMembershipIndex();
+    if (!newLeader && !newMembers) {
+      return;
+    }
+    ShardRecord.Builder updated = shard.toBuilder();
+    if (newLeader) {
+      updated.setAwaitingBootstrap(false).getRouteBuilder().setLeaderId(heartbeat.getBrokerId());
+    }
+    // Until bootstrap, the order of the voters selects the first leader.
+    if (updated.getAwaitingBootstrap()) {
+      return;
+    }
+    putShard(newMembers ? copyMembers(report, updated) : updated);
+  }
+
+  /** Adds a split's child and shortens its parent in one batch, so that the ranges have no gap. */
+  private ShardRecord recordSplit(ReplicaReport childReport) {
+    ShardRoute childRoute = childReport.getRoute();
+    ShardRecord.Builder parent = metadata.getShardAt(childRoute.getStartKey()).toBuilder();
+    ShardRecord.Builder child =
+        ShardRecord.newBuilder()
+            .setRoute(childRoute.toBuilder().setEndKey(parent.getRoute().getEndKey()));
+    parent.setAwaitingBootstrap(false).getRouteBuilder().setEndKey(childRoute.getStartKey());
+    putShard(parent);
+    putShard(copyMembers(childReport, child));
+    LoadAverage parentLoad = getLoad(parent.getRoute().getShardId());
+    double halfLoad = parentLoad.getOperationsPerS() / 2;
+    parentLoad.resetToEstimate(halfLoad);
+    getLoad(childRoute.getShardId()).resetToEstimate(halfLoad);
+    return child.build();
+  }
+
+  private static ShardRecord.Builder copyMembers(ReplicaReport report, ShardRecord.Builder shard) {
+    shard
+        .getRouteBuilder()
+        .clearReplicaIds()
+        .addAllReplicaIds(report.getRoute().getReplicaIdsList());
+    return shard
+        .clearLearnerIds()
+        .addAllLearnerIds(report.getLearnerIdsList())
+        .setMembershipIndex(report.getMembershipIndex());
+  }
+
+  private void putShard(ShardRecord.Builder shard) {
+    store.putShard(shard);
+    changeTimesMs.put(shard.getRoute().getShardId(), loop.getMonotonicMs());
+  }
+}

@@ -1,0 +1,187 @@
+package dev.tiller.controller.service;
+
+import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.wire.BrokerRecord;
+import dev.tiller.controller.wire.ClusterRecord;
+import dev.tiller.controller.wire.Heartbeat;
+import dev.tiller.controller.wire.ReplicaReport;
+import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.BrokerReport;
+import dev.tiller.protocol.wire.ClusterReport;
+import dev.tiller.protocol.wire.GetClusterStatus;
+import dev.tiller.protocol.wire.ShardReport;
+import dev.tiller.protocol.wire.ShardRoute;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Describes brokers and shards for operators. Owned by the shard's loop. */
+final class ClusterReporter {
+  private final ClusterMetadata metadata;
+  private final ClusterObserver observer;
+
+  ClusterReporter(ClusterMetadata metadata, ClusterObserver observer) {
+    this.metadata = metadata;
+    this.observer = observer;
+  }
+
+  ClusterReport createReport(GetClusterStatus request) {
+    ClusterRecord cluster = metadata.getCluster();
+    ClusterReport.Builder report =
+        ClusterReport.newBuilder()
+            .setClusterId(cluster.getClusterId())
+            .setReplicaCount(cluster.getReplicaCount())
+            .setControllerReplicaCount(cluster.getControllerReplicaCount())
+            .setBalancingEnabled(cluster.getBalancingEnabled())
+            .setControllerLeaderId(
+                metadata.getShardAt(RouteKeys.CONTROLLER_KEY).getRoute().getLeaderId())
+            .setQueueCount(metadata.getQueues().size())
+            .setShardCount(metadata.getShards().size());
+    Map<Integer, BrokerReport.Builder> brokers = new LinkedHashMap<>();
+    metadata
+        .getBrokers()
+        .forEach(broker -> brokers.put(broker.getBrokerId(), describeBroker(broker)));
+    for (ShardRecord shard : metadata.getShards()) {
+      ShardReport shardReport = describeShard(shard);
+      for (int brokerId : ShardOperations.listMembers(shard)) {
+        BrokerReport.Builder broker = brokers.get(brokerId);
+        if (broker != null) {
+          addReplica(broker, shardReport);
+        }
+      }
+      if (!request.getOmitHealthyShards()
+          || shardReport.getHealth() != ShardReport.Health.HEALTHY) {
+        report.addShards(shardReport);
+      }
+    }
+    brokers.values().forEach(report::addBrokers);
+    return report.build();
+  }
+
+  ShardReport.Health assessHealth(ShardRecord shard) {
+    ReplicaReport leaderReport = observer.findLeaderReport(shard);
+    if (leaderReport == null) {
+      return ShardReport.Health.WAITING;
+    }
+    int usableCount = 0;
+    for (int brokerId : shard.getRoute().getReplicaIdsList()) {
+      usableCount += isUsable(brokerId, leaderReport) ? 1 : 0;
+    }
+    if (usableCount < metadata.getReplicaCount(shard)) {
+      return ShardReport.Health.UNDER_REPLICATED;
+    }
+    return shard.getTargetVoterIdsCount() > 0
+        ? ShardReport.Health.MOVING
+        : ShardReport.Health.HEALTHY;
+  }
+
+  private BrokerReport.Builder describeBroker(BrokerRecord broker) {
+    int brokerId = broker.getBrokerId();
+    Heartbeat heartbeat = observer.getHeartbeat(brokerId);
+    return BrokerReport.newBuilder()
+        .setBrokerId(brokerId)
+        .setAddress(broker.getAddress())
+        .setZone(broker.getZone())
+        .setUp(observer.isUp(brokerId))
+        .setDraining(broker.getDraining())
+        .setHeartbeatAgeMs(observer.getSilenceMs(brokerId))
+        .setStoredBytes(
+            heartbeat.getReplicasList().stream().mapToLong(ReplicaReport::getStoredBytes).sum())
+        .setMaxProtocolVersion(heartbeat.getMaxProtocolVersion());
+  }
+
+  private static void addReplica(BrokerReport.Builder broker, ShardReport shard) {
+    broker.setReplicaCount(broker.getReplicaCount() + 1);
+    broker.setReplicaOperationsPerS(broker.getReplicaOperationsPerS() + shard.getOperationsPerS());
+    if (shard.getRoute().getLeaderId() == broker.getBrokerId()) {
+      broker.setLeaderCount(broker.getLeaderCount() + 1);
+      broker.setLeaderOperationsPerS(broker.getLeaderOperationsPerS() + shard.getOperationsPerS());
+    }
+  }
+
+  private ShardReport describeShard(ShardRecord shard) {
+    ShardRoute route = shard.getRoute();
+    ShardReport.Builder report = ShardReport.newBuilder().setHealth(assessHealth(shard));
+    ReplicaReport leaderReport = observer.findLeaderReport(shard);
+    if (leaderReport == null) {
+      return report
+          .setRoute(route.toBuilder().clearLeaderId())
+          .setReason("no leader: " + explainMissingLeader(route))
+          .build();
+    }
+    if (report.getHealth() != ShardReport.Health.HEALTHY) {
+      report.setReason(explainReplicas(shard, leaderReport));
+    }
+    return report
+        .setRoute(route)
+        .setOperationsPerS(Math.round(observer.getOperationsPerS(route.getShardId())))
+        .setStoredBytes(leaderReport.getStoredBytes())
+        .build();
+  }
+
+  private String explainReplicas(ShardRecord shard, ReplicaReport leaderReport) {
+    ShardRoute route = shard.getRoute();
+    List<String> reasons = new ArrayList<>();
+    for (int brokerId : route.getReplicaIdsList()) {
+      if (!isUsable(brokerId, leaderReport)) {
+        reasons.add(
+            describeFault(brokerId, route.getShardId())
+                .orElse("broker " + brokerId + " lags behind the leader"));
+      }
+    }
+    if (route.getReplicaIdsCount() < metadata.getReplicaCount(shard)) {
+      reasons.add(
+          "it has %d of %d replicas"
+              .formatted(route.getReplicaIdsCount(), metadata.getReplicaCount(shard)));
+    }
+    if (shard.getTargetVoterIdsCount() > 0) {
+      reasons.add("moving to brokers " + shard.getTargetVoterIdsList());
+    }
+    return String.join("; ", reasons);
+  }
+
+  private String explainMissingLeader(ShardRoute route) {
+    Set<String> faults = new LinkedHashSet<>();
+    Set<String> waitReasons = new LinkedHashSet<>();
+    for (int brokerId : route.getReplicaIdsList()) {
+      describeFault(brokerId, route.getShardId()).ifPresent(faults::add);
+      ReplicaReport report = observer.findReport(brokerId, route.getShardId());
+      if (report != null && report.getVerified() && !report.getWaitReason().isEmpty()) {
+        // This shows a partition between replicas that can all reach the controller.
+        waitReasons.add("broker %d reports that %s".formatted(brokerId, report.getWaitReason()));
+      }
+    }
+    faults.addAll(waitReasons);
+    return faults.isEmpty() ? "an election is in progress" : String.join("; ", faults);
+  }
+
+  private Optional<String> describeFault(int brokerId, int shardId) {
+    String broker = "broker " + brokerId;
+    if (!observer.isUp(brokerId)) {
+      return Optional.of(
+          observer.isDown(brokerId)
+              ? broker
+                  + " is down (no heartbeat for "
+                  + observer.getSilenceMs(brokerId) / 1000
+                  + " s)"
+              : broker + " has not yet reported to the new controller leader");
+    }
+    ReplicaReport report = observer.findReport(brokerId, shardId);
+    if (report == null || report.getRoute().getStartKey() == report.getRoute().getEndKey()) {
+      return Optional.of(broker + " has an empty replica and needs a snapshot");
+    }
+    return report.getVerified()
+        ? Optional.empty()
+        : Optional.of(broker + " restarted and its disk is unverified");
+  }
+
+  private boolean isUsable(int brokerId, ReplicaReport leaderReport) {
+    return !observer.isDown(brokerId)
+        && !leaderReport.getLaggingFollowerIdsList().contains(brokerId);
+  }
+}

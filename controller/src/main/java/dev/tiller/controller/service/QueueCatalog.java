@@ -1,0 +1,295 @@
+package dev.tiller.controller.service;
+
+import dev.tiller.controller.ControlSettings;
+import dev.tiller.controller.RefusalException;
+import dev.tiller.controller.RequestChecks;
+import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.metadata.InitialMetadata;
+import dev.tiller.controller.wire.MetadataRecord;
+import dev.tiller.controller.wire.QueueRecord;
+import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.DeleteQueue;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.ListQueues;
+import dev.tiller.protocol.wire.PutQueue;
+import dev.tiller.protocol.wire.QueueChanges;
+import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.QueueEntry;
+import dev.tiller.protocol.wire.QueuePage;
+import dev.tiller.protocol.wire.QueueSettings;
+import dev.tiller.shard.Catalog;
+import dev.tiller.shard.Principal;
+import dev.tiller.transport.EventLoop;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Creates, changes, deletes and lists queues. Owned by the shard's loop. */
+final class QueueCatalog {
+  private static final int DEFAULT_PAGE_SIZE = 100;
+  private static final int MAX_PAGE_SIZE = 10_000;
+  private static final int MAX_EXPECTED_SENDS_PER_S = 100_000_000;
+
+  private final MetadataStore store;
+  private final ClusterMetadata metadata;
+  private final EventLoop loop;
+  private final ControlSettings settings;
+
+  /** By queue ID: the names of the queues whose dead-letter queue it is. */
+  private final Map<Integer, NavigableSet<String>> deadLetterSources = new HashMap<>();
+
+  private final Map<Integer, QueueRecord> wideQueues = new TreeMap<>();
+
+  QueueCatalog(MetadataStore store, EventLoop loop, ControlSettings settings) {
+    this.store = store;
+    this.metadata = store.getMetadata();
+    this.loop = loop;
+    this.settings = settings;
+    metadata.getQueues().values().forEach(this::addToIndexes);
+  }
+
+  /** Returns the queues whose expected rate needs more than one shard. */
+  Collection<QueueRecord> getWideQueues() {
+    return wideQueues.values();
+  }
+
+  QueueEntry putQueue(Principal principal, PutQueue request) {
+    String name = request.getName();
+    requireRight(principal, Principal.Right.ADMIN, name);
+    if (request.getMode() == PutQueue.Mode.UNRECOGNIZED) {
+      throw new RefusalException(
+          FailureCode.INVALID_REQUEST, "mode " + request.getModeValue() + " is unknown");
+    }
+    if (request.getMode() != PutQueue.Mode.UPDATE && !metadata.getQueues().containsKey(name)) {
+      return createEntry(createQueue(principal, request)).setCreated(true).build();
+    }
+    QueueRecord existing = requireQueue(name);
+    QueueRecord updated = applyChanges(principal, existing, request.getChanges());
+    if (!updated.equals(existing)) {
+      if (request.getMode() == PutQueue.Mode.CREATE) {
+        throw new RefusalException(
+            FailureCode.CONFLICT, "queue \"" + name + "\" already exists with other settings");
+      }
+      removeFromIndexes(existing);
+      store.putQueue(updated);
+      addToIndexes(updated);
+    }
+    return createEntry(updated).build();
+  }
+
+  QueueEntry getQueue(Principal principal, String name) {
+    RequestChecks.requireAnyRight(principal, name);
+    return createEntry(requireQueue(name)).build();
+  }
+
+  void deleteQueue(Principal principal, DeleteQueue request) {
+    String name = request.getName();
+    int queueId = request.getQueueId();
+    requireRight(principal, Principal.Right.ADMIN, name);
+    checkRange("queue_id", queueId, 1, Integer.MAX_VALUE);
+    if (metadata.isDeleted(queueId)) {
+      return;
+    }
+    QueueRecord queue = requireQueue(name);
+    if (queue.getQueue().getQueueId() != queueId) {
+      throw new RefusalException(
+          FailureCode.CONFLICT, "queue \"%s\" does not have queue_id %d".formatted(name, queueId));
+    }
+    if (queueId == Catalog.SYSTEM_DEAD_LETTER_QUEUE_ID) {
+      throw new RefusalException(
+          FailureCode.CONFLICT, "the system queue \"" + name + "\" cannot be deleted");
+    }
+    NavigableSet<String> sources = deadLetterSources.get(queueId);
+    if (sources != null) {
+      throw new RefusalException(
+          FailureCode.CONFLICT,
+          "queue \"%s\" is the dead-letter queue of \"%s\"".formatted(name, sources.first()));
+    }
+    removeFromIndexes(queue);
+    store.deleteRecord(MetadataRecord.newBuilder().setQueue(queue));
+  }
+
+  QueuePage listQueues(Principal principal, ListQueues request) {
+    checkRange("page_size", request.getPageSize(), 0, MAX_PAGE_SIZE);
+    int pageSize = request.getPageSize() == 0 ? DEFAULT_PAGE_SIZE : request.getPageSize();
+    String substring = request.getNameContains().toLowerCase(Locale.ROOT);
+    QueuePage.Builder page = QueuePage.newBuilder();
+    int matchCount = 0;
+    for (QueueRecord queue : metadata.getQueues().tailMap(request.getNamePrefix()).values()) {
+      String name = queue.getQueue().getName();
+      if (!name.startsWith(request.getNamePrefix())) {
+        break;
+      }
+      if (!name.toLowerCase(Locale.ROOT).contains(substring)
+          || !RequestChecks.hasAnyRight(principal, name)) {
+        continue;
+      }
+      matchCount++;
+      if (page.getQueuesCount() == pageSize) {
+        page.setNextPageAfter(page.getQueues(pageSize - 1).getQueue().getName());
+      } else if (name.compareTo(request.getPageAfter()) > 0) {
+        page.addQueues(createEntry(queue));
+      }
+    }
+    return page.setMatchCount(matchCount).build();
+  }
+
+  private QueueRecord createQueue(Principal principal, PutQueue request) {
+    int queueNumber = metadata.getCluster().getLastQueueNumber() + 1;
+    if (metadata.getQueues().size() >= settings.maxQueueCount()) {
+      throw new RefusalException(
+          FailureCode.QUOTA_EXCEEDED,
+          "the cluster has reached its limit of " + settings.maxQueueCount() + " queues");
+    }
+    if (queueNumber > RouteKeys.MAX_QUEUE_NUMBER) {
+      throw new RefusalException(FailureCode.QUOTA_EXCEEDED, "the cluster has used all queue IDs");
+    }
+    QueueDescriptor.Builder descriptor =
+        QueueDescriptor.newBuilder()
+            .setQueueId(RouteKeys.toQueueId(queueNumber))
+            .setName(request.getName())
+            .setSettings(InitialMetadata.DEFAULT_QUEUE_SETTINGS);
+    QueueRecord defaults =
+        QueueRecord.newBuilder().setQueue(descriptor).setCreatedAtMs(loop.getWallClockMs()).build();
+    QueueRecord queue = applyChanges(principal, defaults, request.getChanges());
+    store.putQueue(queue);
+    store.putCluster(metadata.getCluster().toBuilder().setLastQueueNumber(queueNumber));
+    addToIndexes(queue);
+    return queue;
+  }
+
+  private QueueRecord applyChanges(Principal principal, QueueRecord queue, QueueChanges changes) {
+    QueueSettings.Builder queueSettings = mergeSettings(queue.getQueue().getSettings(), changes);
+    checkSettings(queueSettings);
+    if (changes.hasDeadLetterQueue()) {
+      queueSettings.setDeadLetterQueueId(
+          resolveDeadLetterQueue(
+              principal, queue.getQueue().getName(), changes.getDeadLetterQueue()));
+    }
+    QueueRecord.Builder updated =
+        queue.toBuilder().setQueue(queue.getQueue().toBuilder().setSettings(queueSettings));
+    int expectedRate = changes.getExpectedSendsPerS();
+    if (changes.hasExpectedSendsPerS() && expectedRate != queue.getExpectedSendsPerS()) {
+      checkRange("expected_sends_per_s", expectedRate, 0, MAX_EXPECTED_SENDS_PER_S);
+      updated.setExpectedSendsPerS(expectedRate).setExpectedRateSetAtMs(loop.getWallClockMs());
+    }
+    return updated.build();
+  }
+
+  private static QueueSettings.Builder mergeSettings(QueueSettings current, QueueChanges changes) {
+    QueueSettings.Builder merged = current.toBuilder();
+    if (changes.hasLeaseMs()) {
+      merged.setLeaseMs(changes.getLeaseMs());
+    }
+    if (changes.hasMaxAttempts()) {
+      merged.setMaxAttempts(changes.getMaxAttempts());
+    }
+    if (changes.hasRetryBackoffMs()) {
+      merged.setRetryBackoffMs(changes.getRetryBackoffMs());
+      merged.setMaxRetryBackoffMs(
+          Math.max(current.getMaxRetryBackoffMs(), changes.getRetryBackoffMs()));
+    }
+    if (changes.hasMaxRetryBackoffMs()) {
+      merged.setMaxRetryBackoffMs(changes.getMaxRetryBackoffMs());
+    }
+    if (changes.hasMaxHoldMs()) {
+      merged.setMaxHoldMs(changes.getMaxHoldMs());
+    }
+    if (changes.hasMaxDepth()) {
+      merged.setMaxDepth(changes.getMaxDepth());
+    }
+    return merged;
+  }
+
+  private static void checkSettings(QueueSettings.Builder merged) {
+    checkRange("lease_ms", merged.getLeaseMs(), Limits.MIN_LEASE_MS, Limits.MAX_LEASE_MS);
+    checkRange("max_attempts", merged.getMaxAttempts(), 0, Integer.MAX_VALUE);
+    checkRange("retry_backoff_ms", merged.getRetryBackoffMs(), 0, Integer.MAX_VALUE);
+    checkRange(
+        "max_retry_backoff_ms",
+        merged.getMaxRetryBackoffMs(),
+        merged.getRetryBackoffMs(),
+        Integer.MAX_VALUE);
+    checkRange("max_hold_ms", merged.getMaxHoldMs(), merged.getLeaseMs(), Integer.MAX_VALUE);
+    RefusalException.throwIfPresent(
+        Validation.checkRange("max_depth", merged.getMaxDepth(), 0, Long.MAX_VALUE));
+  }
+
+  private int resolveDeadLetterQueue(Principal principal, String sourceName, String name) {
+    if (name.isEmpty()) {
+      return 0;
+    }
+    requireRight(principal, Principal.Right.SEND, name);
+    if (name.equals(sourceName)) {
+      throw new RefusalException(
+          FailureCode.INVALID_REQUEST,
+          "queue \"" + name + "\" cannot be its own dead_letter_queue");
+    }
+    return requireQueue(name).getQueue().getQueueId();
+  }
+
+  private QueueRecord requireQueue(String name) {
+    QueueRecord queue = metadata.getQueues().get(name);
+    if (queue == null) {
+      throw RequestChecks.createQueueNotFoundRefusal(name);
+    }
+    return queue;
+  }
+
+  private QueueEntry.Builder createEntry(QueueRecord record) {
+    QueueDescriptor queue = record.getQueue();
+    QueueDescriptor deadLetterQueue =
+        metadata.findQueue(queue.getSettings().getDeadLetterQueueId());
+    return QueueEntry.newBuilder()
+        .setQueue(queue)
+        .setDeadLetterQueue(deadLetterQueue == null ? "" : deadLetterQueue.getName())
+        .setExpectedSendsPerS(record.getExpectedSendsPerS())
+        .setCreatedAtMs(record.getCreatedAtMs())
+        .setShardCount(metadata.countShards(queue.getQueueId()));
+  }
+
+  private void addToIndexes(QueueRecord record) {
+    QueueDescriptor queue = record.getQueue();
+    int deadLetterQueueId = queue.getSettings().getDeadLetterQueueId();
+    if (deadLetterQueueId != 0) {
+      deadLetterSources
+          .computeIfAbsent(deadLetterQueueId, id -> new TreeSet<>())
+          .add(queue.getName());
+    }
+    if (record.getExpectedSendsPerS() > settings.planner().expectedSendsPerShard()) {
+      wideQueues.put(queue.getQueueId(), record);
+    }
+  }
+
+  private void removeFromIndexes(QueueRecord record) {
+    QueueDescriptor queue = record.getQueue();
+    int deadLetterQueueId = queue.getSettings().getDeadLetterQueueId();
+    Set<String> sources = deadLetterSources.get(deadLetterQueueId);
+    if (sources != null && sources.remove(queue.getName()) && sources.isEmpty()) {
+      deadLetterSources.remove(deadLetterQueueId);
+    }
+    wideQueues.remove(queue.getQueueId());
+  }
+
+  private static void requireRight(Principal principal, Principal.Right right, String name) {
+    RefusalException.throwIfPresent(Validation.checkName("queue", name));
+    if (!principal.hasRight(right, name)) {
+      throw new RefusalException(
+          FailureCode.PERMISSION_DENIED,
+          "token \"%s\" lacks the %s right on queue \"%s\""
+              .formatted(principal.getName(), right.name().toLowerCase(Locale.ROOT), name));
+    }
+  }
+
+  private static void checkRange(String parameter, int unsignedValue, long min, long max) {
+    RefusalException.throwIfPresent(
+        Validation.checkRange(parameter, Integer.toUnsignedLong(unsignedValue), min, max));
+  }
+}

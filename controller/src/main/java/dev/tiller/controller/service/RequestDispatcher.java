@@ -1,0 +1,123 @@
+package dev.tiller.controller.service;
+
+import dev.tiller.controller.ControlSettings;
+import dev.tiller.controller.RefusalException;
+import dev.tiller.controller.RequestChecks;
+import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.wire.InternalRequest;
+import dev.tiller.controller.wire.InternalResponse;
+import dev.tiller.protocol.wire.ControllerRequest;
+import dev.tiller.protocol.wire.ControllerResponse;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.shard.Call;
+import dev.tiller.shard.Principal;
+import dev.tiller.shard.RowStore;
+import dev.tiller.transport.EventLoop;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/** Authorizes and executes requests against loaded metadata. Owned by the shard's loop. */
+final class RequestDispatcher {
+  private final RowStore rows;
+  private final ClusterMetadata metadata;
+  private final ControlSettings settings;
+  private final QueueCatalog queues;
+  private final TokenRegistry tokens;
+  private final HeartbeatResponder heartbeats;
+  private final ClusterAdministration administration;
+  private final ClusterReporter reporter;
+
+  /** Assembles the parts of the controller and starts its planning rounds. */
+  RequestDispatcher(
+      RowStore rows,
+      MetadataStore store,
+      EventLoop loop,
+      ControlSettings settings,
+      MeterRegistry meters) {
+    this.rows = rows;
+    this.metadata = store.getMetadata();
+    this.settings = settings;
+    ClusterObserver observer = new ClusterObserver(store, loop, settings);
+    ShardOperations operations = new ShardOperations(store, observer, loop, settings, meters);
+    queues = new QueueCatalog(store, loop, settings);
+    tokens = new TokenRegistry(store, loop);
+    heartbeats = new HeartbeatResponder(store, observer, operations, loop, settings);
+    administration = new ClusterAdministration(store, observer, operations, heartbeats);
+    reporter = new ClusterReporter(metadata, observer);
+  }
+
+  void dispatchCall(Call call) {
+    ControllerRequest request = call.getRequest().getController();
+    try {
+      if (request.hasInternal()) {
+        dispatchInternalRequest(
+            call, RequestChecks.parseInternalRequest(call.getPrincipal(), request.getInternal()));
+        return;
+      }
+      ControllerResponse.Builder response = executeRequest(call.getPrincipal(), request);
+      // A broker that misses a new queue or token asks for it. A stale entry causes no miss.
+      boolean invalidatesCaches =
+          request.hasDeleteQueue()
+              || request.hasRevokeToken()
+              || (request.hasPutQueue() && !response.getQueue().getCreated());
+      Runnable respond = () -> call.respond(Response.newBuilder().setController(response));
+      rows.afterCommit(invalidatesCaches ? () -> heartbeats.runAfterPropagation(respond) : respond);
+    } catch (RefusalException refusal) {
+      rows.afterCommit(() -> call.fail(refusal.getFailure()));
+    }
+  }
+
+  private ControllerResponse.Builder executeRequest(
+      Principal principal, ControllerRequest request) {
+    ControllerResponse.Builder response = ControllerResponse.newBuilder();
+    switch (request.getBodyCase()) {
+      case PUT_QUEUE -> response.setQueue(queues.putQueue(principal, request.getPutQueue()));
+      case GET_QUEUE ->
+          response.setQueue(queues.getQueue(principal, request.getGetQueue().getName()));
+      case DELETE_QUEUE -> queues.deleteQueue(principal, request.getDeleteQueue());
+      case LIST_QUEUES ->
+          response.setQueuePage(queues.listQueues(principal, request.getListQueues()));
+      default -> {
+        RequestChecks.requireClusterAdmin(principal);
+        executeClusterRequest(request, response);
+      }
+    }
+    return response;
+  }
+
+  private void executeClusterRequest(
+      ControllerRequest request, ControllerResponse.Builder response) {
+    switch (request.getBodyCase()) {
+      case GET_CLUSTER_STATUS ->
+          response.setClusterReport(reporter.createReport(request.getGetClusterStatus()));
+      case DRAIN_BROKER -> administration.drainBroker(request.getDrainBroker());
+      case REMOVE_BROKER -> administration.removeBroker(request.getRemoveBroker().getBrokerId());
+      case CONFIGURE_CLUSTER -> administration.configureCluster(request.getConfigureCluster());
+      case SPLIT_SHARD -> administration.splitShard(request.getSplitShard());
+      case MOVE_REPLICA -> administration.moveReplica(request.getMoveReplica());
+      case TRANSFER_LEADER -> administration.transferLeader(request.getTransferLeader());
+      case CREATE_TOKEN -> tokens.createToken(request.getCreateToken());
+      case REVOKE_TOKEN -> tokens.revokeToken(request.getRevokeToken().getName());
+      case LIST_TOKENS -> response.setTokenList(tokens.listTokens());
+      default -> throw RequestChecks.createUnknownRequestRefusal();
+    }
+  }
+
+  private void dispatchInternalRequest(Call call, InternalRequest request) {
+    InternalResponse.Builder result = InternalResponse.newBuilder();
+    switch (request.getBodyCase()) {
+      case HEARTBEAT -> {
+        administration.acceptHeartbeat(call, request.getHeartbeat());
+        return;
+      }
+      case JOIN_CLUSTER -> administration.addBroker(request.getJoinCluster());
+      case FETCH_METADATA ->
+          result.setMetadataPage(
+              metadata.createPage(
+                  request.getFetchMetadata().getAfterVersion(), settings.metadataPageSize()));
+      default -> throw RequestChecks.createUnknownRequestRefusal();
+    }
+    ControllerResponse.Builder response =
+        ControllerResponse.newBuilder().setInternal(result.build().toByteString());
+    rows.afterCommit(() -> call.respond(Response.newBuilder().setController(response)));
+  }
+}

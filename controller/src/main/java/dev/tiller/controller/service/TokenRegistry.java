@@ -1,0 +1,101 @@
+package dev.tiller.controller.service;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.controller.RefusalException;
+import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.wire.MetadataRecord;
+import dev.tiller.controller.wire.TokenRecord;
+import dev.tiller.protocol.TokenSecrets;
+import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.CreateToken;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.TokenEntry;
+import dev.tiller.protocol.wire.TokenGrant;
+import dev.tiller.protocol.wire.TokenList;
+import dev.tiller.transport.EventLoop;
+
+/** Creates, revokes and lists access tokens. Owned by the shard's loop. */
+final class TokenRegistry {
+  private static final int MAX_TOKEN_COUNT = 10_000;
+  private static final int MAX_GRANTS_PER_TOKEN = 32;
+
+  private final MetadataStore store;
+  private final ClusterMetadata metadata;
+  private final EventLoop loop;
+
+  TokenRegistry(MetadataStore store, EventLoop loop) {
+    this.store = store;
+    this.metadata = store.getMetadata();
+    this.loop = loop;
+  }
+
+  void createToken(CreateToken request) {
+    checkRequest(request);
+    TokenRecord existing = metadata.getTokens().get(request.getName());
+    if (existing != null) {
+      if (existing.getSecretHash().equals(request.getSecretHash())
+          && existing.getEntry().getGrantsList().equals(request.getGrantsList())) {
+        return;
+      }
+      throw new RefusalException(
+          FailureCode.CONFLICT, "token \"" + request.getName() + "\" already exists");
+    }
+    if (metadata.getTokens().size() >= MAX_TOKEN_COUNT) {
+      throw new RefusalException(
+          FailureCode.QUOTA_EXCEEDED,
+          "the cluster has reached its limit of " + MAX_TOKEN_COUNT + " tokens");
+    }
+    TokenEntry.Builder entry =
+        TokenEntry.newBuilder()
+            .setName(request.getName())
+            .addAllGrants(request.getGrantsList())
+            .setCreatedAtMs(loop.getWallClockMs());
+    // The request's hash is a slice, which would pin its frame.
+    ByteString secretHash = ByteString.copyFrom(request.getSecretHash().asReadOnlyByteBuffer());
+    TokenRecord token = TokenRecord.newBuilder().setSecretHash(secretHash).setEntry(entry).build();
+    // The tombstone keeps a delayed copy of the request from restoring a revoked token.
+    if (metadata.containsKeyOf(MetadataRecord.newBuilder().setToken(token).build())) {
+      throw new RefusalException(
+          FailureCode.CONFLICT, "the secret belongs to another token or to a revoked one");
+    }
+    store.putToken(token);
+  }
+
+  void revokeToken(String name) {
+    RefusalException.throwIfPresent(Validation.checkName("token", name));
+    TokenRecord token = metadata.getTokens().get(name);
+    if (token == null) {
+      throw new RefusalException(FailureCode.NOT_FOUND, "token \"" + name + "\" does not exist");
+    }
+    store.deleteRecord(MetadataRecord.newBuilder().setToken(token.toBuilder().clearEntry()));
+  }
+
+  TokenList listTokens() {
+    return TokenList.newBuilder()
+        .addAllTokens(metadata.getTokens().values().stream().map(TokenRecord::getEntry).toList())
+        .build();
+  }
+
+  private static void checkRequest(CreateToken request) {
+    RefusalException.throwIfPresent(Validation.checkName("token", request.getName()));
+    RefusalException.throwIfPresent(
+        Validation.checkRange(
+            "secret_hash size in bytes",
+            request.getSecretHash().size(),
+            TokenSecrets.HASH_BYTES,
+            TokenSecrets.HASH_BYTES));
+    RefusalException.throwIfPresent(
+        Validation.checkRange("grant count", request.getGrantsCount(), 1, MAX_GRANTS_PER_TOKEN));
+    for (TokenGrant grant : request.getGrantsList()) {
+      if (!grant.getQueuePrefix().isEmpty()) {
+        RefusalException.throwIfPresent(
+            Validation.checkName("prefix of a queue", grant.getQueuePrefix()));
+      }
+      if (!grant.getSend() && !grant.getConsume() && !grant.getAdmin()) {
+        throw new RefusalException(
+            FailureCode.INVALID_REQUEST,
+            "the grant on prefix \"" + grant.getQueuePrefix() + "\" has no right");
+      }
+    }
+  }
+}
