@@ -1,0 +1,145 @@
+package dev.tiller.transport.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
+import dev.tiller.transport.Connection;
+import dev.tiller.transport.ConnectionHandler;
+import dev.tiller.transport.EventLoop;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class NettyTransportTest {
+  private static final String CLOSED = "closed";
+
+  private final BlockingQueue<Throwable> errors = new LinkedBlockingQueue<>();
+  private final NettyTransport transport =
+      new NettyTransport("test", 2, TlsContexts.DISABLED, errors::add);
+  private final RecordingHandler server = new RecordingHandler();
+  private final RecordingHandler client = new RecordingHandler();
+  private String address;
+
+  @BeforeEach
+  void chooseAddress() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = "127.0.0.1:" + socket.getLocalPort();
+    }
+  }
+
+  @AfterEach
+  void closeTransport() {
+    transport.close();
+  }
+
+  @Test
+  void deliversFramesOfAnySizeInOrder() throws InterruptedException {
+    transport.listen(address, transport.getLoops(), connection -> server);
+    List<BytesValue> frames =
+        Stream.of(1, 0, 70_000, 9 << 20, 3, 0).map(NettyTransportTest::createFrame).toList();
+
+    sendFrames(frames);
+
+    for (BytesValue frame : frames) {
+      assertThat(server.events.take()).isEqualTo(frame.toByteString());
+    }
+    assertThat(transport.getCounters().receivedFrames().sum()).isEqualTo(frames.size());
+  }
+
+  @Test
+  void closesTheConnectionOnAnOversizedFrame() throws InterruptedException {
+    transport.listen(
+        address,
+        transport.getLoops(),
+        connection -> {
+          connection.setMaxIncomingFrameBytes(100);
+          return server;
+        });
+    BytesValue frame = createFrame(101);
+
+    sendFrames(List.of(frame, createFrame(1)));
+
+    assertThat(server.events.take()).isEqualTo((long) frame.getSerializedSize());
+    assertThat(server.events.take()).isEqualTo(CLOSED);
+    assertThat(client.events.take()).isEqualTo(CLOSED);
+  }
+
+  @Test
+  void reportsARefusedConnection() throws InterruptedException {
+    sendFrames(List.of(createFrame(1)));
+
+    assertThat(client.events.take()).isEqualTo(CLOSED);
+  }
+
+  @Test
+  void namesAnAddressThatIsInUse() {
+    transport.listen(address, transport.getLoops(), connection -> server);
+
+    assertThatThrownBy(() -> transport.listen(address, transport.getLoops(), connection -> server))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining(address);
+  }
+
+  @Test
+  void passesATaskFailureToTheErrorHandler() throws InterruptedException {
+    IllegalStateException failure = new IllegalStateException("broken invariant");
+
+    transport
+        .getLoops()
+        .get(0)
+        .schedule(
+            1,
+            () -> {
+              throw failure;
+            });
+
+    assertThat(errors.take()).isSameAs(failure);
+  }
+
+  private void sendFrames(List<BytesValue> frames) {
+    EventLoop loop = transport.getLoops().get(0);
+    loop.execute(
+        () -> {
+          Connection connection = transport.connect(loop, address, client);
+          frames.forEach(connection::send);
+        });
+  }
+
+  private static BytesValue createFrame(int byteCount) {
+    byte[] bytes = new byte[byteCount];
+    new Random(byteCount).nextBytes(bytes);
+    return BytesValue.of(ByteString.copyFrom(bytes));
+  }
+
+  private static final class RecordingHandler implements ConnectionHandler {
+    private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+
+    @Override
+    public void onFrame(ByteString frame) {
+      events.add(frame);
+    }
+
+    @Override
+    public void onOversizedFrame(long frameBytes, int maxBytes) {
+      events.add(frameBytes);
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      events.add(CLOSED);
+    }
+  }
+}
