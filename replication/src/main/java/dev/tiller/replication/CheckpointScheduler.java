@@ -1,0 +1,160 @@
+package dev.tiller.replication;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Int64Value;
+import dev.tiller.replication.store.CheckpointWriter;
+import dev.tiller.replication.store.MetadataKind;
+import dev.tiller.storage.checkpoint.CheckpointBatch;
+import dev.tiller.storage.wal.WriteAheadLog;
+import dev.tiller.transport.EventLoop;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Decides when a broker checkpoints and how much of its WAL it releases.
+ *
+ * <p>A checkpoint notes the WAL's durable position, has every loop write its shards' buffers and
+ * hard states, and flushes the store once. Of the records before that position, only unapplied
+ * entries are then needed for recovery. Runs on the first loop.
+ */
+final class CheckpointScheduler {
+  /** Ticks between attempts to free space on a full disk. */
+  private static final int RECLAIM_INTERVAL_TICKS = 20;
+
+  private final HostContext host;
+  private final EventLoop eventLoop;
+  private final WriteAheadLog wal;
+  private final ReplicationSettings.Checkpoints limits;
+
+  /** Also true until the start: a checkpoint that missed a loop would release its entries. */
+  private final AtomicBoolean isRunning = new AtomicBoolean(true);
+
+  /** The durable position at each tick of the retention time, oldest first. */
+  private final LongArrayFIFOQueue recentPositions = new LongArrayFIFOQueue();
+
+  private long tickCount;
+  private long startTick;
+  private long startPosition;
+  private long releasablePosition;
+  private int awaitedLoopCount;
+  private long neededPosition;
+  private long unappliedBytes;
+
+  CheckpointScheduler(HostContext host) {
+    this.host = host;
+    eventLoop = host.environment.loops().get(0);
+    wal = host.storage.getWal();
+    limits = host.settings.checkpoints();
+  }
+
+  /** Starts scheduling, from any thread, after every loop's start has been queued. */
+  void start() {
+    isRunning.set(false);
+    eventLoop.execute(this::onTick);
+  }
+
+  /** Starts a checkpoint if the write buffers call for one. Callable from any loop. */
+  void checkBufferSize() {
+    if (host.memory.getActiveBytes() >= limits.bufferBytes()) {
+      requestCheckpoint();
+    }
+  }
+
+  private void onTick() {
+    tickCount++;
+    eventLoop.schedule(host.settings.tickMs(), this::onTick);
+    host.disk.startMeasurement();
+    long durablePosition = wal.getDurablePosition();
+    boolean needsSpace = host.disk.isFull() && tickCount % RECLAIM_INTERVAL_TICKS == 0;
+    boolean isDue =
+        needsSpace
+            || durablePosition - startPosition >= getWalBytesLimit()
+            || (tickCount - startTick) * host.settings.tickMs() >= limits.intervalMs();
+    if (isDue && durablePosition > releasablePosition) {
+      requestCheckpoint();
+    }
+    if (needsSpace) {
+      host.disk.startReclaiming();
+    }
+    checkBufferSize();
+    recentPositions.enqueue(durablePosition);
+    if (recentPositions.size() - 1
+        > host.settings.disk().walRetentionMs() / host.settings.tickMs()) {
+      recentPositions.dequeueLong();
+    }
+    releaseWal();
+  }
+
+  private void requestCheckpoint() {
+    if (!isRunning.get() && isRunning.compareAndSet(false, true)) {
+      eventLoop.execute(this::startCheckpoint);
+    }
+  }
+
+  private void startCheckpoint() {
+    startTick = tickCount;
+    startPosition = wal.getDurablePosition();
+    neededPosition = startPosition;
+    // The last term keeps the copies themselves from causing the next relocation.
+    long relocationPosition = startPosition - getWalBytesLimit() - 2 * unappliedBytes;
+    unappliedBytes = 0;
+    awaitedLoopCount = host.loops.size();
+    for (ReplicaLoop loop : host.loops) {
+      loop.eventLoop.execute(
+          () -> {
+            UnappliedEntries unapplied = loop.shards.writeCheckpoints(relocationPosition);
+            eventLoop.execute(() -> onLoopCheckpointed(unapplied));
+          });
+    }
+  }
+
+  private void onLoopCheckpointed(UnappliedEntries unapplied) {
+    neededPosition = Math.min(neededPosition, unapplied.firstPosition());
+    unappliedBytes += unapplied.sizeBytes();
+    if (--awaitedLoopCount > 0) {
+      return;
+    }
+    CheckpointWriter writer = host.storage.getWriter();
+    if (neededPosition > releasablePosition) {
+      CheckpointBatch batch = new CheckpointBatch();
+      batch.put(
+          MetadataKind.WAL_POSITION.createKey(ByteString.EMPTY),
+          Int64Value.of(neededPosition).toByteString());
+      writer.writeBatch(batch);
+    }
+    writer.flushStore(() -> eventLoop.execute(this::onCheckpointDurable));
+  }
+
+  private void onCheckpointDurable() {
+    releasablePosition = Math.max(releasablePosition, neededPosition);
+    host.metrics.checkpoints.increment();
+    isRunning.set(false);
+    releaseWal();
+    checkBufferSize();
+  }
+
+  /** Keeps recent records, and those that responsive followers lack, up to the size limit. */
+  private void releaseWal() {
+    long retainedPosition = recentPositions.isEmpty() ? 0 : recentPositions.firstLong();
+    for (ReplicaLoop loop : host.loops) {
+      retainedPosition = Math.min(retainedPosition, loop.getUnreplicatedPosition());
+    }
+    long maxRetainedBytes =
+        host.disk.isFull()
+            ? 0
+            : host.disk.scaleToCapacity(host.settings.disk().maxRetainedWalBytes());
+    retainedPosition = Math.max(retainedPosition, wal.getAppendPosition() - maxRetainedBytes);
+    long position = Math.min(releasablePosition, retainedPosition);
+    if (position > wal.getReleasedPosition()) {
+      wal.release(position);
+    }
+  }
+
+  /** On a full disk the WAL cannot grow, so it must be reused well before it is exhausted. */
+  private long getWalBytesLimit() {
+    long limitBytes = host.disk.scaleToCapacity(2 * limits.walBytes()) / 2;
+    return host.disk.isFull()
+        ? Math.min(limitBytes, wal.getUsage().allocatedBytes() / 4)
+        : limitBytes;
+  }
+}

@@ -1,0 +1,58 @@
+package dev.tiller.replication;
+
+import dev.tiller.replication.recovery.Recovery;
+import dev.tiller.replication.rows.BufferMemory;
+import dev.tiller.replication.store.DiskMonitor;
+import dev.tiller.replication.store.OpenStorage;
+import dev.tiller.replication.store.ShardStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** What the loops of one {@link ReplicaHost} share. Every part is thread-safe. */
+final class HostContext {
+  final HostEnvironment environment;
+  final ReplicationSettings settings;
+  final OpenStorage storage;
+  final ShardStore shardStore;
+  final BufferMemory memory;
+  final DiskMonitor disk;
+  final BackPressure backPressure;
+  final ShardDirectory directory;
+  final SnapshotThrottle snapshotThrottle;
+  final ReplicationMetrics metrics;
+  final CheckpointScheduler checkpoints;
+
+  /** Constant after construction. */
+  final List<ReplicaLoop> loops = new ArrayList<>();
+
+  HostContext(HostEnvironment environment, Recovery.Result recovered) {
+    this.environment = environment;
+    settings = environment.settings();
+    storage =
+        new OpenStorage(
+            recovered.storage(),
+            environment.checkpointExecutor(),
+            environment.readExecutor(),
+            environment.fatalErrorHandler());
+    shardStore = new ShardStore(storage);
+    memory = recovered.memory();
+    disk = new DiskMonitor(storage, settings.disk().reserveBytes());
+    backPressure = new BackPressure(settings.checkpoints(), memory, storage.getWal());
+    directory = new ShardDirectory(environment.loops().size());
+    snapshotThrottle = new SnapshotThrottle(settings.snapshots());
+    metrics = new ReplicationMetrics(environment.meterRegistry(), memory, disk, directory);
+    checkpoints = new CheckpointScheduler(this);
+    for (int index = 0; index < environment.loops().size(); index++) {
+      loops.add(
+          new ReplicaLoop(this, index, new SplittableRandom(environment.random().nextLong())));
+    }
+  }
+
+  /** Runs {@code task} on a shard's loop, assigning one if the shard has none. */
+  void executeOnShardLoop(int shardId, int expectedLeaderId, Consumer<ReplicaLoop> task) {
+    ReplicaLoop loop = loops.get(directory.assignLoop(shardId, expectedLeaderId));
+    loop.eventLoop.execute(() -> task.accept(loop));
+  }
+}

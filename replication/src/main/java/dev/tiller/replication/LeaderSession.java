@@ -1,0 +1,302 @@
+package dev.tiller.replication;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.raft.Membership;
+import dev.tiller.raft.RaftNode;
+import dev.tiller.replication.rows.BufferedRow;
+import dev.tiller.replication.rows.MutationEncoder;
+import dev.tiller.replication.rows.MutationType;
+import dev.tiller.replication.rows.PageScan;
+import dev.tiller.replication.rows.Split;
+import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.RowKey;
+import dev.tiller.shard.RowStore;
+import dev.tiller.shard.ScanResult;
+import dev.tiller.shard.ShardContext;
+import dev.tiller.shard.ShardService;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a shard's service, and the {@link RowStore} that turns its writes into log entries. It
+ * ends with the term or with a split. Owned by the shard's loop.
+ */
+final class LeaderSession implements RowStore {
+  private record SealedBatch(ByteString payload, List<Runnable> actions) {}
+
+  private record ProposedBatch(long index, int sizeBytes, List<Runnable> actions) {}
+
+  private record SplitRequest(Split split, CompletableFuture<Boolean> result) {}
+
+  private final Replica replica;
+  private final RaftNode node;
+  private final ReplicaLoop loop;
+  private final HostContext host;
+  private final long term;
+  private final KeyRange range;
+  private final MutationEncoder encoder = new MutationEncoder();
+  private final ArrayDeque<SealedBatch> sealedBatches = new ArrayDeque<>();
+  private final ArrayDeque<ProposedBatch> proposedBatches = new ArrayDeque<>();
+  private final ShardService service;
+  private List<Runnable> openActions = new ArrayList<>();
+  private long openBatch = 1;
+  private long committedBatch;
+  private long sealedBytes;
+  private long proposedBytes;
+  private @Nullable SplitRequest splitRequest;
+  private boolean isSealScheduled;
+  private boolean isSealing;
+  private boolean isWritable = true;
+  private boolean isStopped;
+  private boolean isPeerDiskFull;
+
+  /** Creates the service, which may use this store at once. */
+  LeaderSession(Replica replica, long term) {
+    this.replica = replica;
+    this.term = term;
+    node = replica.node;
+    loop = replica.shard.loop;
+    host = loop.host;
+    range = replica.rows.getRange();
+    ShardContext context = new ShardContext(replica.shard.shardId, range, this, loop.eventLoop);
+    service = host.environment.serviceFactory().apply(context);
+  }
+
+  @Override
+  public void insert(RowKey key, ByteString value) {
+    addMutation(MutationType.INSERT, key, value);
+  }
+
+  @Override
+  public void put(RowKey key, ByteString value) {
+    addMutation(MutationType.PUT, key, value);
+  }
+
+  @Override
+  public void delete(RowKey key) {
+    addMutation(MutationType.DELETE, key, ByteString.EMPTY);
+  }
+
+  @Override
+  public void afterCommit(Runnable action) {
+    if (isWritable) {
+      openActions.add(action);
+      scheduleSeal();
+    }
+  }
+
+  @Override
+  public long getOpenBatch() {
+    return openBatch;
+  }
+
+  @Override
+  public long getCommittedBatch() {
+    return committedBatch;
+  }
+
+  @Override
+  public void get(RowKey key, ReadCallback callback) {
+    checkRouteKey(key);
+    BufferedRow row = replica.rows.buffers.findRow(key);
+    if (row != null) {
+      callback.onRead(row.value());
+      return;
+    }
+    loop.readRow(
+        key,
+        value -> {
+          if (!isStopped) {
+            callback.onRead(value);
+          }
+        });
+  }
+
+  @Override
+  public void scan(
+      RowKey from, RowKey to, int maxRows, int maxBytes, Consumer<ScanResult> callback) {
+    RowKey rangeStart = RowKey.of(from.table(), range.start());
+    RowKey rangeEnd = RowKey.of(from.table(), range.end());
+    RowKey start = from.compareTo(rangeStart) > 0 ? from : rangeStart;
+    RowKey end = to.compareTo(rangeEnd) < 0 ? to : rangeEnd;
+    Consumer<ScanResult> guardedCallback =
+        result -> {
+          if (!isStopped) {
+            callback.accept(result);
+          }
+        };
+    if (start.compareTo(end) >= 0) {
+      loop.eventLoop.execute(() -> guardedCallback.accept(new ScanResult(List.of(), null)));
+      return;
+    }
+    PageScan scan = replica.rows.buffers.startScan(start, end, maxRows, maxBytes);
+    host.storage.submitRead(
+        () -> scan.readPage(host.storage.getStore()), loop.eventLoop, guardedCallback);
+  }
+
+  @Override
+  public boolean isOverloaded() {
+    long uncommittedBytes = encoder.getSizeBytes() + sealedBytes + proposedBytes;
+    return uncommittedBytes >= host.settings.maxUncommittedBytes()
+        || host.backPressure.shouldRefuseSends();
+  }
+
+  @Override
+  public boolean isDiskFull() {
+    return isPeerDiskFull || host.disk.isFull();
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  long getOperationCount() {
+    return service.getOperationCount();
+  }
+
+  /**
+   * Returns the service, or null once it takes no more calls. The service is between calls now, so
+   * this is where a batch that has grown large is sealed early.
+   */
+  @Nullable ShardService acquireService() {
+    if (encoder.getSizeBytes() >= host.settings.maxBatchBytes()) {
+      sealBatch(null);
+    }
+    return isWritable ? service : null;
+  }
+
+  void onIterationEnd() {
+    if (encoder.getSizeBytes() > 0 || !openActions.isEmpty()) {
+      sealBatch(null);
+    }
+    isSealScheduled = false;
+    if (!isStopped) {
+      proposeBatches();
+    }
+  }
+
+  void onTick() {
+    Membership membership = node.getMembership();
+    isPeerDiskFull = false;
+    for (int index = 0; index < membership.getVotersCount(); index++) {
+      isPeerDiskFull |= loop.isPeerDiskFull(membership.getVoters(index));
+    }
+  }
+
+  /** Proposes sealed batches as far as back-pressure and a leadership transfer allow. */
+  void proposeBatches() {
+    while (!sealedBatches.isEmpty()
+        && proposedBytes < host.settings.maxUncommittedBytes()
+        && !node.isTransferringLeadership()
+        && !host.backPressure.shouldPauseProposals()) {
+      SealedBatch batch = sealedBatches.removeFirst();
+      int sizeBytes = batch.payload().size();
+      sealedBytes -= sizeBytes;
+      proposedBytes += sizeBytes;
+      proposedBatches.add(
+          new ProposedBatch(node.proposeEntry(batch.payload()), sizeBytes, batch.actions()));
+      host.metrics.proposedEntries.increment();
+      host.metrics.proposedBytes.increment(sizeBytes);
+    }
+  }
+
+  /** Runs the actions of the oldest proposed batch, whose entry has been applied. */
+  void onEntryApplied(long index) {
+    ProposedBatch batch = proposedBatches.removeFirst();
+    if (batch.index() != index) {
+      throw new IllegalStateException("applied entry " + index + ", expected " + batch.index());
+    }
+    proposedBytes -= batch.sizeBytes();
+    committedBatch++;
+    for (int actionIndex = 0; actionIndex < batch.actions().size(); actionIndex++) {
+      batch.actions().get(actionIndex).run();
+    }
+  }
+
+  boolean isSplitting() {
+    return splitRequest != null;
+  }
+
+  /** Asks the service to prepare {@code split}, and proposes it if the service agrees. */
+  void startSplit(Split split, CompletableFuture<Boolean> result) {
+    splitRequest = new SplitRequest(split, result);
+    service.prepareSplit(
+        split.splitKey(),
+        isPrepared -> {
+          if (isPrepared) {
+            sealBatch(split);
+            scheduleSeal();
+          } else {
+            failSplit();
+          }
+        });
+  }
+
+  /** Returns the action that reports the success of {@code appliedSplit}, if requested here. */
+  Runnable takeSplitCallback(Split appliedSplit) {
+    SplitRequest request = splitRequest;
+    if (request == null || !request.split().equals(appliedSplit)) {
+      return () -> {};
+    }
+    splitRequest = null;
+    return () -> request.result().complete(true);
+  }
+
+  void stop() {
+    isStopped = true;
+    isWritable = false;
+    service.stop();
+    failSplit();
+  }
+
+  private void failSplit() {
+    SplitRequest request = splitRequest;
+    splitRequest = null;
+    if (request != null) {
+      request.result().complete(false);
+    }
+  }
+
+  private void addMutation(MutationType type, RowKey key, ByteString value) {
+    checkRouteKey(key);
+    if (isWritable) {
+      encoder.addMutation(type, key, value);
+      scheduleSeal();
+    }
+  }
+
+  private void checkRouteKey(RowKey key) {
+    if (!range.contains(key.routeKey())) {
+      throw new IllegalArgumentException(
+          "route key " + key.routeKey() + " of table " + key.table() + " is outside " + range);
+    }
+  }
+
+  private void scheduleSeal() {
+    if (!isSealScheduled) {
+      isSealScheduled = true;
+      loop.scheduleSeal(this);
+    }
+  }
+
+  /** The service may complete a split inside {@code beforeSeal}, which re-enters this method. */
+  private void sealBatch(@Nullable Split split) {
+    if (isWritable && !isSealing) {
+      isSealing = true;
+      service.beforeSeal();
+      isSealing = false;
+    }
+    if (isWritable) {
+      ByteString payload = encoder.finishPayload(split);
+      sealedBatches.add(new SealedBatch(payload, openActions));
+      sealedBytes += payload.size();
+      openActions = new ArrayList<>();
+      openBatch++;
+      isWritable = split == null;
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package dev.tiller.replication;
+
+import dev.tiller.raft.Membership;
+import dev.tiller.raft.Memberships;
+import dev.tiller.raft.RaftNode;
+import dev.tiller.raft.RaftStatus.FollowerStatus;
+import dev.tiller.raft.Role;
+import java.util.List;
+
+/**
+ * Moves a led shard's membership towards a target one Raft change at a time, and transfers its
+ * leadership. Owned by the shard's loop.
+ */
+final class MembershipDriver {
+  /** A follower lags if it lacks an entry that was committed this many ticks ago. */
+  private static final int LAG_TICKS = 10;
+
+  /** The shard pauses while a transfer's target catches up, so the target must be this close. */
+  private static final int TRANSFER_LAG_TICKS = 1;
+
+  private final RaftNode node;
+  private final int brokerId;
+  private final long[] recentCommitIndexes = new long[LAG_TICKS + 1];
+  private long tickCount;
+  private List<Integer> targetVoterIds = List.of();
+  private long targetTerm;
+  private int successorId = RaftNode.NO_REPLICA;
+  private long successorExpiryTick;
+
+  MembershipDriver(RaftNode node, int brokerId) {
+    this.node = node;
+    this.brokerId = brokerId;
+  }
+
+  /** Sets the target for the rest of the term; returns false unless this replica leads. */
+  boolean setTarget(List<Integer> voterIds) {
+    if (node.getRole() != Role.LEADER) {
+      return false;
+    }
+    targetVoterIds = voterIds;
+    targetTerm = node.getTerm();
+    return true;
+  }
+
+  /** Returns whether the membership is committed, has no learner and is not about to change. */
+  boolean isStable() {
+    Membership membership = node.getMembership();
+    return targetVoterIds.isEmpty()
+        && membership.getLearnersCount() == 0
+        && membership.getIndex() <= node.getCommitIndex();
+  }
+
+  void onTick(boolean mayChangeMembership) {
+    tickCount++;
+    recentCommitIndexes[Math.floorMod(tickCount, recentCommitIndexes.length)] =
+        node.getCommitIndex();
+    if (node.getTerm() != targetTerm) {
+      targetVoterIds = List.of();
+    }
+    if (tickCount >= successorExpiryTick) {
+      successorId = RaftNode.NO_REPLICA;
+    }
+    if (mayChangeMembership && !targetVoterIds.isEmpty()) {
+      takeStep();
+    }
+  }
+
+  /** Returns the known leader or else the target of a recent transfer, which is campaigning. */
+  int getProbableLeaderId() {
+    int leaderId = node.getLeaderId();
+    return leaderId != RaftNode.NO_REPLICA ? leaderId : successorId;
+  }
+
+  /** Starts a transfer to the first of {@code candidateIds} that is a caught-up voter. */
+  boolean transferLeadership(List<Integer> candidateIds) {
+    List<Integer> laggingIds = listFollowersBehind(TRANSFER_LAG_TICKS);
+    for (int candidateId : candidateIds) {
+      if (!laggingIds.contains(candidateId) && node.transferLeadership(candidateId)) {
+        successorId = candidateId;
+        successorExpiryTick = tickCount + LAG_TICKS;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  List<Integer> listLaggingFollowers() {
+    return listFollowersBehind(LAG_TICKS);
+  }
+
+  private List<Integer> listFollowersBehind(int ageTicks) {
+    long requiredIndex =
+        recentCommitIndexes[Math.floorMod(tickCount - ageTicks, recentCommitIndexes.length)];
+    return node.getStatus().followers().stream()
+        .filter(
+            follower ->
+                !follower.active()
+                    || !follower.verified()
+                    || follower.matchIndex() < Math.max(1, requiredIndex))
+        .map(FollowerStatus::replicaId)
+        .toList();
+  }
+
+  /** Adds before it removes, so that a move never lowers the number of copies. */
+  private void takeStep() {
+    Membership membership = node.getMembership();
+    for (int learnerId : listSurplus(membership.getLearnersList())) {
+      node.removeMember(learnerId);
+    }
+    for (int targetId : targetVoterIds) {
+      if (Memberships.isLearner(membership, targetId)) {
+        node.promoteLearner(targetId);
+      } else {
+        node.addLearner(targetId);
+      }
+    }
+    if (!membership.getVotersList().containsAll(targetVoterIds)
+        || membership.getLearnersCount() > 0
+        || membership.getIndex() > node.getCommitIndex()) {
+      return;
+    }
+    List<Integer> surplusIds = listSurplus(membership.getVotersList());
+    if (surplusIds.isEmpty()) {
+      targetVoterIds = List.of();
+    } else if (surplusIds.equals(List.of(brokerId))) {
+      transferLeadership(targetVoterIds);
+    } else {
+      // The node accepts one change at a time and never removes itself.
+      surplusIds.forEach(node::removeMember);
+    }
+  }
+
+  private List<Integer> listSurplus(List<Integer> memberIds) {
+    return memberIds.stream().filter(id -> !targetVoterIds.contains(id)).toList();
+  }
+}

@@ -1,0 +1,295 @@
+package dev.tiller.replication;
+
+import dev.tiller.protocol.wire.ShardRoute;
+import dev.tiller.raft.Entry;
+import dev.tiller.raft.Membership;
+import dev.tiller.raft.RaftHost;
+import dev.tiller.raft.RaftMessage;
+import dev.tiller.raft.RaftNode;
+import dev.tiller.raft.RecoveredState;
+import dev.tiller.raft.Role;
+import dev.tiller.raft.SnapshotMetadata;
+import dev.tiller.raft.Verification;
+import dev.tiller.replication.format.PeerMessage;
+import dev.tiller.replication.format.ShardCheckpoint;
+import dev.tiller.replication.log.EntryPositions;
+import dev.tiller.replication.rows.BufferStack;
+import dev.tiller.replication.rows.MutationDecoder;
+import dev.tiller.replication.rows.Split;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One incarnation of a shard replica: a Raft node, the rows that it applies and, while it leads,
+ * the shard's service. Whoever gives the node an input calls {@link #advance} afterwards. Owned by
+ * the shard's loop.
+ */
+final class Replica {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+  /**
+   * What a replica starts from.
+   *
+   * @param checkpoint the stored checkpoint; the default instance for a replica without rows
+   * @param applied describes the checkpoint together with {@code buffers}
+   */
+  record InitialState(
+      ShardCheckpoint checkpoint,
+      SnapshotMetadata applied,
+      BufferStack buffers,
+      RecoveredState raftState) {}
+
+  final LocalShard shard;
+  final RaftNode node;
+  final ReplicaRows rows;
+  final SnapshotSenders snapshotSenders;
+  final MembershipDriver membershipDriver;
+  private final ReplicaLoop loop;
+  private final HostContext host;
+  private final EntryPositions positions;
+  private @Nullable LeaderSession session;
+  private @Nullable Membership publishedMembership;
+  private int publishedLeaderId;
+  private long unreportedWriteSequence;
+  private long pastOperationCount;
+  private boolean isClosed;
+
+  Replica(LocalShard shard, InitialState state, Verification verification) {
+    this.shard = shard;
+    loop = shard.loop;
+    host = loop.host;
+    node =
+        new RaftNode(
+            loop.getBrokerId(),
+            host.settings.raft(),
+            new NodeHost(),
+            loop.random,
+            state.applied(),
+            state.raftState(),
+            verification);
+    positions = shard.log.getPositions();
+    positions.truncateAfter(node.getLastIndex());
+    rows = new ReplicaRows(shard, node, state.checkpoint(), state.buffers());
+    snapshotSenders = new SnapshotSenders(this);
+    membershipDriver = new MembershipDriver(node, loop.getBrokerId());
+  }
+
+  /** Campaigns at once if this broker is expected to lead. A pre-vote disturbs no actual leader. */
+  void start(boolean isExpectedLeader) {
+    if (isExpectedLeader || node.getMembership().getVotersCount() == 1) {
+      node.startElection();
+    }
+    advance();
+  }
+
+  /** Stops the service and all transfers, and drops the rows that are not being checkpointed. */
+  void close() {
+    isClosed = true;
+    stopSession();
+    snapshotSenders.cancelTransfers();
+    rows.close();
+  }
+
+  @Nullable LeaderSession getSession() {
+    return session;
+  }
+
+  long getOperationCount() {
+    return pastOperationCount + (session == null ? 0 : session.getOperationCount());
+  }
+
+  boolean isCaughtUp() {
+    boolean hasLeader = node.getLeaderId() != RaftNode.NO_REPLICA;
+    // Without rows or a leader, only a stray vote request may have started this replica.
+    return rows.isPresent()
+        ? hasLeader && node.isVerified() && node.getAppliedIndex() == node.getCommitIndex()
+        : !hasLeader;
+  }
+
+  void onRaftMessage(RaftMessage message) {
+    if (message.getAppendRequest().getEntriesCount() > 0 && host.backPressure.shouldDropEntries()) {
+      host.metrics.droppedMessages.increment();
+      return;
+    }
+    node.onMessage(message);
+    advance();
+  }
+
+  void onPeerReset(int brokerId) {
+    node.onConnectionReset(brokerId);
+    advance();
+  }
+
+  void onTick() {
+    if (shard.log.completeRelocation()) {
+      host.metrics.relocations.increment();
+    }
+    long releasedIndex = positions.removeBefore(host.storage.getWal().getReleasedPosition());
+    if (releasedIndex > 0) {
+      node.compactLog(releasedIndex);
+    }
+    node.onTick();
+    rows.onTick();
+    snapshotSenders.onTick();
+    membershipDriver.onTick(session != null && !session.isSplitting());
+    if (session != null) {
+      session.onTick();
+    }
+    advance();
+  }
+
+  /** Notes a durable write; returns true if it is the first since {@link #reportFlush}. */
+  boolean recordFlush(long writeSequence) {
+    boolean isFirst = unreportedWriteSequence == 0;
+    unreportedWriteSequence = writeSequence;
+    return isFirst;
+  }
+
+  void reportFlush() {
+    if (!isClosed) {
+      node.onFlushed(unreportedWriteSequence);
+      unreportedWriteSequence = 0;
+      advance();
+    }
+  }
+
+  /** Applies the committed entries, and starts, feeds or stops the service as the role requires. */
+  void advance() {
+    for (Entry entry = node.pollCommittedEntry();
+        entry != null;
+        entry = node.pollCommittedEntry()) {
+      applyEntry(entry);
+    }
+    long servingTerm = node.getServingTerm();
+    if (session != null && session.getTerm() != servingTerm) {
+      stopSession();
+    }
+    publishRoute();
+    if (session != null) {
+      session.proposeBatches();
+    } else if (servingTerm != 0) {
+      LOG.debug("Serving shard {} in term {}", shard.shardId, servingTerm);
+      host.metrics.serviceStarts.increment();
+      session = new LeaderSession(this, servingTerm);
+    }
+  }
+
+  long getUnreplicatedPosition() {
+    return node.getRole() == Role.LEADER
+        ? positions.getPositionAfter(node.getReplicatedIndex())
+        : EntryPositions.NO_POSITION;
+  }
+
+  UnappliedEntries describeUnappliedEntries() {
+    long appliedIndex = node.getAppliedIndex();
+    return new UnappliedEntries(
+        positions.getPositionAfter(appliedIndex), positions.getBytesAfter(appliedIndex));
+  }
+
+  void relocateUnappliedEntries() {
+    if (node.getDurableIndex() == node.getLastIndex()) {
+      shard.log.relocateTail(node.getAppliedIndex(), host.settings.raft().maxAppendBytes());
+    }
+  }
+
+  private void applyEntry(Entry entry) {
+    if (entry.hasMembership()) {
+      // The sole-copy marker follows the checkpointed membership.
+      rows.writeCheckpoint();
+    }
+    if (!entry.hasPayload()) {
+      return;
+    }
+    MutationDecoder decoder = new MutationDecoder(entry.getPayload());
+    rows.buffers.applyMutations(decoder);
+    host.checkpoints.checkBufferSize();
+    if (session != null && session.getTerm() == entry.getTerm()) {
+      session.onEntryApplied(entry.getIndex());
+    }
+    Split split = decoder.getSplit();
+    if (split != null) {
+      Runnable onChildStarted = session == null ? () -> {} : session.takeSplitCallback(split);
+      stopSession();
+      rows.applySplit(split, onChildStarted);
+      publishedMembership = null;
+    }
+  }
+
+  private void stopSession() {
+    LeaderSession stopped = session;
+    if (stopped != null) {
+      session = null;
+      pastOperationCount += stopped.getOperationCount();
+      // The failures that stopping causes carry the leader hint.
+      publishRoute();
+      stopped.stop();
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // The node keeps one instance per membership.
+  private void publishRoute() {
+    Membership membership = node.getMembership();
+    int leaderId = membershipDriver.getProbableLeaderId();
+    if (membership == publishedMembership && leaderId == publishedLeaderId) {
+      return;
+    }
+    publishedMembership = membership;
+    publishedLeaderId = leaderId;
+    ShardRoute route =
+        ShardRoute.newBuilder()
+            .setShardId(shard.shardId)
+            .setStartKey(rows.getRange().start())
+            .setEndKey(rows.getRange().end())
+            .addAllReplicaIds(membership.getVotersList())
+            .setLeaderId(leaderId)
+            .build();
+    host.directory.publishRoute(shard.shardId, leaderId, rows.isPresent() ? route : null);
+  }
+
+  private final class NodeHost implements RaftHost {
+    @Override
+    public void sendMessage(int receiverId, RaftMessage message) {
+      shard.sendMessage(receiverId, PeerMessage.newBuilder().setRaft(message));
+    }
+
+    @Override
+    public void persistTerm(long term, long writeSequence) {
+      loop.trackWrite(shard.log.appendTerm(term), Replica.this, writeSequence);
+    }
+
+    @Override
+    public void persistEntry(Entry entry, long writeSequence) {
+      long position = shard.log.appendEntry(entry, node.getAppliedIndex());
+      loop.trackWrite(position, Replica.this, writeSequence);
+    }
+
+    @Override
+    public void readEntries(
+        long firstIndex, long lastIndex, int maxBytes, Consumer<List<Entry>> callback) {
+      host.metrics.logReads.increment();
+      shard.log.readEntries(
+          firstIndex,
+          lastIndex,
+          maxBytes,
+          entries -> {
+            if (!isClosed) {
+              callback.accept(entries);
+              advance();
+            }
+          });
+    }
+
+    @Override
+    public void sendSnapshot(int receiverId) {
+      loop.eventLoop.execute(
+          () -> {
+            if (!isClosed) {
+              snapshotSenders.startTransfer(receiverId);
+            }
+          });
+    }
+  }
+}

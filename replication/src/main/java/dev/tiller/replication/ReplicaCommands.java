@@ -1,0 +1,246 @@
+package dev.tiller.replication;
+
+import dev.tiller.raft.Memberships;
+import dev.tiller.raft.Verification;
+import dev.tiller.replication.format.ShardCheckpoint;
+import dev.tiller.replication.recovery.RecoveredShard;
+import dev.tiller.replication.rows.RowKeys;
+import dev.tiller.replication.rows.Split;
+import dev.tiller.replication.store.Records;
+import dev.tiller.replication.store.StoredRanges;
+import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.Row;
+import dev.tiller.shard.ShardService;
+import dev.tiller.shard.replica.ReplicaManager;
+import dev.tiller.shard.replica.ReplicaStatus;
+import dev.tiller.shard.replica.SplitPoint;
+import dev.tiller.storage.checkpoint.CheckpointBatch;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Carries the control agent's commands to the loops of their shards. Thread-safe. */
+final class ReplicaCommands implements ReplicaManager {
+  private final HostContext host;
+
+  /** The shards of each loop, until the start hands them over. */
+  private final List<List<RecoveredShard>> recoveredShards = new ArrayList<>();
+
+  private volatile boolean isStarted;
+
+  ReplicaCommands(HostContext host, List<RecoveredShard> shards) {
+    this.host = host;
+    host.loops.forEach(loop -> recoveredShards.add(new ArrayList<>()));
+    for (RecoveredShard shard : shards) {
+      ShardCheckpoint checkpoint = shard.getCheckpoint();
+      int leaderId = checkpoint == null ? 0 : checkpoint.getLeaderId();
+      recoveredShards.get(host.directory.assignLoop(shard.getShardId(), leaderId)).add(shard);
+      if (checkpoint == null) {
+        host.directory.publishRemoval(shard.getShardId());
+      } else if (!host.directory.reserveRange(Records.toKeyRange(checkpoint.getRange()))) {
+        throw new IllegalStateException("shard " + shard.getShardId() + " overlaps another");
+      }
+    }
+  }
+
+  /** Returns whether every loop runs its start before any task that is queued from now on. */
+  boolean isStarted() {
+    return isStarted;
+  }
+
+  @Override
+  public synchronized void start(int brokerId) {
+    if (isStarted) {
+      throw new IllegalStateException("the replicas have already been started");
+    }
+    for (ReplicaLoop loop : host.loops) {
+      List<RecoveredShard> shards = recoveredShards.remove(0);
+      loop.eventLoop.execute(() -> loop.start(brokerId, shards));
+    }
+    isStarted = true;
+    host.checkpoints.start();
+  }
+
+  @Override
+  public CompletableFuture<Void> createReplica(
+      int shardId, KeyRange range, List<Integer> voterIds, List<Row> initialRows) {
+    ShardCheckpoint checkpoint =
+        Records.createFirstCheckpoint(range, Memberships.ofVoters(voterIds), voterIds.get(0));
+    CheckpointBatch batch = new CheckpointBatch();
+    initialRows.forEach(row -> batch.put(RowKeys.encodeKey(row.key()), row.value()));
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    host.executeOnShardLoop(
+        shardId,
+        checkpoint.getLeaderId(),
+        loop -> bootstrapShard(loop.shards.getOrAddShard(shardId), checkpoint, batch, result));
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<List<ReplicaStatus>> listReplicas() {
+    CompletableFuture<List<ReplicaStatus>> result = CompletableFuture.completedFuture(List.of());
+    for (ReplicaLoop loop : host.loops) {
+      CompletableFuture<List<ReplicaStatus>> statuses = new CompletableFuture<>();
+      loop.eventLoop.execute(
+          () ->
+              statuses.complete(
+                  loop.shards.listReplicas().stream()
+                      .map(ReplicaStatuses::describeReplica)
+                      .toList()));
+      result = result.thenCombine(statuses, ReplicaCommands::mergeStatuses);
+    }
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> changeMembership(int shardId, List<Integer> targetVoterIds) {
+    if (Memberships.ofVoters(targetVoterIds).getVotersCount() != targetVoterIds.size()) {
+      throw new IllegalArgumentException("targetVoterIds " + targetVoterIds + " has duplicates");
+    }
+    List<Integer> voterIds = List.copyOf(targetVoterIds);
+    return runCommand(shardId, replica -> replica.membershipDriver.setTarget(voterIds));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> transferLeadership(int shardId, int targetId) {
+    return runCommand(
+        shardId, replica -> replica.membershipDriver.transferLeadership(List.of(targetId)));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> splitShard(
+      int shardId, long expectedEndKey, int childShardId, SplitPoint splitPoint) {
+    return startCommand(
+        shardId,
+        (replica, result) ->
+            chooseSplitKey(
+                replica,
+                splitPoint,
+                splitKey -> {
+                  LeaderSession session = replica.getSession();
+                  if (session != null
+                      && !session.isSplitting()
+                      && splitKey.isPresent()
+                      && canSplit(replica, expectedEndKey, splitKey.getAsLong())) {
+                    session.startSplit(new Split(childShardId, splitKey.getAsLong()), result);
+                  } else {
+                    result.complete(false);
+                  }
+                }));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> removeReplica(int shardId, long membershipIndex) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    ReplicaLoop loop = host.loops.get(host.directory.getLoopIndex(shardId));
+    loop.eventLoop.execute(
+        () -> {
+          LocalShard shard = loop.shards.findShard(shardId);
+          if (shard == null || shard.removeReplica(membershipIndex)) {
+            host.storage.getWriter().flushStore(() -> result.complete(true));
+          } else {
+            result.complete(false);
+          }
+        });
+    return result;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> vouchForReplica(int shardId) {
+    return runCommand(
+        shardId,
+        replica -> {
+          replica.node.vouchForDisk();
+          return true;
+        });
+  }
+
+  @Override
+  public long getFreeDiskBytes() {
+    return host.disk.getFreeBytes();
+  }
+
+  private void bootstrapShard(
+      LocalShard shard,
+      ShardCheckpoint checkpoint,
+      CheckpointBatch batch,
+      CompletableFuture<Void> result) {
+    if (shard.hasHistory()
+        || !host.directory.reserveRange(Records.toKeyRange(checkpoint.getRange()))) {
+      // An identical request may still be writing.
+      host.storage.getWriter().flushStore(() -> result.complete(null));
+      return;
+    }
+    host.directory.setBeingCreated(shard.shardId, true);
+    host.shardStore.putCheckpoint(batch, shard.shardId, checkpoint);
+    host.storage.getWriter().writeBatch(batch);
+    Runnable startReplica =
+        () -> {
+          shard.onCreated(checkpoint, Verification.UNVERIFIED);
+          result.complete(null);
+        };
+    host.storage.getWriter().flushStore(() -> shard.loop.eventLoop.execute(startReplica));
+  }
+
+  private void chooseSplitKey(Replica replica, SplitPoint point, Consumer<OptionalLong> callback) {
+    LeaderSession session = replica.getSession();
+    ShardService service = session == null ? null : session.acquireService();
+    if (service == null) {
+      callback.accept(OptionalLong.empty());
+    } else if (point instanceof SplitPoint.AtKey atKey) {
+      callback.accept(OptionalLong.of(atKey.routeKey()));
+    } else if (point instanceof SplitPoint.ByLoad) {
+      callback.accept(service.chooseSplitKey());
+    } else {
+      KeyRange range = replica.rows.getRange();
+      host.storage.submitRead(
+          () -> StoredRanges.findMedianKey(host.storage.getStore(), range),
+          replica.shard.loop.eventLoop,
+          callback);
+    }
+  }
+
+  private static boolean canSplit(Replica replica, long expectedEndKey, long splitKey) {
+    KeyRange range = replica.rows.getRange();
+    return range.end() == expectedEndKey
+        && splitKey > range.start()
+        && splitKey < range.end()
+        && replica.membershipDriver.isStable()
+        && !replica.node.isTransferringLeadership();
+  }
+
+  private CompletableFuture<Boolean> runCommand(int shardId, Predicate<Replica> command) {
+    return startCommand(shardId, (replica, result) -> result.complete(command.test(replica)));
+  }
+
+  /** Runs {@code command} on the shard's loop; the result is false if there is no replica. */
+  private CompletableFuture<Boolean> startCommand(
+      int shardId, BiConsumer<Replica, CompletableFuture<Boolean>> command) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    ReplicaLoop loop = host.loops.get(host.directory.getLoopIndex(shardId));
+    loop.eventLoop.execute(
+        () -> {
+          Replica replica = loop.shards.findReplica(shardId);
+          if (replica == null) {
+            result.complete(false);
+          } else {
+            command.accept(replica, result);
+            replica.advance();
+          }
+        });
+    return result;
+  }
+
+  private static List<ReplicaStatus> mergeStatuses(
+      List<ReplicaStatus> first, List<ReplicaStatus> second) {
+    List<ReplicaStatus> merged = new ArrayList<>(first);
+    merged.addAll(second);
+    merged.sort(Comparator.comparingInt(ReplicaStatus::shardId));
+    return merged;
+  }
+}

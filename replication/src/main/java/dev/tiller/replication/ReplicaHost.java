@@ -1,0 +1,144 @@
+package dev.tiller.replication;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tiller.protocol.wire.ShardRoute;
+import dev.tiller.replication.format.PeerFrame;
+import dev.tiller.replication.format.PeerMessage;
+import dev.tiller.replication.recovery.Recovery;
+import dev.tiller.replication.store.StoredLocalRecords;
+import dev.tiller.shard.ShardService;
+import dev.tiller.shard.replica.LocalRecords;
+import dev.tiller.shard.replica.ReplicaManager;
+import dev.tiller.transport.EventLoop;
+import dev.tiller.transport.Frames;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one broker's shard replicas on its event loops, over one WAL and one checkpoint store.
+ * Thread-safe; only {@link #open} and {@link #close} block. {@code docs/replication.md} describes
+ * the design.
+ */
+public final class ReplicaHost implements AutoCloseable {
+  private final HostContext host;
+  private final ReplicaCommands commands;
+  private final LocalRecords localRecords;
+
+  private ReplicaHost(HostEnvironment environment, Recovery.Result recovered) {
+    host = new HostContext(environment, recovered);
+    commands = new ReplicaCommands(host, recovered.shards());
+    localRecords = new StoredLocalRecords(host.storage.getWriter(), recovered.localRecords());
+  }
+
+  /**
+   * Recovers the broker's data. Corrupt data is quarantined, and the broker then starts empty. No
+   * replica runs before {@link ReplicaManager#start}.
+   *
+   * @throws dev.tiller.storage.StorageException if the data is unreadable, or corrupt and the only
+   *     copy of a shard
+   */
+  public static ReplicaHost open(HostEnvironment environment) {
+    long maxUnappliedBytes = environment.settings().checkpoints().maxBufferBytes() / 2;
+    long hashSeed = environment.random().nextLong();
+    return new ReplicaHost(
+        environment, Recovery.recoverData(environment.storage(), hashSeed, maxUnappliedBytes));
+  }
+
+  public ReplicaManager getReplicaManager() {
+    return commands;
+  }
+
+  public LocalRecords getLocalRecords() {
+    return localRecords;
+  }
+
+  /** Returns a shard's loop. It is constant from the moment that the shard has a replica here. */
+  public EventLoop getLoop(int shardId) {
+    return getReplicaLoop(shardId).eventLoop;
+  }
+
+  /**
+   * Returns the service that takes a shard's next call, or null unless it runs on {@code
+   * currentLoop}. Use it once per call and never from inside a service, because it may seal the
+   * open batch.
+   */
+  public @Nullable ShardService findService(EventLoop currentLoop, int shardId) {
+    ReplicaLoop loop = getReplicaLoop(shardId);
+    Replica replica = loop.eventLoop.equals(currentLoop) ? loop.shards.findReplica(shardId) : null;
+    LeaderSession session = replica == null ? null : replica.getSession();
+    return session == null ? null : session.acquireService();
+  }
+
+  /** Returns a shard's probable leader, or 0. It is this broker just before its service starts. */
+  public int getLeaderHint(int shardId) {
+    return host.directory.getLeaderHint(shardId);
+  }
+
+  /** Returns the routes of the local replicas, in order of shard ID. */
+  public List<ShardRoute> listRoutes() {
+    return host.directory.listRoutes();
+  }
+
+  /** Returns whether the replicas run and each one is verified, has a leader and is caught up. */
+  public boolean isReady() {
+    return host.loops.stream().allMatch(ReplicaLoop::isReady);
+  }
+
+  /** Transfers every leadership. The future completes when that is done or has timed out. */
+  public CompletableFuture<Void> handOverLeadership() {
+    return CompletableFuture.allOf(
+        host.loops.stream()
+            .map(LeadershipHandOver::startHandOver)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Handles a frame that an authenticated broker gave to its {@link PeerLink}. */
+  public void onPeerFrame(EventLoop currentLoop, int sourceBrokerId, ByteString encodedFrame)
+      throws InvalidProtocolBufferException {
+    PeerFrame frame = Frames.parseAliased(PeerFrame.parser(), encodedFrame);
+    if (!commands.isStarted()) {
+      return;
+    }
+    List<PeerMessage> messages = frame.getMessagesList();
+    int startIndex = 0;
+    while (startIndex < messages.size()) {
+      ReplicaLoop loop = assignLoop(messages.get(startIndex), sourceBrokerId);
+      int endIndex = startIndex + 1;
+      while (endIndex < messages.size()
+          && assignLoop(messages.get(endIndex), sourceBrokerId) == loop) {
+        endIndex++;
+      }
+      List<PeerMessage> run = messages.subList(startIndex, endIndex);
+      if (loop.eventLoop.equals(currentLoop)) {
+        loop.onPeerMessages(sourceBrokerId, run, frame.getDiskFull());
+      } else {
+        loop.eventLoop.execute(() -> loop.onPeerMessages(sourceBrokerId, run, frame.getDiskFull()));
+      }
+      startIndex = endIndex;
+    }
+  }
+
+  /** Reports that a connection with a broker ended. Its followers here campaign at once. */
+  public void onPeerReset(int brokerId) {
+    for (ReplicaLoop loop : host.loops) {
+      loop.eventLoop.execute(
+          () -> loop.shards.listReplicas().forEach(replica -> replica.onPeerReset(brokerId)));
+    }
+  }
+
+  /** Closes the WAL and the checkpoint store. Call it after the loops have stopped. */
+  @Override
+  public void close() {
+    host.storage.close();
+  }
+
+  private ReplicaLoop getReplicaLoop(int shardId) {
+    return host.loops.get(host.directory.getLoopIndex(shardId));
+  }
+
+  private ReplicaLoop assignLoop(PeerMessage message, int senderId) {
+    return host.loops.get(host.directory.assignLoop(message.getShardId(), senderId));
+  }
+}

@@ -1,0 +1,167 @@
+package dev.tiller.replication;
+
+import dev.tiller.replication.format.PeerMessage;
+import dev.tiller.replication.log.EntryPositions;
+import dev.tiller.replication.recovery.RecoveredShard;
+import dev.tiller.shard.RowKey;
+import dev.tiller.shard.RowStore.ReadCallback;
+import dev.tiller.storage.wal.WalAppender;
+import dev.tiller.transport.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Drives the replicas of one event loop: ticks them, reports WAL flushes to them, and ends each
+ * iteration by sealing their batches and sending their reads and messages together. Owned by that
+ * loop unless a method says otherwise.
+ */
+final class ReplicaLoop {
+  private record PendingWrite(long position, Replica replica, long writeSequence) {}
+
+  final HostContext host;
+  final EventLoop eventLoop;
+  final RandomGenerator random;
+  final WalAppender appender;
+  final ShardTable shards;
+
+  private final PeerOutbox outbox;
+  private final ReadBatcher reads;
+  private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
+  private final List<Replica> flushedReplicas = new ArrayList<>();
+  private final ArrayDeque<LeaderSession> unsealedSessions = new ArrayDeque<>();
+  private final Int2LongOpenHashMap diskFullExpiryTicks = new Int2LongOpenHashMap();
+  private final Runnable flushTask = this::flushIteration;
+  private boolean isFlushScheduled;
+  private int brokerId;
+  private long tickCount;
+  private volatile long unreplicatedPosition = EntryPositions.NO_POSITION;
+  private volatile boolean isReady;
+
+  ReplicaLoop(HostContext host, int loopIndex, RandomGenerator random) {
+    this.host = host;
+    this.random = random;
+    eventLoop = host.environment.loops().get(loopIndex);
+    appender = host.storage.getWal().newAppender(eventLoop, position -> reportFlushes());
+    shards = new ShardTable(this);
+    outbox = new PeerOutbox(host, loopIndex);
+    reads = new ReadBatcher(host.storage, eventLoop);
+  }
+
+  void start(int localBrokerId, List<RecoveredShard> recoveredShards) {
+    brokerId = localBrokerId;
+    recoveredShards.forEach(shards::addRecoveredShard);
+    onTick();
+  }
+
+  int getBrokerId() {
+    return brokerId;
+  }
+
+  /** Returns the lowest WAL position that a responsive follower lacks. Callable from any thread. */
+  long getUnreplicatedPosition() {
+    return unreplicatedPosition;
+  }
+
+  /** Returns whether every replica was caught up at the last tick. Callable from any thread. */
+  boolean isReady() {
+    return isReady;
+  }
+
+  void sendMessage(int receiverId, PeerMessage message) {
+    outbox.addMessage(receiverId, message);
+    scheduleFlush();
+  }
+
+  void readRow(RowKey key, ReadCallback callback) {
+    reads.addRead(key, callback);
+    scheduleFlush();
+  }
+
+  void scheduleSeal(LeaderSession session) {
+    unsealedSessions.add(session);
+    scheduleFlush();
+  }
+
+  /**
+   * Reports {@code writeSequence} to {@code replica} once the record at the position is durable.
+   */
+  void trackWrite(long position, Replica replica, long writeSequence) {
+    pendingWrites.add(new PendingWrite(position, replica, writeSequence));
+  }
+
+  /** Continues what {@link BackPressure#shouldPauseReplication} has paused. */
+  void resumeReplication() {
+    reportFlushes();
+    shards.listReplicas().forEach(Replica::advance);
+  }
+
+  void onPeerMessages(int senderId, List<PeerMessage> messages, boolean isSenderDiskFull) {
+    if (isSenderDiskFull) {
+      diskFullExpiryTicks.put(senderId, tickCount + host.settings.raft().electionTicks());
+    }
+    for (int index = 0; index < messages.size(); index++) {
+      PeerMessage message = messages.get(index);
+      shards.getOrAddShard(message.getShardId()).onMessage(senderId, message);
+    }
+  }
+
+  /** Returns whether a peer has recently reported that its disk is full. */
+  boolean isPeerDiskFull(int peerId) {
+    return diskFullExpiryTicks.get(peerId) > tickCount;
+  }
+
+  private void onTick() {
+    tickCount++;
+    eventLoop.schedule(host.settings.tickMs(), this::onTick);
+    reportFlushes();
+    shards.listShards().forEach(LocalShard::onTick);
+    long position = EntryPositions.NO_POSITION;
+    boolean areAllCaughtUp = true;
+    for (Replica replica : shards.listReplicas()) {
+      position = Math.min(position, replica.getUnreplicatedPosition());
+      areAllCaughtUp &= replica.isCaughtUp();
+    }
+    unreplicatedPosition = position;
+    isReady = areAllCaughtUp;
+  }
+
+  /** Reports only each replica's last durable write, so that it sends one acknowledgement. */
+  private void reportFlushes() {
+    if (host.backPressure.shouldPauseReplication()) {
+      return;
+    }
+    long durablePosition = host.storage.getWal().getDurablePosition();
+    while (!pendingWrites.isEmpty() && pendingWrites.getFirst().position() < durablePosition) {
+      PendingWrite write = pendingWrites.removeFirst();
+      if (write.replica().recordFlush(write.writeSequence())) {
+        flushedReplicas.add(write.replica());
+      }
+    }
+    for (int index = 0; index < flushedReplicas.size(); index++) {
+      flushedReplicas.get(index).reportFlush();
+    }
+    flushedReplicas.clear();
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      eventLoop.execute(flushTask);
+    }
+  }
+
+  private void flushIteration() {
+    for (int count = unsealedSessions.size(); count > 0; count--) {
+      unsealedSessions.removeFirst().onIterationEnd();
+    }
+    isFlushScheduled = false;
+    reads.submitReads();
+    outbox.sendFrames();
+    if (!unsealedSessions.isEmpty()) {
+      scheduleFlush();
+    }
+  }
+}

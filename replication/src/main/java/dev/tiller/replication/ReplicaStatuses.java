@@ -1,0 +1,53 @@
+package dev.tiller.replication;
+
+import dev.tiller.raft.Membership;
+import dev.tiller.raft.RaftStatus;
+import dev.tiller.shard.replica.ReplicaStatus;
+import dev.tiller.shard.replica.ReplicaStatus.AwaitedBroker;
+import dev.tiller.shard.replica.ReplicaStatus.Members;
+import dev.tiller.shard.replica.ReplicaStatus.Role;
+import dev.tiller.shard.replica.ReplicaStatus.WaitReason;
+
+/** Describes replicas in the control plane's types. */
+final class ReplicaStatuses {
+  private ReplicaStatuses() {}
+
+  /** Describes {@code replica}. Call it on the shard's loop. */
+  static ReplicaStatus describeReplica(Replica replica) {
+    RaftStatus status = replica.node.getStatus();
+    Membership membership = status.membership();
+    Role role =
+        switch (status.role()) {
+          case FOLLOWER -> Role.FOLLOWER;
+          case PRE_CANDIDATE, CANDIDATE -> Role.CANDIDATE;
+          case LEADER -> Role.LEADER;
+        };
+    return new ReplicaStatus(
+        replica.shard.shardId,
+        replica.rows.isPresent() ? replica.rows.getRange() : null,
+        role,
+        status.term(),
+        status.leaderId(),
+        new Members(
+            membership.getVotersList(),
+            membership.getLearnersList(),
+            membership.getIndex(),
+            membership.getIndex() <= status.commitIndex()),
+        replica.node.isVerified(),
+        replica.node.getAppliedIndex(),
+        replica.membershipDriver.listLaggingFollowers(),
+        status.awaitedVoters().stream().map(ReplicaStatuses::describeAwaitedVoter).toList(),
+        replica.getOperationCount(),
+        replica.rows.getStoredBytes());
+  }
+
+  private static AwaitedBroker describeAwaitedVoter(RaftStatus.AwaitedVoter voter) {
+    WaitReason reason =
+        switch (voter.reason()) {
+          case UNREACHABLE -> WaitReason.UNREACHABLE;
+          case UNVERIFIED -> WaitReason.UNVERIFIED;
+          case EMPTY -> WaitReason.EMPTY;
+        };
+    return new AwaitedBroker(voter.replicaId(), reason);
+  }
+}

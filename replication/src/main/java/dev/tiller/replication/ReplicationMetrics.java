@@ -1,0 +1,53 @@
+package dev.tiller.replication;
+
+import dev.tiller.replication.rows.BufferMemory;
+import dev.tiller.replication.store.DiskMonitor;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+
+/** The meters of one {@link ReplicaHost}. Thread-safe. */
+final class ReplicationMetrics {
+  private static final String PREFIX = "tiller.replication.";
+
+  final Counter proposedEntries;
+  final Counter proposedBytes;
+  final Counter serviceStarts;
+  final Counter sentFrames;
+  final Counter droppedMessages;
+  final Counter checkpoints;
+  final Counter checkpointBytes;
+  final Counter logReads;
+  final Counter relocations;
+  final Counter snapshotBytes;
+  final Counter installedSnapshots;
+  final Counter abortedSnapshots;
+  final Counter splits;
+  final Counter skippedSplits;
+  final Counter removals;
+
+  ReplicationMetrics(
+      MeterRegistry registry, BufferMemory memory, DiskMonitor disk, ShardDirectory directory) {
+    proposedEntries = registry.counter(PREFIX + "proposed.entries");
+    proposedBytes = registry.counter(PREFIX + "proposed.bytes");
+    serviceStarts = registry.counter(PREFIX + "service.starts");
+    sentFrames = registry.counter(PREFIX + "frames.sent");
+    droppedMessages = registry.counter(PREFIX + "messages.dropped");
+    checkpoints = registry.counter(PREFIX + "checkpoints");
+    checkpointBytes = registry.counter(PREFIX + "checkpoint.bytes");
+    logReads = registry.counter(PREFIX + "log.reads");
+    relocations = registry.counter(PREFIX + "log.relocations");
+    snapshotBytes = registry.counter(PREFIX + "snapshot.bytes");
+    installedSnapshots = registry.counter(PREFIX + "snapshots.installed");
+    abortedSnapshots = registry.counter(PREFIX + "snapshots.aborted");
+    splits = registry.counter(PREFIX + "splits.applied");
+    skippedSplits = registry.counter(PREFIX + "splits.skipped");
+    removals = registry.counter(PREFIX + "replicas.removed");
+    registry.gauge(PREFIX + "buffer.bytes", memory, BufferMemory::getTotalBytes);
+    registry.gauge("tiller.disk.free.bytes", disk, DiskMonitor::getFreeBytes);
+    registry.gauge(PREFIX + "replicas", directory, shards -> shards.listRoutes().size());
+    registry.gauge(
+        PREFIX + "replicas.leaderless",
+        directory,
+        shards -> shards.listRoutes().stream().filter(route -> route.getLeaderId() == 0).count());
+  }
+}

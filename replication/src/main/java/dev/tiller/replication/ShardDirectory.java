@@ -1,0 +1,141 @@
+package dev.tiller.replication;
+
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.ShardRoute;
+import dev.tiller.shard.KeyRange;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all loops of a broker know about its shards: each one's loop, which never changes while the
+ * process runs, its route, and which route keys are in use. Rows carry no shard ID, so two local
+ * replicas must never hold overlapping ranges. Thread-safe.
+ */
+final class ShardDirectory {
+  private static final class Entry {
+    final int loopIndex;
+    volatile int leaderId;
+    volatile @Nullable ShardRoute route;
+    volatile boolean isRemoved;
+    volatile boolean isBeingCreated;
+
+    Entry(int loopIndex, int leaderId) {
+      this.loopIndex = loopIndex;
+      this.leaderId = leaderId;
+    }
+  }
+
+  private final int loopCount;
+  private final Map<Integer, Entry> entries = new ConcurrentHashMap<>();
+
+  /** The end key of each reserved range by its start key. Guarded by this object's monitor. */
+  private final NavigableMap<Long, Long> reservedRanges = new TreeMap<>();
+
+  ShardDirectory(int loopCount) {
+    this.loopCount = loopCount;
+  }
+
+  /** Returns the index of a shard's loop, or of an arbitrary loop if it has none. */
+  int getLoopIndex(int shardId) {
+    Entry entry = entries.get(shardId);
+    return entry != null ? entry.loopIndex : Math.floorMod(shardId, loopCount);
+  }
+
+  /** Returns the index of a shard's loop, choosing one first if it has none. */
+  int assignLoop(int shardId, int expectedLeaderId) {
+    Entry entry = entries.get(shardId);
+    return (entry != null ? entry : addEntry(shardId, expectedLeaderId)).loopIndex;
+  }
+
+  /** Reserves {@code range} unless it overlaps a reserved one. */
+  synchronized boolean reserveRange(KeyRange range) {
+    Map.Entry<Long, Long> previous = reservedRanges.lowerEntry(range.end());
+    if (range.start() >= range.end() || (previous != null && previous.getValue() > range.start())) {
+      return false;
+    }
+    reservedRanges.put(range.start(), range.end());
+    return true;
+  }
+
+  /** Frees a range. The deletion of its rows must have been submitted to the checkpoint writer. */
+  synchronized void releaseRange(KeyRange range) {
+    if (!reservedRanges.remove(range.start(), range.end())) {
+      throw new IllegalStateException(range + " is not reserved");
+    }
+  }
+
+  /** Divides a reserved range in two. */
+  synchronized void splitRange(KeyRange range, long splitKey) {
+    releaseRange(range);
+    reservedRanges.put(range.start(), splitKey);
+    reservedRanges.put(splitKey, range.end());
+  }
+
+  /** Records whether an assigned shard's first checkpoint is being written. */
+  void setBeingCreated(int shardId, boolean isBeingCreated) {
+    getEntry(shardId).isBeingCreated = isBeingCreated;
+  }
+
+  boolean isBeingCreated(int shardId) {
+    return getEntry(shardId).isBeingCreated;
+  }
+
+  /** Publishes a replica's view. The route is null while it has no rows. */
+  void publishRoute(int shardId, int leaderId, @Nullable ShardRoute route) {
+    Entry entry = getEntry(shardId);
+    entry.leaderId = leaderId;
+    entry.route = route;
+    entry.isRemoved = false;
+  }
+
+  void publishRemoval(int shardId) {
+    publishRoute(shardId, 0, null);
+    getEntry(shardId).isRemoved = true;
+  }
+
+  int getLeaderHint(int shardId) {
+    Entry entry = entries.get(shardId);
+    return entry == null ? 0 : entry.leaderId;
+  }
+
+  List<ShardRoute> listRoutes() {
+    return entries.values().stream()
+        .map(entry -> entry.route)
+        .filter(Objects::nonNull)
+        .sorted(Comparator.comparingInt(ShardRoute::getShardId))
+        .toList();
+  }
+
+  private Entry getEntry(int shardId) {
+    return Objects.requireNonNull(entries.get(shardId));
+  }
+
+  /**
+   * Spreads each leader's shards over the loops, and then all shards. That evens out this broker's
+   * own leaderships, which cost the most, and brokers that create the same shards in the same order
+   * choose the same loops, so their frames need no hand-off between threads.
+   */
+  private synchronized Entry addEntry(int shardId, int expectedLeaderId) {
+    long[] weights = new long[loopCount];
+    entries.forEach(
+        (otherShardId, other) -> {
+          if (!other.isRemoved && otherShardId != RouteKeys.CONTROLLER_SHARD_ID) {
+            weights[other.loopIndex] += other.leaderId == expectedLeaderId ? Integer.MAX_VALUE : 1;
+          }
+        });
+    int bestIndex = 0;
+    for (int index = 1; index < loopCount; index++) {
+      if (weights[index] < weights[bestIndex]) {
+        bestIndex = index;
+      }
+    }
+    entries.putIfAbsent(shardId, new Entry(bestIndex, expectedLeaderId));
+    return getEntry(shardId);
+  }
+}

@@ -1,0 +1,88 @@
+package dev.tiller.replication;
+
+import dev.tiller.replication.format.HardState;
+import dev.tiller.replication.log.EntryPositions;
+import dev.tiller.replication.log.ShardLog;
+import dev.tiller.replication.recovery.RecoveredShard;
+import dev.tiller.storage.checkpoint.CheckpointBatch;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The shards that are assigned to one loop, including removed ones. Owned by that loop. */
+final class ShardTable {
+  private final ReplicaLoop loop;
+  private final Int2ObjectLinkedOpenHashMap<LocalShard> shards =
+      new Int2ObjectLinkedOpenHashMap<>();
+
+  ShardTable(ReplicaLoop loop) {
+    this.loop = loop;
+  }
+
+  void addRecoveredShard(RecoveredShard recovered) {
+    addShard(recovered.getShardId(), recovered.getHardState(), recovered.getPositions())
+        .restoreReplica(recovered);
+  }
+
+  /** Returns a shard that the directory has assigned to this loop. */
+  LocalShard getOrAddShard(int shardId) {
+    LocalShard shard = shards.get(shardId);
+    return shard != null
+        ? shard
+        : addShard(shardId, HardState.getDefaultInstance(), new EntryPositions());
+  }
+
+  @Nullable LocalShard findShard(int shardId) {
+    return shards.get(shardId);
+  }
+
+  @Nullable Replica findReplica(int shardId) {
+    LocalShard shard = shards.get(shardId);
+    return shard == null ? null : shard.getReplica();
+  }
+
+  List<LocalShard> listShards() {
+    return new ArrayList<>(shards.values());
+  }
+
+  List<Replica> listReplicas() {
+    List<Replica> replicas = new ArrayList<>();
+    for (LocalShard shard : shards.values()) {
+      Replica replica = shard.getReplica();
+      if (replica != null) {
+        replicas.add(replica);
+      }
+    }
+    return replicas;
+  }
+
+  /**
+   * Submits everything that is applied to the checkpoint writer, and starts to relocate unapplied
+   * entries from before {@code relocationPosition}.
+   */
+  UnappliedEntries writeCheckpoints(long relocationPosition) {
+    CheckpointBatch hardStates = new CheckpointBatch();
+    shards.values().forEach(shard -> shard.log.addHardState(hardStates));
+    loop.host.storage.getWriter().writeBatch(hardStates);
+    UnappliedEntries total = UnappliedEntries.NONE;
+    for (Replica replica : listReplicas()) {
+      replica.rows.writeCheckpoint();
+      UnappliedEntries unapplied = replica.describeUnappliedEntries();
+      if (unapplied.firstPosition() < relocationPosition) {
+        replica.relocateUnappliedEntries();
+      }
+      total = total.mergeWith(unapplied);
+    }
+    return total;
+  }
+
+  private LocalShard addShard(int shardId, HardState hardState, EntryPositions positions) {
+    ShardLog log =
+        new ShardLog(
+            shardId, loop.host.storage, loop.appender, loop.eventLoop, hardState, positions);
+    LocalShard shard = new LocalShard(loop, shardId, log);
+    shards.put(shardId, shard);
+    return shard;
+  }
+}

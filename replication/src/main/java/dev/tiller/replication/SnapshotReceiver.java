@@ -1,0 +1,236 @@
+package dev.tiller.replication;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.raft.RaftNode;
+import dev.tiller.raft.SnapshotMetadata;
+import dev.tiller.raft.Verification;
+import dev.tiller.replication.format.PeerMessage;
+import dev.tiller.replication.format.ShardCheckpoint;
+import dev.tiller.replication.format.SnapshotChunk;
+import dev.tiller.replication.format.SnapshotOffer;
+import dev.tiller.replication.format.SnapshotReply;
+import dev.tiller.replication.format.SnapshotRow;
+import dev.tiller.replication.format.SplitRecord;
+import dev.tiller.replication.rows.RowKeys;
+import dev.tiller.replication.store.CheckpointWriter;
+import dev.tiller.replication.store.MetadataKind;
+import dev.tiller.replication.store.Records;
+import dev.tiller.shard.KeyRange;
+import dev.tiller.storage.checkpoint.CheckpointBatch;
+import dev.tiller.transport.EventLoop;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Installs the snapshots of one shard.
+ *
+ * <p>Accepting an offer replaces the replica by a tombstone, which still honours its votes and
+ * acknowledgements. Chunks then go straight to their final keys, and the last one writes the
+ * checkpoint that makes them a replica. A crash in between leaves the tombstone, and a record that
+ * makes recovery delete the partial rows. Owned by the shard's loop.
+ */
+final class SnapshotReceiver {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
+
+  private static final class Transfer {
+    final int senderId;
+    final SnapshotOffer offer;
+    final KeyRange range;
+    long receivedSequence;
+    long acknowledgedSequence;
+    int idleTicks;
+
+    Transfer(int senderId, SnapshotOffer offer) {
+      this.senderId = senderId;
+      this.offer = offer;
+      range = Records.toKeyRange(offer.getCheckpoint().getRange());
+    }
+  }
+
+  private final LocalShard shard;
+  private final HostContext host;
+  private final EventLoop eventLoop;
+  private final CheckpointWriter writer;
+  private @Nullable Transfer transfer;
+
+  SnapshotReceiver(LocalShard shard) {
+    this.shard = shard;
+    host = shard.loop.host;
+    eventLoop = shard.loop.eventLoop;
+    writer = host.storage.getWriter();
+  }
+
+  void onOffer(int senderId, SnapshotOffer offer, Replica replica) {
+    boolean isAccepted =
+        (transfer != null && transfer.offer.getTransferId() == offer.getTransferId())
+            || (isNeeded(offer, replica) && startTransfer(new Transfer(senderId, offer), replica));
+    sendReply(senderId, offer.getTransferId(), 0, isAccepted);
+  }
+
+  void onChunk(int senderId, SnapshotChunk chunk) {
+    Transfer current = transfer;
+    if (current == null || current.offer.getTransferId() != chunk.getTransferId()) {
+      sendReply(senderId, chunk.getTransferId(), chunk.getSequence(), false);
+    } else if (chunk.getSequence() <= current.acknowledgedSequence) {
+      sendReply(senderId, chunk.getTransferId(), chunk.getSequence(), true);
+    } else if (chunk.getSequence() > current.receivedSequence) {
+      if (isValid(chunk, current) && !host.disk.isReserveLow()) {
+        writeChunk(chunk, current);
+      } else {
+        abortTransfer();
+        sendReply(senderId, chunk.getTransferId(), chunk.getSequence(), false);
+      }
+    }
+  }
+
+  void onTick() {
+    int timeoutTicks = SnapshotSender.TIMEOUT_COUNT * host.settings.raft().electionTicks();
+    if (transfer != null
+        && transfer.receivedSequence == transfer.acknowledgedSequence
+        && ++transfer.idleTicks >= timeoutTicks) {
+      abortTransfer();
+    }
+  }
+
+  /** Ends the transfer in progress, if any, and deletes what it has written. */
+  void abortTransfer() {
+    if (transfer == null) {
+      return;
+    }
+    CheckpointBatch batch = new CheckpointBatch();
+    host.shardStore.deleteShard(batch, shard.shardId, transfer.range);
+    batch.delete(getPartialSnapshotKey());
+    writer.writeBatch(batch);
+    host.directory.releaseRange(transfer.range);
+    host.snapshotThrottle.receiverPermits.release();
+    host.metrics.abortedSnapshots.increment();
+    transfer = null;
+  }
+
+  private boolean isNeeded(SnapshotOffer offer, Replica replica) {
+    SnapshotMetadata snapshot = offer.getCheckpoint().getApplied();
+    return offer.getTerm() >= replica.node.getTerm()
+        && offer.getBaseIndex() > replica.node.getCommitIndex()
+        && snapshot.getIndex() >= shard.log.getHardState().getMinSnapshotIndex()
+        && replica.node.needsSnapshot(snapshot)
+        && (replica.rows.isPresent() || !host.disk.isReserveLow());
+  }
+
+  private boolean startTransfer(Transfer started, Replica replica) {
+    abortTransfer();
+    if (!host.snapshotThrottle.receiverPermits.tryAcquire()) {
+      return false;
+    }
+    KeyRange range = started.range;
+    KeyRange oldRange = replica.rows.getRange();
+    boolean isReserved =
+        replica.rows.isPresent()
+            ? range.start() == oldRange.start() && oldRange.contains(range.end() - 1)
+            : host.directory.reserveRange(range);
+    if (!isReserved) {
+      host.snapshotThrottle.receiverPermits.release();
+      return false;
+    }
+    transfer = started;
+    ShardCheckpoint offered = started.offer.getCheckpoint();
+    long index = offered.getApplied().getIndex();
+    CheckpointBatch batch = new CheckpointBatch();
+    batch.put(getPartialSnapshotKey(), offered.getRange().toByteString());
+    recordSkippedSplits(offered, replica.node, batch);
+    shard.discardReplica(replica, index, batch);
+    if (replica.rows.isPresent() && range.end() < oldRange.end()) {
+      host.directory.splitRange(oldRange, range.end());
+      host.directory.releaseRange(new KeyRange(range.end(), oldRange.end()));
+    }
+    shard.startReplica(
+        ShardCheckpoint.getDefaultInstance(), replica.node.getVerificationAt(index + 1));
+    return true;
+  }
+
+  /**
+   * Gives the children that this broker will never create the verification that they would have
+   * inherited. As EMPTY replicas they would count as lost disks, of which a quorum allows one.
+   */
+  private void recordSkippedSplits(ShardCheckpoint offered, RaftNode node, CheckpointBatch batch) {
+    long knownIndex =
+        Math.max(node.getAppliedIndex(), shard.log.getHardState().getMinSnapshotIndex());
+    for (SplitRecord split : offered.getSplitsList()) {
+      Verification verification = node.getVerificationAt(split.getIndex());
+      if (split.getIndex() > knownIndex && verification != Verification.EMPTY) {
+        int childId = split.getChildShardId();
+        batch.put(MetadataKind.SKIPPED_SPLIT.createKey(childId), ByteString.EMPTY);
+        host.metrics.skippedSplits.increment();
+        host.executeOnShardLoop(
+            childId,
+            offered.getLeaderId(),
+            loop -> loop.shards.getOrAddShard(childId).onSplitSkipped(verification));
+      }
+    }
+  }
+
+  private static boolean isValid(SnapshotChunk chunk, Transfer current) {
+    ShardCheckpoint offered = current.offer.getCheckpoint();
+    ShardCheckpoint last = chunk.hasCheckpoint() ? chunk.getCheckpoint() : offered;
+    return chunk.getSequence() == current.acknowledgedSequence + 1
+        && last.getRange().equals(offered.getRange())
+        && last.getApplied().getIndex() >= offered.getApplied().getIndex()
+        && chunk.getRowsList().stream()
+            .allMatch(row -> RowKeys.isInRange(row.getKey(), current.range));
+  }
+
+  private void writeChunk(SnapshotChunk chunk, Transfer current) {
+    current.receivedSequence = chunk.getSequence();
+    CheckpointBatch batch = new CheckpointBatch();
+    for (SnapshotRow row : chunk.getRowsList()) {
+      batch.put(row.getKey(), row.getValue());
+    }
+    if (chunk.hasCheckpoint()) {
+      ShardCheckpoint checkpoint = chunk.getCheckpoint();
+      host.shardStore.putCheckpoint(batch, shard.shardId, checkpoint);
+      batch.delete(getPartialSnapshotKey());
+      writer.writeBatch(batch);
+      writer.flushStore(() -> eventLoop.execute(() -> onInstalled(current, checkpoint)));
+    } else {
+      long nowNanos = eventLoop.getMonotonicNanos();
+      long delayNanos = host.snapshotThrottle.reserveBytes(batch.getSizeBytes(), nowNanos);
+      writer.writeBatch(batch);
+      writer.submitTask(() -> eventLoop.scheduleNanos(delayNanos, () -> acknowledgeChunk(current)));
+    }
+  }
+
+  private void onInstalled(Transfer installed, ShardCheckpoint checkpoint) {
+    if (transfer != installed) {
+      return;
+    }
+    acknowledgeChunk(installed);
+    transfer = null;
+    host.snapshotThrottle.receiverPermits.release();
+    host.metrics.installedSnapshots.increment();
+    long index = checkpoint.getApplied().getIndex();
+    RaftNode statelessNode = Objects.requireNonNull(shard.getReplica()).node;
+    shard.startReplica(checkpoint, statelessNode.getVerificationAt(index + 1));
+    LOG.info("Installed a snapshot of shard {} from broker {}", shard.shardId, installed.senderId);
+  }
+
+  private void acknowledgeChunk(Transfer written) {
+    written.acknowledgedSequence = written.receivedSequence;
+    written.idleTicks = 0;
+    long transferId = written.offer.getTransferId();
+    sendReply(written.senderId, transferId, written.receivedSequence, transfer == written);
+  }
+
+  private void sendReply(int senderId, long transferId, long sequence, boolean isAccepted) {
+    SnapshotReply.Builder reply =
+        SnapshotReply.newBuilder()
+            .setTransferId(transferId)
+            .setSequence(sequence)
+            .setAccepted(isAccepted);
+    shard.sendMessage(senderId, PeerMessage.newBuilder().setSnapshotReply(reply));
+  }
+
+  private ByteString getPartialSnapshotKey() {
+    return MetadataKind.PARTIAL_SNAPSHOT.createKey(shard.shardId);
+  }
+}

@@ -1,0 +1,100 @@
+package dev.tiller.replication.log;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
+/** The ascending WAL positions and the sizes of consecutive log entries. Not thread-safe. */
+public final class EntryPositions {
+  /** Stands for the position of an entry that does not exist yet. */
+  public static final long NO_POSITION = Long.MAX_VALUE;
+
+  private final LongArrayList positions = new LongArrayList();
+  private final IntArrayList sizes = new IntArrayList();
+  private long firstIndex;
+
+  /** Records an entry, which replaces those from its index on, or all if it leaves a gap. */
+  public void addEntry(long index, long position, int sizeBytes) {
+    if (index < firstIndex || index > getLastIndex() + 1) {
+      firstIndex = index;
+    }
+    positions.size(toOffset(index));
+    sizes.size(toOffset(index));
+    positions.add(position);
+    sizes.add(sizeBytes);
+  }
+
+  public boolean containsEntry(long index) {
+    return index >= firstIndex && index <= getLastIndex();
+  }
+
+  /** Returns whether entries are missing between {@code index} and the first one. */
+  public boolean hasGapAfter(long index) {
+    return firstIndex > index + 1;
+  }
+
+  /** Returns the lowest position of an entry after {@code index}, or {@link #NO_POSITION}. */
+  public long getPositionAfter(long index) {
+    long nextIndex = Math.max(index + 1, firstIndex);
+    return containsEntry(nextIndex) ? positions.getLong(toOffset(nextIndex)) : NO_POSITION;
+  }
+
+  /** Returns the total size of the entries after {@code index}. */
+  public long getBytesAfter(long index) {
+    long sizeBytes = 0;
+    for (long next = Math.max(index + 1, firstIndex); next <= getLastIndex(); next++) {
+      sizeBytes += sizes.getInt(toOffset(next));
+    }
+    return sizeBytes;
+  }
+
+  /** Forgets the entries before {@code position}; returns the last one's index, or 0 if none. */
+  public long removeBefore(long position) {
+    int count = 0;
+    while (count < positions.size() && positions.getLong(count) < position) {
+      count++;
+    }
+    if (count == 0) {
+      return 0;
+    }
+    positions.removeElements(0, count);
+    sizes.removeElements(0, count);
+    firstIndex += count;
+    return firstIndex - 1;
+  }
+
+  /** Forgets the entries after {@code index}. */
+  public void truncateAfter(long index) {
+    if (index < getLastIndex()) {
+      int count = toOffset(Math.max(index + 1, firstIndex));
+      positions.size(count);
+      sizes.size(count);
+    }
+  }
+
+  long getLastIndex() {
+    return firstIndex + positions.size() - 1;
+  }
+
+  /** Returns the positions from {@code fromIndex} until the entries total {@code maxBytes}. */
+  long[] listPositions(long fromIndex, long maxIndex, int maxBytes) {
+    LongArrayList selected = new LongArrayList();
+    long sizeBytes = 0;
+    for (long index = fromIndex;
+        index <= maxIndex && containsEntry(index) && sizeBytes < maxBytes;
+        index++) {
+      selected.add(positions.getLong(toOffset(index)));
+      sizeBytes += sizes.getInt(toOffset(index));
+    }
+    return selected.toLongArray();
+  }
+
+  void movePosition(long index, long position) {
+    if (containsEntry(index)) {
+      positions.set(toOffset(index), position);
+    }
+  }
+
+  private int toOffset(long index) {
+    return Math.toIntExact(index - firstIndex);
+  }
+}

@@ -1,0 +1,170 @@
+package dev.tiller.replication.recovery;
+
+import dev.tiller.raft.Entry;
+import dev.tiller.raft.RecoveredState;
+import dev.tiller.raft.SnapshotMetadata;
+import dev.tiller.replication.format.HardState;
+import dev.tiller.replication.format.ShardCheckpoint;
+import dev.tiller.replication.format.WalRecord;
+import dev.tiller.replication.log.EntryPositions;
+import dev.tiller.replication.rows.BufferMemory;
+import dev.tiller.replication.rows.BufferStack;
+import dev.tiller.replication.rows.MutationDecoder;
+import dev.tiller.replication.store.Records;
+import dev.tiller.storage.CorruptionException;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rebuilds one shard from its checkpoint and its WAL records.
+ *
+ * <p>Entries that had been applied before the restart are applied again as they stream past, so the
+ * WAL is read once and the write buffers grow no larger than they were. The replica reads the
+ * remaining entries back once a leader has committed them. Used by the recovering thread, and then
+ * by the shard's loop.
+ */
+public final class RecoveredShard {
+  private final int shardId;
+  private final BufferStack buffers;
+  private final RecoveredState raftState = new RecoveredState();
+  private final EntryPositions positions = new EntryPositions();
+  private final ArrayDeque<Entry> unappliedEntries = new ArrayDeque<>();
+  private HardState hardState = HardState.getDefaultInstance();
+  private @Nullable ShardCheckpoint checkpoint;
+  private SnapshotMetadata.Builder applied = SnapshotMetadata.newBuilder();
+  private long unappliedBytes;
+  private boolean isApplying = true;
+  private boolean hasSkippedSplit;
+
+  RecoveredShard(int shardId, BufferMemory memory) {
+    this.shardId = shardId;
+    this.buffers = new BufferStack(memory);
+  }
+
+  public int getShardId() {
+    return shardId;
+  }
+
+  public HardState getHardState() {
+    return hardState;
+  }
+
+  /** Returns the stored checkpoint, or null if this broker holds no rows of the shard. */
+  public @Nullable ShardCheckpoint getCheckpoint() {
+    return checkpoint;
+  }
+
+  /** Describes the state that the checkpoint and {@link #getBuffers} hold together. */
+  public SnapshotMetadata getApplied() {
+    return applied.build();
+  }
+
+  public BufferStack getBuffers() {
+    return buffers;
+  }
+
+  public RecoveredState getRaftState() {
+    return raftState;
+  }
+
+  public EntryPositions getPositions() {
+    return positions;
+  }
+
+  /** Returns whether a snapshot of the parent made this broker skip the shard's creation. */
+  public boolean hasSkippedSplit() {
+    return hasSkippedSplit;
+  }
+
+  void setHardState(HardState hardState) {
+    this.hardState = hardState;
+  }
+
+  void setCheckpoint(ShardCheckpoint checkpoint) {
+    this.checkpoint = checkpoint;
+    applied = checkpoint.getApplied().toBuilder();
+  }
+
+  void markSkippedSplit() {
+    hasSkippedSplit = true;
+  }
+
+  long getUnappliedBytes() {
+    return unappliedBytes;
+  }
+
+  void replayRecord(long position, WalRecord record) {
+    switch (record.getBodyCase()) {
+      case TERM -> {
+        long term = Math.max(hardState.getTerm(), record.getTerm());
+        hardState = hardState.toBuilder().setTerm(term).build();
+      }
+      case ENTRY, RELOCATED_ENTRY -> {
+        if (record.getGeneration() >= hardState.getGeneration()) {
+          replayEntry(position, record);
+        }
+      }
+      case BODY_NOT_SET ->
+          throw new CorruptionException("unknown WAL record type at position " + position);
+    }
+  }
+
+  /** Leaves all further entries to be read back from the WAL. */
+  void stopApplying() {
+    isApplying = false;
+    unappliedEntries.clear();
+    unappliedBytes = 0;
+  }
+
+  void finishReplay() {
+    stopApplying();
+    if (positions.hasGapAfter(applied.getIndex())) {
+      throw new CorruptionException(
+          "the WAL lacks the entries of shard " + shardId + " after index " + applied.getIndex());
+    }
+  }
+
+  private void replayEntry(long position, WalRecord record) {
+    if (checkpoint == null || record.getGeneration() > hardState.getGeneration()) {
+      throw new CorruptionException(
+          "the checkpoint of shard " + shardId + " is older than WAL position " + position);
+    }
+    Entry entry = Records.getEntry(record);
+    long index = entry.getIndex();
+    if (record.hasRelocatedEntry()
+        && (index <= applied.getIndex() || positions.containsEntry(index))) {
+      // Replaying the copy would truncate later entries, which an interrupted relocation lacks.
+      return;
+    }
+    raftState.replayEntry(entry);
+    positions.addEntry(index, position, entry.getSerializedSize());
+    while (!unappliedEntries.isEmpty() && unappliedEntries.getLast().getIndex() >= index) {
+      unappliedBytes -= unappliedEntries.removeLast().getSerializedSize();
+    }
+    if (isApplying && index > applied.getIndex()) {
+      unappliedEntries.add(entry);
+      unappliedBytes += entry.getSerializedSize();
+      applyEntries(record.getAppliedIndex());
+    }
+  }
+
+  private void applyEntries(long maxIndex) {
+    while (applied.getIndex() < maxIndex
+        && !unappliedEntries.isEmpty()
+        && unappliedEntries.getFirst().getIndex() == applied.getIndex() + 1) {
+      Entry entry = unappliedEntries.removeFirst();
+      unappliedBytes -= entry.getSerializedSize();
+      if (entry.hasPayload()) {
+        MutationDecoder decoder = new MutationDecoder(entry.getPayload());
+        if (decoder.getSplit() != null) {
+          stopApplying();
+          return;
+        }
+        buffers.applyMutations(decoder);
+      } else if (entry.hasMembership()) {
+        applied.setMembership(entry.getMembership());
+      }
+      applied.setIndex(entry.getIndex()).setTerm(entry.getTerm());
+    }
+  }
+}

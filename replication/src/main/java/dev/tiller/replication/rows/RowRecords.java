@@ -1,0 +1,79 @@
+package dev.tiller.replication.rows;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.Arrays;
+
+/**
+ * The rows of one {@link WriteBuffer}, each in an {@link Arena} block with the layout {@code
+ * valueLength:4 keyLength:2 type:1 key value}. Not thread-safe.
+ */
+final class RowRecords {
+  private static final int KEY_LENGTH_OFFSET = Integer.BYTES;
+  private static final int TYPE_OFFSET = KEY_LENGTH_OFFSET + Short.BYTES;
+  private static final int HEADER_BYTES = TYPE_OFFSET + 1;
+
+  private final Arena arena = new Arena();
+
+  long getSizeBytes() {
+    return arena.getSizeBytes();
+  }
+
+  /** Copies the key and value of the decoder's current mutation, and returns their address. */
+  int addRecord(MutationType type, MutationDecoder mutation) {
+    int keyLength = mutation.getKeyLength();
+    int valueLength = mutation.getValueLength();
+    int address = arena.allocateBlock(HEADER_BYTES + keyLength + valueLength);
+    byte[] chunk = arena.getChunk(address);
+    int offset = Arena.getOffset(address);
+    ByteArrays.putInt(chunk, offset, valueLength);
+    ByteArrays.putUnsignedShort(chunk, offset + KEY_LENGTH_OFFSET, keyLength);
+    chunk[offset + TYPE_OFFSET] = type.getCode();
+    int keyOffset = offset + HEADER_BYTES;
+    byte[] source = mutation.getArray();
+    System.arraycopy(source, mutation.getKeyOffset(), chunk, keyOffset, keyLength);
+    System.arraycopy(source, mutation.getValueOffset(), chunk, keyOffset + keyLength, valueLength);
+    return address;
+  }
+
+  void removeRecord(int address) {
+    arena.freeBlock(address, HEADER_BYTES + getKeyLength(address) + getValueLength(address));
+  }
+
+  boolean hasType(int address, MutationType type) {
+    return arena.getChunk(address)[Arena.getOffset(address) + TYPE_OFFSET] == type.getCode();
+  }
+
+  boolean hasKey(int address, byte[] key, int keyOffset, int keyLength) {
+    int offset = Arena.getOffset(address) + HEADER_BYTES;
+    int endOffset = offset + getKeyLength(address);
+    return Arrays.equals(
+        arena.getChunk(address), offset, endOffset, key, keyOffset, keyOffset + keyLength);
+  }
+
+  int getTable(int address) {
+    return arena.getChunk(address)[Arena.getOffset(address) + HEADER_BYTES];
+  }
+
+  /** Returns a view of the key that is valid until the record is removed. */
+  ByteString viewKey(int address) {
+    return UnsafeByteOperations.unsafeWrap(
+        arena.getChunk(address), Arena.getOffset(address) + HEADER_BYTES, getKeyLength(address));
+  }
+
+  /** Returns a view of the value that is valid until the record is removed. */
+  ByteString viewValue(int address) {
+    int offset = Arena.getOffset(address) + HEADER_BYTES + getKeyLength(address);
+    return UnsafeByteOperations.unsafeWrap(
+        arena.getChunk(address), offset, getValueLength(address));
+  }
+
+  private int getKeyLength(int address) {
+    return ByteArrays.getUnsignedShort(
+        arena.getChunk(address), Arena.getOffset(address) + KEY_LENGTH_OFFSET);
+  }
+
+  private int getValueLength(int address) {
+    return ByteArrays.getInt(arena.getChunk(address), Arena.getOffset(address));
+  }
+}

@@ -1,0 +1,90 @@
+package dev.tiller.replication.store;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.replication.rows.RowKeys;
+import dev.tiller.shard.RowKey;
+import dev.tiller.storage.wal.WalUsage;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Measures the data volume's space off the event loops. Thread-safe. */
+public final class DiskMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
+  private static final ByteString FIRST_ROW_KEY = RowKeys.encodeBound(1, Long.MIN_VALUE);
+  private static final ByteString END_ROW_KEY =
+      RowKeys.encodeBound(RowKey.MAX_TABLE, Long.MAX_VALUE);
+
+  /** The reserve and the retained WAL may each take one part in this many of the capacity. */
+  private static final int CAPACITY_DIVISOR = 4;
+
+  private final OpenStorage storage;
+  private final long reserveBytes;
+  private final AtomicBoolean isMeasuring = new AtomicBoolean();
+  private final AtomicBoolean isReclaiming = new AtomicBoolean();
+  private volatile long freeBytes;
+  private volatile long capacityBytes;
+  private volatile boolean isFull;
+
+  /** Takes the first measurement, which blocks. */
+  public DiskMonitor(OpenStorage storage, long reserveBytes) {
+    this.storage = storage;
+    this.reserveBytes = reserveBytes;
+    measureSpace();
+  }
+
+  public long getFreeBytes() {
+    return freeBytes;
+  }
+
+  /** Returns whether only the reserved space is left. */
+  public boolean isFull() {
+    return isFull;
+  }
+
+  /** Returns whether half of the reserved space is used too. */
+  public boolean isReserveLow() {
+    return freeBytes < scaleToCapacity(reserveBytes) / 2;
+  }
+
+  /** Lowers a configured size to what suits a small volume. */
+  public long scaleToCapacity(long configuredBytes) {
+    return Math.min(configuredBytes, capacityBytes / CAPACITY_DIVISOR);
+  }
+
+  /** Starts a measurement unless one is running. */
+  public void startMeasurement() {
+    runExclusively(isMeasuring, this::measureSpace);
+  }
+
+  /** Starts to free the space of deleted rows unless that is already in progress. */
+  public void startReclaiming() {
+    runExclusively(isReclaiming, () -> storage.getStore().reclaimSpace(FIRST_ROW_KEY, END_ROW_KEY));
+  }
+
+  private void runExclusively(AtomicBoolean isRunning, Runnable task) {
+    if (isRunning.compareAndSet(false, true)) {
+      storage.submitTask(
+          () -> {
+            task.run();
+            isRunning.set(false);
+          });
+    }
+  }
+
+  private void measureSpace() {
+    WalUsage walUsage = storage.getWal().getUsage();
+    long usedBytes =
+        walUsage.allocatedBytes()
+            + storage.getStore().estimateRangeBytes(FIRST_ROW_KEY, END_ROW_KEY);
+    freeBytes = storage.getStore().getFreeDiskBytes();
+    capacityBytes = Math.min(freeBytes, Long.MAX_VALUE - usedBytes) + usedBytes;
+    boolean wasFull = isFull;
+    isFull = freeBytes < scaleToCapacity(reserveBytes) || walUsage.allocationFailed();
+    if (isFull && !wasFull) {
+      LOG.warn("The data volume has {} bytes free; sends are refused", freeBytes);
+    } else if (wasFull && !isFull) {
+      LOG.info("The data volume has {} bytes free; sends are accepted again", freeBytes);
+    }
+  }
+}

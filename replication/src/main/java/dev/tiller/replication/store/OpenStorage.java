@@ -1,0 +1,113 @@
+package dev.tiller.replication.store;
+
+import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.checkpoint.CheckpointStore;
+import dev.tiller.storage.wal.WriteAheadLog;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A broker's open WAL and checkpoint store, and the way to use them off the event loops. The first
+ * failure of a background task halts the broker; corrupt data is quarantined before that, so that
+ * the next start is empty. Thread-safe.
+ */
+public final class OpenStorage implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(OpenStorage.class);
+
+  /** The parts of one broker's data. */
+  public record Parts(
+      HostStorage source, WriteAheadLog wal, CheckpointStore store, SoleCopyMarker soleCopy) {}
+
+  private final Parts parts;
+  private final Executor readExecutor;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final CheckpointWriter writer;
+  private final AtomicBoolean isStopped = new AtomicBoolean();
+  private final AtomicBoolean isClosed = new AtomicBoolean();
+
+  public OpenStorage(
+      Parts parts,
+      Executor checkpointExecutor,
+      Executor readExecutor,
+      Consumer<Throwable> fatalErrorHandler) {
+    this.parts = parts;
+    this.readExecutor = readExecutor;
+    this.fatalErrorHandler = fatalErrorHandler;
+    this.writer = new CheckpointWriter(parts.store(), task -> submit(checkpointExecutor, task));
+  }
+
+  public WriteAheadLog getWal() {
+    return parts.wal();
+  }
+
+  public CheckpointStore getStore() {
+    return parts.store();
+  }
+
+  public CheckpointWriter getWriter() {
+    return writer;
+  }
+
+  public SoleCopyMarker getSoleCopyMarker() {
+    return parts.soleCopy();
+  }
+
+  /** Runs {@code read} on the read executor and then {@code callback} on {@code loop}. */
+  public <T> void submitRead(Supplier<T> read, Executor loop, Consumer<T> callback) {
+    submitTask(
+        () -> {
+          T result = read.get();
+          loop.execute(() -> callback.accept(result));
+        });
+  }
+
+  /** Runs a blocking task on the read executor. */
+  public void submitTask(Runnable task) {
+    submit(readExecutor, task);
+  }
+
+  /** Closes the files without flushing. Queued tasks are skipped. */
+  @Override
+  public void close() {
+    isStopped.set(true);
+    if (isClosed.compareAndSet(false, true)) {
+      parts.wal().close();
+      parts.store().close();
+    }
+  }
+
+  private void submit(Executor executor, Runnable task) {
+    if (!isStopped.get()) {
+      executor.execute(() -> runTask(task));
+    }
+  }
+
+  private void runTask(Runnable task) {
+    try {
+      if (!isStopped.get()) {
+        task.run();
+      }
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      if (isStopped.compareAndSet(false, true)) {
+        quarantineIfCorrupt(failure);
+        fatalErrorHandler.accept(failure);
+      }
+    }
+  }
+
+  private void quarantineIfCorrupt(Throwable failure) {
+    if (failure instanceof CorruptionException && !parts.soleCopy().isPresent()) {
+      try {
+        close();
+        parts.source().quarantine();
+        LOG.error("Quarantined corrupt data; a restart rebuilds the replicas from their peers");
+      } catch (RuntimeException e) {
+        failure.addSuppressed(e);
+      }
+    }
+  }
+}
