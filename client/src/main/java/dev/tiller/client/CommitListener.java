@@ -1,0 +1,15 @@
+package dev.tiller.client;
+
+import org.jspecify.annotations.Nullable;
+
+/** Receives the outcome of commits, on the client's I/O thread. It must not block. */
+@FunctionalInterface
+public interface CommitListener {
+  /**
+   * Called once for each message whose handler finished without throwing, nacking or abandoning.
+   *
+   * @param message the instance that the handler received
+   * @param failure null if the effects are committed
+   */
+  void onOutcome(ReceivedMessage message, @Nullable TillerException failure);
+}

@@ -1,0 +1,15 @@
+package dev.tiller.client;
+
+import org.jspecify.annotations.Nullable;
+
+/** A message leased through {@link LowLevelClient#receive}. */
+public interface Delivery extends ReceivedMessage {
+  /** Returns the opaque, URL-safe lease. Any client with the same token can use it. */
+  String lease();
+
+  /**
+   * Returns a copy of the key's state when it was leased, or null if it was unset. If a receive
+   * returns several messages of one key, the caller passes its changes from one to the next.
+   */
+  byte @Nullable [] state();
+}

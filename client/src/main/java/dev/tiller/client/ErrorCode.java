@@ -1,0 +1,40 @@
+package dev.tiller.client;
+
+/**
+ * Why an operation did not succeed. Every code except {@link #OUTCOME_UNKNOWN} is a refusal: the
+ * operation has not taken effect and never will. The HTTP API uses the same names.
+ */
+public enum ErrorCode {
+  /** The operation may have taken effect, or may still do so. */
+  OUTCOME_UNKNOWN,
+  /** No leader was reachable before the timeout, or the client was closed. */
+  UNAVAILABLE,
+  /** A broker, a queue or the client's send buffer stayed full until the timeout. */
+  OVERLOADED,
+  /** A parameter is malformed or out of range. */
+  INVALID_REQUEST,
+  /** A size or count is above its limit. */
+  TOO_LARGE,
+  /** The queue does not exist. */
+  QUEUE_NOT_FOUND,
+  /** The producer name was opened again, so this epoch can no longer send. */
+  FENCED_EPOCH,
+  /** A send skips a sequence, or a commit skips an earlier message of its key. */
+  SEQUENCE_GAP,
+  /** The producer session was never opened, or was deleted. */
+  SESSION_EXPIRED,
+  /** The lease has ended without a commit. The message is, or will be, delivered again. */
+  LEASE_EXPIRED,
+  /** The token is missing, unknown or revoked. */
+  UNAUTHENTICATED,
+  /** The token lacks a right that the operation needs. */
+  PERMISSION_DENIED,
+  /** The cluster holds its maximum number of queues, producer names or tokens. */
+  QUOTA_EXCEEDED,
+  /** The client and the broker have no protocol version in common. */
+  UNSUPPORTED_VERSION,
+  /** The broker, token, producer or key of an administrative operation does not exist. */
+  NOT_FOUND,
+  /** An administrative operation conflicts with the current state. */
+  CONFLICT
+}

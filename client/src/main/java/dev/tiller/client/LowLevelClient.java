@@ -1,0 +1,57 @@
+package dev.tiller.client;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The individual operations. They keep no state in the client, so one process may commit what
+ * another received. Each retries until {@link ClientBuilder#requestTimeout}. After {@link
+ * ErrorCode#OUTCOME_UNKNOWN}, repeating a send or commit with the same arguments is safe. It is
+ * thread-safe, never blocks, and reports invalid arguments through the future.
+ */
+public interface LowLevelClient {
+  /** Starts a new epoch of a producer name, which fences the earlier ones. */
+  CompletableFuture<ProducerSession> openProducer(String name);
+
+  /**
+   * Sends messages with consecutive sequences. A refusal stores none of them and consumes no
+   * sequence. Wait for the result before sending higher sequences.
+   *
+   * @param producerId a producer name, or {@link SendReceipt#producerId}
+   * @return one receipt per message
+   */
+  CompletableFuture<List<SendReceipt>> send(
+      String producerId, long epoch, long firstSequence, List<Message> messages);
+
+  /** Leases ready messages. The list is empty if none became ready within the wait time. */
+  CompletableFuture<List<Delivery>> receive(String queue, ReceiveOptions options);
+
+  /**
+   * Acknowledges a message, changes its key's state and stores outputs, in one step. A commit that
+   * is refused for its content leaves the lease valid.
+   */
+  CompletableFuture<CommitReceipt> commit(
+      String lease, StateChange stateChange, List<Message> outputs);
+
+  /**
+   * Extends a lease.
+   *
+   * @param leaseDuration the time from now, or zero for the queue's setting
+   * @return the time until the new deadline, which is shorter near the queue's maximum hold time
+   */
+  CompletableFuture<Duration> renew(String lease, Duration leaseDuration);
+
+  /**
+   * Ends a lease as a failed attempt. The message stays at the head of its key.
+   *
+   * @param delay the time until the next delivery, or null for the queue's backoff
+   * @param error a description for operators, which may be empty
+   */
+  CompletableFuture<Void> nack(String lease, @Nullable Duration delay, String error);
+
+  /** Reads a key's state. The read is linearizable. */
+  CompletableFuture<Optional<byte[]>> readState(String queue, String key);
+}

@@ -1,0 +1,90 @@
+package dev.tiller.client;
+
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message to send. The {@code with...} methods return changed copies.
+ *
+ * <pre>{@code
+ * Message.of("billing", "customer-7", body).withHeader("trace", id).withDelay(Duration.ofMinutes(5))
+ * }</pre>
+ *
+ * <p>The body array is copied when the message is sent, so it may be reused after that call.
+ */
+public final class Message {
+  private final String queue;
+  private final @Nullable String key;
+  private final byte[] body;
+  private final Map<String, String> headers;
+  private final Duration delay;
+
+  private Message(
+      String queue,
+      @Nullable String key,
+      byte[] body,
+      Map<String, String> headers,
+      Duration delay) {
+    this.queue = Objects.requireNonNull(queue, "queue");
+    this.key = key;
+    this.body = Objects.requireNonNull(body, "body");
+    this.headers = headers;
+    this.delay = Objects.requireNonNull(delay, "delay");
+  }
+
+  /**
+   * Creates a message.
+   *
+   * @param key the ordering key, which must not be empty; null for a message without order and
+   *     state
+   */
+  public static Message of(String queue, @Nullable String key, byte[] body) {
+    return new Message(queue, key, body, Map.of(), Duration.ZERO);
+  }
+
+  /** Returns a copy with a header added or replaced. */
+  public Message withHeader(String name, String value) {
+    return withHeaders(Map.of(name, value));
+  }
+
+  /** Returns a copy with headers added or replaced. */
+  public Message withHeaders(Map<String, String> addedHeaders) {
+    Map<String, String> merged = new LinkedHashMap<>(headers);
+    merged.putAll(addedHeaders);
+    return new Message(queue, key, body, Collections.unmodifiableMap(merged), delay);
+  }
+
+  /** Returns a copy that joins its key's order only {@code delay} after it is stored. */
+  public Message withDelay(Duration delay) {
+    return new Message(queue, key, body, headers, delay);
+  }
+
+  /** Returns the name of the destination queue. */
+  public String queue() {
+    return queue;
+  }
+
+  /** Returns the ordering key, or null. */
+  public @Nullable String key() {
+    return key;
+  }
+
+  /** Returns the array that was passed to {@link #of}. */
+  public byte[] body() {
+    return body;
+  }
+
+  /** Returns the headers in the order in which they were added. */
+  public Map<String, String> headers() {
+    return headers;
+  }
+
+  /** Returns the delay, which is zero by default. */
+  public Duration delay() {
+    return delay;
+  }
+}

@@ -1,0 +1,33 @@
+package dev.tiller.client;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A producer whose sequences survive restarts. Opening a name fences every earlier producer of it.
+ *
+ * <pre>{@code
+ * NamedProducer producer = client.openProducer("billing-outbox");
+ * for (Row row : outbox.readFrom(producer.getInitialSequence())) {
+ *   producer.send(row.number(), Message.of("billing", row.key(), row.body()));
+ * }
+ * }</pre>
+ *
+ * <p>A producer either supplies all its sequences or none: the first send decides.
+ */
+public interface NamedProducer extends Producer {
+  /** Returns the name. */
+  String getName();
+
+  /** Returns the epoch that opening assigned. */
+  long getEpoch();
+
+  /** Returns the next sequence at the time of opening. Every lower sequence is stored. */
+  long getInitialSequence();
+
+  /**
+   * Sends a message with the application's sequence. A sequence that is stored already yields a
+   * duplicate receipt. One that skips a sequence fails with {@link ErrorCode#SEQUENCE_GAP}, as do
+   * the successors of a refused send: send them again from the refused sequence.
+   */
+  CompletableFuture<SendReceipt> send(long sequence, Message message);
+}

@@ -1,0 +1,72 @@
+package dev.tiller.client;
+
+import dev.tiller.client.admin.AdminClient;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A connection to a Tiller cluster. It is thread-safe; share one in a process. It has one I/O
+ * thread and one connection per broker, which carry all its producers and workers. Closing it
+ * closes them.
+ *
+ * <pre>{@code
+ * try (TillerClient client = TillerClient.connect("localhost:7400");
+ *     Producer producer = client.openProducer();
+ *     Worker worker = client.newWorker("dispatch").concurrency(64).start((message, transaction) -> {
+ *       transaction.setState(bookTruck(transaction.getState(), message.body()));
+ *       transaction.send("billing", customerId(message), createInvoice(message));
+ *     })) {
+ *   producer.send("dispatch", "container-17", body).join();
+ * }
+ * }</pre>
+ */
+public interface TillerClient extends GracefulCloseable {
+  /**
+   * Creates a client with default settings. It connects in the background.
+   *
+   * @param bootstrap comma-separated {@code host:port} addresses of some brokers
+   */
+  static TillerClient connect(String bootstrap) {
+    return builder(bootstrap).build();
+  }
+
+  /**
+   * Starts to configure a client.
+   *
+   * @param bootstrap comma-separated {@code host:port} addresses of some brokers
+   */
+  static ClientBuilder builder(String bootstrap) {
+    return new ClientBuilder(bootstrap);
+  }
+
+  /**
+   * Opens an anonymous producer, without blocking. Its retries are deduplicated while it is open.
+   */
+  Producer openProducer();
+
+  /**
+   * Opens a named producer and waits for its epoch.
+   *
+   * @throws TillerException if the name could not be opened
+   * @throws IllegalStateException if called on the client's I/O thread
+   */
+  NamedProducer openProducer(String name);
+
+  /** Opens a named producer without blocking. */
+  CompletableFuture<NamedProducer> openProducerAsync(String name);
+
+  /** Starts to configure a worker for one or more queues. */
+  default WorkerBuilder newWorker(String... queues) {
+    return newWorker(List.of(queues));
+  }
+
+  /** Starts to configure a worker for one or more queues. */
+  WorkerBuilder newWorker(Collection<String> queues);
+
+  /** Returns the individual operations: send, receive, commit, renew, nack and read state. */
+  LowLevelClient getLowLevelClient();
+
+  /** Returns the operations on queues, producers, brokers and tokens. */
+  AdminClient getAdminClient();
+}

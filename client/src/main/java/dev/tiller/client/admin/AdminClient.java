@@ -1,0 +1,100 @@
+package dev.tiller.client.admin;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Operations on the queue catalog, the cluster and its tokens. It is thread-safe and never blocks.
+ * Each operation retries until {@link dev.tiller.client.ClientBuilder#requestTimeout}.
+ */
+public interface AdminClient {
+  /** Creates a queue. It fails with {@code CONFLICT} if the queue exists with other settings. */
+  CompletableFuture<QueueInfo> createQueue(String name, QueueOptions options);
+
+  /** Changes the settings of an existing queue that {@code options} sets. */
+  CompletableFuture<QueueInfo> updateQueue(String name, QueueOptions options);
+
+  /** Creates a queue, or updates it if it exists. */
+  CompletableFuture<QueueInfo> putQueue(String name, QueueOptions options);
+
+  /** Returns a queue's settings. */
+  CompletableFuture<QueueInfo> getQueue(String name);
+
+  /** Deletes a queue with all its messages and state. */
+  CompletableFuture<Void> deleteQueue(String name);
+
+  /** Lists the queues on which the token has a right, in order of name. */
+  CompletableFuture<QueuePage> listQueues(QueueQuery query);
+
+  /**
+   * Forms a cluster from running brokers with empty data directories. Repeating the call with the
+   * same arguments succeeds.
+   *
+   * @param brokerAddresses advertised addresses; the brokers get the IDs 1, 2, ... in this order
+   * @return the cluster's ID
+   */
+  CompletableFuture<String> initCluster(List<String> brokerAddresses, ClusterOptions options);
+
+  /** Returns the controller's view of the brokers and shards. */
+  CompletableFuture<ClusterStatus> getClusterStatus(boolean includeHealthyShards);
+
+  /** Sets the number of the controller's replicas to 1, 3 or 5. */
+  CompletableFuture<Void> setControllerReplicaCount(int replicaCount);
+
+  /** Sets whether shards split and move by load. Repairs and drains continue regardless. */
+  CompletableFuture<Void> setBalancingEnabled(boolean enabled);
+
+  /** Starts to split a shard into halves of equal load. */
+  CompletableFuture<Void> splitShard(int shardId);
+
+  /** Starts to split a shard so that the new one begins at the route key {@code splitKey}. */
+  CompletableFuture<Void> splitShard(int shardId, long splitKey);
+
+  /** Starts to move a shard's replica. While balancing is enabled, it may move back. */
+  CompletableFuture<Void> moveReplica(int shardId, int sourceBrokerId, int targetBrokerId);
+
+  /** Starts to transfer a shard's leadership. While balancing is enabled, it may move back. */
+  CompletableFuture<Void> transferLeader(int shardId, int targetBrokerId);
+
+  /** Returns each broker's address by its ID. It works without the controller. */
+  CompletableFuture<Map<Integer, String>> getBrokerAddresses();
+
+  /**
+   * Returns one broker's readiness and metrics. It works before the broker belongs to a cluster.
+   */
+  CompletableFuture<BrokerMetrics> getBrokerMetrics(String address);
+
+  /** Returns one broker's identity and replicas. It works without the controller. */
+  CompletableFuture<BrokerDescription> describeBroker(String address);
+
+  /** Starts to move every replica off a broker. {@link #getClusterStatus} shows the progress. */
+  CompletableFuture<Void> drainBroker(int brokerId);
+
+  /** Returns a draining broker to service. */
+  CompletableFuture<Void> cancelDrain(int brokerId);
+
+  /**
+   * Retires a broker's ID for ever. It fails with {@code CONFLICT} unless the broker is drained.
+   */
+  CompletableFuture<Void> removeBroker(int brokerId);
+
+  /**
+   * Asserts that a broker's disk has lost nothing, so that its unverified replicas may vote. A
+   * false assertion can lose saved messages.
+   *
+   * @param broker from {@link #describeBroker}; the call fails if the broker has restarted since
+   * @param shardIds the replicas to vouch for, or an empty list for all
+   * @return the IDs of the shards whose replicas were unverified
+   */
+  CompletableFuture<List<Integer>> vouchForDisk(BrokerDescription broker, List<Integer> shardIds);
+
+  /** Creates an access token and returns its secret, of which the cluster stores only a hash. */
+  CompletableFuture<String> createToken(String name, List<TokenGrant> grants);
+
+  /** Revokes an access token. */
+  CompletableFuture<Void> revokeToken(String name);
+
+  /** Lists the access tokens. */
+  CompletableFuture<List<TokenInfo>> listTokens();
+}

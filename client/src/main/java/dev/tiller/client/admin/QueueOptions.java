@@ -1,0 +1,136 @@
+package dev.tiller.client.admin;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Settings for creating or changing a queue. A null component selects the default for a new queue,
+ * and leaves an existing queue's value.
+ *
+ * @param leaseDuration how long a delivery stays leased without a renewal
+ * @param maxAttempts the attempts before a message is parked or dead-lettered; 0 is unlimited
+ * @param retryBackoff the delay after the first failed attempt
+ * @param maxRetryBackoff the limit to which that delay grows
+ * @param maxHoldTime the time after a delivery beyond which renewals cannot extend its lease
+ * @param maxDepth the number of messages above which sends are refused; 0 is unlimited
+ * @param deadLetterQueue where messages go after {@code maxAttempts}; empty parks their keys
+ *     instead
+ * @param expectedRate the sends per second for which the queue is split in advance
+ */
+public record QueueOptions(
+    @Nullable Duration leaseDuration,
+    @Nullable Integer maxAttempts,
+    @Nullable Duration retryBackoff,
+    @Nullable Duration maxRetryBackoff,
+    @Nullable Duration maxHoldTime,
+    @Nullable Long maxDepth,
+    @Nullable String deadLetterQueue,
+    @Nullable Integer expectedRate) {
+  /** Sets nothing. */
+  public static final QueueOptions DEFAULT =
+      new QueueOptions(null, null, null, null, null, null, null, null);
+
+  /** Returns a copy that sets {@code leaseDuration}. */
+  public QueueOptions withLeaseDuration(Duration leaseDuration) {
+    return new QueueOptions(
+        leaseDuration,
+        maxAttempts,
+        retryBackoff,
+        maxRetryBackoff,
+        maxHoldTime,
+        maxDepth,
+        deadLetterQueue,
+        expectedRate);
+  }
+
+  /** Returns a copy that sets {@code maxAttempts}. */
+  public QueueOptions withMaxAttempts(int maxAttempts) {
+    return new QueueOptions(
+        leaseDuration,
+        maxAttempts,
+        retryBackoff,
+        maxRetryBackoff,
+        maxHoldTime,
+        maxDepth,
+        deadLetterQueue,
+        expectedRate);
+  }
+
+  /** Returns a copy that sets {@code retryBackoff}. */
+  public QueueOptions withRetryBackoff(Duration retryBackoff) {
+    return new QueueOptions(
+        leaseDuration,
+        maxAttempts,
+        retryBackoff,
+        maxRetryBackoff,
+        maxHoldTime,
+        maxDepth,
+        deadLetterQueue,
+        expectedRate);
+  }
+
+  /** Returns a copy that sets {@code maxRetryBackoff}. */
+  public QueueOptions withMaxRetryBackoff(Duration maxRetryBackoff) {
+    return new QueueOptions(
+        leaseDuration,
+        maxAttempts,
+        retryBackoff,
+        maxRetryBackoff,
+        maxHoldTime,
+        maxDepth,
+        deadLetterQueue,
+        expectedRate);
+  }
+
+  /** Returns a copy that sets {@code maxHoldTime}. */
+  public QueueOptions withMaxHoldTime(Duration maxHoldTime) {
+    return new QueueOptions(
+        leaseDuration,
+        maxAttempts,
+        retryBackoff,
+        maxRetryBackoff,
+        maxHoldTime,
+        maxDepth,
+        deadLetterQueue,
+        expectedRate);
+  }
+
+  /** Returns a copy that sets {@code maxDepth}. */
+  public QueueOptions withMaxDepth(long maxDepth) {
+    return new QueueOptions(
+        leaseDuration,
+        maxAttempts,
+        retryBackoff,
+        maxRetryBackoff,
+        maxHoldTime,
+        maxDepth,
+        deadLetterQueue,
+        expectedRate);
+  }
+
+  /** Returns a copy that sets {@code deadLetterQueue}. */
+  public QueueOptions withDeadLetterQueue(String deadLetterQueue) {
+    return new QueueOptions(
+        leaseDuration,
+        maxAttempts,
+        retryBackoff,
+        maxRetryBackoff,
+        maxHoldTime,
+        maxDepth,
+        deadLetterQueue,
+        expectedRate);
+  }
+
+  /** Returns a copy that sets {@code expectedRate}. */
+  public QueueOptions withExpectedRate(int expectedRate) {
+    return new QueueOptions(
+        leaseDuration,
+        maxAttempts,
+        retryBackoff,
+        maxRetryBackoff,
+        maxHoldTime,
+        maxDepth,
+        deadLetterQueue,
+        expectedRate);
+  }
+}

@@ -1,0 +1,121 @@
+package dev.tiller.client.internal;
+
+import dev.tiller.client.TillerException;
+import dev.tiller.protocol.ProtocolVersion;
+import dev.tiller.protocol.routing.ConnectionPool;
+import dev.tiller.protocol.routing.ShardRouter;
+import dev.tiller.protocol.wire.Hello;
+import dev.tiller.transport.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.StampedLock;
+import java.util.random.RandomGenerator;
+
+/**
+ * What the parts of one client share. Its methods are thread-safe, but the objects that they return
+ * belong to the loop.
+ */
+public final class ClientContext {
+  private final ClientEnvironment environment;
+  private final ClientSettings settings;
+  private final ShardRouter router;
+  private final QueueDirectory queues;
+  private final ResourceRegistry resources = new ResourceRegistry();
+  private final StampedLock stopLock = new StampedLock();
+  private boolean stopped;
+
+  ClientContext(ClientEnvironment environment, ClientSettings settings) {
+    this.environment = environment;
+    this.settings = settings;
+    Hello hello = ProtocolVersion.createHello(settings.token()).build();
+    ConnectionPool pool =
+        new ConnectionPool(
+            environment.loop(), environment.network(), () -> hello, settings.router());
+    router = new ShardRouter(pool, settings.bootstrapAddresses());
+    queues = new QueueDirectory(router, settings.requestTimeoutMs());
+  }
+
+  public EventLoop getLoop() {
+    return environment.loop();
+  }
+
+  public long getMonotonicMs() {
+    return environment.loop().getMonotonicMs();
+  }
+
+  public RandomGenerator getRandom() {
+    return environment.random();
+  }
+
+  public Executor getHandlerExecutor() {
+    return environment.handlerExecutor();
+  }
+
+  public ClientSettings getSettings() {
+    return settings;
+  }
+
+  public ClientSettings.Tuning getTuning() {
+    return settings.tuning();
+  }
+
+  public ShardRouter getRouter() {
+    return router;
+  }
+
+  public QueueDirectory getQueues() {
+    return queues;
+  }
+
+  public ResourceRegistry getResources() {
+    return resources;
+  }
+
+  public boolean isLoopThread() {
+    return environment.isLoopThread().getAsBoolean();
+  }
+
+  /**
+   * Queues a task that is certain to run on the loop, or returns false if the client has closed.
+   */
+  public boolean tryExecute(Runnable task) {
+    long stamp = stopLock.readLock();
+    try {
+      if (!stopped) {
+        environment.loop().execute(task);
+      }
+      return !stopped;
+    } finally {
+      stopLock.unlockRead(stamp);
+    }
+  }
+
+  /** Refuses further tasks, and releases the threads after the tasks that were accepted. */
+  void stopThreads() {
+    long stamp = stopLock.writeLock();
+    stopped = true;
+    stopLock.unlockWrite(stamp);
+    environment.loop().execute(environment.shutdown());
+  }
+
+  /** Throws if the caller is the loop's thread, where waiting for the loop would deadlock. */
+  public void checkMayBlock(String method) {
+    if (isLoopThread()) {
+      throw new IllegalStateException(
+          method + " blocks and cannot run on the client's I/O thread; use " + method + "Async");
+    }
+  }
+
+  /** Waits for a future, and throws its failure with the caller's stack trace. */
+  public static <T> T awaitResult(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException exception) {
+      if (exception.getCause() instanceof TillerException cause) {
+        throw new TillerException(cause.getCode(), cause.getDetail());
+      }
+      throw exception;
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package dev.tiller.client.internal;
+
+import dev.tiller.client.TillerClient;
+import dev.tiller.transport.EventLoop;
+import dev.tiller.transport.Network;
+import dev.tiller.transport.netty.NettyTransport;
+import dev.tiller.transport.netty.TlsContexts;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Everything nondeterministic that a client uses.
+ *
+ * @param random used only on {@code loop}
+ * @param handlerExecutor the default executor of handlers that may block
+ * @param isLoopThread whether the calling thread is the one of {@code loop}, which must not block
+ * @param shutdown releases the threads; it runs on {@code loop} as the last step of closing
+ */
+public record ClientEnvironment(
+    EventLoop loop,
+    Network network,
+    RandomGenerator random,
+    Executor handlerExecutor,
+    BooleanSupplier isLoopThread,
+    Runnable shutdown) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TillerClient.class);
+
+  /** Starts an I/O thread, and a pool that grows to the number of handlers that run at once. */
+  public static ClientEnvironment startThreads(TlsContexts tls) {
+    NettyTransport transport =
+        new NettyTransport(
+            "tiller-client", 1, tls, error -> LOGGER.error("Client task failed", error));
+    AtomicInteger threadCount = new AtomicInteger();
+    ExecutorService handlerPool =
+        Executors.newCachedThreadPool(
+            task -> {
+              Thread thread = new Thread(task, "tiller-handler-" + threadCount.incrementAndGet());
+              thread.setDaemon(true);
+              return thread;
+            });
+    return new ClientEnvironment(
+        transport.getLoops().get(0),
+        transport,
+        new SplittableRandom(new SecureRandom().nextLong()),
+        handlerPool,
+        transport::isLoopThread,
+        () -> {
+          // Interrupts the handlers that outlasted the close timeout.
+          handlerPool.shutdownNow();
+          transport.close();
+        });
+  }
+}

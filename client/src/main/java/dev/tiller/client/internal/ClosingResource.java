@@ -1,0 +1,56 @@
+package dev.tiller.client.internal;
+
+import dev.tiller.client.GracefulCloseable;
+import dev.tiller.transport.EventLoop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Implements closing with a timeout for the client, its producers and its workers. */
+public abstract class ClosingResource implements Resource, GracefulCloseable {
+  /** Longer timeouts are shortened to this, so that deadlines in nanoseconds cannot overflow. */
+  private static final long MAX_CLOSE_TIMEOUT_MS = TimeUnit.DAYS.toMillis(365);
+
+  protected final ClientContext context;
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private final List<EventLoop.Timer> abortTimers = new ArrayList<>(1);
+
+  protected ClosingResource(ClientContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public final CompletableFuture<Void> closeAsync(Duration timeout) {
+    long timeoutMs = Math.min(TimeUnit.MILLISECONDS.convert(timeout), MAX_CLOSE_TIMEOUT_MS);
+    if (!context.tryExecute(() -> closeOnLoop(Math.max(0, timeoutMs)))) {
+      closed.complete(null);
+    }
+    return closed.copy();
+  }
+
+  @Override
+  public final void close(Duration timeout) {
+    context.checkMayBlock("close");
+    closeAsync(timeout).join();
+  }
+
+  protected final boolean isClosed() {
+    return closed.isDone();
+  }
+
+  /** Completes the close. Call it on the loop when no work is pending. */
+  protected final void markClosed() {
+    abortTimers.forEach(EventLoop.Timer::cancel);
+    closed.complete(null);
+    context.getResources().unregister(this);
+  }
+
+  private void closeOnLoop(long timeoutMs) {
+    if (!isClosed()) {
+      abortTimers.add(context.getLoop().schedule(timeoutMs, this::abortWork));
+      startClosing();
+    }
+  }
+}

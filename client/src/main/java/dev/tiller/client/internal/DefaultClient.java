@@ -1,0 +1,91 @@
+package dev.tiller.client.internal;
+
+import dev.tiller.client.LowLevelClient;
+import dev.tiller.client.NamedProducer;
+import dev.tiller.client.Producer;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.WorkerBuilder;
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.internal.admin.DefaultAdminClient;
+import dev.tiller.client.internal.lowlevel.DefaultLowLevelClient;
+import dev.tiller.client.internal.producer.AnonymousProducer;
+import dev.tiller.client.internal.producer.DefaultNamedProducer;
+import dev.tiller.client.internal.producer.SendBuffer;
+import dev.tiller.client.internal.worker.DefaultWorkerBuilder;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+
+/** Wires the parts of a client together. It is deterministic given its environment. */
+public final class DefaultClient extends ClosingResource implements TillerClient {
+  private final SendBuffer sendBuffer;
+  private final DefaultLowLevelClient lowLevelClient;
+  private final AdminClient adminClient;
+  private boolean closing;
+
+  /** Creates a client and starts to connect. */
+  public DefaultClient(ClientEnvironment environment, ClientSettings settings) {
+    super(new ClientContext(environment, settings));
+    sendBuffer = new SendBuffer(context);
+    lowLevelClient = new DefaultLowLevelClient(context);
+    adminClient = new DefaultAdminClient(context);
+    environment.loop().execute(context.getRouter()::refreshRouting);
+  }
+
+  @Override
+  public Producer openProducer() {
+    AnonymousProducer producer = new AnonymousProducer(context, sendBuffer);
+    context.tryExecute(producer::register);
+    return producer;
+  }
+
+  @Override
+  public NamedProducer openProducer(String name) {
+    context.checkMayBlock("openProducer");
+    return ClientContext.awaitResult(openProducerAsync(name));
+  }
+
+  @Override
+  public CompletableFuture<NamedProducer> openProducerAsync(String name) {
+    return lowLevelClient.openSession(
+        name,
+        opened -> {
+          DefaultNamedProducer producer = new DefaultNamedProducer(context, sendBuffer, opened);
+          producer.register();
+          return producer;
+        });
+  }
+
+  @Override
+  public WorkerBuilder newWorker(Collection<String> queues) {
+    return new DefaultWorkerBuilder(context, queues);
+  }
+
+  @Override
+  public LowLevelClient getLowLevelClient() {
+    return lowLevelClient;
+  }
+
+  @Override
+  public AdminClient getAdminClient() {
+    return adminClient;
+  }
+
+  @Override
+  public void startClosing() {
+    if (!closing) {
+      closing = true;
+      context.getResources().closeAll(() -> context.getLoop().execute(this::closeConnections));
+    }
+  }
+
+  @Override
+  public void abortWork() {
+    context.getResources().abortAll();
+  }
+
+  private void closeConnections() {
+    context.getRouter().getPool().close();
+    context.stopThreads();
+    markClosed();
+  }
+}

@@ -1,0 +1,191 @@
+package dev.tiller.client.internal;
+
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.TillerException;
+import dev.tiller.protocol.routing.RetryingRequest;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call of the low-level or administrative API: a chain of requests with one deadline and one
+ * future. Apart from the static methods, it is owned by the loop.
+ */
+public final class Operation<T> implements Resource {
+  private final ClientContext context;
+  private final CompletableFuture<T> future = new CompletableFuture<>();
+  private long deadlineMs;
+  private boolean mayHaveEffect;
+  private Runnable closingListener = () -> {};
+
+  private Operation(ClientContext context) {
+    this.context = context;
+  }
+
+  /** Runs {@code firstStep} on the loop. */
+  public static <T> CompletableFuture<T> start(
+      ClientContext context, Consumer<Operation<T>> firstStep) {
+    Operation<T> operation = new Operation<>(context);
+    if (!context.tryExecute(() -> operation.runFirstStep(firstStep))) {
+      operation.future.completeExceptionally(Errors.createClosed("client"));
+    }
+    return operation.future;
+  }
+
+  /** Runs {@code starter}, and reports an argument that it refuses through the future. */
+  public static <T> CompletableFuture<T> catchRefusal(Supplier<CompletableFuture<T>> starter) {
+    try {
+      return starter.get();
+    } catch (TillerException refusal) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+  }
+
+  /** Returns the time until the deadline. */
+  public long getRemainingMs() {
+    return Math.max(1, deadlineMs - context.getMonotonicMs());
+  }
+
+  /** Sets what to do when the client starts to close or the application cancels the future. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The application observes the outcome.
+  public void setClosingListener(Runnable listener) {
+    closingListener = listener;
+
+    future.whenComplete(
+        (result, failure) -> {
+          if (future.isCancelled()) {
+            context.tryExecute(listener);
+          }
+        });
+  }
+
+  /** Ends the operation. Returns false if it had ended or was cancelled. */
+  public boolean complete(@Nullable T result) {
+    boolean accepted = future.complete(result);
+    context.getResources().unregister(this);
+    return accepted;
+  }
+
+  /** Ends the operation with a failure. */
+  public void fail(TillerException failure) {
+    future.completeExceptionally(failure);
+    context.getResources().unregister(this);
+  }
+
+  /** Returns the callback of a request that changes nothing. A failure ends the operation. */
+  public RetryingRequest.Callback afterRead(Consumer<Response> nextStep) {
+    return createCallback(
+        nextStep, (failure, earlierOutcomeUnknown) -> Errors.toReadException(failure));
+  }
+
+  /** Returns the callback of a request that has an effect. A failure ends the operation. */
+  public RetryingRequest.Callback afterWrite(Consumer<Response> nextStep) {
+    mayHaveEffect = true;
+    return createCallback(nextStep, Errors::toException);
+  }
+
+  /** Returns the callback of a commit or renewal. A failure ends the operation. */
+  public RetryingRequest.Callback afterLeaseWrite(Consumer<Response> nextStep) {
+    mayHaveEffect = true;
+    return createCallback(nextStep, Errors::toLeaseException);
+  }
+
+  /** Retries a request to the shard of {@code routeKey} until the deadline. */
+  public void callKey(long routeKey, Request.Builder request, RetryingRequest.Callback callback) {
+    context.getRouter().callKey(routeKey, request, getRemainingMs(), callback);
+  }
+
+  /**
+   * Passes a queue's ID to {@code nextStep}, or ends the operation. It bypasses the cache, because
+   * a send to the ID of a deleted and recreated queue would consume its sequence.
+   */
+  public void resolveQueue(String name, IntConsumer nextStep) {
+    context
+        .getQueues()
+        .refreshName(name)
+        .whenFinished(
+            lookup -> {
+              TillerException failure = lookup.getFailure();
+              if (failure != null) {
+                fail(failure);
+              } else {
+                runUnlessFinished(() -> nextStep.accept(lookup.getQueueId()));
+              }
+            });
+  }
+
+  /** Does {@link #resolveQueue} for several names, and passes on the mapping to their IDs. */
+  public void resolveQueues(Collection<String> names, Consumer<ToIntFunction<String>> nextStep) {
+    Set<String> distinctNames = new LinkedHashSet<>(names);
+    Map<String, Integer> queueIds = new HashMap<>();
+    Runnable continueIfResolved =
+        () -> {
+          if (queueIds.size() == distinctNames.size()) {
+            nextStep.accept(name -> queueIds.getOrDefault(name, 0));
+          }
+        };
+    continueIfResolved.run();
+    for (String name : distinctNames) {
+      resolveQueue(
+          name,
+          queueId -> {
+            queueIds.put(name, queueId);
+            continueIfResolved.run();
+          });
+    }
+  }
+
+  @Override
+  public void startClosing() {
+    closingListener.run();
+  }
+
+  @Override
+  public void abortWork() {
+    fail(
+        new TillerException(
+            mayHaveEffect ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
+            "the client was closed before the response arrived"));
+  }
+
+  private RetryingRequest.Callback createCallback(
+      Consumer<Response> nextStep, BiFunction<Failure, Boolean, TillerException> converter) {
+    return (response, earlierOutcomeUnknown) -> {
+      if (response.hasFailure()) {
+        fail(converter.apply(response.getFailure(), earlierOutcomeUnknown));
+      } else {
+        runUnlessFinished(() -> nextStep.accept(response));
+      }
+    };
+  }
+
+  /** An operation that was aborted as not applied must not start a request that has an effect. */
+  private void runUnlessFinished(Runnable step) {
+    if (future.isDone()) {
+      context.getResources().unregister(this);
+    } else {
+      step.run();
+    }
+  }
+
+  private void runFirstStep(Consumer<Operation<T>> firstStep) {
+    if (context.getResources().tryRegister(this)) {
+      deadlineMs = context.getMonotonicMs() + context.getSettings().requestTimeoutMs();
+      firstStep.accept(this);
+    } else {
+      fail(Errors.createClosed("client"));
+    }
+  }
+}

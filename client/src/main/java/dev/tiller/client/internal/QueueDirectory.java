@@ -1,0 +1,120 @@
+package dev.tiller.client.internal;
+
+import dev.tiller.client.TillerException;
+import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.routing.ShardRouter;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.LookupQueue;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves queue names to IDs and caches them. Owned by the loop. */
+public final class QueueDirectory {
+  /** A full cache is cleared. */
+  private static final int MAX_CACHED_QUEUES = 1 << 20;
+
+  private final ShardRouter router;
+  private final long timeoutMs;
+  private final Map<String, Lookup> resolvedLookups = new HashMap<>();
+  private final Map<String, Lookup> pendingLookups = new HashMap<>();
+
+  /** The pending or finished resolution of one name. */
+  public static final class Lookup {
+    private @Nullable List<Consumer<Lookup>> listeners = new ArrayList<>(1);
+    private int queueId;
+    private @Nullable TillerException failure;
+
+    private Lookup() {}
+
+    public boolean isFinished() {
+      return listeners == null;
+    }
+
+    /** Returns the ID, or 0 if the lookup is pending or has failed. */
+    public int getQueueId() {
+      return queueId;
+    }
+
+    public @Nullable TillerException getFailure() {
+      return failure;
+    }
+
+    /** Runs {@code listener} when the lookup finishes, or inline if it has. */
+    public void whenFinished(Consumer<Lookup> listener) {
+      if (listeners == null) {
+        listener.accept(this);
+      } else {
+        listeners.add(listener);
+      }
+    }
+
+    private void notifyListeners() {
+      List<Consumer<Lookup>> waitingListeners = listeners;
+      listeners = null;
+      if (waitingListeners != null) {
+        waitingListeners.forEach(listener -> listener.accept(this));
+      }
+    }
+  }
+
+  QueueDirectory(ShardRouter router, long timeoutMs) {
+    this.router = router;
+    this.timeoutMs = timeoutMs;
+  }
+
+  /** Returns the cached ID, which may be that of a deleted queue, or else asks a broker. */
+  public Lookup resolveName(String name) {
+    Lookup lookup = resolvedLookups.get(name);
+    return lookup != null ? lookup : refreshName(name);
+  }
+
+  /** Asks a broker, or joins a request that is in flight. */
+  public Lookup refreshName(String name) {
+    Lookup pendingLookup = pendingLookups.get(name);
+    if (pendingLookup != null) {
+      return pendingLookup;
+    }
+    Lookup lookup = new Lookup();
+    Failure invalidName = Validation.checkName("queue", name);
+    if (invalidName != null) {
+      lookup.failure = Errors.toException(invalidName);
+      lookup.notifyListeners();
+      return lookup;
+    }
+    pendingLookups.put(name, lookup);
+    router.callAnyBroker(
+        Request.newBuilder().setLookupQueue(LookupQueue.newBuilder().setName(name)),
+        timeoutMs,
+        (response, earlierOutcomeUnknown) -> onResponse(name, lookup, response));
+    return lookup;
+  }
+
+  /** Drops a cached ID, because its queue was or may have been deleted. */
+  public void invalidateName(String name) {
+    resolvedLookups.remove(name);
+  }
+
+  private void onResponse(String name, Lookup lookup, Response response) {
+    pendingLookups.remove(name);
+    if (response.hasFailure()) {
+      lookup.failure = Errors.toReadException(response.getFailure());
+      if (response.getFailure().getCode() == FailureCode.QUEUE_NOT_FOUND) {
+        invalidateName(name);
+      }
+    } else {
+      if (resolvedLookups.size() >= MAX_CACHED_QUEUES) {
+        resolvedLookups.clear();
+      }
+      lookup.queueId = response.getQueue().getQueueId();
+      resolvedLookups.put(name, lookup);
+    }
+    lookup.notifyListeners();
+  }
+}

@@ -1,0 +1,45 @@
+package dev.tiller.client.internal;
+
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The open resources of a client. Owned by the loop. */
+public final class ResourceRegistry {
+  private final Set<Resource> resources = new LinkedHashSet<>();
+  private @Nullable Runnable emptyListener;
+
+  /** Adds a resource. Returns false if the client is closing. */
+  public boolean tryRegister(Resource resource) {
+    if (emptyListener != null) {
+      return false;
+    }
+    resources.add(resource);
+    return true;
+  }
+
+  /** Removes a resource that has ended. */
+  public void unregister(Resource resource) {
+    if (resources.remove(resource)) {
+      notifyIfEmpty();
+    }
+  }
+
+  /** Starts to close every resource, and runs {@code listener} once all have ended. */
+  void closeAll(Runnable listener) {
+    emptyListener = listener;
+    notifyIfEmpty();
+    List.copyOf(resources).forEach(Resource::startClosing);
+  }
+
+  void abortAll() {
+    List.copyOf(resources).forEach(Resource::abortWork);
+  }
+
+  private void notifyIfEmpty() {
+    if (emptyListener != null && resources.isEmpty()) {
+      emptyListener.run();
+    }
+  }
+}

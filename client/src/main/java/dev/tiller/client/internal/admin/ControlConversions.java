@@ -1,0 +1,210 @@
+package dev.tiller.client.internal.admin;
+
+import dev.tiller.client.admin.BrokerDescription;
+import dev.tiller.client.admin.BrokerMetrics;
+import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.client.admin.QueueInfo;
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.client.admin.QueuePage;
+import dev.tiller.client.admin.TokenGrant;
+import dev.tiller.client.admin.TokenInfo;
+import dev.tiller.client.internal.Errors;
+import dev.tiller.protocol.TokenSecrets;
+import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.BrokerReport;
+import dev.tiller.protocol.wire.BrokerRoute;
+import dev.tiller.protocol.wire.ClusterReport;
+import dev.tiller.protocol.wire.ControllerResponse;
+import dev.tiller.protocol.wire.CreateToken;
+import dev.tiller.protocol.wire.LocalReplica;
+import dev.tiller.protocol.wire.QueueChanges;
+import dev.tiller.protocol.wire.QueueEntry;
+import dev.tiller.protocol.wire.QueueSettings;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.ShardReport;
+import dev.tiller.protocol.wire.ShardRoute;
+import dev.tiller.protocol.wire.TokenEntry;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between the administrative API's types and the messages of the control plane. */
+final class ControlConversions {
+  private ControlConversions() {}
+
+  /** Checks only that each value fits its unsigned field. The controller checks the rest. */
+  static QueueChanges toChanges(QueueOptions options) {
+    QueueChanges.Builder changes = QueueChanges.newBuilder();
+    setDuration("lease_ms", options.leaseDuration(), changes::setLeaseMs);
+    setDuration("retry_backoff_ms", options.retryBackoff(), changes::setRetryBackoffMs);
+    setDuration("max_retry_backoff_ms", options.maxRetryBackoff(), changes::setMaxRetryBackoffMs);
+    setDuration("max_hold_ms", options.maxHoldTime(), changes::setMaxHoldMs);
+    if (options.maxAttempts() != null) {
+      changes.setMaxAttempts(checkNotNegative("max_attempts", options.maxAttempts()));
+    }
+    if (options.maxDepth() != null) {
+      changes.setMaxDepth(checkNotNegative("max_depth", options.maxDepth()));
+    }
+    if (options.expectedRate() != null) {
+      changes.setExpectedSendsPerS(
+          checkNotNegative("expected_sends_per_s", options.expectedRate()));
+    }
+    if (options.deadLetterQueue() != null) {
+      changes.setDeadLetterQueue(options.deadLetterQueue());
+    }
+    return changes.build();
+  }
+
+  static QueueInfo toQueueInfo(QueueEntry entry) {
+    QueueSettings settings = entry.getQueue().getSettings();
+    return new QueueInfo(
+        entry.getQueue().getName(),
+        Duration.ofMillis(settings.getLeaseMs()),
+        settings.getMaxAttempts(),
+        Duration.ofMillis(settings.getRetryBackoffMs()),
+        Duration.ofMillis(settings.getMaxRetryBackoffMs()),
+        Duration.ofMillis(settings.getMaxHoldMs()),
+        settings.getMaxDepth(),
+        entry.getDeadLetterQueue().isEmpty() ? null : entry.getDeadLetterQueue(),
+        entry.getExpectedSendsPerS(),
+        Instant.ofEpochMilli(entry.getCreatedAtMs()),
+        entry.getShardCount(),
+        entry.getCreated());
+  }
+
+  static QueuePage toQueuePage(ControllerResponse response) {
+    var page = response.getQueuePage();
+    return new QueuePage(
+        page.getQueuesList().stream().map(ControlConversions::toQueueInfo).toList(),
+        page.getNextPageAfter().isEmpty() ? null : page.getNextPageAfter(),
+        page.getMatchCount());
+  }
+
+  static ClusterStatus toClusterStatus(ControllerResponse response) {
+    ClusterReport report = response.getClusterReport();
+    return new ClusterStatus(
+        report.getClusterId(),
+        report.getReplicaCount(),
+        report.getControllerReplicaCount(),
+        report.getBalancingEnabled(),
+        report.getControllerLeaderId(),
+        report.getQueueCount(),
+        report.getShardCount(),
+        report.getBrokersList().stream().map(ControlConversions::toBroker).toList(),
+        report.getShardsList().stream().map(ControlConversions::toShard).toList());
+  }
+
+  static Map<Integer, String> toBrokerAddresses(Response response) {
+    Map<Integer, String> addresses = new TreeMap<>();
+    for (BrokerRoute broker : response.getRouting().getBrokersList()) {
+      addresses.put(broker.getBrokerId(), broker.getAddress());
+    }
+    return Collections.unmodifiableMap(addresses);
+  }
+
+  static BrokerMetrics toBrokerMetrics(Response response) {
+    var metrics = response.getMetrics();
+    return new BrokerMetrics(metrics.getBrokerId(), metrics.getReady(), metrics.getValuesMap());
+  }
+
+  static BrokerDescription toBrokerDescription(Response response) {
+    var description = response.getAgent().getBrokerDescription();
+    return new BrokerDescription(
+        description.getClusterId(),
+        description.getBrokerId(),
+        description.getAddress(),
+        description.getZone(),
+        description.getIncarnation(),
+        description.getReplicasList().stream().map(ControlConversions::toReplica).toList());
+  }
+
+  static CreateToken toCreateToken(String name, String secret, List<TokenGrant> grants) {
+    CreateToken.Builder request =
+        CreateToken.newBuilder().setName(name).setSecretHash(TokenSecrets.hashSecret(secret));
+    for (TokenGrant grant : grants) {
+      request
+          .addGrantsBuilder()
+          .setQueuePrefix(grant.queuePrefix())
+          .setSend(grant.send())
+          .setConsume(grant.consume())
+          .setAdmin(grant.admin());
+    }
+    return request.build();
+  }
+
+  static List<TokenInfo> toTokenInfos(ControllerResponse response) {
+    return response.getTokenList().getTokensList().stream()
+        .map(ControlConversions::toTokenInfo)
+        .toList();
+  }
+
+  private static TokenInfo toTokenInfo(TokenEntry entry) {
+    List<TokenGrant> grants =
+        entry.getGrantsList().stream()
+            .map(
+                grant ->
+                    new TokenGrant(
+                        grant.getQueuePrefix(),
+                        grant.getSend(),
+                        grant.getConsume(),
+                        grant.getAdmin()))
+            .toList();
+    return new TokenInfo(entry.getName(), grants, Instant.ofEpochMilli(entry.getCreatedAtMs()));
+  }
+
+  private static ClusterStatus.Broker toBroker(BrokerReport report) {
+    return new ClusterStatus.Broker(
+        report.getBrokerId(),
+        report.getAddress(),
+        report.getZone(),
+        report.getUp(),
+        report.getDraining(),
+        Duration.ofMillis(report.getHeartbeatAgeMs()),
+        report.getReplicaCount(),
+        report.getLeaderCount(),
+        report.getLeaderOperationsPerS(),
+        report.getReplicaOperationsPerS(),
+        report.getStoredBytes(),
+        report.getMaxProtocolVersion());
+  }
+
+  private static ClusterStatus.Shard toShard(ShardReport report) {
+    ShardRoute route = report.getRoute();
+    return new ClusterStatus.Shard(
+        route.getShardId(),
+        route.getStartKey(),
+        route.getEndKey(),
+        route.getReplicaIdsList(),
+        route.getLeaderId(),
+        ClusterStatus.Health.valueOf(report.getHealth().name()),
+        report.getReason(),
+        report.getOperationsPerS(),
+        report.getStoredBytes());
+  }
+
+  private static BrokerDescription.Replica toReplica(LocalReplica replica) {
+    ShardRoute route = replica.getRoute();
+    return new BrokerDescription.Replica(
+        route.getShardId(),
+        route.getReplicaIdsList(),
+        route.getLeaderId(),
+        replica.getVerified(),
+        replica.getWaitReason());
+  }
+
+  private static void setDuration(String parameter, @Nullable Duration value, IntConsumer setter) {
+    if (value != null) {
+      setter.accept((int) Errors.toCheckedMs(parameter, value, Integer.MAX_VALUE));
+    }
+  }
+
+  private static <T extends Number> T checkNotNegative(String parameter, T value) {
+    Errors.throwIfRefused(Validation.checkRange(parameter, value.longValue(), 0, Long.MAX_VALUE));
+    return value;
+  }
+}

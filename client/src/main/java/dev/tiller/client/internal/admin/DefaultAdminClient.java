@@ -1,0 +1,373 @@
+package dev.tiller.client.internal.admin;
+
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.BrokerDescription;
+import dev.tiller.client.admin.BrokerMetrics;
+import dev.tiller.client.admin.ClusterOptions;
+import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.client.admin.QueueInfo;
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.client.admin.QueuePage;
+import dev.tiller.client.admin.QueueQuery;
+import dev.tiller.client.admin.TokenGrant;
+import dev.tiller.client.admin.TokenInfo;
+import dev.tiller.client.internal.ClientContext;
+import dev.tiller.client.internal.Operation;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.TokenSecrets;
+import dev.tiller.protocol.routing.ConnectionPool;
+import dev.tiller.protocol.routing.RetryingRequest;
+import dev.tiller.protocol.wire.AgentRequest;
+import dev.tiller.protocol.wire.AgentResponse;
+import dev.tiller.protocol.wire.ConfigureCluster;
+import dev.tiller.protocol.wire.ControllerRequest;
+import dev.tiller.protocol.wire.ControllerResponse;
+import dev.tiller.protocol.wire.DeleteQueue;
+import dev.tiller.protocol.wire.DescribeBroker;
+import dev.tiller.protocol.wire.DrainBroker;
+import dev.tiller.protocol.wire.GetClusterStatus;
+import dev.tiller.protocol.wire.GetMetrics;
+import dev.tiller.protocol.wire.GetQueue;
+import dev.tiller.protocol.wire.GetRouting;
+import dev.tiller.protocol.wire.InitCluster;
+import dev.tiller.protocol.wire.ListQueues;
+import dev.tiller.protocol.wire.ListTokens;
+import dev.tiller.protocol.wire.MoveReplica;
+import dev.tiller.protocol.wire.PutQueue;
+import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.RemoveBroker;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.RevokeToken;
+import dev.tiller.protocol.wire.SplitShard;
+import dev.tiller.protocol.wire.TransferLeader;
+import dev.tiller.protocol.wire.VouchForDisk;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Maps each administrative call to requests to the controller or to one broker. */
+public final class DefaultAdminClient implements AdminClient {
+  private final ClientContext context;
+
+  /** Creates the administrative view of a client. */
+  public DefaultAdminClient(ClientContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public CompletableFuture<QueueInfo> createQueue(String name, QueueOptions options) {
+    return writeQueue(name, options, PutQueue.Mode.CREATE);
+  }
+
+  @Override
+  public CompletableFuture<QueueInfo> updateQueue(String name, QueueOptions options) {
+    return writeQueue(name, options, PutQueue.Mode.UPDATE);
+  }
+
+  @Override
+  public CompletableFuture<QueueInfo> putQueue(String name, QueueOptions options) {
+    return writeQueue(name, options, PutQueue.Mode.CREATE_OR_UPDATE);
+  }
+
+  @Override
+  public CompletableFuture<QueueInfo> getQueue(String name) {
+    return readController(
+        createGetQueue(name), response -> ControlConversions.toQueueInfo(response.getQueue()));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteQueue(String name) {
+    return Operation.start(
+        context,
+        operation ->
+            callController(
+                operation,
+                createGetQueue(name),
+                operation.afterRead(
+                    response ->
+                        deleteFoundQueue(
+                            operation, response.getController().getQueue().getQueue()))));
+  }
+
+  @Override
+  public CompletableFuture<QueuePage> listQueues(QueueQuery query) {
+    ListQueues.Builder request =
+        ListQueues.newBuilder()
+            .setNamePrefix(query.namePrefix())
+            .setNameContains(query.nameContains())
+            .setPageAfter(query.pageAfter())
+            .setPageSize(query.pageSize());
+    return readController(
+        ControllerRequest.newBuilder().setListQueues(request), ControlConversions::toQueuePage);
+  }
+
+  @Override
+  public CompletableFuture<String> initCluster(
+      List<String> brokerAddresses, ClusterOptions options) {
+    if (brokerAddresses.isEmpty()) {
+      return CompletableFuture.failedFuture(
+          new TillerException(ErrorCode.INVALID_REQUEST, "brokerAddresses must not be empty"));
+    }
+    InitCluster.Builder request =
+        InitCluster.newBuilder()
+            .addAllBrokerAddresses(brokerAddresses)
+            .setReplicaCount(options.replicaCount());
+    return writeAgent(
+        brokerAddresses.get(0),
+        AgentRequest.newBuilder().setInitCluster(request),
+        response -> response.getClusterInitialized().getClusterId());
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> getClusterStatus(boolean includeHealthyShards) {
+    return readController(
+        ControllerRequest.newBuilder()
+            .setGetClusterStatus(
+                GetClusterStatus.newBuilder().setOmitHealthyShards(!includeHealthyShards)),
+        ControlConversions::toClusterStatus);
+  }
+
+  @Override
+  public CompletableFuture<Void> setControllerReplicaCount(int replicaCount) {
+    return writeController(
+        ControllerRequest.newBuilder()
+            .setConfigureCluster(
+                ConfigureCluster.newBuilder().setControllerReplicaCount(replicaCount)));
+  }
+
+  @Override
+  public CompletableFuture<Void> setBalancingEnabled(boolean enabled) {
+    return writeController(
+        ControllerRequest.newBuilder()
+            .setConfigureCluster(ConfigureCluster.newBuilder().setBalancingEnabled(enabled)));
+  }
+
+  @Override
+  public CompletableFuture<Void> splitShard(int shardId) {
+    return writeController(
+        ControllerRequest.newBuilder().setSplitShard(SplitShard.newBuilder().setShardId(shardId)));
+  }
+
+  @Override
+  public CompletableFuture<Void> splitShard(int shardId, long splitKey) {
+    return writeController(
+        ControllerRequest.newBuilder()
+            .setSplitShard(SplitShard.newBuilder().setShardId(shardId).setSplitKey(splitKey)));
+  }
+
+  @Override
+  public CompletableFuture<Void> moveReplica(int shardId, int sourceBrokerId, int targetBrokerId) {
+    MoveReplica.Builder request =
+        MoveReplica.newBuilder()
+            .setShardId(shardId)
+            .setSourceBrokerId(sourceBrokerId)
+            .setTargetBrokerId(targetBrokerId);
+    return writeController(ControllerRequest.newBuilder().setMoveReplica(request));
+  }
+
+  @Override
+  public CompletableFuture<Void> transferLeader(int shardId, int targetBrokerId) {
+    TransferLeader.Builder request =
+        TransferLeader.newBuilder().setShardId(shardId).setTargetBrokerId(targetBrokerId);
+    return writeController(ControllerRequest.newBuilder().setTransferLeader(request));
+  }
+
+  @Override
+  public CompletableFuture<Map<Integer, String>> getBrokerAddresses() {
+    return Operation.start(
+        context,
+        operation ->
+            context
+                .getRouter()
+                .callAnyBroker(
+                    Request.newBuilder().setGetRouting(GetRouting.getDefaultInstance()),
+                    operation.getRemainingMs(),
+                    operation.afterRead(
+                        response ->
+                            operation.complete(ControlConversions.toBrokerAddresses(response)))));
+  }
+
+  @Override
+  public CompletableFuture<BrokerMetrics> getBrokerMetrics(String address) {
+    return readBroker(
+        address,
+        Request.newBuilder().setGetMetrics(GetMetrics.getDefaultInstance()),
+        ControlConversions::toBrokerMetrics);
+  }
+
+  @Override
+  public CompletableFuture<BrokerDescription> describeBroker(String address) {
+    AgentRequest.Builder request =
+        AgentRequest.newBuilder().setDescribeBroker(DescribeBroker.getDefaultInstance());
+    return readBroker(
+        address, Request.newBuilder().setAgent(request), ControlConversions::toBrokerDescription);
+  }
+
+  @Override
+  public CompletableFuture<Void> drainBroker(int brokerId) {
+    return writeController(
+        ControllerRequest.newBuilder()
+            .setDrainBroker(DrainBroker.newBuilder().setBrokerId(brokerId)));
+  }
+
+  @Override
+  public CompletableFuture<Void> cancelDrain(int brokerId) {
+    return writeController(
+        ControllerRequest.newBuilder()
+            .setDrainBroker(DrainBroker.newBuilder().setBrokerId(brokerId).setCancel(true)));
+  }
+
+  @Override
+  public CompletableFuture<Void> removeBroker(int brokerId) {
+    return writeController(
+        ControllerRequest.newBuilder()
+            .setRemoveBroker(RemoveBroker.newBuilder().setBrokerId(brokerId)));
+  }
+
+  @Override
+  public CompletableFuture<List<Integer>> vouchForDisk(
+      BrokerDescription broker, List<Integer> shardIds) {
+    VouchForDisk.Builder request =
+        VouchForDisk.newBuilder().setIncarnation(broker.incarnation()).addAllShardIds(shardIds);
+    return writeAgent(
+        broker.address(),
+        AgentRequest.newBuilder().setVouchForDisk(request),
+        response -> response.getVouchResult().getShardIdsList());
+  }
+
+  @Override
+  public CompletableFuture<String> createToken(String name, List<TokenGrant> grants) {
+    String secret = TokenSecrets.generateSecret();
+    return writeController(
+        ControllerRequest.newBuilder()
+            .setCreateToken(ControlConversions.toCreateToken(name, secret, grants)),
+        response -> secret);
+  }
+
+  @Override
+  public CompletableFuture<Void> revokeToken(String name) {
+    return writeController(
+        ControllerRequest.newBuilder().setRevokeToken(RevokeToken.newBuilder().setName(name)));
+  }
+
+  @Override
+  public CompletableFuture<List<TokenInfo>> listTokens() {
+    return readController(
+        ControllerRequest.newBuilder().setListTokens(ListTokens.getDefaultInstance()),
+        ControlConversions::toTokenInfos);
+  }
+
+  private CompletableFuture<QueueInfo> writeQueue(
+      String name, QueueOptions options, PutQueue.Mode mode) {
+    return Operation.catchRefusal(
+        () -> {
+          PutQueue.Builder request =
+              PutQueue.newBuilder()
+                  .setName(name)
+                  .setMode(mode)
+                  .setChanges(ControlConversions.toChanges(options));
+          return writeController(
+              ControllerRequest.newBuilder().setPutQueue(request),
+              response -> {
+                context.getQueues().invalidateName(name);
+                return ControlConversions.toQueueInfo(response.getQueue());
+              });
+        });
+  }
+
+  private void deleteFoundQueue(Operation<Void> operation, QueueDescriptor queue) {
+    DeleteQueue.Builder request =
+        DeleteQueue.newBuilder().setName(queue.getName()).setQueueId(queue.getQueueId());
+    callController(
+        operation,
+        ControllerRequest.newBuilder().setDeleteQueue(request),
+        operation.afterWrite(
+            response -> {
+              context.getQueues().invalidateName(queue.getName());
+              operation.complete(null);
+            }));
+  }
+
+  private <T> CompletableFuture<T> readController(
+      ControllerRequest.Builder request, Function<ControllerResponse, T> converter) {
+    return Operation.start(
+        context,
+        operation ->
+            callController(
+                operation,
+                request,
+                operation.afterRead(
+                    response -> operation.complete(converter.apply(response.getController())))));
+  }
+
+  private CompletableFuture<Void> writeController(ControllerRequest.Builder request) {
+    return writeController(request, response -> null);
+  }
+
+  private <T> CompletableFuture<T> writeController(
+      ControllerRequest.Builder request, Function<ControllerResponse, @Nullable T> converter) {
+    return Operation.start(
+        context,
+        operation ->
+            callController(
+                operation,
+                request,
+                operation.afterWrite(
+                    response -> operation.complete(converter.apply(response.getController())))));
+  }
+
+  private <T> CompletableFuture<T> readBroker(
+      String address, Request.Builder request, Function<Response, T> converter) {
+    return Operation.start(
+        context,
+        operation ->
+            callBroker(
+                operation,
+                address,
+                request,
+                operation.afterRead(response -> operation.complete(converter.apply(response)))));
+  }
+
+  private <T> CompletableFuture<T> writeAgent(
+      String address, AgentRequest.Builder request, Function<AgentResponse, T> converter) {
+    return Operation.start(
+        context,
+        operation ->
+            callBroker(
+                operation,
+                address,
+                Request.newBuilder().setAgent(request),
+                operation.afterWrite(
+                    response -> operation.complete(converter.apply(response.getAgent())))));
+  }
+
+  private void callBroker(
+      Operation<?> operation,
+      String address,
+      Request.Builder request,
+      RetryingRequest.Callback callback) {
+    ConnectionPool pool = context.getRouter().getPool();
+    RetryingRequest.start(
+        pool,
+        operation.getRemainingMs(),
+        handler -> pool.send(address, request, handler),
+        callback);
+  }
+
+  private static void callController(
+      Operation<?> operation,
+      ControllerRequest.Builder request,
+      RetryingRequest.Callback callback) {
+    operation.callKey(
+        RouteKeys.CONTROLLER_KEY, Request.newBuilder().setController(request), callback);
+  }
+
+  private static ControllerRequest.Builder createGetQueue(String name) {
+    return ControllerRequest.newBuilder().setGetQueue(GetQueue.newBuilder().setName(name));
+  }
+}

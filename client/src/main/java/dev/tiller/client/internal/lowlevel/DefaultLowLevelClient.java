@@ -1,0 +1,283 @@
+package dev.tiller.client.internal.lowlevel;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.client.CommitReceipt;
+import dev.tiller.client.Delivery;
+import dev.tiller.client.LowLevelClient;
+import dev.tiller.client.Message;
+import dev.tiller.client.ProducerSession;
+import dev.tiller.client.ReceiveOptions;
+import dev.tiller.client.SendReceipt;
+import dev.tiller.client.StateChange;
+import dev.tiller.client.internal.ClientContext;
+import dev.tiller.client.internal.Errors;
+import dev.tiller.client.internal.Operation;
+import dev.tiller.client.internal.StagedMessage;
+import dev.tiller.client.internal.lease.LeaseReference;
+import dev.tiller.client.internal.producer.ProducerIds;
+import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.Commit;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.Nack;
+import dev.tiller.protocol.wire.OpenSession;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.ReadState;
+import dev.tiller.protocol.wire.Renew;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Send;
+import dev.tiller.protocol.wire.SendResult;
+import dev.tiller.protocol.wire.SessionId;
+import dev.tiller.protocol.wire.SessionOpened;
+import dev.tiller.protocol.wire.StateResult;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Copies and checks arguments on the caller's thread, then runs each call as an operation. */
+public final class DefaultLowLevelClient implements LowLevelClient {
+  private static final int MAX_MESSAGES_PER_RECEIVE = 10_000;
+  private static final long MAX_WAIT_MS = TimeUnit.DAYS.toMillis(1);
+
+  private final ClientContext context;
+
+  /** Creates the low-level view of a client. */
+  public DefaultLowLevelClient(ClientContext context) {
+    this.context = context;
+  }
+
+  /** Opens a producer name, and converts the result on the loop. */
+  public <T> CompletableFuture<T> openSession(String name, Function<SessionOpened, T> converter) {
+    return Operation.catchRefusal(
+        () -> {
+          SessionId session = ProducerIds.parseName(name);
+          Request.Builder request =
+              Request.newBuilder().setOpenSession(OpenSession.newBuilder().setSession(session));
+          return writeToKey(
+              session.getRouteKey(),
+              request,
+              response -> converter.apply(response.getSessionOpened()));
+        });
+  }
+
+  @Override
+  public CompletableFuture<ProducerSession> openProducer(String name) {
+    return openSession(
+        name, opened -> new ProducerSession(opened.getEpoch(), opened.getNextSequence()));
+  }
+
+  @Override
+  public CompletableFuture<List<SendReceipt>> send(
+      String producerId, long epoch, long firstSequence, List<Message> messages) {
+    return Operation.catchRefusal(
+        () -> {
+          Errors.throwIfRefused(Validation.checkRange("epoch", epoch, 0, Long.MAX_VALUE));
+          Send.Builder send =
+              Send.newBuilder()
+                  .setSession(ProducerIds.parseId(producerId))
+                  .setEpoch(epoch)
+                  .setFirstSequence(firstSequence);
+          List<StagedMessage> staged = messages.stream().map(StagedMessage::copyOf).toList();
+          return Operation.start(
+              context,
+              operation ->
+                  routeMessages(
+                      operation,
+                      staged,
+                      routed ->
+                          submitSend(operation, producerId, send.addAllMessages(routed).build())));
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<Delivery>> receive(String queue, ReceiveOptions options) {
+    return Operation.catchRefusal(
+        () -> {
+          Errors.throwIfRefused(Validation.checkName("queue", queue));
+          Errors.throwIfRefused(
+              Validation.checkRange(
+                  "max_messages", options.maxMessages(), 1, MAX_MESSAGES_PER_RECEIVE));
+          Errors.throwIfRefused(
+              Validation.checkRange(
+                  "max_messages_per_key", options.maxMessagesPerKey(), 1, Limits.MAX_RUN_LENGTH));
+          Errors.toCheckedMs("wait_ms", options.waitTime(), MAX_WAIT_MS);
+          toLeaseMs(options.leaseDuration());
+          return Operation.start(
+              context,
+              operation ->
+                  new ReceiveOperation(context, operation, queue, options).startCollecting());
+        });
+  }
+
+  @Override
+  public CompletableFuture<CommitReceipt> commit(
+      String lease, StateChange stateChange, List<Message> outputs) {
+    return Operation.catchRefusal(
+        () -> {
+          LeaseReference reference = LeaseReference.decodeText(lease);
+          Commit.Builder commit =
+              Commit.newBuilder()
+                  .setLease(reference.handle())
+                  .setFirstIndex(reference.index())
+                  .setMessageCount(1);
+          byte[] newState = stateChange.getNewState();
+          if (newState != null) {
+            commit.setState(ByteString.copyFrom(newState));
+          } else if (stateChange.isDeletion()) {
+            commit.setDeleteState(true);
+          }
+          List<StagedMessage> staged = outputs.stream().map(StagedMessage::copyOf).toList();
+          return Operation.start(
+              context,
+              operation ->
+                  routeMessages(
+                      operation,
+                      staged,
+                      routed -> submitCommit(operation, commit.addAllOutputs(routed).build())));
+        });
+  }
+
+  @Override
+  public CompletableFuture<Duration> renew(String lease, Duration leaseDuration) {
+    return Operation.catchRefusal(
+        () -> {
+          Renew renew =
+              Renew.newBuilder()
+                  .setLease(LeaseReference.decodeText(lease).handle())
+                  .setLeaseMs(toLeaseMs(leaseDuration))
+                  .build();
+          return Operation.start(context, operation -> submitRenew(operation, renew));
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> nack(String lease, @Nullable Duration delay, String error) {
+    return Operation.catchRefusal(
+        () -> {
+          Nack.Builder nack = LeaseReference.decodeText(lease).createNack(error);
+          if (delay != null) {
+            nack.setDelayMs((int) Errors.toCheckedMs("delay_ms", delay, Integer.MAX_VALUE));
+          }
+          return writeToKey(
+              nack.getLease().getRouteKey(), Request.newBuilder().setNack(nack), response -> null);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Optional<byte[]>> readState(String queue, String key) {
+    return Operation.catchRefusal(
+        () -> {
+          ByteString encodedKey = StagedMessage.encodeKey(key);
+          return Operation.start(
+              context,
+              operation ->
+                  operation.resolveQueue(
+                      queue, queueId -> submitRead(operation, queueId, encodedKey)));
+        });
+  }
+
+  private <T> CompletableFuture<T> writeToKey(
+      long routeKey, Request.Builder request, Function<Response, @Nullable T> converter) {
+    return Operation.start(
+        context,
+        operation ->
+            operation.callKey(
+                routeKey,
+                request,
+                operation.afterWrite(response -> operation.complete(converter.apply(response)))));
+  }
+
+  private void routeMessages(
+      Operation<?> operation, List<StagedMessage> staged, Consumer<List<OutgoingMessage>> next) {
+    operation.resolveQueues(
+        staged.stream().map(StagedMessage::queue).toList(),
+        queueIds ->
+            next.accept(
+                staged.stream()
+                    .map(
+                        message ->
+                            message.toOutgoingMessage(
+                                queueIds.applyAsInt(message.queue()), context.getRandom()))
+                    .toList()));
+  }
+
+  private static void submitSend(
+      Operation<List<SendReceipt>> operation, String producerId, Send send) {
+    Failure refusal = Validation.checkSend(send);
+    if (refusal != null) {
+      operation.fail(Errors.toException(refusal));
+      return;
+    }
+    operation.callKey(
+        send.getSession().getRouteKey(),
+        Request.newBuilder().setSend(send),
+        operation.afterWrite(
+            response -> onSendResult(operation, producerId, send, response.getSend())));
+  }
+
+  private static void onSendResult(
+      Operation<List<SendReceipt>> operation, String producerId, Send send, SendResult result) {
+    // Each queue existed when this call resolved it. A message that the shard dropped because its
+    // queue was deleted since is indistinguishable from one stored just before the deletion.
+    operation.complete(
+        IntStream.range(0, send.getMessagesCount())
+            .mapToObj(
+                index ->
+                    new SendReceipt(
+                        producerId,
+                        send.getEpoch(),
+                        send.getFirstSequence() + index,
+                        index < result.getDuplicateCount()))
+            .toList());
+  }
+
+  private static void submitCommit(Operation<CommitReceipt> operation, Commit commit) {
+    Failure refusal = Validation.checkCommit(commit);
+    if (refusal != null) {
+      operation.fail(Errors.toException(refusal));
+      return;
+    }
+    operation.callKey(
+        commit.getLease().getRouteKey(),
+        Request.newBuilder().setCommit(commit),
+        operation.afterLeaseWrite(
+            response ->
+                operation.complete(new CommitReceipt(response.getCommit().getDuplicate()))));
+  }
+
+  private static void submitRenew(Operation<Duration> operation, Renew renew) {
+    operation.callKey(
+        renew.getLease().getRouteKey(),
+        Request.newBuilder().setRenew(renew),
+        operation.afterLeaseWrite(
+            response ->
+                operation.complete(Duration.ofMillis(response.getRenew().getRemainingMs()))));
+  }
+
+  private static void submitRead(
+      Operation<Optional<byte[]>> operation, int queueId, ByteString key) {
+    long routeKey = RouteKeys.ofKey(queueId, key);
+    operation.callKey(
+        routeKey,
+        Request.newBuilder().setReadState(ReadState.newBuilder().setRouteKey(routeKey).setKey(key)),
+        operation.afterRead(response -> operation.complete(toState(response.getState()))));
+  }
+
+  private static Optional<byte[]> toState(StateResult result) {
+    return result.hasState() ? Optional.of(result.getState().toByteArray()) : Optional.empty();
+  }
+
+  private static int toLeaseMs(Duration leaseDuration) {
+    long leaseMs = TimeUnit.MILLISECONDS.convert(leaseDuration);
+    Errors.throwIfRefused(Validation.checkLeaseMs(leaseMs));
+    return (int) leaseMs;
+  }
+}

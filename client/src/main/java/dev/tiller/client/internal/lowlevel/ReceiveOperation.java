@@ -1,0 +1,164 @@
+package dev.tiller.client.internal.lowlevel;
+
+import dev.tiller.client.Delivery;
+import dev.tiller.client.ReceiveOptions;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.internal.ClientContext;
+import dev.tiller.client.internal.Errors;
+import dev.tiller.client.internal.Operation;
+import dev.tiller.client.internal.lease.GrantedMessage;
+import dev.tiller.client.internal.lease.LeaseReference;
+import dev.tiller.client.internal.subscription.CreditAccount;
+import dev.tiller.client.internal.subscription.SubscriptionListener;
+import dev.tiller.client.internal.subscription.SubscriptionSet;
+import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.LeaseHandle;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One receive: subscribes to all shards of a queue, collects what they have ready, and
+ * unsubscribes. Owned by the loop.
+ */
+final class ReceiveOperation implements SubscriptionListener {
+  private enum Phase {
+    COLLECTING,
+    /** Waiting for the grants that the shards made before they saw the cancellation. */
+    UNSUBSCRIBING,
+    FINISHED
+  }
+
+  private final ClientContext context;
+  private final Operation<List<Delivery>> operation;
+  private final String queue;
+  private final long waitMs;
+  private final int maxGrantCount;
+  private final SubscriptionSet subscriptions;
+  private final List<Grant> grants = new ArrayList<>();
+  private final List<EventLoop.Timer> timers = new ArrayList<>();
+  private Phase phase = Phase.COLLECTING;
+  private boolean waitElapsed;
+  private boolean lingering;
+
+  ReceiveOperation(
+      ClientContext context,
+      Operation<List<Delivery>> operation,
+      String queue,
+      ReceiveOptions options) {
+    this.context = context;
+    this.operation = operation;
+    this.queue = queue;
+    waitMs = options.waitTime().toMillis();
+    int runLength = Math.min(options.maxMessagesPerKey(), options.maxMessages());
+    maxGrantCount = options.maxMessages() / runLength;
+    subscriptions =
+        new SubscriptionSet(context, this, maxGrantCount, (int) options.leaseDuration().toMillis());
+    subscriptions.setRunLength(runLength);
+  }
+
+  void startCollecting() {
+    operation.setClosingListener(this::stopCollecting);
+    startTimer(waitMs, this::onWaitElapsed);
+    startTimer(waitMs + context.getSettings().requestTimeoutMs(), this::onTimeout);
+    subscriptions.subscribeQueues(List.of(queue));
+  }
+
+  @Override
+  public void onGrant(String grantQueue, Grant grant, CreditAccount origin) {
+    if (phase == Phase.FINISHED) {
+      returnGrant(grant);
+    } else {
+      grants.add(grant);
+    }
+  }
+
+  @Override
+  public void onError(TillerException error) {
+    if (grants.isEmpty()) {
+      operation.fail(error);
+    }
+    stopCollecting();
+  }
+
+  @Override
+  public void onSubscriptionResponse() {
+    if (phase == Phase.COLLECTING) {
+      checkProgress();
+    } else if (!subscriptions.hasOutstandingCredit()) {
+      deliverGrants();
+    }
+  }
+
+  @Override
+  public List<LeaseHandle> getHeldLeases() {
+    return grants.stream().map(Grant::getLease).toList();
+  }
+
+  private void onWaitElapsed() {
+    waitElapsed = true;
+    onSubscriptionResponse();
+  }
+
+  /**
+   * An empty result would claim that nothing is ready, which is unknown while a shard is silent.
+   */
+  private void onTimeout() {
+    onError(Errors.toReadException(subscriptions.getLastFailure()));
+  }
+
+  private void checkProgress() {
+    boolean answered = subscriptions.isAnswered();
+    if (grants.isEmpty() && !(waitElapsed && answered)) {
+      return;
+    }
+    if (grants.size() >= maxGrantCount || (answered && !subscriptions.isBacklogReported())) {
+      stopCollecting();
+    } else if (!lingering) {
+      lingering = true;
+      startTimer(context.getTuning().receiveLingerMs(), this::stopCollecting);
+    }
+  }
+
+  private void stopCollecting() {
+    if (phase == Phase.COLLECTING) {
+      phase = Phase.UNSUBSCRIBING;
+      subscriptions.cancelAll();
+      startTimer(context.getTuning().receiveLingerMs(), this::deliverGrants);
+      onSubscriptionResponse();
+    }
+  }
+
+  private void deliverGrants() {
+    if (phase == Phase.FINISHED) {
+      return;
+    }
+    phase = Phase.FINISHED;
+    timers.forEach(EventLoop.Timer::cancel);
+    List<Delivery> deliveries = new ArrayList<>();
+    for (Grant grant : grants) {
+      for (int index = 0; index < grant.getMessagesCount(); index++) {
+        deliveries.add(new GrantedMessage(queue, grant, index));
+      }
+    }
+    if (!operation.complete(List.copyOf(deliveries))) {
+      grants.forEach(this::returnGrant);
+    }
+  }
+
+  private void returnGrant(Grant grant) {
+    LeaseHandle lease = grant.getLease();
+    context
+        .getRouter()
+        .callKey(
+            lease.getRouteKey(),
+            Request.newBuilder().setNack(new LeaseReference(lease, 0).createReturn()),
+            context.getSettings().requestTimeoutMs(),
+            (response, earlierOutcomeUnknown) -> {});
+  }
+
+  private void startTimer(long delayMs, Runnable task) {
+    timers.add(context.getLoop().schedule(delayMs, task));
+  }
+}

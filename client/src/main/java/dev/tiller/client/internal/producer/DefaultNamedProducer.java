@@ -1,0 +1,94 @@
+package dev.tiller.client.internal.producer;
+
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.Message;
+import dev.tiller.client.NamedProducer;
+import dev.tiller.client.SendReceipt;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.internal.ClientContext;
+import dev.tiller.client.internal.Errors;
+import dev.tiller.client.internal.Operation;
+import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.SessionOpened;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** A producer with one session, whose home shard forwards messages for other shards. */
+public final class DefaultNamedProducer extends AbstractProducer implements NamedProducer {
+  private static final long MAX_SEQUENCE = Long.MAX_VALUE - Limits.MAX_MESSAGES_PER_SEND;
+
+  private enum SequenceSource {
+    UNDECIDED,
+    SESSION,
+    APPLICATION
+  }
+
+  private final SessionOpened opened;
+  private final SendSession session;
+  private final AtomicReference<SequenceSource> sequenceSource =
+      new AtomicReference<>(SequenceSource.UNDECIDED);
+
+  /** Creates the producer of a name that was just opened. */
+  public DefaultNamedProducer(ClientContext context, SendBuffer buffer, SessionOpened opened) {
+    super(context, buffer);
+    this.opened = opened;
+    session = new SendSession(context, tracker, opened);
+  }
+
+  @Override
+  public String getName() {
+    return opened.getSession().getName();
+  }
+
+  @Override
+  public long getEpoch() {
+    return opened.getEpoch();
+  }
+
+  @Override
+  public long getInitialSequence() {
+    return opened.getNextSequence();
+  }
+
+  @Override
+  public CompletableFuture<SendReceipt> send(Message message) {
+    return Operation.catchRefusal(
+        () -> {
+          checkSequenceSource(SequenceSource.SESSION);
+          return submitSend(message, PendingSend.NO_SEQUENCE);
+        });
+  }
+
+  @Override
+  public CompletableFuture<SendReceipt> send(long sequence, Message message) {
+    return Operation.catchRefusal(
+        () -> {
+          Errors.throwIfRefused(Validation.checkRange("sequence", sequence, 1, MAX_SEQUENCE));
+          checkSequenceSource(SequenceSource.APPLICATION);
+          return submitSend(message, sequence);
+        });
+  }
+
+  @Override
+  SendSession selectSession(PendingSend send) {
+    return session;
+  }
+
+  @Override
+  Collection<SendSession> getSessions() {
+    return List.of(session);
+  }
+
+  /** Mixing the two could give one sequence to two messages, and drop one as a duplicate. */
+  private void checkSequenceSource(SequenceSource source) {
+    SequenceSource previous = sequenceSource.compareAndExchange(SequenceSource.UNDECIDED, source);
+    if (previous != SequenceSource.UNDECIDED && previous != source) {
+      throw new TillerException(
+          ErrorCode.INVALID_REQUEST,
+          "producer \"" + getName() + "\" must supply the sequence of every send or of none");
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.tiller.client.internal.producer;
+
+import dev.tiller.client.SendReceipt;
+import dev.tiller.client.internal.QueueDirectory;
+import dev.tiller.client.internal.StagedMessage;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call of {@code send}. It is <em>reported</em> when its future completes and <em>resolved</em>
+ * when the client has stopped sending it. A send that times out in a batch is reported first and
+ * resolved later, because its sequence must be filled before any successor is stored. Owned by the
+ * loop once it is queued there.
+ */
+final class PendingSend {
+  /** The value of {@link #suppliedSequence} if the session assigns the sequence. */
+  static final long NO_SEQUENCE = 0;
+
+  final CompletableFuture<SendReceipt> future = new CompletableFuture<>();
+  final StagedMessage staged;
+  final long suppliedSequence;
+  final int reservedBytes;
+
+  /** The position among the producer's sends. */
+  long ordinal;
+
+  long deadlineMs;
+  boolean reported;
+  QueueDirectory.@Nullable Lookup lookup;
+
+  /** The message with its route key, once the send has a session. */
+  OutgoingMessage message = OutgoingMessage.getDefaultInstance();
+
+  @Nullable SendSession session;
+
+  /** The send has a sequence in a batch, so it may be or become stored. */
+  boolean batched;
+
+  /**
+   * Its batch was refused, perhaps for another queue's message. It now shares only with its own.
+   */
+  boolean isolated;
+
+  PendingSend(StagedMessage staged, long suppliedSequence, int reservedBytes) {
+    this.staged = staged;
+    this.suppliedSequence = suppliedSequence;
+    this.reservedBytes = reservedBytes;
+  }
+
+  boolean hasSuppliedSequence() {
+    return suppliedSequence != NO_SEQUENCE;
+  }
+}

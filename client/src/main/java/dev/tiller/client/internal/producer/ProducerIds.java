@@ -1,0 +1,43 @@
+package dev.tiller.client.internal.producer;
+
+import dev.tiller.client.internal.Errors;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.SessionId;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Converts between session IDs and the text that the API uses for them. */
+public final class ProducerIds {
+  /** No valid name contains a tilde, so the two forms cannot collide. */
+  private static final Pattern ANONYMOUS_ID = Pattern.compile("~([0-9a-f]{1,16})~([0-9a-f]{1,16})");
+
+  private ProducerIds() {}
+
+  /** Returns the session of a producer name, or throws if the name is invalid. */
+  public static SessionId parseName(String name) {
+    Errors.throwIfRefused(Validation.checkName("producer", name));
+    return SessionId.newBuilder().setName(name).setRouteKey(RouteKeys.ofProducerName(name)).build();
+  }
+
+  /** Inverts {@link #formatId}, or throws if {@code producerId} is invalid. */
+  public static SessionId parseId(String producerId) {
+    Matcher matcher = ANONYMOUS_ID.matcher(producerId);
+    if (!matcher.matches()) {
+      return parseName(producerId);
+    }
+    return SessionId.newBuilder()
+        .setRouteKey(Long.parseUnsignedLong(matcher.group(1), 16))
+        .setNumber(Long.parseUnsignedLong(matcher.group(2), 16))
+        .build();
+  }
+
+  static String formatId(SessionId session) {
+    return session.getName().isEmpty()
+        ? "~"
+            + Long.toHexString(session.getRouteKey())
+            + "~"
+            + Long.toHexString(session.getNumber())
+        : session.getName();
+  }
+}

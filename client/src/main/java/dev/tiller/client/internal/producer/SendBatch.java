@@ -1,0 +1,74 @@
+package dev.tiller.client.internal.producer;
+
+import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Send;
+import dev.tiller.protocol.wire.SessionOpened;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Sends with consecutive sequences that share one request. Owned by the loop. */
+final class SendBatch {
+  final long firstSequence;
+  final List<PendingSend> sends = new ArrayList<>();
+  private int byteCount;
+
+  /** An attempt got no response, so the batch must keep its sequences until it is resolved. */
+  boolean mayBeStored;
+
+  /** The last attempt had no unresolved predecessor, so a sequence gap is not due to pipelining. */
+  boolean attemptedFirst;
+
+  /** The failure of the last attempt, or null if none is finished. */
+  @Nullable Failure failure;
+
+  SendBatch(long firstSequence) {
+    this.firstSequence = firstSequence;
+  }
+
+  /** Adds a send unless the batch is full or the send must start a batch of its own. */
+  boolean tryAdd(PendingSend send, int maxBytes) {
+    if (!sends.isEmpty()) {
+      PendingSend first = sends.get(0);
+      boolean full = byteCount >= maxBytes || sends.size() == Limits.MAX_MESSAGES_PER_SEND;
+      boolean consecutive =
+          !send.hasSuppliedSequence() || send.suppliedSequence == getEndSequence();
+      boolean compatible = first.isolated ? hasSameQueue(first, send) : !send.isolated;
+      if (full || !consecutive || !compatible) {
+        return false;
+      }
+    }
+    send.batched = true;
+    sends.add(send);
+    byteCount += send.staged.getEncodedBytes();
+    return true;
+  }
+
+  long getEndSequence() {
+    return firstSequence + sends.size();
+  }
+
+  boolean hasSuppliedSequences() {
+    return sends.get(0).hasSuppliedSequence();
+  }
+
+  boolean hasSingleQueue() {
+    return sends.stream().allMatch(send -> hasSameQueue(sends.get(0), send));
+  }
+
+  Request.Builder createRequest(SessionOpened identity) {
+    Send.Builder request =
+        Send.newBuilder()
+            .setSession(identity.getSession())
+            .setEpoch(identity.getEpoch())
+            .setFirstSequence(firstSequence);
+    sends.forEach(send -> request.addMessages(send.message));
+    return Request.newBuilder().setSend(request);
+  }
+
+  private static boolean hasSameQueue(PendingSend first, PendingSend second) {
+    return first.staged.queue().equals(second.staged.queue());
+  }
+}

@@ -1,0 +1,371 @@
+package dev.tiller.client.internal.producer;
+
+import dev.tiller.client.SendReceipt;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.internal.ClientContext;
+import dev.tiller.client.internal.Errors;
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.routing.ResponseHandler;
+import dev.tiller.protocol.wire.CloseSession;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.OpenSession;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.SendResult;
+import dev.tiller.protocol.wire.SessionId;
+import dev.tiller.protocol.wire.SessionOpened;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pipelines the sends of one producer session to its home shard. Owned by the loop.
+ *
+ * <p>After a failure it waits for all other responses. Trailing batches whose every attempt was
+ * refused then give up their sequences, so their sends can fail for good or be batched again. The
+ * others keep their identity and are retried, oldest first, until they are resolved.
+ */
+final class SendSession {
+  /** Blocks a session until another has resolved its sends below {@code ordinal}. */
+  private record Barrier(SendSession predecessor, long ordinal) {}
+
+  private final ClientContext context;
+  private final SendTracker tracker;
+  private final long homeKey;
+  private final boolean named;
+  private final Deque<PendingSend> waitingSends = new ArrayDeque<>(2);
+  private final Deque<SendBatch> batches = new ArrayDeque<>(2);
+  private final List<Barrier> barriers = new ArrayList<>();
+  private final List<SendSession> successors = new ArrayList<>();
+  private @Nullable SessionOpened identity;
+  private String producerId = "";
+
+  /** An abandoned identity that must be deleted first, so that its sends cannot be stored late. */
+  private @Nullable SessionId retiredId;
+
+  /** Set when a named session can never send again. */
+  private @Nullable Failure terminalFailure;
+
+  private @Nullable Failure lastFailure;
+  private long nextSequence;
+  private int inFlightCount;
+  private int failureCount;
+
+  /** An attempt has failed, and the session is waiting for other responses or for its backoff. */
+  private boolean recovering;
+
+  private boolean transmitScheduled;
+  private boolean closed;
+
+  /** Creates an anonymous session, which opens itself at {@code homeKey} when it has a send. */
+  SendSession(ClientContext context, SendTracker tracker, long homeKey) {
+    this(context, tracker, homeKey, false);
+  }
+
+  /** Creates the session of a producer name that was just opened. */
+  SendSession(ClientContext context, SendTracker tracker, SessionOpened opened) {
+    this(context, tracker, opened.getSession().getRouteKey(), true);
+    adoptIdentity(opened);
+  }
+
+  private SendSession(ClientContext context, SendTracker tracker, long homeKey, boolean named) {
+    this.context = context;
+    this.tracker = tracker;
+    this.homeKey = homeKey;
+    this.named = named;
+  }
+
+  @Nullable Failure getLastFailure() {
+    return lastFailure;
+  }
+
+  /** Holds back this session's sends until {@code predecessor} has none below {@code ordinal}. */
+  void addBarrier(SendSession predecessor, long ordinal) {
+    if (predecessor.hasSendBelow(ordinal)) {
+      barriers.add(new Barrier(predecessor, ordinal));
+      predecessor.successors.add(this);
+    }
+  }
+
+  void enqueueSend(PendingSend send) {
+    send.session = this;
+    waitingSends.add(send);
+    scheduleTransmit();
+  }
+
+  /** Transmits after the tasks already queued, so that their sends share a batch. */
+  void scheduleTransmit() {
+    if (!transmitScheduled) {
+      transmitScheduled = true;
+      context.getLoop().execute(this::transmitSends);
+    }
+  }
+
+  /** Drops the sends, which must all be reported, and deletes an anonymous session. */
+  void close() {
+    closed = true;
+    batches.forEach(batch -> batch.sends.forEach(tracker::releaseSend));
+    batches.clear();
+    waitingSends.forEach(tracker::releaseSend);
+    waitingSends.clear();
+    if (!named && identity != null) {
+      // The shard deletes the session after its retention time if this request is lost.
+      context.getRouter().sendToKey(homeKey, createClose(identity.getSession()), response -> {});
+    }
+  }
+
+  private void transmitSends() {
+    transmitScheduled = false;
+    if (closed) {
+      return;
+    }
+    if (terminalFailure != null) {
+      failWaitingSends(terminalFailure);
+    }
+    boolean hasWork = peekWaitingSend() != null || !batches.isEmpty() || retiredId != null;
+    barriers.removeIf(barrier -> !barrier.predecessor().hasSendBelow(barrier.ordinal()));
+    successors.removeIf(successor -> successor.barriers.isEmpty());
+    successors.forEach(SendSession::scheduleTransmit);
+    if (recovering || !hasWork) {
+      return;
+    }
+    if (identity == null) {
+      requestIdentity();
+    } else if (barriers.isEmpty()) {
+      transmitBatches(identity);
+    }
+  }
+
+  private void transmitBatches(SessionOpened current) {
+    // Until an attempt succeeds, one batch probes the shard, so that retries add little load.
+    int window = failureCount > 0 ? 1 : context.getTuning().maxBatchesInFlight();
+    if (inFlightCount < batches.size()) {
+      for (SendBatch batch : batches) {
+        if (batch.failure != null && inFlightCount < window) {
+          attemptBatch(current, batch);
+        }
+      }
+    }
+    while (batches.size() < window && peekWaitingSend() != null) {
+      attemptBatch(current, createBatch());
+    }
+  }
+
+  private SendBatch createBatch() {
+    PendingSend send = waitingSends.getFirst();
+    SendBatch batch =
+        new SendBatch(send.hasSuppliedSequence() ? send.suppliedSequence : nextSequence);
+    while (send != null && batch.tryAdd(send, context.getTuning().maxBatchBytes())) {
+      waitingSends.removeFirst();
+      send = peekWaitingSend();
+    }
+    nextSequence = batch.getEndSequence();
+    batches.add(batch);
+    return batch;
+  }
+
+  /** Returns the first waiting send, after dropping those that have timed out. */
+  private @Nullable PendingSend peekWaitingSend() {
+    while (!waitingSends.isEmpty() && waitingSends.getFirst().reported) {
+      tracker.releaseSend(waitingSends.removeFirst());
+    }
+    return waitingSends.peekFirst();
+  }
+
+  private boolean hasSendBelow(long ordinal) {
+    PendingSend oldest = batches.isEmpty() ? peekWaitingSend() : batches.getFirst().sends.get(0);
+    return retiredId != null || (oldest != null && oldest.ordinal < ordinal);
+  }
+
+  private void attemptBatch(SessionOpened current, SendBatch batch) {
+    batch.failure = null;
+    batch.attemptedFirst = batches.getFirst() == batch;
+    sendRequest(batch.createRequest(current), response -> onSendResponse(current, batch, response));
+  }
+
+  private void sendRequest(Request.Builder request, ResponseHandler handler) {
+    inFlightCount++;
+    context.getRouter().sendToKey(homeKey, request, handler);
+  }
+
+  private void onSendResponse(SessionOpened current, SendBatch batch, Response response) {
+    inFlightCount--;
+    if (closed) {
+      return;
+    }
+    if (response.hasFailure()) {
+      batch.failure = response.getFailure();
+      batch.mayBeStored |= response.getFailure().getCode() == FailureCode.OUTCOME_UNKNOWN;
+      recovering = true;
+    } else {
+      failureCount = 0;
+      lastFailure = null;
+      batches.remove(batch);
+      resolveStoredBatch(current.getEpoch(), batch, response.getSend());
+    }
+    if (recovering && inFlightCount == 0) {
+      recoverFromFailure(current);
+    }
+    scheduleTransmit();
+  }
+
+  private void resolveStoredBatch(long epoch, SendBatch batch, SendResult result) {
+    Set<Integer> droppedIndexes =
+        result.getDeletedQueueIndexesCount() == 0
+            ? Set.of()
+            : Set.copyOf(result.getDeletedQueueIndexesList());
+    for (int index = 0; index < batch.sends.size(); index++) {
+      PendingSend send = batch.sends.get(index);
+      if (droppedIndexes.contains(index)) {
+        String queue = send.staged.queue();
+        context.getQueues().invalidateName(queue);
+        Failure failure =
+            Failures.create(FailureCode.QUEUE_NOT_FOUND, "queue \"" + queue + "\" was deleted");
+        tracker.resolveFailed(send, Errors.toException(failure, batch.mayBeStored));
+      } else {
+        boolean duplicate = index < result.getDuplicateCount();
+        tracker.resolveSaved(
+            send, new SendReceipt(producerId, epoch, batch.firstSequence + index, duplicate));
+      }
+    }
+  }
+
+  /** Acts on the oldest batch's failure. Those of later batches may only be its consequence. */
+  private void recoverFromFailure(SessionOpened current) {
+    SendBatch oldest = batches.getFirst();
+    Failure failure = Objects.requireNonNull(oldest.failure);
+    FailureCode code = failure.getCode();
+    boolean gap = code == FailureCode.SEQUENCE_GAP;
+    if (Failures.isRetriable(code) || (gap && !oldest.attemptedFirst)) {
+      dissolveRefusedBatches();
+      startBackoff(failure);
+      return;
+    }
+    recovering = false;
+    failureCount = 1;
+    boolean identityLost = code == FailureCode.SESSION_EXPIRED || code == FailureCode.FENCED_EPOCH;
+    // Giving the refused sequences to other messages could complete an unanswered batch's prefix.
+    boolean sequencesLost =
+        !oldest.hasSuppliedSequences()
+            && (gap || batches.stream().anyMatch(batch -> batch.mayBeStored));
+    if (identityLost || sequencesLost) {
+      abandonIdentity(current, failure);
+    } else {
+      refuseOldestBatch(failure);
+    }
+  }
+
+  private void refuseOldestBatch(Failure failure) {
+    SendBatch oldest = batches.getFirst();
+    if (oldest.hasSuppliedSequences() || oldest.hasSingleQueue()) {
+      batches.removeFirst();
+      dissolveRefusedBatches();
+      nextSequence = oldest.firstSequence;
+      failBatch(oldest, failure);
+    } else {
+      oldest.sends.forEach(send -> send.isolated = true);
+      dissolveRefusedBatches();
+    }
+  }
+
+  /** Reports unanswered batches as unknown, so that only refused sends get a new identity. */
+  private void abandonIdentity(SessionOpened current, Failure failure) {
+    List<SendBatch> unansweredBatches =
+        batches.stream().filter(batch -> batch.mayBeStored).toList();
+    batches.removeAll(unansweredBatches);
+    dissolveRefusedBatches();
+    unansweredBatches.forEach(batch -> failBatch(batch, failure));
+    if (named) {
+      terminalFailure = failure;
+    } else {
+      identity = null;
+      retiredId = failure.getCode() == FailureCode.SESSION_EXPIRED ? null : current.getSession();
+    }
+  }
+
+  private void dissolveRefusedBatches() {
+    while (!batches.isEmpty() && !batches.getLast().mayBeStored) {
+      SendBatch batch = batches.removeLast();
+      nextSequence = batch.firstSequence;
+      for (int index = batch.sends.size() - 1; index >= 0; index--) {
+        PendingSend send = batch.sends.get(index);
+        send.batched = false;
+        waitingSends.addFirst(send);
+      }
+    }
+  }
+
+  private void failBatch(SendBatch batch, Failure failure) {
+    TillerException exception = Errors.toException(failure, batch.mayBeStored);
+    batch.sends.forEach(send -> tracker.resolveFailed(send, exception));
+  }
+
+  private void failWaitingSends(Failure failure) {
+    TillerException exception = Errors.toReadException(failure);
+    while (!waitingSends.isEmpty()) {
+      tracker.resolveFailed(waitingSends.removeFirst(), exception);
+    }
+  }
+
+  private void startBackoff(Failure failure) {
+    lastFailure = failure;
+    recovering = true;
+    long delayMs = context.getRouter().getSettings().getRetryDelayMs(++failureCount);
+    context.getLoop().schedule(delayMs, this::endBackoff);
+  }
+
+  private void endBackoff() {
+    recovering = false;
+    scheduleTransmit();
+  }
+
+  private void requestIdentity() {
+    if (inFlightCount > 0) {
+      return;
+    }
+    if (retiredId != null) {
+      sendRequest(createClose(retiredId), this::onIdentityResponse);
+    } else {
+      SessionId.Builder home = SessionId.newBuilder().setRouteKey(homeKey);
+      sendRequest(
+          Request.newBuilder().setOpenSession(OpenSession.newBuilder().setSession(home)),
+          this::onIdentityResponse);
+    }
+  }
+
+  private void onIdentityResponse(Response response) {
+    inFlightCount--;
+    Failure failure = response.getFailure();
+    if (response.hasSessionOpened()) {
+      adoptIdentity(response.getSessionOpened());
+    } else if (!response.hasFailure() || failure.getCode() == FailureCode.SESSION_EXPIRED) {
+      retiredId = null;
+    } else {
+      if (!Failures.isRetriable(failure.getCode())) {
+        failWaitingSends(failure);
+      }
+      startBackoff(failure);
+    }
+    if (closed) {
+      close();
+    } else {
+      scheduleTransmit();
+    }
+  }
+
+  private void adoptIdentity(SessionOpened opened) {
+    identity = opened;
+    producerId = ProducerIds.formatId(opened.getSession());
+    nextSequence = opened.getNextSequence();
+    failureCount = 0;
+  }
+
+  private static Request.Builder createClose(SessionId session) {
+    return Request.newBuilder().setCloseSession(CloseSession.newBuilder().setSession(session));
+  }
+}

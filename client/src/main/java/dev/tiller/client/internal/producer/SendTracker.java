@@ -1,0 +1,147 @@
+package dev.tiller.client.internal.producer;
+
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.SendReceipt;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.internal.ClientContext;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reports the outcome of each send of one producer exactly once, enforces the send timeout with one
+ * timer, and runs flush listeners. Owned by the loop.
+ */
+final class SendTracker {
+  private record Flush(long endOrdinal, Runnable listener) {}
+
+  private final ClientContext context;
+  private final SendBuffer buffer;
+  private final Runnable timeoutListener;
+
+  /** In the order of the calls, which is also that of the deadlines. */
+  private final Set<PendingSend> unreportedSends = new LinkedHashSet<>();
+
+  private final Deque<Flush> flushes = new ArrayDeque<>(1);
+  private long nextOrdinal;
+  private EventLoop.@Nullable Timer timeoutTimer;
+
+  /** Creates a tracker that runs {@code timeoutListener} after it has failed overdue sends. */
+  SendTracker(ClientContext context, SendBuffer buffer, Runnable timeoutListener) {
+    this.context = context;
+    this.buffer = buffer;
+    this.timeoutListener = timeoutListener;
+  }
+
+  void trackSend(PendingSend send) {
+    long timeoutMs = context.getSettings().sendTimeoutMs();
+    send.ordinal = nextOrdinal++;
+    send.deadlineMs = context.getMonotonicMs() + timeoutMs;
+    unreportedSends.add(send);
+    if (timeoutTimer == null) {
+      timeoutTimer = context.getLoop().schedule(timeoutMs, this::expireSends);
+    }
+  }
+
+  /** Runs {@code listener} once every send tracked so far is reported. */
+  void addFlushListener(Runnable listener) {
+    flushes.add(new Flush(nextOrdinal, listener));
+    runFlushListeners();
+  }
+
+  /** Resolves a stored send. */
+  void resolveSaved(PendingSend send, SendReceipt receipt) {
+    releaseSend(send);
+    if (markReported(send)) {
+      send.future.complete(receipt);
+      runFlushListeners();
+    }
+  }
+
+  /** Resolves a send that will not be attempted again. */
+  void resolveFailed(PendingSend send, TillerException failure) {
+    releaseSend(send);
+    reportFailure(send, failure);
+  }
+
+  /** Resolves a send that is already reported. */
+  void releaseSend(PendingSend send) {
+    buffer.releaseBytes(send.reservedBytes);
+  }
+
+  /** Reports every unreported send as failed or unknown, and stops the timer. */
+  void failAll(String reason) {
+    failSendsUntil(Long.MAX_VALUE, reason);
+    if (timeoutTimer != null) {
+      timeoutTimer.cancel();
+    }
+  }
+
+  private void expireSends() {
+    long nowMs = context.getMonotonicMs();
+    failSendsUntil(nowMs, "no result within " + context.getSettings().sendTimeoutMs() + " ms");
+    PendingSend oldest = findOldestSend();
+    timeoutTimer =
+        oldest == null
+            ? null
+            : context.getLoop().schedule(oldest.deadlineMs - nowMs, this::expireSends);
+    timeoutListener.run();
+  }
+
+  private void failSendsUntil(long maxDeadlineMs, String reason) {
+    PendingSend send = findOldestSend();
+    while (send != null && send.deadlineMs <= maxDeadlineMs) {
+      reportFailure(send, describeInterruption(send, reason));
+      send = findOldestSend();
+    }
+  }
+
+  private TillerException describeInterruption(PendingSend send, String reason) {
+    Failure cause =
+        send.session == null
+            ? context.getRouter().getRoutingFailure()
+            : send.session.getLastFailure();
+    ErrorCode code = ErrorCode.UNAVAILABLE;
+    if (send.batched) {
+      code = ErrorCode.OUTCOME_UNKNOWN;
+    } else if (cause != null && cause.getCode() == FailureCode.OVERLOADED) {
+      code = ErrorCode.OVERLOADED;
+    }
+    return new TillerException(
+        code, cause == null ? reason : reason + "; last failure: " + cause.getDetail());
+  }
+
+  private void reportFailure(PendingSend send, TillerException failure) {
+    if (markReported(send)) {
+      send.future.completeExceptionally(failure);
+      runFlushListeners();
+    }
+  }
+
+  private boolean markReported(PendingSend send) {
+    boolean first = !send.reported;
+    send.reported = true;
+    unreportedSends.remove(send);
+    return first;
+  }
+
+  /** Listeners run as new tasks, because they may close the session that is reporting a send. */
+  private void runFlushListeners() {
+    while (!flushes.isEmpty()) {
+      PendingSend oldest = findOldestSend();
+      if (oldest != null && oldest.ordinal < flushes.getFirst().endOrdinal()) {
+        return;
+      }
+      context.getLoop().execute(flushes.removeFirst().listener());
+    }
+  }
+
+  private @Nullable PendingSend findOldestSend() {
+    return unreportedSends.isEmpty() ? null : unreportedSends.iterator().next();
+  }
+}

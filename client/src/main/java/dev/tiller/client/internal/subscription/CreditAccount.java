@@ -1,0 +1,41 @@
+package dev.tiller.client.internal.subscription;
+
+/** What a {@link CreditAllocator} knows about one shard. Owned by the loop. */
+public final class CreditAccount {
+  /** Sends a change of credit to the shard. */
+  interface Sender {
+    void sendCreditChange(int addedCredit, int recalledCredit);
+  }
+
+  final Sender sender;
+
+  /** The shard has a subscription that can take credit. */
+  boolean active;
+
+  /** Given to the shard, and not yet reported as used or returned. */
+  int credit;
+
+  /** The part of {@link #credit} that is not yet sent. */
+  int unsentCredit;
+
+  /** The reported backlog that {@link #credit} does not cover. */
+  int demand;
+
+  /** Grants of this shard that use capacity. */
+  int occupiedSlotCount;
+
+  /** Slots that grants of this shard have released since the last allocation. */
+  int releasedSlotCount;
+
+  /** The amount of an unanswered recall, or 0. */
+  int recalledCredit;
+
+  long recalledAtMs;
+
+  /** Until then the shard keeps its credit, because it has reported a backlog. */
+  long protectedUntilMs = Long.MIN_VALUE;
+
+  CreditAccount(Sender sender) {
+    this.sender = sender;
+  }
+}

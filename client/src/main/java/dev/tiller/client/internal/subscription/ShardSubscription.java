@@ -1,0 +1,154 @@
+package dev.tiller.client.internal.subscription;
+
+import dev.tiller.client.internal.ClientContext;
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.routing.ShardLocation;
+import dev.tiller.protocol.wire.Deliveries;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.protocol.wire.UpdateSubscription;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one consumer subscribed to one shard through failures. Owned by the loop. */
+final class ShardSubscription {
+  private enum State {
+    IDLE,
+    BACKING_OFF,
+    SUBSCRIBED,
+    CANCELLING
+  }
+
+  private final ClientContext context;
+  private final SubscriptionSet owner;
+  private final CreditAllocator allocator;
+  private final ShardLocation shard;
+  private final CreditAccount account = new CreditAccount(this::sendCreditChange);
+  private List<Integer> queueIds = List.of();
+  private State state = State.IDLE;
+  private @Nullable String address;
+  private int failureCount;
+  private boolean answered;
+  private boolean backlogReported;
+
+  ShardSubscription(
+      ClientContext context,
+      SubscriptionSet owner,
+      CreditAllocator allocator,
+      ShardLocation shard) {
+    this.context = context;
+    this.owner = owner;
+    this.allocator = allocator;
+    this.shard = shard;
+  }
+
+  /** Returns whether the shard has responded to the current subscription, if one is needed. */
+  boolean isAnswered() {
+    return answered || queueIds.isEmpty();
+  }
+
+  boolean isBacklogReported() {
+    return backlogReported;
+  }
+
+  /** Sets the queues to receive from. An empty list unsubscribes. */
+  void setQueueIds(List<Integer> newQueueIds) {
+    if (queueIds.equals(newQueueIds)) {
+      return;
+    }
+    queueIds = newQueueIds;
+    if (state == State.IDLE) {
+      subscribe();
+    } else if (state == State.SUBSCRIBED) {
+      // The next subscription starts after the final response, so that it lists every grant.
+      state = State.CANCELLING;
+      answered = false;
+      allocator.deactivateAccount(account);
+      sendUpdate(UpdateSubscription.newBuilder().setCancel(true));
+    }
+  }
+
+  private void subscribe() {
+    if (queueIds.isEmpty()) {
+      state = State.IDLE;
+      return;
+    }
+    state = State.SUBSCRIBED;
+    Subscribe.Builder request =
+        owner
+            .createSubscribe(shard, failureCount > 0)
+            .addAllQueueIds(queueIds)
+            .setCredit(allocator.activateAccount(account, owner.getShardCount()));
+    address =
+        context
+            .getRouter()
+            .sendToShard(shard, Request.newBuilder().setSubscribe(request), this::onResponse);
+  }
+
+  private void sendCreditChange(int addedCredit, int recalledCredit) {
+    sendUpdate(
+        UpdateSubscription.newBuilder()
+            .setAddedCredit(addedCredit)
+            .setRecalledCredit(recalledCredit)
+            .setMaxRunLength(owner.getRunLength()));
+  }
+
+  private void sendUpdate(UpdateSubscription.Builder update) {
+    if (address != null) {
+      Request.Builder request =
+          Request.newBuilder()
+              .setShardId(shard.getShardId())
+              .setUpdateSubscription(update.setWorkerId(owner.getWorkerId()));
+      context.getRouter().getPool().send(address, request, null);
+    }
+  }
+
+  private void onResponse(Response response) {
+    if (response.hasDeliveries()) {
+      onDeliveries(response.getDeliveries());
+    }
+    if (!response.getPartial()) {
+      onSubscriptionEnded(response);
+    }
+    owner.onResponseProcessed();
+  }
+
+  private void onDeliveries(Deliveries deliveries) {
+    failureCount = 0;
+    answered = state == State.SUBSCRIBED;
+    backlogReported = deliveries.getBacklog() != 0;
+    if (deliveries.getGrantsCount() > 0) {
+      allocator.onGrants(account, deliveries.getGrantsCount());
+    }
+    if (deliveries.hasReturnedCredit()) {
+      allocator.onRecallAnswered(account, deliveries.getReturnedCredit());
+    }
+    allocator.onBacklogReported(
+        account, Integer.toUnsignedLong(deliveries.getBacklog()), context.getMonotonicMs());
+    deliveries.getGrantsList().forEach(grant -> owner.onGrant(grant, account));
+  }
+
+  private void onSubscriptionEnded(Response response) {
+    allocator.onSubscriptionEnded(account);
+    answered = false;
+    backlogReported = false;
+    if (queueIds.isEmpty() || (state == State.CANCELLING && !response.hasFailure())) {
+      subscribe();
+      return;
+    }
+    state = State.BACKING_OFF;
+    long delayMs = context.getRouter().getSettings().getRetryDelayMs(++failureCount);
+    if (response.hasFailure()) {
+      Failure failure = response.getFailure();
+      FailureCode code = failure.getCode();
+      if (!Failures.isRetriable(code) && code != FailureCode.QUEUE_NOT_FOUND) {
+        delayMs = context.getTuning().errorRetryMs();
+      }
+      owner.onSubscriptionFailed(failure, queueIds);
+    }
+    context.getLoop().schedule(delayMs, this::subscribe);
+  }
+}

@@ -1,0 +1,24 @@
+package dev.tiller.client.internal.subscription;
+
+import dev.tiller.client.TillerException;
+import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.LeaseHandle;
+import java.util.List;
+
+/** The consumer of a {@link SubscriptionSet}. Called on the loop. */
+public interface SubscriptionListener {
+  /**
+   * Receives a grant, which uses one unit of capacity until {@link SubscriptionSet#releaseSlot} is
+   * called with {@code origin}.
+   */
+  void onGrant(String queue, Grant grant, CreditAccount origin);
+
+  /** Receives a failure that quick retries do not fix. The set keeps retrying slowly. */
+  void onError(TillerException error);
+
+  /** Called after each response of a shard has been processed. */
+  void onSubscriptionResponse();
+
+  /** Returns the leases that a new subscription must not revoke. */
+  List<LeaseHandle> getHeldLeases();
+}

@@ -1,0 +1,285 @@
+package dev.tiller.client.internal.subscription;
+
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.internal.ClientContext;
+import dev.tiller.client.internal.Errors;
+import dev.tiller.client.internal.QueueDirectory;
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.routing.ShardLocation;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.LeaseHandle;
+import dev.tiller.protocol.wire.Subscribe;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Subscribes one consumer to every shard of its queues, and follows splits and the deletion and
+ * creation of those queues. Owned by the loop.
+ */
+public final class SubscriptionSet {
+  private final ClientContext context;
+  private final SubscriptionListener listener;
+  private final CreditAllocator allocator;
+  private final int leaseMs;
+  private final Runnable rangeListener = this::assignQueuesToShards;
+  private final Map<String, Integer> queueIdsByName = new LinkedHashMap<>();
+
+  /** Includes deleted queues, whose grants may still be in flight. */
+  private final Map<Integer, String> queueNamesById = new HashMap<>();
+
+  private final Set<String> resolvingNames = new HashSet<>();
+  private final Map<Integer, ShardSubscription> subscriptionsByShardId = new HashMap<>();
+  private long workerId;
+  private int runLength = 1;
+  private int shardCount;
+  private int routingFailureCount;
+  private @Nullable Failure lastFailure;
+
+  /** Every resolved queue has a subscription on each of its shards. */
+  private boolean assigned;
+
+  /** A shard that is new after this may have inherited grants from the one it was split from. */
+  private boolean everAssigned;
+
+  private boolean assignmentScheduled;
+  private boolean allocationScheduled;
+  private boolean recallScheduled;
+  private boolean cancelled;
+
+  /**
+   * Creates a set without subscriptions.
+   *
+   * @param capacity the most grants that the consumer may hold or be sent
+   * @param leaseMs 0 selects each queue's setting
+   */
+  public SubscriptionSet(
+      ClientContext context, SubscriptionListener listener, int capacity, int leaseMs) {
+    this.context = context;
+    this.listener = listener;
+    this.leaseMs = leaseMs;
+    allocator = new CreditAllocator(capacity, context.getTuning().recallDelayMs());
+  }
+
+  /** Subscribes to distinct, valid queue names. Call it once. */
+  public void subscribeQueues(Collection<String> names) {
+    workerId = context.getRandom().nextLong();
+    context.getRouter().addRangeListener(rangeListener);
+    names.forEach(this::resolveQueue);
+  }
+
+  /** Ends all subscriptions. Grants arrive until {@link #hasOutstandingCredit} is false. */
+  public void cancelAll() {
+    if (!cancelled) {
+      cancelled = true;
+      context.getRouter().removeRangeListener(rangeListener);
+      subscriptionsByShardId.values().forEach(subscription -> subscription.setQueueIds(List.of()));
+    }
+  }
+
+  public boolean hasOutstandingCredit() {
+    return allocator.hasOutstandingCredit();
+  }
+
+  /** Returns whether every shard of the queues has responded to its current subscription. */
+  public boolean isAnswered() {
+    return assigned
+        && resolvingNames.isEmpty()
+        && subscriptionsByShardId.values().stream().allMatch(ShardSubscription::isAnswered);
+  }
+
+  /** Returns whether the last response of any shard reported ready messages. */
+  public boolean isBacklogReported() {
+    return subscriptionsByShardId.values().stream().anyMatch(ShardSubscription::isBacklogReported);
+  }
+
+  /** Returns why a shard has not answered. */
+  public Failure getLastFailure() {
+    return lastFailure != null
+        ? lastFailure
+        : Failures.create(FailureCode.UNAVAILABLE, "a shard of the queue did not respond");
+  }
+
+  /** Sets the most messages per grant. Each shard learns of it with its next credit. */
+  public void setRunLength(int runLength) {
+    this.runLength = runLength;
+  }
+
+  /** Frees the capacity of one grant. Call {@link #allocateCredit} afterwards. */
+  public void releaseSlot(CreditAccount origin) {
+    allocator.releaseSlot(origin);
+  }
+
+  /** Sends the free capacity to shards now, so that it shares the frames of pending commits. */
+  public void allocateCredit() {
+    if (allocator.allocateCredit(context.getMonotonicMs()) && !recallScheduled) {
+      recallScheduled = true;
+      context.getLoop().schedule(context.getTuning().recallDelayMs(), this::onRecallDue);
+    }
+  }
+
+  /** Calls {@link #allocateCredit} after the tasks that are already queued. */
+  public void scheduleAllocation() {
+    if (!allocationScheduled && !cancelled) {
+      allocationScheduled = true;
+      context.getLoop().execute(this::onAllocationDue);
+    }
+  }
+
+  long getWorkerId() {
+    return workerId;
+  }
+
+  int getRunLength() {
+    return runLength;
+  }
+
+  int getShardCount() {
+    return shardCount;
+  }
+
+  Subscribe.Builder createSubscribe(ShardLocation shard, boolean afterFailure) {
+    Subscribe.Builder request =
+        Subscribe.newBuilder()
+            .setWorkerId(workerId)
+            .setLeaseMs(leaseMs)
+            .setMaxRunLength(runLength)
+            .setReconnecting(afterFailure || everAssigned);
+    for (LeaseHandle lease : listener.getHeldLeases()) {
+      if (lease.getRouteKey() >= shard.getStartKey() && lease.getRouteKey() < shard.getEndKey()) {
+        request.addHeldTokens(lease.getFirstToken());
+      }
+    }
+    return request;
+  }
+
+  void onGrant(Grant grant, CreditAccount origin) {
+    listener.onGrant(
+        getQueueName(RouteKeys.getQueueId(grant.getLease().getRouteKey())), grant, origin);
+  }
+
+  void onResponseProcessed() {
+    listener.onSubscriptionResponse();
+    scheduleAllocation();
+  }
+
+  void onSubscriptionFailed(Failure failure, List<Integer> queueIds) {
+    lastFailure = failure;
+    if (failure.getCode() == FailureCode.QUEUE_NOT_FOUND) {
+      queueIds.forEach(queueId -> resolveQueue(getQueueName(queueId)));
+    } else if (!Failures.isRetriable(failure.getCode())) {
+      listener.onError(Errors.toReadException(failure));
+    }
+  }
+
+  private String getQueueName(int queueId) {
+    return Objects.requireNonNull(queueNamesById.get(queueId), "queue was never subscribed");
+  }
+
+  private void onAllocationDue() {
+    allocationScheduled = false;
+    allocateCredit();
+  }
+
+  private void onRecallDue() {
+    recallScheduled = false;
+    allocateCredit();
+  }
+
+  private void resolveQueue(String name) {
+    if (!cancelled && resolvingNames.add(name)) {
+      context.getQueues().refreshName(name).whenFinished(lookup -> onQueueResolved(name, lookup));
+    }
+  }
+
+  private void onQueueResolved(String name, QueueDirectory.Lookup lookup) {
+    resolvingNames.remove(name);
+    TillerException failure = lookup.getFailure();
+    if (failure == null) {
+      queueIdsByName.put(name, lookup.getQueueId());
+      queueNamesById.put(lookup.getQueueId(), name);
+    } else if (!cancelled) {
+      if (failure.getCode() == ErrorCode.QUEUE_NOT_FOUND) {
+        queueIdsByName.remove(name);
+      }
+      context.getLoop().schedule(context.getTuning().errorRetryMs(), () -> resolveQueue(name));
+      listener.onError(failure);
+    }
+    if (resolvingNames.isEmpty()) {
+      assignQueuesToShards();
+    } else {
+      // A slow lookup must not hold back the queues that are resolved.
+      scheduleAssignment(context.getRouter().getSettings().maxRetryDelayMs());
+    }
+  }
+
+  private void scheduleAssignment(long delayMs) {
+    if (!assignmentScheduled) {
+      assignmentScheduled = true;
+      context.getLoop().schedule(delayMs, this::onAssignmentDue);
+    }
+  }
+
+  private void onAssignmentDue() {
+    assignmentScheduled = false;
+    assignQueuesToShards();
+  }
+
+  private void assignQueuesToShards() {
+    if (cancelled) {
+      return;
+    }
+    Map<Integer, List<Integer>> queueIdsByShardId = groupQueuesByShard();
+    assigned = queueIdsByShardId != null;
+    if (queueIdsByShardId == null) {
+      context.getRouter().refreshRouting();
+      scheduleAssignment(context.getRouter().getSettings().getRetryDelayMs(++routingFailureCount));
+      return;
+    }
+    routingFailureCount = 0;
+    shardCount = queueIdsByShardId.size();
+    // The first shards get the credit, so consumers with little capacity start at different ones.
+    List<Map.Entry<Integer, ShardSubscription>> entries =
+        new ArrayList<>(subscriptionsByShardId.entrySet());
+    Collections.rotate(entries, context.getRandom().nextInt());
+    for (Map.Entry<Integer, ShardSubscription> entry : entries) {
+      entry.getValue().setQueueIds(queueIdsByShardId.getOrDefault(entry.getKey(), List.of()));
+    }
+    everAssigned |= shardCount > 0;
+  }
+
+  /** Creates missing subscriptions. Returns null if the location of a shard is not known. */
+  private @Nullable Map<Integer, List<Integer>> groupQueuesByShard() {
+    Map<Integer, List<Integer>> queueIdsByShardId = new HashMap<>();
+    for (int queueId : queueIdsByName.values()) {
+      List<ShardLocation> shards =
+          context
+              .getRouter()
+              .getTable()
+              .findShards(RouteKeys.getQueueStart(queueId), RouteKeys.getQueueEnd(queueId));
+      if (shards == null) {
+        return null;
+      }
+      for (ShardLocation shard : shards) {
+        subscriptionsByShardId.computeIfAbsent(
+            shard.getShardId(), shardId -> new ShardSubscription(context, this, allocator, shard));
+        queueIdsByShardId
+            .computeIfAbsent(shard.getShardId(), shardId -> new ArrayList<>())
+            .add(queueId);
+      }
+    }
+    return queueIdsByShardId;
+  }
+}

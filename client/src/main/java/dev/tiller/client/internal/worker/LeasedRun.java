@@ -1,0 +1,180 @@
+package dev.tiller.client.internal.worker;
+
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.internal.ClientContext;
+import dev.tiller.client.internal.lease.LeaseReference;
+import dev.tiller.client.internal.subscription.CreditAccount;
+import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.LeaseHandle;
+import dev.tiller.protocol.wire.Nack;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.transport.EventLoop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one grant from delivery to its end: handlers, renewal, commits, and a nack for the messages
+ * that were not committed. Owned by the loop.
+ */
+final class LeasedRun {
+  /** A run that takes this many times the target commits what is finished and returns the rest. */
+  private static final int OVERRUN_FACTOR = 4;
+
+  private final ClientContext context;
+  private final DefaultWorker worker;
+  private final Grant grant;
+  private final CreditAccount origin;
+  private final RunExecution execution;
+  private final RunCommitter committer;
+  private @Nullable LeaseRenewer renewer;
+  private EventLoop.@Nullable Timer overrunTimer;
+  private boolean handlersStopped;
+  private boolean executionEnded;
+  private boolean ending;
+
+  LeasedRun(
+      ClientContext context,
+      DefaultWorker worker,
+      String queue,
+      Grant grant,
+      CreditAccount origin) {
+    this.context = context;
+    this.worker = worker;
+    this.grant = grant;
+    this.origin = origin;
+    execution =
+        new RunExecution(
+            worker.getSettings(), context.getLoop(), queue, grant, () -> worker.enqueueEnded(this));
+    committer =
+        new RunCommitter(
+            context, worker.getListeners(), grant.getLease(), execution, this::advanceRun);
+  }
+
+  LeaseHandle getLease() {
+    return grant.getLease();
+  }
+
+  CreditAccount getOrigin() {
+    return origin;
+  }
+
+  RunExecution getExecution() {
+    return execution;
+  }
+
+  void startHandlers() {
+    setLeaseDeadline(context.getMonotonicMs() + grant.getLeaseMs());
+    WorkerSettings settings = worker.getSettings();
+    if (settings.autoRenew()) {
+      renewer =
+          new LeaseRenewer(
+              context, getLease(), settings.leaseMs(), grant.getLeaseMs(), this::setLeaseDeadline);
+      renewer.scheduleRenewal();
+    }
+    if (grant.getMessagesCount() > 1) {
+      int overrunMs =
+          Math.min(OVERRUN_FACTOR * context.getTuning().targetRunMs(), grant.getLeaseMs() / 2);
+      overrunTimer = context.getLoop().schedule(overrunMs, this::onOverrun);
+    }
+    execution.submitToExecutor();
+  }
+
+  /** Lets a running handler finish, and starts no other. */
+  void stopHandlers() {
+    handlersStopped = true;
+    execution.setStartDeadlineMs(Long.MIN_VALUE);
+  }
+
+  void onExecutionEnded() {
+    executionEnded = true;
+    if (overrunTimer != null) {
+      overrunTimer.cancel();
+    }
+    StagedTransaction unsuccessful = execution.getUnsuccessfulTransaction();
+    Throwable error = unsuccessful != null ? unsuccessful.getError() : execution.getRejection();
+    if (error != null) {
+      worker.getListeners().reportError(error);
+    }
+    advanceRun();
+  }
+
+  /** Reports what is pending as failed or unknown, and leaves the lease to expire. */
+  void abortRun() {
+    ending = true;
+    stopRenewing();
+    committer.abortCommits();
+    advanceRun();
+  }
+
+  private void setLeaseDeadline(long deadlineMs) {
+    if (!handlersStopped) {
+      execution.setStartDeadlineMs(deadlineMs);
+    }
+  }
+
+  private void onOverrun() {
+    if (execution.getSucceededCount() > 0) {
+      stopHandlers();
+      advanceRun();
+    } else if (!ending) {
+      // Stopping a run that waits for an executor thread would return it without any progress.
+      overrunTimer = context.getLoop().schedule(context.getTuning().targetRunMs(), this::onOverrun);
+    }
+  }
+
+  private void advanceRun() {
+    committer.commitFinishedTransactions();
+    if (committer.getFailure() != null) {
+      stopHandlers();
+    }
+    if (!executionEnded || committer.isBusy() || ending) {
+      return;
+    }
+    ending = true;
+    stopRenewing();
+    Nack.Builder nack = createNack();
+    if (nack == null) {
+      worker.onRunEnded(this);
+    } else {
+      // If the nack fails, the lease expires, which has the same effect later.
+      context
+          .getRouter()
+          .callKey(
+              getLease().getRouteKey(),
+              Request.newBuilder().setNack(nack),
+              context.getSettings().requestTimeoutMs(),
+              (response, earlierOutcomeUnknown) -> worker.onRunEnded(this));
+    }
+  }
+
+  private void stopRenewing() {
+    if (renewer != null) {
+      renewer.stopRenewing();
+    }
+  }
+
+  private Nack.@Nullable Builder createNack() {
+    if (committer.getCommittedCount() == grant.getMessagesCount()) {
+      return null;
+    }
+    LeaseReference lease = new LeaseReference(getLease(), committer.getCommittedCount());
+    TillerException commitFailure = committer.getFailure();
+    if (commitFailure != null) {
+      if (RunCommitter.isContentRefusal(commitFailure)) {
+        return lease.createNack("commit refused with " + commitFailure.getMessage());
+      }
+      return commitFailure.getCode() == ErrorCode.LEASE_EXPIRED ? null : lease.createReturn();
+    }
+    StagedTransaction unsuccessful = execution.getUnsuccessfulTransaction();
+    if (unsuccessful == null) {
+      return lease.createReturn();
+    }
+    return switch (unsuccessful.getDecision()) {
+      case NACK ->
+          lease.createNack("nacked by the handler").setDelayMs(unsuccessful.getNackDelayMs());
+      case FAIL -> lease.createNack(String.valueOf(unsuccessful.getError()));
+      case ABANDON -> null;
+      case COMMIT -> throw new IllegalStateException("a transaction that commits was unsuccessful");
+    };
+  }
+}

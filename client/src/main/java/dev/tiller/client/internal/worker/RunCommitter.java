@@ -1,0 +1,211 @@
+package dev.tiller.client.internal.worker;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.internal.ClientContext;
+import dev.tiller.client.internal.Errors;
+import dev.tiller.client.internal.QueueDirectory;
+import dev.tiller.client.internal.StagedMessage;
+import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.wire.Commit;
+import dev.tiller.protocol.wire.LeaseHandle;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits the finished transactions of one run, as many at a time as the limits allow, and reports
+ * the outcome of each. It stops at the first failure. Owned by the loop.
+ */
+final class RunCommitter {
+  private final ClientContext context;
+  private final WorkerListeners listeners;
+  private final LeaseHandle lease;
+  private final RunExecution execution;
+  private final Runnable idleListener;
+  private int committedCount;
+  private int reportedCount;
+
+  /** The exclusive end of the transactions in the request in flight, or 0. */
+  private int inFlightEndIndex;
+
+  private boolean resolvingQueue;
+
+  /** A commit was refused for its content, so transactions go singly to find the one at fault. */
+  private boolean isolating;
+
+  private @Nullable TillerException failure;
+
+  /** Creates a committer that runs {@code idleListener} whenever it stops being busy. */
+  RunCommitter(
+      ClientContext context,
+      WorkerListeners listeners,
+      LeaseHandle lease,
+      RunExecution execution,
+      Runnable idleListener) {
+    this.context = context;
+    this.listeners = listeners;
+    this.lease = lease;
+    this.execution = execution;
+    this.idleListener = idleListener;
+  }
+
+  boolean isBusy() {
+    return inFlightEndIndex > 0 || resolvingQueue;
+  }
+
+  int getCommittedCount() {
+    return committedCount;
+  }
+
+  @Nullable TillerException getFailure() {
+    return failure;
+  }
+
+  /** Starts a commit if one is due, or reports the transactions that can no longer commit. */
+  void commitFinishedTransactions() {
+    int succeededCount = execution.getSucceededCount();
+    if (failure == null && !isBusy() && committedCount < succeededCount) {
+      startCommit(findEndIndex(isolating ? committedCount + 1 : succeededCount));
+    }
+    if (failure != null && reportedCount < succeededCount) {
+      String detail = "the run ended before this message was committed: " + failure.getMessage();
+      reportOutcomes(succeededCount, new TillerException(ErrorCode.LEASE_EXPIRED, detail));
+    }
+  }
+
+  /** Reports the request in flight as unknown, and starts no other. */
+  void abortCommits() {
+    if (inFlightEndIndex > 0) {
+      reportOutcomes(
+          inFlightEndIndex,
+          new TillerException(
+              ErrorCode.OUTCOME_UNKNOWN, "the worker was closed before the commit had a result"));
+    }
+    inFlightEndIndex = 0;
+    resolvingQueue = false;
+    if (failure == null) {
+      failure = Errors.createClosed("worker");
+    }
+  }
+
+  private int findEndIndex(int maxEndIndex) {
+    int outputCount = 0;
+    long outputBytes = 0;
+    for (int index = committedCount; index < maxEndIndex; index++) {
+      StagedTransaction transaction = execution.getTransaction(index);
+      outputCount += transaction.getOutputs().size();
+      outputBytes += transaction.getOutputBytes();
+      if (outputCount > Limits.MAX_OUTPUTS_PER_COMMIT
+          || outputBytes > StagedTransaction.MAX_OUTPUT_BYTES) {
+        return index;
+      }
+    }
+    return maxEndIndex;
+  }
+
+  private void startCommit(int endIndex) {
+    Commit.Builder commit =
+        Commit.newBuilder()
+            .setLease(lease)
+            .setFirstIndex(committedCount)
+            .setMessageCount(endIndex - committedCount);
+    QueueDirectory.Lookup unresolved = null;
+    for (int index = committedCount; index < endIndex; index++) {
+      StagedTransaction transaction = execution.getTransaction(index);
+      addStateChange(commit, transaction);
+      for (StagedMessage output : transaction.getOutputs()) {
+        QueueDirectory.Lookup lookup = context.getQueues().resolveName(output.queue());
+        if (lookup.getQueueId() != 0) {
+          commit.addOutputs(output.toOutgoingMessage(lookup.getQueueId(), context.getRandom()));
+        } else if (unresolved == null) {
+          unresolved = lookup;
+        }
+      }
+    }
+    if (unresolved != null) {
+      resolvingQueue = true;
+      unresolved.whenFinished(
+          lookup -> context.getLoop().execute(() -> onQueueResolved(lookup, endIndex)));
+      return;
+    }
+    inFlightEndIndex = endIndex;
+    context
+        .getRouter()
+        .callKey(
+            lease.getRouteKey(),
+            Request.newBuilder().setCommit(commit),
+            context.getSettings().sendTimeoutMs(),
+            this::onCommitOutcome);
+  }
+
+  private static void addStateChange(Commit.Builder commit, StagedTransaction transaction) {
+    if (transaction.isStateChanged()) {
+      ByteString state = transaction.getFinalState();
+      if (state == null) {
+        commit.setDeleteState(true);
+      } else {
+        commit.setState(state);
+      }
+    }
+  }
+
+  private void onQueueResolved(QueueDirectory.Lookup lookup, int endIndex) {
+    if (resolvingQueue) {
+      resolvingQueue = false;
+      TillerException lookupFailure = lookup.getFailure();
+      if (lookupFailure != null) {
+        onFailure(endIndex, lookupFailure);
+      }
+      idleListener.run();
+    }
+  }
+
+  private void onCommitOutcome(Response response, boolean earlierOutcomeUnknown) {
+    int endIndex = inFlightEndIndex;
+    if (endIndex == 0) {
+      return;
+    }
+    inFlightEndIndex = 0;
+    if (response.hasFailure()) {
+      onFailure(endIndex, Errors.toLeaseException(response.getFailure(), earlierOutcomeUnknown));
+    } else {
+      committedCount = endIndex;
+      reportOutcomes(endIndex, null);
+    }
+    idleListener.run();
+  }
+
+  private void onFailure(int endIndex, TillerException cause) {
+    if (isContentRefusal(cause) && !isolating) {
+      // The retry also resolves the names again, in case a queue was deleted and created anew.
+      isolating = true;
+      for (int index = committedCount; index < endIndex; index++) {
+        for (StagedMessage output : execution.getTransaction(index).getOutputs()) {
+          context.getQueues().invalidateName(output.queue());
+        }
+      }
+    } else {
+      failure = cause;
+      listeners.reportError(cause);
+      reportOutcomes(endIndex, cause);
+    }
+  }
+
+  /**
+   * Returns whether a refusal is due to what the handler staged, which makes it a failed attempt.
+   */
+  static boolean isContentRefusal(TillerException cause) {
+    return switch (cause.getCode()) {
+      case QUEUE_NOT_FOUND, PERMISSION_DENIED, INVALID_REQUEST, TOO_LARGE, QUOTA_EXCEEDED -> true;
+      default -> false;
+    };
+  }
+
+  private void reportOutcomes(int endIndex, @Nullable TillerException outcome) {
+    while (reportedCount < endIndex) {
+      listeners.reportOutcome(execution.getTransaction(reportedCount++), outcome);
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package dev.tiller.client.internal.worker;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.client.internal.lease.GrantedMessage;
+import dev.tiller.protocol.wire.Grant;
+import dev.tiller.transport.EventLoop;
+import java.util.Objects;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls the handler for the messages of one grant in order, passing the state along, until one does
+ * not commit. One handler thread at a time runs it. The loop may read the finished transactions and
+ * set the deadline.
+ */
+final class RunExecution implements Runnable {
+  private final WorkerSettings settings;
+  private final EventLoop loop;
+  private final String queue;
+  private final Grant grant;
+  private final Runnable endListener;
+  private final StagedTransaction[] transactions;
+
+  /** Publishes the transactions below it, which have all decided to commit. */
+  private volatile int succeededCount;
+
+  /** No handler starts at or after this time. */
+  private volatile long startDeadlineMs = Long.MAX_VALUE;
+
+  private @Nullable ByteString state;
+  private @Nullable StagedTransaction unsuccessfulTransaction;
+  private @Nullable RejectedExecutionException rejection;
+  private long startedAtNanos;
+  private long elapsedNanos;
+
+  /** Creates an execution that runs {@code endListener} once, on any thread. */
+  RunExecution(
+      WorkerSettings settings, EventLoop loop, String queue, Grant grant, Runnable endListener) {
+    this.settings = settings;
+    this.loop = loop;
+    this.queue = queue;
+    this.grant = grant;
+    this.endListener = endListener;
+    transactions = new StagedTransaction[grant.getMessagesCount()];
+    state = grant.hasState() ? grant.getState() : null;
+  }
+
+  /** Passes the remaining messages to the handler executor. */
+  void submitToExecutor() {
+    try {
+      settings.executor().execute(this);
+    } catch (RejectedExecutionException exception) {
+      rejection = exception;
+      endListener.run();
+    }
+  }
+
+  void setStartDeadlineMs(long deadlineMs) {
+    startDeadlineMs = deadlineMs;
+  }
+
+  int getSucceededCount() {
+    return succeededCount;
+  }
+
+  /** Returns a transaction below {@link #getSucceededCount}. */
+  StagedTransaction getTransaction(int index) {
+    return transactions[index];
+  }
+
+  /** After the end, returns the transaction that did not decide to commit, if any. */
+  @Nullable StagedTransaction getUnsuccessfulTransaction() {
+    return unsuccessfulTransaction;
+  }
+
+  /** After the end, returns the executor's refusal to run a handler, if any. */
+  @Nullable RejectedExecutionException getRejection() {
+    return rejection;
+  }
+
+  /** After the end, returns the time from the start of the first handler to the end of the last. */
+  long getElapsedNanos() {
+    return elapsedNanos;
+  }
+
+  @Override
+  public void run() {
+    if (succeededCount == 0) {
+      startedAtNanos = loop.getMonotonicNanos();
+    }
+    while (mayStartHandler()) {
+      if (!callHandler()) {
+        return;
+      }
+    }
+    endExecution();
+  }
+
+  private boolean mayStartHandler() {
+    return succeededCount < transactions.length
+        && unsuccessfulTransaction == null
+        && loop.getMonotonicMs() < startDeadlineMs;
+  }
+
+  /** Returns true if the handler has finished. Otherwise its completion resumes the execution. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
+  private boolean callHandler() {
+    StagedTransaction transaction =
+        new StagedTransaction(
+            new GrantedMessage(queue, grant, succeededCount), grant.getLease().getUnkeyed(), state);
+    CompletionStage<?> stage;
+    try {
+      stage = settings.handler().handle(transaction.getMessage(), transaction);
+      Objects.requireNonNull(stage, "the handler returned null instead of a CompletionStage");
+    } catch (Throwable error) {
+      recordResult(transaction, error);
+      return true;
+    }
+    // Whichever of this thread and the completion comes second continues, so that a run of stages
+    // that are already complete loops instead of recursing.
+    AtomicBoolean otherHasArrived = new AtomicBoolean();
+
+    stage.whenComplete(
+        (result, error) -> {
+          recordResult(transaction, error);
+          if (otherHasArrived.getAndSet(true)) {
+            resumeExecution();
+          }
+        });
+    return otherHasArrived.getAndSet(true);
+  }
+
+  private void recordResult(StagedTransaction transaction, @Nullable Throwable error) {
+    transaction.seal(error);
+    if (transaction.getDecision() == StagedTransaction.Decision.COMMIT) {
+      int index = succeededCount;
+      state = transaction.getFinalState();
+      transactions[index] = transaction;
+      succeededCount = index + 1;
+    } else {
+      unsuccessfulTransaction = transaction;
+    }
+  }
+
+  /** Goes through the loop, so that an inline executor never runs on the completing thread. */
+  private void resumeExecution() {
+    if (mayStartHandler()) {
+      loop.execute(this::submitToExecutor);
+    } else {
+      endExecution();
+    }
+  }
+
+  private void endExecution() {
+    elapsedNanos = loop.getMonotonicNanos() - startedAtNanos;
+    endListener.run();
+  }
+}

@@ -1,0 +1,162 @@
+package dev.tiller.client.internal.worker;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.client.CommitListener;
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.Message;
+import dev.tiller.client.ReceivedMessage;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.Transaction;
+import dev.tiller.client.internal.Errors;
+import dev.tiller.client.internal.StagedMessage;
+import dev.tiller.protocol.Limits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The effects and the result of one handler call. The handler owns it until {@link #seal}; it is
+ * immutable afterwards.
+ */
+final class StagedTransaction implements Transaction {
+  /** Leaves room in a commit for the largest state and lease handle. */
+  static final int MAX_OUTPUT_BYTES =
+      Limits.MAX_REQUEST_BYTES - Limits.MAX_STATE_BYTES - 2 * Limits.MAX_KEY_BYTES;
+
+  /** What the handler decided. */
+  enum Decision {
+    COMMIT,
+    NACK,
+    ABANDON,
+    FAIL
+  }
+
+  private final ReceivedMessage message;
+  private final boolean unkeyed;
+  private final List<StagedMessage> outputs = new ArrayList<>(0);
+  private @Nullable ByteString state;
+  private boolean stateChanged;
+  private int outputBytes;
+  private Decision decision = Decision.COMMIT;
+  private int nackDelayMs;
+  private @Nullable Throwable error;
+  private @Nullable CommitListener listener;
+  private boolean sealed;
+
+  StagedTransaction(ReceivedMessage message, boolean unkeyed, @Nullable ByteString state) {
+    this.message = message;
+    this.unkeyed = unkeyed;
+    this.state = state;
+  }
+
+  @Override
+  public byte @Nullable [] getState() {
+    return state == null ? null : state.toByteArray();
+  }
+
+  @Override
+  public void setState(byte[] newState) {
+    checkNotSealed();
+    if (unkeyed) {
+      throw new TillerException(ErrorCode.INVALID_REQUEST, "an unkeyed message cannot have state");
+    }
+    checkLimit("state size in bytes", newState.length, Limits.MAX_STATE_BYTES);
+    state = ByteString.copyFrom(newState);
+    stateChanged = true;
+  }
+
+  @Override
+  public void deleteState() {
+    checkNotSealed();
+    stateChanged |= state != null;
+    state = null;
+  }
+
+  @Override
+  public void send(Message output) {
+    checkNotSealed();
+    StagedMessage staged = StagedMessage.copyOf(output);
+    checkLimit("output count", outputs.size() + 1, Limits.MAX_OUTPUTS_PER_COMMIT);
+    checkLimit("output size in bytes", outputBytes + staged.getEncodedBytes(), MAX_OUTPUT_BYTES);
+    outputs.add(staged);
+    outputBytes += staged.getEncodedBytes();
+  }
+
+  @Override
+  public void nack(Duration delay) {
+    checkNotSealed();
+    nackDelayMs = (int) Errors.toCheckedMs("delay_ms", delay, Integer.MAX_VALUE);
+    decision = Decision.NACK;
+  }
+
+  @Override
+  public void abandon() {
+    checkNotSealed();
+    decision = Decision.ABANDON;
+  }
+
+  @Override
+  public void onCommit(CommitListener newListener) {
+    checkNotSealed();
+    listener = newListener;
+  }
+
+  /** Ends the handler's access. {@code handlerError} is what it threw, or null. */
+  void seal(@Nullable Throwable handlerError) {
+    sealed = true;
+    if (handlerError != null) {
+      error = Errors.unwrapCause(handlerError);
+      decision = Decision.FAIL;
+    }
+  }
+
+  ReceivedMessage getMessage() {
+    return message;
+  }
+
+  Decision getDecision() {
+    return decision;
+  }
+
+  @Nullable ByteString getFinalState() {
+    return state;
+  }
+
+  boolean isStateChanged() {
+    return stateChanged;
+  }
+
+  List<StagedMessage> getOutputs() {
+    return outputs;
+  }
+
+  int getOutputBytes() {
+    return outputBytes;
+  }
+
+  int getNackDelayMs() {
+    return nackDelayMs;
+  }
+
+  @Nullable Throwable getError() {
+    return error;
+  }
+
+  @Nullable CommitListener getListener() {
+    return listener;
+  }
+
+  private void checkNotSealed() {
+    if (sealed) {
+      throw new IllegalStateException("the handler of " + message + " has finished");
+    }
+  }
+
+  private static void checkLimit(String quantity, int value, int limit) {
+    if (value > limit) {
+      throw new TillerException(
+          ErrorCode.TOO_LARGE, "%s is %d but the limit is %d".formatted(quantity, value, limit));
+    }
+  }
+}
