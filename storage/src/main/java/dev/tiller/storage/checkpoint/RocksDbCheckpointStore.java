@@ -48,6 +48,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   private final Path directory;
   private final RocksDbOptions options;
   private final RocksDB database;
+  private final BlobCollectionPolicy blobCollectionPolicy;
   private final MeterRegistry registry;
   private final Meter writtenBytes;
   private final Set<RocksDbSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
@@ -62,6 +63,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     this.directory = directory;
     this.options = options;
     this.database = database;
+    this.blobCollectionPolicy = new BlobCollectionPolicy(database);
     this.registry = registry;
     this.writtenBytes =
         FunctionCounter.builder(
@@ -127,6 +129,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
           try (FlushOptions flushOptions = new FlushOptions()) {
             database.flush(flushOptions.setWaitForFlush(true).setAllowWriteStall(true));
           }
+          blobCollectionPolicy.updateCollection(getFreeDiskBytes());
         });
   }
 
@@ -221,6 +224,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
                 endKey.toByteArray(),
                 compaction.setExclusiveManualCompaction(false));
           }
+          blobCollectionPolicy.updateCollection(getFreeDiskBytes());
         });
   }
 

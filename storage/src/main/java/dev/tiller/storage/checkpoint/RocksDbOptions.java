@@ -11,7 +11,6 @@ import org.rocksdb.HistogramType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
 import org.rocksdb.Statistics;
 import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.TickerType;
@@ -30,7 +29,7 @@ final class RocksDbOptions implements AutoCloseable {
   private static final long MIB = 1 << 20;
 
   static {
-    RocksDB.loadLibrary();
+    RocksDbLibrary.load();
   }
 
   private final Statistics statistics = new Statistics(EnumSet.allOf(HistogramType.class));
@@ -56,6 +55,7 @@ final class RocksDbOptions implements AutoCloseable {
         .setMaxBackgroundJobs(settings.backgroundJobCount())
         .setAvoidFlushDuringShutdown(true)
         .setAllowFAllocate(false)
+        .setMaxFileOpeningThreads(settings.backgroundJobCount())
         // Incremental writeback keeps a table's final sync from delaying the log's flushes.
         .setBytesPerSync(MIB)
         .setWriteBufferSize(settings.memtableBytes())
@@ -68,7 +68,7 @@ final class RocksDbOptions implements AutoCloseable {
         .setEnableBlobFiles(true)
         .setMinBlobSize(settings.minBlobBytes())
         .setBlobFileSize(settings.memtableBytes())
-        .setEnableBlobGarbageCollection(true)
+        .setBlobGarbageCollectionAgeCutoff(1)
         .setBlobGarbageCollectionForceThreshold(BLOB_GARBAGE_FRACTION)
         .setTableFormatConfig(
             new BlockBasedTableConfig()

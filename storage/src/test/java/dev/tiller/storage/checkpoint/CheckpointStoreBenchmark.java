@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
  */
 final class CheckpointStoreBenchmark {
   private static final int BATCH_ROW_COUNT = 5000;
+  private static final int CHECKPOINT_BATCH_COUNT = 50;
   private static final long REWRITTEN_ROW_COUNT = 15_000_000;
   private static final long READ_ROW_COUNT = 500_000;
   private static final int QUEUE_COUNT = 100;
@@ -50,10 +51,7 @@ final class CheckpointStoreBenchmark {
 
   private void runStateWorkload(long keyCount) throws InterruptedException {
     measurePhase("load", keyCount, index -> putRows(0, getBatchSequences(index)));
-    measurePhase(
-        "rewrite",
-        REWRITTEN_ROW_COUNT,
-        index -> putRows(0, random.longs(BATCH_ROW_COUNT, 0, keyCount).sorted()));
+    measurePhase("rewrite", REWRITTEN_ROW_COUNT, index -> rewriteBatch(index, keyCount));
     measurePhase(
         "read",
         READ_ROW_COUNT,
@@ -63,6 +61,16 @@ final class CheckpointStoreBenchmark {
                     .longs(BATCH_ROW_COUNT, 0, keyCount)
                     .mapToObj(sequence -> createKey(0, sequence))
                     .toList()));
+  }
+
+  /** The batches of one checkpoint ascend through the key space. */
+  private void rewriteBatch(long batchIndex, long keyCount) {
+    long rangeSize = keyCount / CHECKPOINT_BATCH_COUNT;
+    long start = batchIndex % CHECKPOINT_BATCH_COUNT * rangeSize;
+    if (start == 0) {
+      store.flush();
+    }
+    putRows(0, random.longs(BATCH_ROW_COUNT, start, start + rangeSize).sorted());
   }
 
   private void runBacklogWorkload(long rowCount) throws InterruptedException {

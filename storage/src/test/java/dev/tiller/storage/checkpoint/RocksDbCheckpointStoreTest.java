@@ -128,6 +128,20 @@ class RocksDbCheckpointStoreTest {
     await().atMost(Duration.ofMinutes(1)).until(() -> getDirectoryBytes() < BLOB_BYTES / 10);
   }
 
+  @Test
+  void oneSurvivingValueDoesNotPinItsBlobFile() {
+    putRows(BLOB_VALUE);
+    store.flush();
+    CheckpointBatch batch = new CheckpointBatch();
+    batch.deleteRange(createKey(1), END_KEY);
+    store.write(batch);
+
+    store.reclaimSpace(START_KEY, END_KEY);
+
+    await().atMost(Duration.ofMinutes(1)).until(() -> getDirectoryBytes() < BLOB_BYTES / 10);
+    assertThat(scanAll(store)).containsExactly(new KeyValue(START_KEY, BLOB_VALUE));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {".sst", ".blob"})
   void damagedRowIsReportedAsCorruptionAndNeverAsAbsent(String nameFragment) throws IOException {
