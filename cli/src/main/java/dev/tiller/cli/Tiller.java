@@ -1,5 +1,7 @@
 package dev.tiller.cli;
 
+import dev.tiller.cli.broker.BrokerCommand;
+import dev.tiller.cli.security.SecurityCommand;
 import java.io.PrintWriter;
 import java.util.Objects;
 import picocli.AutoComplete;
@@ -16,6 +18,8 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     usageHelpAutoWidth = true,
     subcommands = {
+      BrokerCommand.class,
+      SecurityCommand.class,
       CommandLine.HelpCommand.class,
       AutoComplete.GenerateCompletion.class,
     })

@@ -1,0 +1,197 @@
+package dev.tiller.broker;
+
+import dev.tiller.broker.connection.AcceptedConnection;
+import dev.tiller.broker.connection.ReplicationLinks;
+import dev.tiller.broker.request.HostedService;
+import dev.tiller.broker.request.RequestDispatcher;
+import dev.tiller.controller.agent.AgentConfiguration;
+import dev.tiller.controller.agent.AgentEnvironment;
+import dev.tiller.controller.agent.AgentListener;
+import dev.tiller.controller.agent.ControlAgent;
+import dev.tiller.controller.service.ControllerService;
+import dev.tiller.protocol.ProtocolVersion;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.routing.ConnectionPool;
+import dev.tiller.protocol.routing.ShardRouter;
+import dev.tiller.protocol.wire.BrokerMetrics;
+import dev.tiller.protocol.wire.Hello;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Routing;
+import dev.tiller.queue.QueueDependencies;
+import dev.tiller.queue.QueueService;
+import dev.tiller.replication.HostEnvironment;
+import dev.tiller.replication.ReplicaHost;
+import dev.tiller.shard.Call;
+import dev.tiller.shard.ShardContext;
+import dev.tiller.shard.ShardService;
+import dev.tiller.transport.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One broker: connects the replica host, the services, the control agent and the listener. It
+ * creates no thread, so it runs the same on real and simulated environments. Thread-safe.
+ */
+public final class Broker {
+  private final BrokerIdentity identity;
+  private final BrokerSettings settings;
+  private final BrokerEnvironment environment;
+  private final ReplicaHost host;
+  private final ControlAgent agent;
+  private final Map<EventLoop, QueueDependencies> queueDependencies = new LinkedHashMap<>();
+
+  private Broker(BrokerIdentity identity, BrokerSettings settings, BrokerEnvironment environment) {
+    this.identity = identity;
+    this.settings = settings;
+    this.environment = environment;
+    host =
+        ReplicaHost.open(
+            new HostEnvironment(
+                environment.loops(),
+                environment.checkpointExecutor(),
+                environment.readExecutor(),
+                environment.storage(),
+                settings.replication(),
+                environment.random(),
+                environment.meterRegistry(),
+                environment.fatalErrorHandler(),
+                context -> new HostedService(context.shardId(), createService(context)),
+                new ReplicationLinks(
+                    environment.loops(), environment.network(), new PeerDirectory())));
+    agent =
+        new ControlAgent(
+            new AgentConfiguration(
+                identity.advertisedAddress(),
+                identity.zone(),
+                identity.seedAddresses(),
+                identity.credential().secret(),
+                settings.control(),
+                settings.router()),
+            new AgentEnvironment(
+                environment.controlLoop(),
+                environment.network(),
+                environment.random(),
+                host.getReplicaManager(),
+                host.getLocalRecords(),
+                new AgentEvents()));
+  }
+
+  /** Recovers the stored data, which blocks, then listens and joins the cluster. */
+  public static Broker start(
+      BrokerIdentity identity, BrokerSettings settings, BrokerEnvironment environment) {
+    Broker broker = new Broker(identity, settings, environment);
+    broker.startServing();
+    return broker;
+  }
+
+  /** Returns the replica host, which the owner closes after it has stopped the loops. */
+  public ReplicaHost getReplicaHost() {
+    return host;
+  }
+
+  public ControlAgent getControlAgent() {
+    return agent;
+  }
+
+  /** Reports whether the broker has joined and its replicas are verified and caught up. */
+  public CompletableFuture<Boolean> checkReadiness() {
+    CompletableFuture<Boolean> readiness = new CompletableFuture<>();
+    agent.checkReadiness(ready -> readiness.complete(ready && host.isReady()));
+    return readiness;
+  }
+
+  private void startServing() {
+    environment.loops().forEach(loop -> queueDependencies.put(loop, createQueueDependencies(loop)));
+    RequestDispatcher dispatcher =
+        new RequestDispatcher(
+            environment.loops(),
+            environment.controlLoop(),
+            host,
+            this::onBrokerCall,
+            settings.maxPendingSendBytes());
+    HelloHandler helloHandler = new HelloHandler(identity.credential(), agent, host, dispatcher);
+    environment
+        .network()
+        .listen(
+            identity.listenAddress(),
+            environment.loops(),
+            connection -> new AcceptedConnection(connection, helloHandler::onHello));
+    agent.start();
+  }
+
+  private QueueDependencies createQueueDependencies(EventLoop loop) {
+    ConnectionPool pool =
+        new ConnectionPool(loop, environment.network(), this::createHello, settings.router());
+    ShardRouter router = new ShardRouter(pool, List.of(identity.advertisedAddress()));
+    return QueueDependencies.create(
+        agent.getCatalog(),
+        router,
+        settings.queue(),
+        environment.random(),
+        environment.meterRegistry());
+  }
+
+  private ShardService createService(ShardContext context) {
+    return context.shardId() == RouteKeys.CONTROLLER_SHARD_ID
+        ? new ControllerService(context, settings.control(), environment.meterRegistry())
+        : new QueueService(context, Objects.requireNonNull(queueDependencies.get(context.loop())));
+  }
+
+  private Hello createHello() {
+    return ProtocolVersion.createHello(identity.credential().secret())
+        .setFromBroker(true)
+        .setClusterId(agent.getClusterId())
+        .build();
+  }
+
+  private void onBrokerCall(Call call) {
+    if (call.getRequest().hasGetMetrics()) {
+      agent.checkReadiness(ready -> respondWithMetrics(call, ready && host.isReady()));
+    } else {
+      agent.onCall(call);
+    }
+  }
+
+  private void respondWithMetrics(Call call, boolean ready) {
+    BrokerMetrics.Builder metrics = MetricsSnapshot.collectValues(environment.meterRegistry());
+    call.respond(
+        Response.newBuilder().setMetrics(metrics.setBrokerId(agent.getBrokerId()).setReady(ready)));
+  }
+
+  private final class PeerDirectory implements ReplicationLinks.Directory {
+    @Override
+    public int getBrokerId() {
+      return agent.getBrokerId();
+    }
+
+    @Override
+    public @Nullable String findAddress(int brokerId) {
+      return agent.findBrokerAddress(brokerId);
+    }
+
+    @Override
+    public Hello createHello() {
+      return Broker.this.createHello();
+    }
+  }
+
+  private final class AgentEvents implements AgentListener {
+    @Override
+    public void onJoined(String clusterId, int brokerId) {}
+
+    @Override
+    public void onRoutingChanged(Routing routing) {
+      queueDependencies.forEach(
+          (loop, dependencies) -> loop.execute(() -> dependencies.router().applyRouting(routing)));
+    }
+
+    @Override
+    public void onRemoved() {
+      environment.removalHandler().run();
+    }
+  }
+}

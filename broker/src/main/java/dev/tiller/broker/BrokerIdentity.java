@@ -1,0 +1,17 @@
+package dev.tiller.broker;
+
+import dev.tiller.broker.security.ClusterCredential;
+import java.util.List;
+
+/**
+ * Where a broker is and how it finds its cluster.
+ *
+ * @param advertisedAddress where clients and other brokers reach {@code listenAddress}
+ * @param zone the failure domain; may be empty
+ */
+public record BrokerIdentity(
+    String listenAddress,
+    String advertisedAddress,
+    String zone,
+    List<String> seedAddresses,
+    ClusterCredential credential) {}

@@ -1,0 +1,54 @@
+package dev.tiller.broker;
+
+import dev.tiller.controller.ControlSettings;
+import dev.tiller.protocol.routing.RouterSettings;
+import dev.tiller.queue.QueueServiceSettings;
+import dev.tiller.replication.ReplicationSettings;
+import dev.tiller.storage.checkpoint.RocksDbSettings;
+import dev.tiller.storage.wal.WalSettings;
+
+/**
+ * Every size and interval of a broker.
+ *
+ * @param loopCount the number of event loops that own shards and connections
+ * @param readThreadCount the number of concurrent disk reads
+ * @param maxPendingSendBytes the size of all unanswered sends at which further ones are refused
+ */
+public record BrokerSettings(
+    int loopCount,
+    int readThreadCount,
+    long maxPendingSendBytes,
+    QueueServiceSettings queue,
+    ControlSettings control,
+    ReplicationSettings replication,
+    RouterSettings router,
+    WalSettings wal,
+    RocksDbSettings store) {
+  /** Sized for 4 cores and 1 GiB of heap. */
+  public static final BrokerSettings DEFAULT =
+      new BrokerSettings(
+          3,
+          8,
+          128L << 20,
+          QueueServiceSettings.DEFAULT,
+          ControlSettings.DEFAULT,
+          ReplicationSettings.DEFAULTS,
+          RouterSettings.DEFAULT,
+          WalSettings.DEFAULTS,
+          RocksDbSettings.DEFAULTS);
+
+  private static final int MAX_THREAD_COUNT = 256;
+
+  public BrokerSettings {
+    if (Math.min(loopCount, readThreadCount) < 1
+        || Math.max(loopCount, readThreadCount) > MAX_THREAD_COUNT) {
+      throw new IllegalArgumentException(
+          "loopCount (%d) and readThreadCount (%d) must be from 1 to %d"
+              .formatted(loopCount, readThreadCount, MAX_THREAD_COUNT));
+    }
+    if (maxPendingSendBytes < 1) {
+      throw new IllegalArgumentException(
+          "maxPendingSendBytes is " + maxPendingSendBytes + " but must be positive");
+    }
+  }
+}

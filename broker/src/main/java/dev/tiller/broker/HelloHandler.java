@@ -1,0 +1,77 @@
+package dev.tiller.broker;
+
+import dev.tiller.broker.connection.AcceptedConnection;
+import dev.tiller.broker.connection.ReplicationReceiver;
+import dev.tiller.broker.request.RequestDispatcher;
+import dev.tiller.broker.security.BuiltInPrincipal;
+import dev.tiller.broker.security.ClusterCredential;
+import dev.tiller.controller.agent.ControlAgent;
+import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Hello;
+import dev.tiller.protocol.wire.ReplicationHello;
+import dev.tiller.replication.ReplicaHost;
+import dev.tiller.shard.Principal;
+import dev.tiller.transport.Connection;
+import dev.tiller.transport.EventLoop;
+
+/** Authenticates an incoming connection and chooses what serves it. Shared by all loops. */
+record HelloHandler(
+    ClusterCredential credential,
+    ControlAgent agent,
+    ReplicaHost host,
+    RequestDispatcher dispatcher) {
+
+  void onHello(AcceptedConnection connection, Hello hello) {
+    if (hello.getFromBroker()) {
+      onBrokerHello(connection, hello);
+    } else if (!credential.isEnabled() || credential.matchesRootToken(hello.getToken())) {
+      serveRequests(connection, BuiltInPrincipal.ROOT);
+    } else {
+      EventLoop loop = connection.getConnection().getLoop();
+      agent.authenticateToken(
+          hello.getToken(),
+          principal -> loop.execute(() -> serveRequests(connection, principal)),
+          failure ->
+              loop.execute(
+                  () -> connection.closeWithFailure(failure.getCode(), failure.getDetail())));
+    }
+  }
+
+  private void onBrokerHello(AcceptedConnection connection, Hello hello) {
+    if (!credential.matchesSecret(hello.getToken())) {
+      connection.closeWithFailure(
+          FailureCode.UNAUTHENTICATED, "the cluster credential does not match");
+    } else if (isOtherCluster(hello.getClusterId())) {
+      connection.closeWithFailure(
+          FailureCode.UNAVAILABLE, "the broker belongs to cluster " + agent.getClusterId());
+    } else if (hello.hasReplication()) {
+      serveReplication(connection, hello.getReplication());
+    } else {
+      serveRequests(connection, BuiltInPrincipal.BROKER);
+    }
+  }
+
+  private boolean isOtherCluster(String clusterId) {
+    String ownClusterId = agent.getClusterId();
+    return !clusterId.isEmpty() && !ownClusterId.isEmpty() && !clusterId.equals(ownClusterId);
+  }
+
+  private void serveReplication(AcceptedConnection connection, ReplicationHello hello) {
+    if (hello.getTargetBrokerId() != agent.getBrokerId()) {
+      connection.closeWithFailure(
+          FailureCode.UNAVAILABLE,
+          "the broker has not joined as broker " + hello.getTargetBrokerId());
+      return;
+    }
+    connection.completeHandshake(
+        new ReplicationReceiver(connection.getConnection(), hello.getSourceBrokerId(), host),
+        Connection.MAX_FRAME_BYTES);
+  }
+
+  private void serveRequests(AcceptedConnection connection, Principal principal) {
+    connection.completeHandshake(
+        dispatcher.acceptConnection(connection.getConnection(), principal),
+        principal.isBroker() ? Connection.MAX_FRAME_BYTES : Limits.MAX_REQUEST_FRAME_BYTES);
+  }
+}

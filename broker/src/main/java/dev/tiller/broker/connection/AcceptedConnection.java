@@ -1,0 +1,109 @@
+package dev.tiller.broker.connection;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.ProtocolVersion;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Hello;
+import dev.tiller.protocol.wire.ResponseFrame;
+import dev.tiller.transport.Connection;
+import dev.tiller.transport.ConnectionHandler;
+import dev.tiller.transport.EventLoop;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Performs the handshake of an incoming connection, and closes it with a code on a bad frame. Owned
+ * by the connection's loop.
+ */
+public final class AcceptedConnection implements ConnectionHandler {
+  private static final int MAX_HELLO_BYTES = 4096;
+  private static final int HELLO_TIMEOUT_MS = 30_000;
+
+  private final Connection connection;
+  private final BiConsumer<AcceptedConnection, Hello> helloHandler;
+  private final EventLoop.Timer helloTimer;
+  private @Nullable FrameReceiver receiver;
+  private int version;
+  private boolean closed;
+
+  /** {@code helloHandler} must call {@link #completeHandshake} or {@link #closeWithFailure}. */
+  public AcceptedConnection(
+      Connection connection, BiConsumer<AcceptedConnection, Hello> helloHandler) {
+    this.connection = connection;
+    this.helloHandler = helloHandler;
+    connection.setMaxIncomingFrameBytes(MAX_HELLO_BYTES);
+    helloTimer = connection.getLoop().schedule(HELLO_TIMEOUT_MS, connection::close);
+  }
+
+  public Connection getConnection() {
+    return connection;
+  }
+
+  /** Accepts the Hello and passes all further frames to {@code frameReceiver}. */
+  public void completeHandshake(FrameReceiver frameReceiver, int maxFrameBytes) {
+    if (!closed) {
+      helloTimer.cancel();
+      receiver = frameReceiver;
+      connection.setMaxIncomingFrameBytes(maxFrameBytes);
+      connection.send(ResponseFrame.newBuilder().setVersion(version).build());
+    }
+  }
+
+  /** Tells the other side why the connection ends, and closes it. */
+  public void closeWithFailure(FailureCode code, String detail) {
+    connection.send(
+        ResponseFrame.newBuilder().setConnectionFailure(Failures.create(code, detail)).build());
+    connection.close();
+  }
+
+  @Override
+  public void onFrame(ByteString frame) {
+    try {
+      if (receiver != null) {
+        receiver.onFrame(frame);
+      } else if (version == 0) {
+        onHello(Hello.parseFrom(frame));
+      } else {
+        closeWithFailure(
+            FailureCode.INVALID_REQUEST, "a frame arrived before the Hello was accepted");
+      }
+    } catch (InvalidProtocolBufferException exception) {
+      closeWithFailure(FailureCode.INVALID_REQUEST, "malformed frame: " + exception.getMessage());
+    }
+  }
+
+  @Override
+  public void onOversizedFrame(long frameBytes, int maxBytes) {
+    closeWithFailure(
+        FailureCode.TOO_LARGE,
+        "frame size in bytes is %d but the limit is %d".formatted(frameBytes, maxBytes));
+  }
+
+  @Override
+  public void onClosed(String reason) {
+    closed = true;
+    if (receiver == null) {
+      helloTimer.cancel();
+    } else {
+      receiver.onClosed();
+    }
+  }
+
+  private void onHello(Hello hello) {
+    version = ProtocolVersion.negotiateVersion(hello).orElse(0);
+    if (version == 0) {
+      closeWithFailure(
+          FailureCode.UNSUPPORTED_VERSION,
+          "the broker supports protocol versions %d to %d, but the connection asked for %d to %d"
+              .formatted(
+                  ProtocolVersion.MIN,
+                  ProtocolVersion.MAX,
+                  hello.getMinVersion(),
+                  hello.getMaxVersion()));
+    } else {
+      helloHandler.accept(this, hello);
+    }
+  }
+}

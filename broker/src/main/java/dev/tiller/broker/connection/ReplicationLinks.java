@@ -1,0 +1,153 @@
+package dev.tiller.broker.connection;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import dev.tiller.protocol.wire.Hello;
+import dev.tiller.protocol.wire.ReplicationHello;
+import dev.tiller.protocol.wire.ResponseFrame;
+import dev.tiller.replication.PeerLink;
+import dev.tiller.transport.Connection;
+import dev.tiller.transport.ConnectionHandler;
+import dev.tiller.transport.EventLoop;
+import dev.tiller.transport.Network;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The outgoing replication connections: one from each loop to each peer, opened on demand and used
+ * only on that loop. Frames sent while a peer is disconnected are dropped.
+ */
+public final class ReplicationLinks implements PeerLink {
+  /** What the links need to know about the cluster. Thread-safe. */
+  public interface Directory {
+    /** Returns this broker's ID. */
+    int getBrokerId();
+
+    /** Returns a peer's address, or null if it is not known. */
+    @Nullable String findAddress(int brokerId);
+
+    /** Returns the Hello with which this broker identifies itself. */
+    Hello createHello();
+  }
+
+  /** The receiver of a link confirms this often that frames are arriving. */
+  public static final int CONFIRMATION_INTERVAL_MS = 1000;
+
+  /** Reconnecting is faster than waiting for TCP's retransmission backoff after a partition. */
+  private static final int CONFIRMATION_TIMEOUT_MS = 4000;
+
+  private static final int RECONNECT_DELAY_MS = 50;
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicationLinks.class);
+
+  private final List<EventLoop> loops;
+  private final Network network;
+  private final Directory directory;
+  private final List<Map<Integer, Link>> linksByLoop = new ArrayList<>();
+
+  public ReplicationLinks(List<EventLoop> loops, Network network, Directory directory) {
+    this.loops = loops;
+    this.network = network;
+    this.directory = directory;
+    loops.forEach(loop -> linksByLoop.add(new HashMap<>()));
+  }
+
+  @Override
+  public void send(int loopIndex, int brokerId, MessageLite frame) {
+    linksByLoop
+        .get(loopIndex)
+        .computeIfAbsent(brokerId, unused -> new Link(loopIndex, brokerId))
+        .sendFrame(frame);
+  }
+
+  @Override
+  public boolean isWritable(int loopIndex, int brokerId) {
+    Link link = linksByLoop.get(loopIndex).get(brokerId);
+    return link == null || link.isWritable();
+  }
+
+  private final class Link implements ConnectionHandler {
+    private final int loopIndex;
+    private final int peerId;
+    private final EventLoop loop;
+    private @Nullable Connection connection;
+    private long reconnectAtMs = Long.MIN_VALUE;
+    private long confirmationDeadlineMs = Long.MAX_VALUE;
+    private boolean refusalLogged;
+
+    Link(int loopIndex, int peerId) {
+      this.loopIndex = loopIndex;
+      this.peerId = peerId;
+      loop = loops.get(loopIndex);
+    }
+
+    void sendFrame(MessageLite frame) {
+      long nowMs = loop.getMonotonicMs();
+      if (connection == null && nowMs >= reconnectAtMs) {
+        openConnection();
+      }
+      if (connection != null) {
+        confirmationDeadlineMs = Math.min(confirmationDeadlineMs, nowMs + CONFIRMATION_TIMEOUT_MS);
+        connection.send(frame);
+        closeIfUnconfirmed(connection, nowMs);
+      }
+    }
+
+    boolean isWritable() {
+      if (connection == null || connection.isWritable()) {
+        return true;
+      }
+      closeIfUnconfirmed(connection, loop.getMonotonicMs());
+      return false;
+    }
+
+    @Override
+    public void onFrame(ByteString frame) {
+      confirmationDeadlineMs = Long.MAX_VALUE;
+      try {
+        ResponseFrame response = ResponseFrame.parseFrom(frame);
+        if (response.hasConnectionFailure() && !refusalLogged) {
+          LOG.warn(
+              "Broker {} refuses replication: {}",
+              peerId,
+              response.getConnectionFailure().getDetail());
+        }
+        refusalLogged = response.hasConnectionFailure();
+      } catch (InvalidProtocolBufferException exception) {
+        LOG.warn("Broker {} sent a malformed frame: {}", peerId, exception.getMessage());
+      }
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      connection = null;
+      confirmationDeadlineMs = Long.MAX_VALUE;
+      reconnectAtMs = loop.getMonotonicMs() + RECONNECT_DELAY_MS;
+    }
+
+    private void closeIfUnconfirmed(Connection openConnection, long nowMs) {
+      if (nowMs > confirmationDeadlineMs) {
+        openConnection.close();
+      }
+    }
+
+    private void openConnection() {
+      String address = directory.findAddress(peerId);
+      if (address == null) {
+        return;
+      }
+      ReplicationHello.Builder replication =
+          ReplicationHello.newBuilder()
+              .setSourceBrokerId(directory.getBrokerId())
+              .setTargetBrokerId(peerId)
+              .setSourceLoopIndex(loopIndex);
+      connection = network.connect(loop, address, this);
+      connection.send(directory.createHello().toBuilder().setReplication(replication).build());
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package dev.tiller.broker.connection;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tiller.protocol.wire.ResponseFrame;
+import dev.tiller.replication.ReplicaHost;
+import dev.tiller.transport.Connection;
+
+/** The receiving end of one of a peer's {@link ReplicationLinks}. */
+public final class ReplicationReceiver implements FrameReceiver {
+  private final Connection connection;
+  private final int peerId;
+  private final ReplicaHost host;
+  private long nextConfirmationMs = Long.MIN_VALUE;
+
+  public ReplicationReceiver(Connection connection, int peerId, ReplicaHost host) {
+    this.connection = connection;
+    this.peerId = peerId;
+    this.host = host;
+  }
+
+  @Override
+  public void onFrame(ByteString frame) throws InvalidProtocolBufferException {
+    host.onPeerFrame(connection.getLoop(), peerId, frame);
+    long nowMs = connection.getLoop().getMonotonicMs();
+    if (nowMs >= nextConfirmationMs) {
+      nextConfirmationMs = nowMs + ReplicationLinks.CONFIRMATION_INTERVAL_MS;
+      connection.send(ResponseFrame.getDefaultInstance());
+    }
+  }
+
+  @Override
+  public void onClosed() {
+    host.onPeerReset(peerId);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.tiller.broker.request;
+
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.shard.Call;
+import dev.tiller.shard.ShardService;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+
+/** Wraps a service so that its unanswered calls fail when it stops. */
+public final class HostedService implements ShardService {
+  private final int shardId;
+  private final ShardService delegate;
+  private final List<ConnectionCall> openCalls = new ArrayList<>();
+
+  public HostedService(int shardId, ShardService delegate) {
+    this.shardId = shardId;
+    this.delegate = delegate;
+  }
+
+  @Override
+  public void onCall(Call call) {
+    ConnectionCall connectionCall = (ConnectionCall) call;
+    connectionCall.attachToService(this, openCalls.size());
+    openCalls.add(connectionCall);
+    delegate.onCall(call);
+  }
+
+  @Override
+  public void stop() {
+    delegate.stop();
+    // The next leader may still commit a batch that this one sealed.
+    Failure failure =
+        Failures.create(
+            FailureCode.OUTCOME_UNKNOWN, "shard " + shardId + " changed its leader or range");
+    while (!openCalls.isEmpty()) {
+      openCalls.get(openCalls.size() - 1).fail(failure);
+    }
+  }
+
+  @Override
+  public void beforeSeal() {
+    delegate.beforeSeal();
+  }
+
+  @Override
+  public long getOperationCount() {
+    return delegate.getOperationCount();
+  }
+
+  @Override
+  public OptionalLong chooseSplitKey() {
+    return delegate.chooseSplitKey();
+  }
+
+  @Override
+  public void prepareSplit(long splitKey, Consumer<Boolean> onPrepared) {
+    delegate.prepareSplit(splitKey, onPrepared);
+  }
+
+  void removeOpenCall(int index) {
+    ConnectionCall lastCall = openCalls.remove(openCalls.size() - 1);
+    if (index < openCalls.size()) {
+      openCalls.set(index, lastCall);
+      lastCall.attachToService(this, index);
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.tiller.broker.request;
+
+import dev.tiller.broker.connection.FrameReceiver;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.replication.ReplicaHost;
+import dev.tiller.shard.Call;
+import dev.tiller.shard.Principal;
+import dev.tiller.shard.ShardService;
+import dev.tiller.transport.Connection;
+import dev.tiller.transport.EventLoop;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Passes each request to the loop and the service that handle it. Shared by all loops. */
+public final class RequestDispatcher {
+  private final List<EventLoop> eventLoops;
+  private final List<BrokerLoop> loops;
+  private final BrokerLoop controlLoop;
+  private final ReplicaHost host;
+  private final Consumer<Call> brokerCallHandler;
+  private final ByteBudget sendBudget;
+
+  /**
+   * Creates a dispatcher.
+   *
+   * @param brokerCallHandler handles, on {@code controlEventLoop}, the requests that any broker
+   *     answers
+   */
+  public RequestDispatcher(
+      List<EventLoop> shardLoops,
+      EventLoop controlEventLoop,
+      ReplicaHost host,
+      Consumer<Call> brokerCallHandler,
+      long maxPendingSendBytes) {
+    eventLoops =
+        Stream.concat(shardLoops.stream(), Stream.of(controlEventLoop)).distinct().toList();
+    this.host = host;
+    this.brokerCallHandler = brokerCallHandler;
+    loops =
+        IntStream.range(0, eventLoops.size())
+            .mapToObj(index -> new BrokerLoop(index, eventLoops))
+            .toList();
+    controlLoop = loops.get(eventLoops.indexOf(controlEventLoop));
+    sendBudget = new ByteBudget(maxPendingSendBytes);
+  }
+
+  /** Starts to serve an authenticated connection. Call it on the connection's loop. */
+  public FrameReceiver acceptConnection(Connection connection, Principal principal) {
+    return new RequestConnection(connection, getBrokerLoop(connection.getLoop()), principal, this);
+  }
+
+  List<BrokerLoop> getLoops() {
+    return loops;
+  }
+
+  ByteBudget getSendBudget() {
+    return sendBudget;
+  }
+
+  void dispatchRequest(RequestConnection connection, Request request, int reservedBytes) {
+    BrokerLoop handlingLoop =
+        switch (request.getBodyCase()) {
+          case PING, BODY_NOT_SET -> connection.getLoop();
+          case GET_ROUTING, LOOKUP_QUEUE, GET_METRICS, AGENT -> controlLoop;
+          default -> getBrokerLoop(host.getLoop(request.getShardId()));
+        };
+    ConnectionCall call = new ConnectionCall(connection, handlingLoop, request, reservedBytes);
+    connection.getLoop().runOn(handlingLoop, () -> handleCall(handlingLoop, call));
+  }
+
+  private void handleCall(BrokerLoop loop, ConnectionCall call) {
+    switch (call.getRequest().getBodyCase()) {
+      case PING -> call.respond(Response.newBuilder());
+      case BODY_NOT_SET -> call.fail(FailureCode.INVALID_REQUEST, "the request has no known body");
+      case GET_ROUTING, LOOKUP_QUEUE, GET_METRICS, AGENT -> brokerCallHandler.accept(call);
+      default -> handleShardCall(loop, call);
+    }
+  }
+
+  private void handleShardCall(BrokerLoop loop, ConnectionCall call) {
+    int shardId = call.getRequest().getShardId();
+    ShardService service = host.findService(loop.getEventLoop(), shardId);
+    if (service != null) {
+      service.onCall(call);
+      return;
+    }
+    call.fail(
+        Failure.newBuilder()
+            .setCode(FailureCode.NOT_LEADER)
+            .setDetail("the broker does not lead shard " + shardId)
+            .setLeaderId(host.getLeaderHint(shardId))
+            .build());
+  }
+
+  private BrokerLoop getBrokerLoop(EventLoop eventLoop) {
+    return loops.get(eventLoops.indexOf(eventLoop));
+  }
+}

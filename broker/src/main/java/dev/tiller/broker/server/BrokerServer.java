@@ -1,0 +1,107 @@
+package dev.tiller.broker.server;
+
+import dev.tiller.broker.Broker;
+import dev.tiller.broker.BrokerEnvironment;
+import dev.tiller.broker.BrokerIdentity;
+import dev.tiller.broker.BrokerSettings;
+import dev.tiller.storage.DataDirectory;
+import dev.tiller.transport.netty.NettyTransport;
+import dev.tiller.transport.netty.TlsContexts;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Broker} on real threads, sockets and disks. Thread-safe. */
+public final class BrokerServer implements AutoCloseable {
+  /** Everything that an operator configures. */
+  public record Configuration(
+      Path dataDirectory, BrokerIdentity identity, BrokerSettings settings, TlsContexts tls) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerServer.class);
+
+  private final Consumer<Throwable> haltAction;
+  private final CompletableFuture<Void> removal = new CompletableFuture<>();
+  private final ThreadPools pools = new ThreadPools(this::onFatalError);
+  private final DataDirectory directory;
+  private final NettyTransport transport;
+  private final NettyTransport controlTransport;
+  private final Broker broker;
+
+  /**
+   * Recovers the data directory and starts to serve.
+   *
+   * @param haltAction must stop the broker at once; called after a storage failure or a broken
+   *     invariant, when no further answer can be trusted
+   */
+  public BrokerServer(
+      Configuration configuration, MeterRegistry registry, Consumer<Throwable> haltAction) {
+    this.haltAction = haltAction;
+    BrokerSettings settings = configuration.settings();
+    directory = DataDirectory.open(configuration.dataDirectory());
+    transport =
+        new NettyTransport("loop", settings.loopCount(), configuration.tls(), this::onFatalError);
+    controlTransport = new NettyTransport("control", 1, configuration.tls(), this::onFatalError);
+    ProcessMetrics.registerMeters(registry, transport.getCounters());
+    BrokerEnvironment environment =
+        new BrokerEnvironment(
+            transport.getLoops(),
+            controlTransport.getLoops().get(0),
+            transport,
+            pools.createPool("checkpoint", 1),
+            pools.createPool("read", settings.readThreadCount()),
+            new DiskStorage(directory, settings, pools, registry, this::onFatalError),
+            new SecureRandom(),
+            registry,
+            this::onFatalError,
+            () -> removal.complete(null));
+    try {
+      broker = Broker.start(configuration.identity(), settings, environment);
+    } catch (RuntimeException exception) {
+      stopThreads();
+      directory.close();
+      throw exception;
+    }
+  }
+
+  /** See {@link Broker#checkReadiness}. */
+  public CompletableFuture<Boolean> checkReadiness() {
+    return broker.checkReadiness();
+  }
+
+  /** Blocks until an operator has removed this broker from the cluster. */
+  public void awaitRemoval() {
+    removal.join();
+  }
+
+  /** Blocks until other brokers lead this broker's shards, or until that attempt times out. */
+  public void handOverLeadership() {
+    broker.getControlAgent().handOverLeadership().join();
+  }
+
+  /** Stops serving and closes the data directory. */
+  @Override
+  public void close() {
+    stopThreads();
+    broker.getReplicaHost().close();
+    directory.close();
+  }
+
+  private void stopThreads() {
+    controlTransport.close();
+    transport.close();
+    pools.stopPools();
+  }
+
+  private void onFatalError(Throwable error) {
+    try {
+      LOG.error("Halting after a fatal error", error);
+
+    } finally {
+      haltAction.accept(error);
+    }
+  }
+}

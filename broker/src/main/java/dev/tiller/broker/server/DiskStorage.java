@@ -1,0 +1,51 @@
+package dev.tiller.broker.server;
+
+import dev.tiller.broker.BrokerSettings;
+import dev.tiller.replication.store.HostStorage;
+import dev.tiller.storage.DataDirectory;
+import dev.tiller.storage.checkpoint.CheckpointStore;
+import dev.tiller.storage.file.FileSystem;
+import dev.tiller.storage.wal.RecordHandler;
+import dev.tiller.storage.wal.ThroughputFlushPacer;
+import dev.tiller.storage.wal.WalEnvironment;
+import dev.tiller.storage.wal.WriteAheadLog;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.function.Consumer;
+
+/** A broker's storage in a real data directory. */
+record DiskStorage(
+    DataDirectory directory,
+    BrokerSettings settings,
+    ThreadPools pools,
+    MeterRegistry meterRegistry,
+    Consumer<Throwable> fatalErrorHandler)
+    implements HostStorage {
+
+  @Override
+  public FileSystem openWalFileSystem() {
+    return directory.openWalFileSystem();
+  }
+
+  @Override
+  public WriteAheadLog openWal(FileSystem fileSystem, RecordHandler replayHandler) {
+    WalEnvironment environment =
+        new WalEnvironment(
+            fileSystem,
+            pools.createPool("wal-flush", 1),
+            pools.createPool("wal-segments", 1),
+            new ThroughputFlushPacer(),
+            meterRegistry,
+            fatalErrorHandler::accept);
+    return WriteAheadLog.open(settings.wal(), environment, replayHandler);
+  }
+
+  @Override
+  public CheckpointStore openCheckpointStore() {
+    return directory.openCheckpointStore(settings.store(), meterRegistry);
+  }
+
+  @Override
+  public void quarantine() {
+    directory.quarantine();
+  }
+}

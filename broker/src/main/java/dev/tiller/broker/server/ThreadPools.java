@@ -1,0 +1,60 @@
+package dev.tiller.broker.server;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A broker's executors for blocking work. Their callers bound the number of queued tasks. */
+final class ThreadPools {
+  private static final int SHUTDOWN_TIMEOUT_S = 60;
+
+  private final Consumer<Throwable> errorHandler;
+  private final List<ThreadPoolExecutor> pools = new ArrayList<>();
+
+  ThreadPools(Consumer<Throwable> errorHandler) {
+    this.errorHandler = errorHandler;
+  }
+
+  Executor createPool(String name, int threadCount) {
+    ThreadFactory namedThreads = new DefaultThreadFactory(name, true);
+    ThreadFactory threads =
+        task -> {
+          Thread thread = namedThreads.newThread(task);
+          thread.setUncaughtExceptionHandler((unused, error) -> errorHandler.accept(error));
+          return thread;
+        };
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            threads,
+            new ThreadPoolExecutor.DiscardPolicy());
+    pools.add(pool);
+    return pool;
+  }
+
+  /** Finishes the queued tasks without interrupting any, and drops later ones. */
+  void stopPools() {
+    pools.forEach(ThreadPoolExecutor::shutdown);
+    try {
+      for (ThreadPoolExecutor pool : pools) {
+        if (!pool.awaitTermination(SHUTDOWN_TIMEOUT_S, TimeUnit.SECONDS)) {
+          throw new IllegalStateException(
+              "a disk operation took over " + SHUTDOWN_TIMEOUT_S + " s");
+        }
+      }
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted while waiting for disk operations", exception);
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package dev.tiller.cli.broker;
+
+import dev.tiller.broker.BrokerSettings;
+import dev.tiller.broker.config.SettingOverrides;
+import dev.tiller.broker.server.BrokerServer;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code tiller broker run}. The text options are read by name, as file entries are. */
+@Command(
+    name = "run",
+    sortOptions = false,
+    description = {
+      "Run one broker.",
+      "Each option and setting can also be a `name = value` line in the --config file, or an environment"
+          + " variable such as TILLER_DATA_DIR. Flags override the environment, which overrides the file."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  tiller broker run --data-dir data",
+      "  tiller broker run --config /etc/tiller/broker.properties",
+    })
+final class RunCommand implements Callable<Integer> {
+  private static final int FATAL_ERROR_EXIT_CODE = 70;
+
+  @Spec CommandSpec spec;
+
+  @Option(names = "--config", paramLabel = "FILE", description = "A file of options and settings.")
+  @Nullable String configFile;
+
+  @Option(names = "--data-dir", paramLabel = "DIR", description = "The broker's data. Required.")
+  @Nullable String dataDirectory;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description =
+          "The address for clients and brokers (default: "
+              + RunConfiguration.DEFAULT_LISTEN_ADDRESS
+              + ").")
+  @Nullable String listenAddress;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "Where others reach this broker (default: the listen address).")
+  @Nullable String advertisedAddress;
+
+  @Option(
+      names = "--http-listen",
+      paramLabel = "HOST:PORT",
+      description = "The address of the HTTP API and console (default: the next port).")
+  @Nullable String httpListenAddress;
+
+  @Option(
+      names = "--seeds",
+      paramLabel = "HOST:PORT,...",
+      description = "Brokers through which to join the cluster.")
+  @Nullable String seedAddresses;
+
+  @Option(names = "--zone", paramLabel = "NAME", description = "The broker's failure domain.")
+  @Nullable String zone;
+
+  @Option(
+      names = "--security-dir",
+      paramLabel = "DIR",
+      description =
+          "Require TLS and authentication, with the broker files from `tiller security init`.")
+  @Nullable String securityDirectory;
+
+  @Option(
+      names = "--insecure",
+      arity = "0..1",
+      fallbackValue = "true",
+      paramLabel = "true|false",
+      description = "Allow addresses beyond loopback without --security-dir.")
+  @Nullable String insecure;
+
+  @Option(
+      names = "--set",
+      paramLabel = "NAME=VALUE",
+      description = "A setting from `tiller broker settings`.")
+  Map<String, String> settings = new LinkedHashMap<>();
+
+  @Override
+  public Integer call() {
+    RunConfiguration configuration = RunConfiguration.parse(collectValues());
+    Logger log = LoggerFactory.getLogger(RunCommand.class);
+    BrokerServer server =
+        new BrokerServer(
+            configuration.broker(),
+            new SimpleMeterRegistry(),
+            error -> Runtime.getRuntime().halt(FATAL_ERROR_EXIT_CODE));
+    Runnable shutDown =
+        () -> {
+          log.info("Handing over leadership and stopping");
+          server.handOverLeadership();
+          server.close();
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(shutDown, "shutdown"));
+    log.info("Listening on {}", configuration.broker().identity().listenAddress());
+    server.awaitRemoval();
+    return 0;
+  }
+
+  private Map<String, String> collectValues() {
+    Set<String> names =
+        new HashSet<>(SettingOverrides.listSettings(BrokerSettings.DEFAULT).keySet());
+    Map<String, String> flags = new HashMap<>(settings);
+    for (OptionSpec option : spec.options()) {
+      if (option.type() == String.class) {
+        String name = option.longestName().substring("--".length());
+        names.add(name);
+        String value = option.getValue();
+        if (value != null) {
+          flags.put(name, value);
+        }
+      }
+    }
+    return ConfigurationSources.mergeValues(names, flags, System.getenv());
+  }
+}

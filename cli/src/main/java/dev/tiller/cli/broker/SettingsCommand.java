@@ -1,0 +1,34 @@
+package dev.tiller.cli.broker;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tiller.broker.BrokerSettings;
+import dev.tiller.broker.config.SettingOverrides;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code tiller broker settings}. */
+@Command(name = "settings", description = "List the tuning settings with their defaults.")
+final class SettingsCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--json", description = "Print JSON.")
+  private boolean json;
+
+  @Override
+  public Integer call() throws IOException {
+    Map<String, Object> settings = SettingOverrides.listSettings(BrokerSettings.DEFAULT);
+    PrintWriter output = spec.commandLine().getOut();
+    if (json) {
+      output.println(new ObjectMapper().writeValueAsString(settings));
+    } else {
+      settings.forEach((name, value) -> output.println(name + " = " + value));
+    }
+    return 0;
+  }
+}

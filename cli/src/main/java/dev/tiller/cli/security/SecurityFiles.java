@@ -1,0 +1,116 @@
+package dev.tiller.cli.security;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import dev.tiller.broker.security.ClusterCredential;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.time.Duration;
+import java.util.List;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+
+/**
+ * A cluster's authority, root token and broker files in one directory. Only their owner can read
+ * the files with secrets.
+ */
+public record SecurityFiles(Path directory) {
+  /** Returns the certificate that clients trust. */
+  public Path getCaFile() {
+    return directory.resolve("ca.pem");
+  }
+
+  /** Returns the key that signs broker certificates. No broker needs it. */
+  public Path getCaKeyFile() {
+    return directory.resolve("ca.key");
+  }
+
+  public Path getRootTokenFile() {
+    return directory.resolve("root.token");
+  }
+
+  /** Returns the directory that each broker gets a copy of. */
+  public SecurityDirectory getBrokerDirectory() {
+    return new SecurityDirectory(directory.resolve("broker"));
+  }
+
+  /** Creates all files, refusing to replace those of an existing cluster. */
+  public void createFiles(List<String> hosts, Duration validity)
+      throws GeneralSecurityException, IOException {
+    SecurityDirectory broker = getBrokerDirectory();
+    for (Path path : List.of(getCaFile(), getCaKeyFile(), getRootTokenFile(), broker.path())) {
+      if (Files.exists(path)) {
+        throw new IllegalArgumentException(
+            path
+                + " exists; choose another directory, or use `tiller security renew` for a new broker certificate");
+      }
+    }
+    CertificateAuthority authority = CertificateAuthority.generateAuthority();
+    writeBrokerCertificate(authority, hosts, validity);
+    Files.writeString(getCaFile(), encodePem(authority.certificate()));
+    Files.copy(getCaFile(), broker.getCaFile());
+    writeSecret(getCaKeyFile(), encodePem(new JcaPKCS8Generator(authority.key(), null)));
+    ClusterCredential credential = ClusterCredential.generate();
+    writeSecret(broker.getCredentialFile(), credential.secret() + "\n");
+    writeSecret(getRootTokenFile(), credential.deriveRootToken() + "\n");
+  }
+
+  /** Replaces the broker certificate and its key, keeping the authority and the credential. */
+  public void renewCertificate(List<String> hosts, Duration validity)
+      throws GeneralSecurityException, IOException {
+    CertificateAuthority authority =
+        new CertificateAuthority(
+            readPem(getCaFile(), X509CertificateHolder.class),
+            new JcaPEMKeyConverter().getPrivateKey(readPem(getCaKeyFile(), PrivateKeyInfo.class)));
+    writeBrokerCertificate(authority, hosts, validity);
+  }
+
+  private void writeBrokerCertificate(
+      CertificateAuthority authority, List<String> hosts, Duration validity)
+      throws GeneralSecurityException, IOException {
+    KeyPair keys = CertificateAuthority.generateKeyPair();
+    X509CertificateHolder certificate =
+        authority.issueCertificate(keys.getPublic(), hosts, validity);
+    SecurityDirectory broker = getBrokerDirectory();
+    Files.createDirectories(broker.path());
+    writeSecret(broker.getKeyFile(), encodePem(new JcaPKCS8Generator(keys.getPrivate(), null)));
+    Files.writeString(broker.getCertificateFile(), encodePem(certificate));
+  }
+
+  /** A temporary file is created readable by its owner only, and keeps that mode when renamed. */
+  private void writeSecret(Path file, String content) throws IOException {
+    Files.move(
+        Files.writeString(Files.createTempFile(directory, "secret", null), content),
+        file,
+        ATOMIC_MOVE);
+  }
+
+  private static String encodePem(Object object) throws IOException {
+    StringWriter text = new StringWriter();
+    try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
+      writer.writeObject(object);
+    }
+    return text.toString();
+  }
+
+  private static <T> T readPem(Path file, Class<T> type) throws IOException {
+    if (Files.isReadable(file)) {
+      try (PEMParser parser = new PEMParser(Files.newBufferedReader(file))) {
+        Object object = parser.readObject();
+        if (type.isInstance(object)) {
+          return type.cast(object);
+        }
+      }
+    }
+    throw new IllegalArgumentException(
+        file + " is missing or was not written by `tiller security init`");
+  }
+}
