@@ -272,9 +272,10 @@ final class Election {
     timeoutTicks = electionTicks + random.nextInt(electionTicks / 2 + 1);
   }
 
+  /** Also asks unverified voters again, since their next grant may be a verified one. */
   private void requestMissingVotes() {
     for (int voterId : log.getMembership().getVotersList()) {
-      if (voterId != local.getId() && !grants.containsKey(voterId)) {
+      if (voterId != local.getId() && grants.get(voterId) != Verification.VERIFIED) {
         requestVote(voterId);
       }
     }

@@ -312,6 +312,11 @@ public final class RaftNode {
     return log.getCurrentTerm();
   }
 
+  /** Returns the index before the first entry that can be read. */
+  public long getBaseIndex() {
+    return log.getBaseIndex();
+  }
+
   public long getLastIndex() {
     return log.getLastIndex();
   }
