@@ -23,7 +23,7 @@ public record PlannerSettings(
     int maxPeerCount) {
   /** The production settings. */
   public static final PlannerSettings DEFAULT =
-      new PlannerSettings(3, 30_000, 2000, 1000, 4L << 30, 5000, 2, 12);
+      new PlannerSettings(3, 30_000, 2000, 500, 4L << 30, 5000, 2, 12);
 
   /** No shard is split once the cluster has this many. */
   public static final int MAX_SHARD_COUNT = 65_536;

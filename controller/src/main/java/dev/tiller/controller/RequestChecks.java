@@ -6,6 +6,7 @@ import dev.tiller.controller.wire.InternalRequest;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.shard.Principal;
+import dev.tiller.transport.Addresses;
 
 /** Checks that the controller and the agents share. Each throws {@link RefusalException}. */
 public final class RequestChecks {
@@ -81,14 +82,11 @@ public final class RequestChecks {
   public static void checkAddress(String address) {
     RefusalException.throwIfPresent(
         Validation.checkRange("broker address length", address.length(), 1, MAX_ADDRESS_LENGTH));
-    if (!address.matches("\\p{Graph}+:\\d{1,5}")) {
-      throw new RefusalException(
-          FailureCode.INVALID_REQUEST,
-          "broker address \"%s\" must have the form host:port"
-              .formatted(address.replaceAll("\\p{Cc}", "?")));
+    try {
+      Addresses.parse(address.replaceAll("\\p{Cc}", "?"));
+    } catch (IllegalArgumentException exception) {
+      throw new RefusalException(FailureCode.INVALID_REQUEST, "broker " + exception.getMessage());
     }
-    int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
-    RefusalException.throwIfPresent(Validation.checkRange("port of " + address, port, 1, 65_535));
   }
 
   /** Returns the refusal of a request whose body is absent or from a later release. */

@@ -11,10 +11,9 @@ import dev.tiller.controller.wire.InternalResponse;
 import dev.tiller.controller.wire.MetadataPage;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.ProtocolVersion;
-import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.ConnectionPool;
+import dev.tiller.protocol.routing.RetryingRequest;
 import dev.tiller.protocol.routing.RouterSettings;
-import dev.tiller.protocol.routing.ShardRouter;
 import dev.tiller.protocol.wire.AgentRequest;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.Failure;
@@ -22,9 +21,6 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
-import dev.tiller.protocol.wire.Routing;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** Makes an agent's requests to the controller and to other agents. Owned by the agent's loop. */
@@ -41,7 +37,7 @@ final class ControlClient {
   private final AgentConfiguration configuration;
   private final ClusterMetadata metadata;
   private final ConnectionPool pool;
-  private final ShardRouter router;
+  private final ControllerLocator locator;
   private boolean closed;
 
   ControlClient(
@@ -59,9 +55,7 @@ final class ControlClient {
             maxRetryDelayMs);
     pool =
         new ConnectionPool(environment.loop(), environment.network(), this::createHello, settings);
-    List<String> seedAddresses = new ArrayList<>(configuration.seedAddresses());
-    seedAddresses.add(configuration.address());
-    router = new ShardRouter(pool, seedAddresses);
+    locator = new ControllerLocator(metadata, pool);
   }
 
   /** Returns the controller's leader. Requests to it are retried until the broker timeout. */
@@ -69,10 +63,10 @@ final class ControlClient {
     return (request, onSuccess, onFailure) -> {
       ControllerRequest.Builder body =
           ControllerRequest.newBuilder().setInternal(request.build().toByteString());
-      router.callKey(
-          RouteKeys.CONTROLLER_KEY,
-          Request.newBuilder().setController(body),
+      RetryingRequest.start(
+          pool,
           configuration.settings().brokerTimeoutMs(),
+          handler -> locator.sendRequest(Request.newBuilder().setController(body), handler),
           (response, earlierOutcomeUnknown) -> deliverResponse(response, onSuccess, onFailure));
     };
   }
@@ -96,10 +90,6 @@ final class ControlClient {
       Consumer<MetadataUpdate> onSuccess,
       Consumer<Failure> onFailure) {
     fetchPages(source, new PageAssembler(baseVersion), onSuccess, onFailure);
-  }
-
-  void applyRouting(Routing routing) {
-    router.applyRouting(routing);
   }
 
   /** Closes the connections. No callback runs afterwards. */

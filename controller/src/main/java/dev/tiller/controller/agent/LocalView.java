@@ -57,7 +57,7 @@ final class LocalView {
     context.metadata().getShards().forEach(shard -> builder.addShards(shard.getRoute()));
     fresherRoutes = selectFresherRoutes();
     routing = builder.addAllShards(fresherRoutes).build();
-    context.client().applyRouting(routing);
+
     context.environment().listener().onRoutingChanged(routing);
   }
 

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -148,6 +149,14 @@ public final class ClusterMetadata implements Catalog {
   /** Returns the last shard that starts at or below {@code routeKey}. */
   public ShardRecord getShardAt(long routeKey) {
     return requireNonNull(shardsByStartKey.floorEntry(routeKey)).getValue();
+  }
+
+  /** Returns the brokers that have a replica of {@code shard} or are about to get one. */
+  public static Set<Integer> listMembers(ShardRecord shard) {
+    Set<Integer> memberIds = new TreeSet<>(shard.getRoute().getReplicaIdsList());
+    memberIds.addAll(shard.getLearnerIdsList());
+    memberIds.addAll(shard.getTargetVoterIdsList());
+    return memberIds;
   }
 
   /** Returns the number of voters that {@code shard} should have. */

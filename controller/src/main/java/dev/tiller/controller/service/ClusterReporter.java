@@ -48,7 +48,7 @@ final class ClusterReporter {
         .forEach(broker -> brokers.put(broker.getBrokerId(), describeBroker(broker)));
     for (ShardRecord shard : metadata.getShards()) {
       ShardReport shardReport = describeShard(shard);
-      for (int brokerId : ShardOperations.listMembers(shard)) {
+      for (int brokerId : ClusterMetadata.listMembers(shard)) {
         BrokerReport.Builder broker = brokers.get(brokerId);
         if (broker != null) {
           addReplica(broker, shardReport);
@@ -63,7 +63,7 @@ final class ClusterReporter {
     return report.build();
   }
 
-  ShardReport.Health assessHealth(ShardRecord shard) {
+  private ShardReport.Health assessHealth(ShardRecord shard) {
     ReplicaReport leaderReport = observer.findLeaderReport(shard);
     if (leaderReport == null) {
       return ShardReport.Health.WAITING;

@@ -60,12 +60,14 @@ final class HeartbeatResponder {
     boolean missedPublication = heartbeat.getMetadataVersion() < publishedVersion;
     int holdMs =
         missedPublication ? settings.getCoalescingDelayMs() : settings.heartbeatIntervalMs();
-    HeldHeartbeat superseded =
-        heldHeartbeats.put(
-            brokerId,
-            new HeldHeartbeat(call, loop.schedule(holdMs, () -> answerHeartbeat(brokerId))));
-    if (superseded != null) {
-      superseded.timer().cancel();
+    HeldHeartbeat superseded = heldHeartbeats.get(brokerId);
+    if (superseded == null) {
+      heldHeartbeats.put(
+          brokerId,
+          new HeldHeartbeat(call, loop.schedule(holdMs, () -> answerHeartbeat(brokerId))));
+    } else {
+      // The timer keeps running, so that frequent heartbeats cannot postpone the commands.
+      heldHeartbeats.put(brokerId, new HeldHeartbeat(call, superseded.timer()));
       sendReply(superseded.call(), HeartbeatReply.newBuilder());
     }
   }

@@ -43,6 +43,8 @@ final class RequestDispatcher {
     heartbeats = new HeartbeatResponder(store, observer, operations, loop, settings);
     administration = new ClusterAdministration(store, observer, operations, heartbeats);
     reporter = new ClusterReporter(metadata, observer);
+    new PlanningLoop(metadata, observer, operations, heartbeats, queues, loop, settings)
+        .scheduleRound();
   }
 
   void dispatchCall(Call call) {

@@ -17,8 +17,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -124,7 +122,7 @@ final class ShardOperations {
       if (shard == null) {
         continue;
       }
-      if (!listMembers(shard).contains(heartbeat.getBrokerId())
+      if (!ClusterMetadata.listMembers(shard).contains(heartbeat.getBrokerId())
           && report.getMembershipIndex() <= shard.getMembershipIndex()) {
         commands.add(
             ReplicaCommand.newBuilder()
@@ -142,14 +140,6 @@ final class ShardOperations {
       }
     }
     return commands;
-  }
-
-  /** Returns the brokers that have a replica of {@code shard} or are about to get one. */
-  static Set<Integer> listMembers(ShardRecord shard) {
-    Set<Integer> memberIds = new TreeSet<>(shard.getRoute().getReplicaIdsList());
-    memberIds.addAll(shard.getLearnerIdsList());
-    memberIds.addAll(shard.getTargetVoterIdsList());
-    return memberIds;
   }
 
   private boolean isMoveComplete(ShardRecord shard) {

@@ -1,0 +1,66 @@
+package dev.tiller.controller.agent;
+
+import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.wire.BrokerRecord;
+import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.routing.ConnectionPool;
+import dev.tiller.protocol.routing.ResponseHandler;
+import dev.tiller.protocol.wire.Request;
+import java.util.List;
+
+/**
+ * Sends requests to the controller's probable leader, which it finds from the metadata cache and
+ * the replicas' hints. A {@code ShardRouter} would instead fetch the whole routing table after each
+ * failure, from every broker at once. Owned by the agent's loop.
+ */
+final class ControllerLocator {
+  private final ClusterMetadata metadata;
+  private final ConnectionPool pool;
+  private int targetId;
+  private int rotationCount;
+
+  ControllerLocator(ClusterMetadata metadata, ConnectionPool pool) {
+    this.metadata = metadata;
+    this.pool = pool;
+  }
+
+  /** Makes one attempt of a request. The metadata must not be empty. */
+  void sendRequest(Request.Builder request, ResponseHandler handler) {
+    if (targetId == 0) {
+      targetId = getControllerShard().getRoute().getLeaderId();
+    }
+    int brokerId = targetId;
+    BrokerRecord broker = metadata.findBroker(brokerId);
+    // Any broker can stand in for a removed one: its refusal selects the next target.
+    String address =
+        (broker != null ? broker : metadata.getBrokers().iterator().next()).getAddress();
+    pool.send(
+        address,
+        request.setShardId(RouteKeys.CONTROLLER_SHARD_ID),
+        response -> {
+          if (targetId == brokerId && Failures.isRetriable(response.getFailure().getCode())) {
+            chooseNextTarget(response.getFailure().getLeaderId());
+          }
+          handler.onResponse(response);
+        });
+  }
+
+  private void chooseNextTarget(int hintedLeaderId) {
+    targetId = hintedLeaderId;
+    List<Integer> memberIds = List.copyOf(ClusterMetadata.listMembers(getControllerShard()));
+    for (int count = 0; count < memberIds.size() && !isReachable(targetId); count++) {
+      targetId = memberIds.get(Math.floorMod(rotationCount++, memberIds.size()));
+    }
+  }
+
+  private boolean isReachable(int brokerId) {
+    BrokerRecord broker = metadata.findBroker(brokerId);
+    return broker != null && !pool.isUnreachable(broker.getAddress());
+  }
+
+  private ShardRecord getControllerShard() {
+    return metadata.getShardAt(RouteKeys.CONTROLLER_KEY);
+  }
+}

@@ -1,0 +1,25 @@
+package dev.tiller.controller.planner;
+
+/** What the planner knows about a broker. */
+public record BrokerView(
+    int brokerId, String zone, State state, boolean draining, long freeDiskBytes) {
+  /** A broker's liveness, from best to worst. */
+  public enum State {
+    UP,
+    /** It is shutting down, or has not yet reported to a new controller leader. */
+    TRANSITIONING,
+    DOWN,
+    /** It has been down for the repair delay. */
+    FAILED
+  }
+
+  /** Returns whether the broker may be given a replica or a leadership. */
+  boolean isEligible() {
+    return state == State.UP && !draining;
+  }
+
+  /** Returns whether the broker's replicas must be replaced. */
+  boolean isLeaving() {
+    return state == State.FAILED || draining;
+  }
+}

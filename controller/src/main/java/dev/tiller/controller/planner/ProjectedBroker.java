@@ -1,0 +1,62 @@
+package dev.tiller.controller.planner;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A broker as it will be after every action in progress or planned so far. */
+final class ProjectedBroker {
+  final BrokerView view;
+  final List<ProjectedShard> shards = new ArrayList<>();
+
+  /** The sum of the weights of the shards that it leads. */
+  double leaderLoad;
+
+  /** The sum of the weights of all its shards. */
+  double replicaLoad;
+
+  /** The replicas that it is sending or receiving. */
+  int moveCount;
+
+  /** The size of the replicas that it is receiving. */
+  long incomingBytes;
+
+  ProjectedBroker(BrokerView view) {
+    this.view = view;
+  }
+
+  int getId() {
+    return view.brokerId();
+  }
+
+  List<ProjectedShard> listLedShards() {
+    return shards.stream().filter(shard -> shard.leader == this).toList();
+  }
+
+  /** Returns this broker and those with which it shares a queue shard. */
+  Set<ProjectedBroker> listPeersAndSelf() {
+    Set<ProjectedBroker> peers = new LinkedHashSet<>();
+    peers.add(this);
+    for (ProjectedShard shard : shards) {
+      if (!shard.isController()) {
+        peers.addAll(shard.voters);
+      }
+    }
+    return peers;
+  }
+
+  /** Returns how many of {@code brokers} are in this broker's zone. */
+  int countInSameZone(List<ProjectedBroker> brokers) {
+    int count = 0;
+    for (ProjectedBroker broker : brokers) {
+      count += broker.view.zone().equals(view.zone()) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Returns whether a peer's outage, which is probably brief, may explain this broker's load. */
+  boolean hasDegradedShard() {
+    return !shards.stream().allMatch(ProjectedShard::isFullyReplicated);
+  }
+}

@@ -1,0 +1,32 @@
+package dev.tiller.controller.planner;
+
+import dev.tiller.controller.wire.ShardRecord;
+import java.util.List;
+
+/**
+ * What the planner knows about a shard.
+ *
+ * @param record its range, members, last leader and move in progress. During a leadership transfer,
+ *     {@code target_leader_id} is the transfer's target.
+ * @param replicaCount the number of voters that it should have
+ * @param laggingIds members that are silent, unverified or far behind
+ * @param splittable no recent split failed
+ */
+public record ShardView(
+    ShardRecord record,
+    int replicaCount,
+    State state,
+    List<Integer> laggingIds,
+    boolean splittable,
+    double operationsPerS,
+    long storedBytes) {
+  /** Decides which actions a shard can take. */
+  public enum State {
+    /** It has no leader, or a split or leadership transfer is in progress. It takes no action. */
+    BLOCKED,
+    /** It is moving or changed recently, so its load is not yet reliable. It can be repaired. */
+    CHANGING,
+    /** It can take any action. */
+    STABLE
+  }
+}

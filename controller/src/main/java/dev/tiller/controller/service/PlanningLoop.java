@@ -1,0 +1,123 @@
+package dev.tiller.controller.service;
+
+import dev.tiller.controller.ControlSettings;
+import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.planner.Action;
+import dev.tiller.controller.planner.BrokerView;
+import dev.tiller.controller.planner.ClusterView;
+import dev.tiller.controller.planner.ExpectedRate;
+import dev.tiller.controller.planner.Plan;
+import dev.tiller.controller.planner.Planner;
+import dev.tiller.controller.planner.ShardView;
+import dev.tiller.controller.wire.BrokerRecord;
+import dev.tiller.controller.wire.Heartbeat;
+import dev.tiller.controller.wire.QueueRecord;
+import dev.tiller.controller.wire.ReplicaCommand;
+import dev.tiller.controller.wire.ReplicaReport;
+import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.transport.EventLoop;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Runs the planner once per heartbeat interval and starts its actions. Owned by the shard's loop.
+ */
+final class PlanningLoop {
+  /** How long idle shards are placed by a queue's expected rate. Afterwards only load counts. */
+  private static final long EXPECTED_RATE_VALIDITY_MS = 60 * 60 * 1000;
+
+  private final ClusterMetadata metadata;
+  private final ClusterObserver observer;
+  private final ShardOperations operations;
+  private final HeartbeatResponder heartbeats;
+  private final QueueCatalog queues;
+  private final EventLoop loop;
+  private final ControlSettings settings;
+  private Plan plan = Plan.EMPTY;
+
+  PlanningLoop(
+      ClusterMetadata metadata,
+      ClusterObserver observer,
+      ShardOperations operations,
+      HeartbeatResponder heartbeats,
+      QueueCatalog queues,
+      EventLoop loop,
+      ControlSettings settings) {
+    this.metadata = metadata;
+    this.observer = observer;
+    this.operations = operations;
+    this.heartbeats = heartbeats;
+    this.queues = queues;
+    this.loop = loop;
+    this.settings = settings;
+  }
+
+  void scheduleRound() {
+    loop.schedule(settings.heartbeatIntervalMs(), this::runRound);
+  }
+
+  private void runRound() {
+    List.copyOf(metadata.getShards()).forEach(operations::retireOperations);
+    ClusterView view =
+        new ClusterView(
+            loop.getMonotonicMs(),
+            metadata.getBrokers().stream().map(this::createBrokerView).toList(),
+            metadata.getShards().stream().map(this::createShardView).toList(),
+            queues.getWideQueues().stream().map(this::createExpectedRate).toList(),
+            metadata.getCluster().getBalancingEnabled());
+    plan = Planner.createPlan(view, plan, settings.planner());
+    Set<Integer> commandedBrokerIds = new TreeSet<>();
+    for (Action action : plan.actions()) {
+      commandedBrokerIds.add(operations.startAction(action));
+    }
+    commandedBrokerIds.forEach(heartbeats::answerHeartbeat);
+    scheduleRound();
+  }
+
+  private BrokerView createBrokerView(BrokerRecord broker) {
+    int brokerId = broker.getBrokerId();
+    Heartbeat heartbeat = observer.getHeartbeat(brokerId);
+    BrokerView.State state = BrokerView.State.TRANSITIONING;
+    if (observer.isDown(brokerId)) {
+      boolean failed = observer.getSilenceMs(brokerId) >= settings.planner().repairDelayMs();
+      state = failed ? BrokerView.State.FAILED : BrokerView.State.DOWN;
+    } else if (observer.isUp(brokerId) && !heartbeat.getStopping()) {
+      state = BrokerView.State.UP;
+    }
+    return new BrokerView(
+        brokerId, broker.getZone(), state, broker.getDraining(), heartbeat.getFreeDiskBytes());
+  }
+
+  private ShardView createShardView(ShardRecord shard) {
+    int shardId = shard.getRoute().getShardId();
+    ReplicaReport leaderReport = observer.findLeaderReport(shard);
+    ReplicaCommand pending = operations.getPendingCommand(shardId);
+    ShardView.State state = ShardView.State.STABLE;
+    if (leaderReport == null || pending.hasSplit() || pending.hasTransferLeadershipTo()) {
+      state = ShardView.State.BLOCKED;
+    } else if (operations.isBusy(shard)
+        || observer.getUnchangedMs(shardId) < settings.planner().loadWindowMs()) {
+      state = ShardView.State.CHANGING;
+    }
+    ReplicaReport report = leaderReport == null ? ReplicaReport.getDefaultInstance() : leaderReport;
+    ShardRecord record =
+        pending.hasTransferLeadershipTo()
+            ? shard.toBuilder().setTargetLeaderId(pending.getTransferLeadershipTo()).build()
+            : shard;
+    return new ShardView(
+        record,
+        metadata.getReplicaCount(shard),
+        state,
+        report.getLaggingFollowerIdsList(),
+        !operations.isInSplitBackoff(shardId),
+        observer.getOperationsPerS(shardId),
+        report.getStoredBytes());
+  }
+
+  private ExpectedRate createExpectedRate(QueueRecord queue) {
+    boolean recent =
+        loop.getWallClockMs() - queue.getExpectedRateSetAtMs() < EXPECTED_RATE_VALIDITY_MS;
+    return new ExpectedRate(queue.getQueue().getQueueId(), queue.getExpectedSendsPerS(), recent);
+  }
+}

@@ -1,0 +1,235 @@
+package dev.tiller.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.controller.agent.AgentConfiguration;
+import dev.tiller.controller.agent.AgentEnvironment;
+import dev.tiller.controller.agent.ControlAgent;
+import dev.tiller.protocol.routing.RouterSettings;
+import dev.tiller.protocol.wire.AgentRequest;
+import dev.tiller.protocol.wire.ClusterReport;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.InitCluster;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.ShardReport;
+import dev.tiller.testsupport.TestPrincipal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BootstrapTest {
+  private final FakeCluster cluster = new FakeCluster(ControlSettings.DEFAULT, 1);
+
+  @ParameterizedTest
+  @CsvSource({"1, 0, 1", "2, 0, 1", "3, 0, 3", "4, 1, 1", "7, 5, 5"})
+  void initCreatesEveryShardWithItsFullMembership(
+      int brokerCount, int requestedCount, int expectedCount) {
+    cluster.addBrokers(brokerCount);
+    String clusterId = getClusterId(cluster.initialize(cluster.brokers, requestedCount));
+    cluster.loop.advanceMs(1000);
+
+    ClusterReport status = cluster.getStatus();
+    assertThat(status.getClusterId()).isEqualTo(clusterId);
+    assertThat(status.getShardsList())
+        .hasSize(1 + 3 * brokerCount)
+        .allMatch(shard -> shard.getHealth() == ShardReport.Health.HEALTHY)
+        .allMatch(shard -> shard.getRoute().getReplicaIdsCount() == expectedCount);
+    assertThat(cluster.brokers).allMatch(broker -> broker.listLedShards().size() == 3);
+    assertThat(cluster.brokers).allMatch(this::isReady);
+  }
+
+  @Test
+  void brokersNeverBootstrapByThemselves() {
+    cluster.addBrokers(3);
+    cluster.loop.advanceMs(60_000);
+
+    assertThat(cluster.shards).isEmpty();
+    assertThat(cluster.brokers).noneMatch(this::isReady);
+    assertThat(cluster.lookUpQueue(cluster.brokers.get(0), "orders").getFailure().getDetail())
+        .contains("tiller cluster init");
+  }
+
+  @Test
+  void refusesInvalidInitRequests() {
+    cluster.addBrokers(3);
+    FakeBroker first = cluster.brokers.get(0);
+
+    assertThat(cluster.initialize(cluster.brokers, 2).getFailure().getDetail())
+        .contains("1, 3 or 5");
+    assertThat(cluster.initialize(cluster.brokers, 5).getFailure().getDetail())
+        .contains("broker count is 3");
+    assertThat(cluster.initialize(List.of(first, first), 1).getFailure().getDetail())
+        .contains("twice");
+    AgentRequest.Builder withoutPort =
+        AgentRequest.newBuilder()
+            .setInitCluster(InitCluster.newBuilder().addBrokerAddresses("broker1"));
+    assertThat(cluster.callAgent(first, withoutPort).getFailure().getDetail())
+        .contains("host:port");
+    assertThat(cluster.shards).isEmpty();
+  }
+
+  @Test
+  void initChangesNothingWhileABrokerIsUnreachable() {
+    cluster.addBrokers(3);
+    cluster.brokers.get(2).killProcess();
+
+    Failure failure = cluster.initialize(cluster.brokers, 3).getFailure();
+
+    assertThat(failure.getCode()).isEqualTo(FailureCode.UNAVAILABLE);
+    assertThat(failure.getDetail()).contains("broker3:7400");
+    assertThat(cluster.brokers).allMatch(broker -> broker.agent.getClusterId().isEmpty());
+  }
+
+  @Test
+  void refusesADifferentInitOfAMember() {
+    cluster.addBrokers(3);
+    cluster.initialize(cluster.brokers, 3);
+
+    assertThat(cluster.initialize(cluster.brokers, 1).getFailure().getCode())
+        .isEqualTo(FailureCode.CONFLICT);
+  }
+
+  @Test
+  void retryCompletesAnInterruptedInit() {
+    cluster.addBrokers(3);
+    interceptOrders(1);
+    String clusterId = cluster.brokers.get(0).agent.getClusterId();
+    cluster.brokers.forEach(FakeBroker::killProcess);
+    cluster.brokers.forEach(FakeBroker::startProcess);
+    cluster.loop.advanceMs(10_000);
+
+    assertThat(getClusterId(cluster.initialize(cluster.brokers, 3))).isEqualTo(clusterId);
+    assertThat(cluster.shards.values()).hasSize(10).allMatch(shard -> shard.leaderId != 0);
+  }
+
+  @Test
+  void concurrentInitsFormOneCluster() {
+    cluster.addBrokers(3);
+    Request.Builder request =
+        Request.newBuilder().setAgent(FakeCluster.createInitRequest(cluster.brokers, 3));
+    cluster.brokers.forEach(broker -> cluster.startCall(broker, request, TestPrincipal.ADMIN));
+    cluster.loop.advanceMs(1000);
+
+    String clusterId = getClusterId(cluster.initialize(cluster.brokers, 3));
+    assertThat(cluster.brokers).allMatch(broker -> broker.agent.getClusterId().equals(clusterId));
+  }
+
+  @Test
+  void delayedOrderDoesNotBootstrapAnEmptiedBroker() {
+    cluster.addBrokers(3);
+    Request delayedOrder = interceptOrders(0).get(0);
+    cluster.initialize(cluster.brokers, 3);
+    FakeBroker emptied = restartEmpty(1);
+
+    Response response =
+        cluster.awaitResponse(
+            cluster.startCall(emptied, delayedOrder.toBuilder(), TestPrincipal.BROKER));
+
+    assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.CONFLICT);
+    assertThat(emptied.createdReplicaCount).isZero();
+  }
+
+  @Test
+  void repeatedInitDoesNotBootstrapAnEmptiedBroker() {
+    cluster.addBrokers(3);
+    String clusterId = getClusterId(cluster.initialize(cluster.brokers, 3));
+    cluster.loop.advanceMs(2000);
+    FakeBroker emptied = restartEmpty(1);
+
+    assertThat(getClusterId(cluster.initialize(cluster.brokers, 3))).isEqualTo(clusterId);
+    assertThat(emptied.createdReplicaCount).isZero();
+  }
+
+  @Test
+  void emptiedBrokerRegainsItsIdAndTheCatalogWithoutTheController() {
+    cluster.addBrokers(3);
+    cluster.initialize(cluster.brokers, 3);
+    int queueId = cluster.createQueue("orders");
+    cluster.loop.advanceMs(2000);
+    cluster.getBroker(1).killProcess();
+    FakeBroker emptied = restartEmpty(2);
+    cluster.loop.advanceMs(5000);
+
+    assertThat(cluster.shards.get(0).leaderId).isZero();
+    assertThat(emptied.agent.getBrokerId()).isEqualTo(2);
+    assertThat(emptied.createdReplicaCount).isZero();
+    assertThat(isReady(emptied)).isFalse();
+    assertThat(cluster.lookUpQueue(emptied, "orders").getQueue().getQueueId()).isEqualTo(queueId);
+  }
+
+  @Test
+  void laterBrokerJoinsThroughASeed() {
+    cluster.addBrokers(4);
+    cluster.initialize(cluster.brokers.subList(0, 3), 3);
+    cluster.loop.advanceMs(2000);
+
+    assertThat(cluster.brokers.get(3).agent.getBrokerId()).isEqualTo(4);
+    assertThat(cluster.brokers)
+        .allMatch(broker -> "broker4:7400".equals(broker.agent.findBrokerAddress(4)));
+  }
+
+  @Test
+  void refusesTheDataOfAnotherAddress() {
+    cluster.addBrokers(1);
+    cluster.initialize(cluster.brokers, 1);
+    FakeBroker broker = cluster.getBroker(1);
+    AgentConfiguration configuration =
+        new AgentConfiguration(
+            "other:7400", "", List.of(), "", ControlSettings.DEFAULT, RouterSettings.DEFAULT);
+
+    assertThatThrownBy(
+            () ->
+                new ControlAgent(
+                    configuration,
+                    new AgentEnvironment(
+                        cluster.loop, cluster.network, cluster.random, broker, broker, broker)))
+        .hasMessageContaining("belongs to broker 1 at broker1:7400");
+  }
+
+  /** Starts an init, delivers its first orders, and returns the others. */
+  private List<Request> interceptOrders(int deliveredCount) {
+    List<Request> orders = new ArrayList<>();
+    cluster.interceptor =
+        call -> {
+          ByteString internal = call.getRequest().getAgent().getInternal();
+          return RequestChecks.parseInternalRequest(TestPrincipal.BROKER, internal)
+                  .hasBootstrapOrder()
+              && orders.add(call.getRequest())
+              && orders.size() > deliveredCount;
+        };
+    cluster.startCall(
+        cluster.brokers.get(0),
+        Request.newBuilder().setAgent(FakeCluster.createInitRequest(cluster.brokers, 3)),
+        TestPrincipal.ADMIN);
+    cluster.loop.runUntilIdle();
+    cluster.interceptor = call -> false;
+    return orders.subList(deliveredCount, orders.size());
+  }
+
+  private FakeBroker restartEmpty(int brokerId) {
+    FakeBroker broker = cluster.getBroker(brokerId);
+    broker.killProcess();
+    broker.wipeDisk();
+    broker.startProcess();
+    return broker;
+  }
+
+  private boolean isReady(FakeBroker broker) {
+    AtomicBoolean ready = new AtomicBoolean();
+    broker.agent.checkReadiness(ready::set);
+    cluster.loop.runUntilIdle();
+    return ready.get();
+  }
+
+  private static String getClusterId(Response response) {
+    assertThat(response.getFailure().getDetail()).isEmpty();
+    return response.getAgent().getClusterInitialized().getClusterId();
+  }
+}

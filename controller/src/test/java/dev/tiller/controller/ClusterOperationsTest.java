@@ -1,0 +1,267 @@
+package dev.tiller.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.protocol.wire.AgentRequest;
+import dev.tiller.protocol.wire.ConfigureCluster;
+import dev.tiller.protocol.wire.ControllerRequest;
+import dev.tiller.protocol.wire.DescribeBroker;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.GetRouting;
+import dev.tiller.protocol.wire.MoveReplica;
+import dev.tiller.protocol.wire.RemoveBroker;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Routing;
+import dev.tiller.protocol.wire.ShardReport;
+import dev.tiller.protocol.wire.ShardRoute;
+import dev.tiller.protocol.wire.SplitShard;
+import dev.tiller.protocol.wire.TransferLeader;
+import dev.tiller.protocol.wire.VouchForDisk;
+import dev.tiller.shard.replica.SplitPoint;
+import dev.tiller.testsupport.TestPrincipal;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterOperationsTest {
+  private final FakeCluster cluster = FakeCluster.startCluster(6, 3);
+
+  @Test
+  void replacesTheReplicasOfABrokerOnlyAfterTheRepairDelay() {
+    FakeBroker broker = cluster.getBroker(1);
+    broker.killProcess();
+    cluster.loop.advanceMs(20_000);
+    assertThat(broker.replicas.values()).allMatch(shard -> shard.voterIds.contains(1));
+    assertThat(getShard(1).getHealth()).isEqualTo(ShardReport.Health.UNDER_REPLICATED);
+    assertThat(getShard(1).getReason()).startsWith("broker 1 is down");
+
+    cluster.loop.advanceMs(40_000);
+    assertHealthyInZones(3);
+    assertThat(cluster.shards.values()).noneMatch(shard -> shard.voterIds.contains(1));
+  }
+
+  @Test
+  void limitsConcurrentMovesToOneBroker() {
+    cluster.executeRequest(FakeCluster.createDrainRequest(1));
+    long peakMoveCount = 0;
+    for (int step = 0; step < 200; step++) {
+      cluster.loop.advanceMs(100);
+      peakMoveCount =
+          Math.max(
+              peakMoveCount,
+              cluster.shards.values().stream()
+                  .filter(shard -> shard.getLearnerIds().contains(4))
+                  .count());
+    }
+
+    assertThat(peakMoveCount).isEqualTo(PlannerSettings.DEFAULT.maxMovesPerBroker());
+  }
+
+  @Test
+  void replicatesWithinTwoZonesAndSpreadsAgainWhenTheThirdReturns() {
+    List<FakeBroker> zone = List.of(cluster.getBroker(1), cluster.getBroker(4));
+    zone.forEach(FakeBroker::killProcess);
+    cluster.loop.advanceMs(60_000);
+    assertHealthyInZones(2);
+
+    zone.forEach(FakeBroker::startProcess);
+    cluster.loop.advanceMs(60_000);
+    assertHealthyInZones(3);
+    assertThat(cluster.shards.values()).allMatch(shard -> shard.holderIds.size() == 3);
+  }
+
+  @Test
+  void removesABrokerOnlyOnceItIsDrainedAndNeverReusesItsId() {
+    ControllerRequest.Builder removal =
+        ControllerRequest.newBuilder().setRemoveBroker(RemoveBroker.newBuilder().setBrokerId(1));
+    assertThat(cluster.callController(removal).getFailure().getDetail()).contains("drain it first");
+    cluster.executeRequest(FakeCluster.createDrainRequest(1));
+    cluster.loop.advanceMs(30_000);
+    cluster.executeRequest(removal);
+    cluster.executeRequest(removal);
+    cluster.loop.advanceMs(1000);
+    FakeBroker broker = cluster.getBroker(1);
+    assertThat(broker.removed).isTrue();
+
+    broker.killProcess();
+    broker.wipeDisk();
+    broker.startProcess();
+    cluster.loop.advanceMs(2000);
+    assertThat(broker.agent.getBrokerId()).isEqualTo(7);
+  }
+
+  @Test
+  void refusesADrainThatLeavesTooFewBrokers() {
+    IntStream.rangeClosed(1, 3)
+        .forEach(brokerId -> cluster.executeRequest(FakeCluster.createDrainRequest(brokerId)));
+
+    assertThat(cluster.callController(FakeCluster.createDrainRequest(4)).getFailure().getDetail())
+        .contains("2 brokers for 3 replicas");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void changesTheControllersReplicaCount(int replicaCount) {
+    cluster.executeRequest(
+        ControllerRequest.newBuilder()
+            .setConfigureCluster(
+                ConfigureCluster.newBuilder().setControllerReplicaCount(replicaCount)));
+    cluster.loop.advanceMs(10_000);
+
+    assertThat(getShard(0).getRoute().getReplicaIdsCount()).isEqualTo(replicaCount);
+    assertThat(getShard(0).getHealth()).isEqualTo(ShardReport.Health.HEALTHY);
+  }
+
+  @Test
+  void requestedMoveSurvivesAControllerFailover() {
+    disableBalancing();
+    cluster.getBroker(4).killProcess();
+    cluster.getBroker(6).killProcess();
+    cluster.executeRequest(createMoveRequest(10, 5, 2));
+    cluster.setLeader(cluster.shards.get(0), 2);
+    cluster.getBroker(4).startProcess();
+    cluster.getBroker(6).startProcess();
+    cluster.loop.advanceMs(5000);
+
+    assertThat(cluster.shards.get(10).holderIds).containsExactly(2, 4, 6);
+  }
+
+  @Test
+  void abandonsAMoveWhoseTargetGoesDown() {
+    cluster.executeRequest(createMoveRequest(1, 2, 5));
+    cluster.getBroker(5).killProcess();
+    cluster.loop.advanceMs(10_000);
+
+    assertThat(getShard(1).getHealth()).isEqualTo(ShardReport.Health.HEALTHY);
+    assertThat(cluster.shards.get(1).getLearnerIds()).isEmpty();
+  }
+
+  @Test
+  void requestedSplitAndTransferReachEveryBrokersRouting() {
+    disableBalancing();
+    ControllerRequest.Builder split =
+        ControllerRequest.newBuilder()
+            .setSplitShard(SplitShard.newBuilder().setShardId(1).setSplitKey(1000));
+    cluster.executeRequest(split);
+    cluster.executeRequest(split);
+    cluster.executeRequest(
+        ControllerRequest.newBuilder()
+            .setTransferLeader(TransferLeader.newBuilder().setShardId(19).setTargetBrokerId(3)));
+    cluster.loop.advanceMs(2000);
+
+    assertThat(cluster.shards).hasSize(20);
+    List<ShardRoute> routes = cluster.getBroker(6).agent.getRouting().getShardsList();
+    assertThat(routes.get(1).getEndKey()).isEqualTo(1000);
+    assertThat(routes.get(2).getStartKey()).isEqualTo(1000);
+    assertThat(routes.get(2).getLeaderId()).isEqualTo(3);
+  }
+
+  @Test
+  void routingShowsALocalSplitWithoutTheController() {
+    cluster.getBroker(1).killProcess();
+    cluster.getBroker(2).killProcess();
+    cluster.splitShard(cluster.shards.get(10), 99, new SplitPoint.BySize());
+
+    Request.Builder request = Request.newBuilder().setGetRouting(GetRouting.getDefaultInstance());
+    Routing routing =
+        cluster
+            .awaitResponse(cluster.startCall(cluster.getBroker(5), request, TestPrincipal.ADMIN))
+            .getRouting();
+    assertThat(routing.getShardsList()).anyMatch(route -> route.getShardId() == 99);
+  }
+
+  @Test
+  void statusNamesTheBrokersThatAShardWaitsFor() {
+    cluster.getBroker(4).killProcess();
+    cluster.getBroker(5).killProcess();
+    cluster.getBroker(6).unverifiedShardIds.add(10);
+    cluster.loop.advanceMs(5000);
+
+    assertThat(getShard(10).getHealth()).isEqualTo(ShardReport.Health.WAITING);
+    assertThat(getShard(10).getReason())
+        .contains(
+            "broker 4 is down",
+            "broker 5 is down",
+            "broker 6 restarted and its disk is unverified");
+  }
+
+  @Test
+  void vouchingAppliesToOneIncarnationOnly() {
+    FakeBroker broker = cluster.getBroker(6);
+    AgentRequest.Builder staleRequest = createVouchRequest(broker);
+    broker.killProcess();
+    broker.startProcess();
+    broker.unverifiedShardIds.add(10);
+
+    assertThat(cluster.callAgent(broker, staleRequest).getFailure().getCode())
+        .isEqualTo(FailureCode.CONFLICT);
+    assertThat(
+            cluster
+                .callAgent(broker, createVouchRequest(broker))
+                .getAgent()
+                .getVouchResult()
+                .getShardIdsList())
+        .containsExactly(10);
+    assertThat(broker.unverifiedShardIds).isEmpty();
+  }
+
+  @Test
+  void stoppingBrokerHandsOverLeadershipAndGetsNoneBack() {
+    CompletableFuture<Void> handover = cluster.getBroker(1).agent.handOverLeadership();
+    cluster.loop.advanceMs(100);
+    assertThat(handover).isDone();
+    assertThat(cluster.shards.values()).noneMatch(shard -> shard.leaderId == 1);
+
+    cluster.loop.advanceMs(20_000);
+    assertThat(cluster.shards.values()).noneMatch(shard -> shard.leaderId == 1);
+  }
+
+  private AgentRequest.Builder createVouchRequest(FakeBroker broker) {
+    Response description =
+        cluster.callAgent(
+            broker,
+            AgentRequest.newBuilder().setDescribeBroker(DescribeBroker.getDefaultInstance()));
+    return AgentRequest.newBuilder()
+        .setVouchForDisk(
+            VouchForDisk.newBuilder()
+                .setIncarnation(description.getAgent().getBrokerDescription().getIncarnation()));
+  }
+
+  private static ControllerRequest.Builder createMoveRequest(
+      int shardId, int sourceId, int targetId) {
+    return ControllerRequest.newBuilder()
+        .setMoveReplica(
+            MoveReplica.newBuilder()
+                .setShardId(shardId)
+                .setSourceBrokerId(sourceId)
+                .setTargetBrokerId(targetId));
+  }
+
+  private void disableBalancing() {
+    cluster.executeRequest(
+        ControllerRequest.newBuilder()
+            .setConfigureCluster(ConfigureCluster.newBuilder().setBalancingEnabled(false)));
+  }
+
+  private ShardReport getShard(int shardId) {
+    return cluster.getStatus().getShardsList().stream()
+        .filter(shard -> shard.getRoute().getShardId() == shardId)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void assertHealthyInZones(int zoneCount) {
+    for (ShardReport shard : cluster.getStatus().getShardsList()) {
+      assertThat(shard.getHealth()).as("%s", shard).isEqualTo(ShardReport.Health.HEALTHY);
+      assertThat(
+              shard.getRoute().getReplicaIdsList().stream()
+                  .map(id -> cluster.getBroker(id).zone)
+                  .distinct())
+          .hasSize(zoneCount);
+    }
+  }
+}

@@ -1,0 +1,267 @@
+package dev.tiller.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.controller.agent.AgentConfiguration;
+import dev.tiller.controller.agent.AgentEnvironment;
+import dev.tiller.controller.agent.AgentListener;
+import dev.tiller.controller.agent.ControlAgent;
+import dev.tiller.protocol.routing.RouterSettings;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Routing;
+import dev.tiller.shard.Call;
+import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.Row;
+import dev.tiller.shard.replica.LocalRecords;
+import dev.tiller.shard.replica.ReplicaManager;
+import dev.tiller.shard.replica.ReplicaStatus;
+import dev.tiller.shard.replica.SplitPoint;
+import dev.tiller.transport.Network;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A real control agent whose replicas and disk are fakes. */
+final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
+  private static final int MOVE_DURATION_MS = 1500;
+
+  final String address;
+  final String zone;
+  final NavigableMap<Integer, FakeShard> replicas = new TreeMap<>();
+  final Set<Integer> unverifiedShardIds = new TreeSet<>();
+  ControlAgent agent;
+  int brokerId;
+  int createdReplicaCount;
+  boolean running;
+  boolean removed;
+  private final FakeCluster cluster;
+  private final Map<String, ByteString> records = new HashMap<>();
+  private Network.Listener listener;
+
+  FakeBroker(FakeCluster cluster, String address, String zone) {
+    this.cluster = cluster;
+    this.address = address;
+    this.zone = zone;
+  }
+
+  void startProcess() {
+    agent =
+        new ControlAgent(
+            new AgentConfiguration(
+                address,
+                zone,
+                FakeCluster.SEED_ADDRESSES,
+                "",
+                cluster.settings,
+                RouterSettings.DEFAULT),
+            new AgentEnvironment(cluster.loop, cluster.network, cluster.random, this, this, this));
+    listener =
+        cluster.network.listen(
+            address,
+            List.of(cluster.loop),
+            connection -> new MeteredConnection(cluster, connection, this::onCall));
+    agent.start();
+  }
+
+  void killProcess() {
+    running = false;
+    agent.close();
+    listener.close();
+    cluster.network.resetConnections(address);
+    replicas.values().forEach(cluster::electLeader);
+  }
+
+  void wipeDisk() {
+    records.clear();
+    replicas.values().forEach(shard -> shard.holderIds.remove(brokerId));
+    replicas.clear();
+    createdReplicaCount = 0;
+  }
+
+  void onCall(Call call) {
+    switch (call.getRequest().getBodyCase()) {
+      case PING -> call.respond(Response.newBuilder());
+      case CONTROLLER -> cluster.onControllerCall(this, call);
+      default -> agent.onCall(call);
+    }
+  }
+
+  void addReplica(FakeShard shard) {
+    replicas.put(shard.shardId, shard);
+    shard.holderIds.add(brokerId);
+  }
+
+  List<FakeShard> listLedShards() {
+    return replicas.values().stream()
+        .filter(shard -> shard.leaderId == brokerId && shard.shardId != 0)
+        .toList();
+  }
+
+  double getLeaderLoad() {
+    return listLedShards().stream().mapToDouble(shard -> shard.operationsPerS).sum();
+  }
+
+  double getReplicaLoad() {
+    return replicas.values().stream().mapToDouble(shard -> shard.operationsPerS).sum();
+  }
+
+  long countPeers() {
+    return replicas.tailMap(1).values().stream()
+        .flatMap(shard -> shard.voterIds.stream())
+        .filter(id -> id != brokerId)
+        .distinct()
+        .count();
+  }
+
+  @Override
+  public void start(int assignedId) {
+    running = true;
+    replicas.values().forEach(cluster::electLeader);
+  }
+
+  @Override
+  public CompletableFuture<Void> createReplica(
+      int shardId, KeyRange range, List<Integer> voterIds, List<Row> initialRows) {
+    FakeShard shard =
+        cluster.shards.computeIfAbsent(shardId, id -> new FakeShard(id, range, voterIds));
+    if (!replicas.containsKey(shardId)) {
+      createdReplicaCount++;
+      addReplica(shard);
+      initialRows.forEach(
+          row ->
+              assertThat(shard.rows.computeIfAbsent(row.key(), key -> row.value()))
+                  .isEqualTo(row.value()));
+      if (shard.holderIds.containsAll(voterIds)) {
+        cluster.setLeader(shard, voterIds.get(0));
+      }
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public CompletableFuture<List<ReplicaStatus>> listReplicas() {
+    return CompletableFuture.completedFuture(
+        replicas.values().stream().map(this::describeReplica).toList());
+  }
+
+  private ReplicaStatus describeReplica(FakeShard shard) {
+    boolean leading = shard.leaderId == brokerId;
+    return new ReplicaStatus(
+        shard.shardId,
+        shard.range,
+        leading ? ReplicaStatus.Role.LEADER : ReplicaStatus.Role.FOLLOWER,
+        shard.term,
+        shard.leaderId,
+        new ReplicaStatus.Members(
+            shard.voterIds, shard.getLearnerIds(), shard.membershipIndex, true),
+        !unverifiedShardIds.contains(shard.shardId),
+        0,
+        leading
+            ? shard.voterIds.stream().filter(id -> !cluster.isUsable(shard, id)).toList()
+            : List.of(),
+        List.of(),
+        leading ? shard.countOperations(cluster.loop.getMonotonicMs(), cluster.random) : 0,
+        shard.storedBytes);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> changeMembership(int shardId, List<Integer> targetVoterIds) {
+    return runAsLeader(
+        shardId,
+        shard -> {
+          if (!shard.targetVoterIds.equals(targetVoterIds)
+              && !(shard.targetVoterIds.isEmpty() && shard.voterIds.equals(targetVoterIds))) {
+            shard.targetVoterIds = targetVoterIds;
+            shard.membershipIndex++;
+            cluster.loop.schedule(
+                MOVE_DURATION_MS, () -> cluster.finishMove(shard, targetVoterIds));
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> transferLeadership(int shardId, int targetId) {
+    return runAsLeader(
+        shardId,
+        shard -> {
+          if (shard.voterIds.contains(targetId) && cluster.isUsable(shard, targetId)) {
+            cluster.setLeader(shard, targetId);
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> splitShard(
+      int shardId, long expectedEndKey, int childShardId, SplitPoint splitPoint) {
+    return runAsLeader(
+        shardId,
+        shard -> {
+          if (shard.range.end() == expectedEndKey) {
+            cluster.splitShard(shard, childShardId, splitPoint);
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> removeReplica(int shardId, long membershipIndex) {
+    FakeShard shard = replicas.remove(shardId);
+    if (shard != null) {
+      assertThat(shard.voterIds).doesNotContain(brokerId);
+      shard.holderIds.remove(brokerId);
+    }
+    return CompletableFuture.completedFuture(true);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> vouchForReplica(int shardId) {
+    return CompletableFuture.completedFuture(unverifiedShardIds.remove(shardId));
+  }
+
+  @Override
+  public long getFreeDiskBytes() {
+    return 1L << 40;
+  }
+
+  @Override
+  public ByteString getRecord(String name) {
+    return records.get(name);
+  }
+
+  @Override
+  public CompletableFuture<Void> putRecord(String name, ByteString value) {
+    records.put(name, value);
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public void onJoined(String clusterId, int assignedId) {
+    brokerId = assignedId;
+    cluster.brokersById.put(assignedId, this);
+  }
+
+  @Override
+  public void onRoutingChanged(Routing routing) {
+    // Tests read the routing from the agent.
+  }
+
+  @Override
+  public void onRemoved() {
+    removed = true;
+  }
+
+  private CompletableFuture<Boolean> runAsLeader(int shardId, Consumer<FakeShard> action) {
+    FakeShard shard = replicas.get(shardId);
+    boolean leading = shard != null && shard.leaderId == brokerId;
+    if (leading) {
+      action.accept(shard);
+    }
+    return CompletableFuture.completedFuture(leading);
+  }
+}

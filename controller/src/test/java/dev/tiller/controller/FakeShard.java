@@ -1,0 +1,47 @@
+package dev.tiller.controller;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.RowKey;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+
+/** One Raft group reduced to its outcome: all replicas agree at once. */
+final class FakeShard {
+  final int shardId;
+  final Set<Integer> holderIds = new TreeSet<>();
+  final NavigableMap<RowKey, ByteString> rows = new TreeMap<>();
+  KeyRange range;
+  List<Integer> voterIds;
+  List<Integer> targetVoterIds = List.of();
+  long membershipIndex = 1;
+  long term;
+  int leaderId;
+  double operationsPerS;
+  long storedBytes;
+  private double operationCount;
+  private long countedAtMs;
+
+  FakeShard(int shardId, KeyRange range, List<Integer> voterIds) {
+    this.shardId = shardId;
+    this.range = range;
+    this.voterIds = voterIds.stream().sorted().toList();
+  }
+
+  List<Integer> getLearnerIds() {
+    return targetVoterIds.stream().filter(id -> !voterIds.contains(id)).toList();
+  }
+
+  /** Advances the counter by random arrivals, each of which counts as a send and a commit. */
+  long countOperations(long nowMs, RandomGenerator random) {
+    double expectedCount = operationsPerS * (nowMs - countedAtMs) / 1000;
+    operationCount +=
+        Math.max(0, expectedCount + random.nextGaussian() * Math.sqrt(2 * expectedCount));
+    countedAtMs = nowMs;
+    return (long) operationCount;
+  }
+}
