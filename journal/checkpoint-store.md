@@ -1,0 +1,40 @@
+# The checkpoint store
+
+Figures are single runs of `CheckpointStoreBenchmark` in the `storage` tests, on 4 cores of a shared AMD EPYC virtual
+machine with ext4. CPU covers the whole process, compaction included. State rows have 17-byte keys and 160-byte values.
+
+## Write each checkpoint in key order
+
+Every commit rewrites a state row on three replicas, so microseconds per row matter. The first run wrote sorted batches of
+5,000 rows that each spanned the whole key space, and 59% of its profile was skip-list insertion. When the batches of a
+checkpoint ascend instead, each insertion starts next to the previous one.
+
+| CPU and bytes written per rewritten row | 1 million keys | 20 million keys |
+|---|---|---|
+| Interleaved batches | 4.90 µs, 223 B | 8.97 µs, 805 B |
+| Ascending batches, 250,000 rows per checkpoint | 2.56 µs, 252 B | 6.39 µs, 695 B |
+
+A point read cost 10-11 µs with 1 million keys and 16-20 µs with 20 million.
+
+## Blob garbage collection only when there is garbage
+
+We assumed that RocksDB's blob garbage collection acts on garbage. It acts on age: a compaction copies every live blob that
+it meets in the oldest files, so a backlog that is only growing is rewritten. `BlobCollectionPolicy` now enables it only
+while two thirds of the blob bytes are garbage.
+
+| 4 million rows of 2,500 B | Written per row, loading | Written per row, draining | CPU per row, loading | On disk after the drain |
+|---|---|---|---|---|
+| Always on | 4,146 B | 651 B | 24.7 µs | 0 MB |
+| On demand | 2,697 B | 39 B | 21.7 µs | 0 MB |
+
+The policy is evaluated at each explicit flush, and the benchmark flushes only at the end of a phase. A broker flushes
+during the drain too, so by reasoning it copies up to half of the backlog once more. Loading was slower in the second run
+(66,000 against 96,000 rows/s); the disk was shared, and we did not isolate the cause.
+
+20 million rows of 100 B loaded at 3.2 µs and drained at 4.3 µs per row. Compaction triggered by tombstones freed all 2.3 GB
+without a manual compaction.
+
+## Reads do not use `multiGetAsList`
+
+The method returns only values, so it has no way to report that one key's block failed its checksum, and a damaged row
+must never look absent. The store calls `get` for each key, and a test flips a bit to check the exception.
