@@ -25,6 +25,12 @@ final class Election {
   /** Election timeouts that exceed the longest interval between two pre-votes. */
   private static final int ROUND_TIMEOUT_COUNT = 2;
 
+  /**
+   * Limit on successive pre-votes that other candidates' requests start. Without it, two replicas
+   * can depose each other for ever, because no random timeout separates them.
+   */
+  private static final int MAX_REACTIVE_PRE_VOTES = 3;
+
   /** A voter's latest pre-vote response. */
   private record Contact(long incarnation, Verification verification, long tick) {}
 
@@ -39,6 +45,8 @@ final class Election {
   private long timerStartTick;
   private long leaderContactTick;
   private int timeoutTicks;
+  private int reactivePreVoteCount;
+  private long reactivePreVoteTick;
   private long votedTerm;
   private @Nullable RaftMessage unansweredVoteRequest;
 
@@ -112,15 +120,13 @@ final class Election {
     boolean isEligible =
         message.getTerm() >= log.getCurrentTerm()
             && !position.isBefore(log.getAcknowledgedPosition());
-    if (!request.getPreVote()) {
+    if (!hasActiveLeader && hasPriorityOver(message, position)) {
+      sendResponse(message, false);
+      campaignAgainst(message);
+    } else if (!request.getPreVote()) {
       castVote(message, isEligible);
-    } else if (hasActiveLeader) {
-      sendResponse(message, false);
-    } else if (hasPriorityOver(message.getSenderId(), position)) {
-      sendResponse(message, false);
-      campaignAgainst(message.getSenderId());
     } else {
-      sendResponse(message, isEligible);
+      sendResponse(message, isEligible && !hasActiveLeader);
       if (isEligible && role == Role.PRE_CANDIDATE) {
         cancelCampaign();
       }
@@ -212,25 +218,46 @@ final class Election {
         || (contact != null && contact.incarnation() == message.getIncarnation());
   }
 
-  private boolean hasPriorityOver(int candidateId, LogPosition candidatePosition) {
+  private boolean hasPriorityOver(RaftMessage request, LogPosition candidatePosition) {
     LogPosition position = log.getLastPosition();
     return candidatePosition.isBefore(position)
         || (candidatePosition.equals(position)
-            && role == Role.PRE_CANDIDATE
-            && local.getId() < candidateId
-            && currentTick - timerStartTick < TIE_BREAK_TICKS);
+            && isCompetingRequest(request)
+            && local.getId() < request.getSenderId());
+  }
+
+  /** Returns whether this replica has just started the same phase of the same election. */
+  private boolean isCompetingRequest(RaftMessage request) {
+    return role == (request.getVoteRequest().getPreVote() ? Role.PRE_CANDIDATE : Role.CANDIDATE)
+        && request.getTerm() == log.getCurrentTerm()
+        && currentTick - timerStartTick < TIE_BREAK_TICKS;
   }
 
   /**
-   * A non-voter campaigns only after the voters have failed to elect a leader. That happens when it
-   * has the best log and a candidate whose membership lists it as a voter needs its vote.
+   * Of two candidates in one term, the one with priority starts over at once, since their votes may
+   * be split.
+   *
+   * <p>A non-voter campaigns only after the voters have failed to elect a leader. That happens when
+   * it has the best log and a candidate whose membership lists it as a voter needs its vote.
    */
-  private void campaignAgainst(int candidateId) {
+  private void campaignAgainst(RaftMessage request) {
     if (role == Role.PRE_CANDIDATE) {
-      if (Memberships.isVoter(log.getMembership(), candidateId)) {
-        requestVote(candidateId);
+      if (Memberships.isVoter(log.getMembership(), request.getSenderId())) {
+        requestVote(request.getSenderId());
       }
-    } else if (role == Role.FOLLOWER && (local.isVoter() || isOlderThanRound(leaderContactTick))) {
+    } else if (isCompetingRequest(request)
+        || (role == Role.FOLLOWER && (local.isVoter() || isOlderThanRound(leaderContactTick)))) {
+      startReactivePreVote();
+    }
+  }
+
+  private void startReactivePreVote() {
+    if (isOlderThanRound(reactivePreVoteTick)) {
+      reactivePreVoteCount = 0;
+    }
+    if (reactivePreVoteCount < MAX_REACTIVE_PRE_VOTES) {
+      reactivePreVoteCount++;
+      reactivePreVoteTick = currentTick;
       startPreVote();
     }
   }

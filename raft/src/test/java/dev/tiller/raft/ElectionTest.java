@@ -1,0 +1,134 @@
+package dev.tiller.raft;
+
+import static dev.tiller.raft.TestCluster.CONVERGENCE_MS;
+import static dev.tiller.raft.TestCluster.TICK_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All durations are simulated time. */
+class ElectionTest {
+  private static final int SEED_COUNT = 1000;
+  private static final int P99_INDEX = SEED_COUNT * 99 / 100;
+
+  private final TestCluster cluster = TestCluster.startWithLeader(3);
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void connectionResetElectsASuccessorWithoutWaitingForATick(int voterCount) {
+    long[] durationsMs =
+        measureFailovers(
+            voterCount,
+            failingCluster -> {
+              failingCluster.getReplica(1).crash();
+              // A reset follows the last message on its connection.
+              failingCluster.advanceTime(3);
+              failingCluster.resetConnections(1);
+            });
+
+    assertThat(durationsMs[P99_INDEX]).isLessThan(voterCount == 3 ? TICK_MS / 2 : TICK_MS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void pausedLeaderIsReplacedAfterOneElectionTimeout(int voterCount) {
+    long[] durationsMs =
+        measureFailovers(
+            voterCount, failingCluster -> failingCluster.getReplica(1).setPaused(true));
+
+    assertThat(durationsMs[P99_INDEX]).isLessThan(1550);
+  }
+
+  @Test
+  void isolatedLeaderStepsDownAndItsUncommittedEntryIsReplaced() {
+    cluster.partitionNetwork(1);
+    cluster.getReplica(1).proposeEntry("uncommitted");
+    cluster.advanceTime(CONVERGENCE_MS);
+    assertThat(cluster.getNode(1).getRole()).isNotEqualTo(Role.LEADER);
+
+    cluster.healNetwork();
+    cluster.commitEntry("x");
+
+    assertThat(cluster.getReplica(1).getAppliedPayloads()).containsExactly("x");
+  }
+
+  @Test
+  void followerThatCannotReachTheLeaderDoesNotDeposeIt() {
+    long term = cluster.getNode(1).getTerm();
+    cluster.dropFilter = envelope -> envelope.involves(1) && envelope.involves(3);
+    cluster.getNode(3).onConnectionReset(1);
+    cluster.advanceTime(CONVERGENCE_MS);
+    cluster.healNetwork();
+    cluster.advanceTime(CONVERGENCE_MS);
+
+    assertThat(cluster.getNode(1).getServingTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void lowestIdWithoutAQuorumDoesNotBlockTheElection() {
+    TestCluster fiveVoters = TestCluster.startWithLeader(5);
+    fiveVoters.getReplica(1).crash();
+    fiveVoters.getReplica(5).crash();
+    fiveVoters.dropFilter = envelope -> !envelope.involves(4);
+    fiveVoters.resetConnections(1);
+
+    assertThat(fiveVoters.waitForLeader().id).isEqualTo(4);
+  }
+
+  @Test
+  void leaderWithAStalledDiskCommitsThroughFollowersAndThenStepsDown() {
+    cluster.getReplica(1).setDiskStalled(true);
+    cluster.commitEntry("x");
+    cluster.advanceTime(CONVERGENCE_MS);
+
+    assertThat(cluster.waitForLeader().id).isNotEqualTo(1);
+  }
+
+  @Test
+  void transferCommitsPendingEntriesAndCompletesWithinATick() {
+    cluster.getReplica(1).proposeEntry("x");
+    assertThat(cluster.getNode(1).transferLeadership(3)).isTrue();
+    long startMs = cluster.getNowMs();
+
+    cluster.waitUntil(() -> cluster.getNode(1).getRole() != Role.LEADER);
+
+    assertThat(cluster.getReplica(1).getAppliedPayloads()).containsExactly("x");
+    assertThat(cluster.waitForLeader().id).isEqualTo(3);
+    assertThat(cluster.getNowMs() - startMs).isLessThan(TICK_MS);
+  }
+
+  @Test
+  void transferToAnUnreachableVoterTimesOut() {
+    cluster.partitionNetwork(3);
+    assertThat(cluster.getNode(1).transferLeadership(3)).isTrue();
+    cluster.advanceTime(CONVERGENCE_MS);
+
+    assertThat(cluster.getNode(1).isTransferringLeadership()).isFalse();
+    assertThat(cluster.getNode(1).transferLeadership(3)).isFalse();
+    assertThat(cluster.waitForLeader().id).isEqualTo(1);
+  }
+
+  /** Returns the sorted times from the fault until a successor serves, with an entry in flight. */
+  private static long[] measureFailovers(int voterCount, Consumer<TestCluster> fault) {
+    return LongStream.range(0, SEED_COUNT)
+        .map(
+            seed -> {
+              TestCluster cluster =
+                  TestCluster.startWithLeader(voterCount, RaftSettings.DEFAULTS, seed);
+              cluster.networkDelayMs = () -> cluster.random.nextInt(1, 4);
+              cluster.dropFilter = envelope -> cluster.random.nextBoolean();
+              cluster.getReplica(1).proposeEntry("x");
+              cluster.healNetwork();
+              long startMs = cluster.getNowMs();
+              fault.accept(cluster);
+              cluster.waitForLeader();
+              return cluster.getNowMs() - startMs;
+            })
+        .sorted()
+        .toArray();
+  }
+}

@@ -1,0 +1,267 @@
+package dev.tiller.raft;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+
+/**
+ * One seeded run: random faults under the {@link SafetyChecker}, then recovery and a liveness
+ * check. The seed also selects the group size, the limits and the weight of each kind of action.
+ */
+final class RaftSimulation {
+  private static final int ACTION_COUNT = 400;
+  private static final int[] VOTER_COUNTS = {1, 3, 3, 3, 4, 5, 5};
+  private static final int[] WEIGHTS = {0, 1, 1, 3, 8};
+  private static final int MIN_VOTERS_FOR_DISK_FAULTS = 3;
+
+  private final SplittableRandom random;
+  private final TestCluster cluster;
+  private final boolean hasDiskFaults;
+  private final List<Runnable> actions = new ArrayList<>();
+  private final Map<Integer, List<TestDisk>> backupsByReplica = new TreeMap<>();
+  private final List<Envelope> recordedMessages = new ArrayList<>();
+  private int damagedReplicaId = RaftNode.NO_REPLICA;
+  private int proposalCount;
+
+  RaftSimulation(long seed) {
+    random = new SplittableRandom(seed);
+    int voterCount = VOTER_COUNTS[random.nextInt(VOTER_COUNTS.length)];
+    hasDiskFaults = voterCount >= MIN_VOTERS_FOR_DISK_FAULTS && random.nextInt(5) > 0;
+    RaftSettings settings =
+        new RaftSettings(
+            random.nextInt(RaftSettings.MIN_ELECTION_TICKS, 11),
+            1 << random.nextInt(9),
+            1 << random.nextInt(11),
+            1 << random.nextInt(12));
+    cluster = new TestCluster(voterCount, settings, random);
+    cluster.networkDelayMs = createDelayDistribution();
+    cluster.diskDelayMs = createDelayDistribution();
+    cluster.messageObserver =
+        envelope -> {
+          if (envelope.isVoteRequest() || envelope.isVoteResponse() || random.nextInt(8) == 0) {
+            recordedMessages.add(envelope);
+          }
+        };
+    addClientActions();
+    addProcessFaults();
+    addNetworkFaults();
+    if (hasDiskFaults) {
+      addAction(2, () -> backUpDisk(pickReplica()));
+      addAction(2, this::damageDisk);
+    }
+  }
+
+  /** Returns how often each fault and rare path occurred; throws if a property is violated. */
+  Map<String, Long> run() {
+    int maxIntervalBits = random.nextInt(7, 12);
+    for (int i = 0; i < ACTION_COUNT; i++) {
+      pickElement(actions).run();
+      cluster.advanceTime(random.nextInt(1 << random.nextInt(maxIntervalBits)));
+    }
+    endFaults();
+    cluster.commitEntry("final");
+    cluster.waitUntil(this::hasConverged);
+    return cluster.eventCounts;
+  }
+
+  private void addClientActions() {
+    addAction(8, () -> runOnLeaders(leader -> leader.proposeEntry("p" + proposalCount++)));
+    addAction(0, () -> runOnLeaders(this::changeMembership));
+    addAction(
+        0,
+        () ->
+            runOnLeaders(
+                leader -> countIf("transfer", leader.node.transferLeadership(pickReplica().id))));
+    addAction(0, () -> runOnNode(replica -> replica.writeCheckpoint(random.nextInt(4))));
+    addAction(0, () -> runOnNode(replica -> replica.node.startElection()));
+    addAction(0, () -> runOnNode(this::deleteIfRemoved));
+  }
+
+  private void addProcessFaults() {
+    addAction(0, () -> crashReplica(pickReplica()));
+    addAction(0, () -> pickReplica().restart());
+    addAction(0, () -> runOnNode(replica -> replica.setPaused(true)));
+    addAction(0, () -> pickReplica().setDiskStalled(true));
+    addAction(12, () -> recoverReplica(pickReplica()));
+    addAction(2, () -> cluster.getReplicas().forEach(this::recoverReplica));
+    addAction(
+        0,
+        () -> {
+          if (random.nextInt(8) == 0) {
+            cluster.countEvent("power loss");
+            cluster.getReplicas().forEach(this::crashReplica);
+          }
+        });
+  }
+
+  private void addNetworkFaults() {
+    addAction(0, () -> cluster.dropFilter = createLinkFilter());
+    addAction(0, () -> cluster.delayFilter = createLinkFilter());
+    addAction(0, () -> cluster.releaseMessages(createLinkFilter()));
+    addAction(0, () -> cluster.resetConnections(pickReplica().id));
+    addAction(0, () -> runOnLeaders(this::isolateLeader));
+    addAction(0, this::duplicateMessages);
+    addAction(3, cluster::healNetwork);
+  }
+
+  private void addAction(int minWeight, Runnable action) {
+    actions.addAll(
+        Collections.nCopies(minWeight + WEIGHTS[random.nextInt(WEIGHTS.length)], action));
+  }
+
+  private void changeMembership(TestReplica leader) {
+    Membership membership = leader.node.getMembership();
+    int id = pickReplica().id;
+    if (membership.getLearnersCount() > 0 && random.nextBoolean()) {
+      countIf("promotion", leader.node.promoteLearner(pickElement(membership.getLearnersList())));
+    } else if (!Memberships.isMember(membership, id)) {
+      countIf("learner", leader.node.addLearner(id));
+    } else if (!hasDiskFaults || membership.getVotersCount() > MIN_VOTERS_FOR_DISK_FAULTS) {
+      countIf("removal", leader.node.removeMember(id));
+    }
+  }
+
+  private void deleteIfRemoved(TestReplica replica) {
+    if (replica.node.isRemovedBy(cluster.checker.getCommittedMembership())) {
+      cluster.countEvent("deletion");
+      replica.deleteReplica();
+    }
+  }
+
+  private void crashReplica(TestReplica replica) {
+    cluster.countEvent("crash");
+    replica.crashDuringFlush(random.nextInt(3));
+    if (random.nextBoolean()) {
+      cluster.resetConnections(replica.id);
+    }
+  }
+
+  private void recoverReplica(TestReplica replica) {
+    if (!replica.isRunning()) {
+      replica.restart();
+    }
+    replica.setPaused(false);
+    replica.setDiskStalled(false);
+  }
+
+  /** Lets the others elect a successor while the leader's messages remain deliverable. */
+  private void isolateLeader(TestReplica leader) {
+    cluster.getReplicas().forEach(this::backUpDisk);
+    cluster.delayFilter = envelope -> envelope.involves(leader.id);
+    leader.proposeEntry("p" + proposalCount++);
+    cluster.resetConnections(leader.id);
+  }
+
+  private void duplicateMessages() {
+    int maxAge = Math.min(recordedMessages.size(), 1 << random.nextInt(3, 10));
+    for (int i = 0; i < Math.min(maxAge, 8); i++) {
+      cluster.deliverMessage(
+          recordedMessages.get(recordedMessages.size() - 1 - random.nextInt(maxAge)));
+    }
+  }
+
+  private void backUpDisk(TestReplica replica) {
+    backupsByReplica.computeIfAbsent(replica.id, id -> new ArrayList<>()).add(replica.disk.copy());
+  }
+
+  /** Keeps to the fault assumption: no second disk is damaged until the first one is verified. */
+  private void damageDisk() {
+    if (damagedReplicaId == RaftNode.NO_REPLICA || isVerified(damagedReplicaId)) {
+      damagedReplicaId = pickElement(cluster.checker.getCommittedMembership().getVotersList());
+    }
+    List<TestDisk> backups = backupsByReplica.get(damagedReplicaId);
+    TestDisk disk = new TestDisk();
+    if (backups != null && random.nextInt(4) > 0) {
+      disk = random.nextBoolean() ? backups.get(backups.size() - 1) : pickElement(backups);
+    }
+    cluster.countEvent(disk.hasCheckpoint() ? "rolled-back disk" : "empty disk");
+    cluster.getReplica(damagedReplicaId).restartWithDisk(disk.copy());
+    if (random.nextBoolean()) {
+      // The damaged replica is most dangerous when it alone reaches both sides of a partition.
+      int id = damagedReplicaId;
+      cluster.dropFilter = cluster.dropFilter.and(envelope -> !envelope.involves(id));
+      cluster.delayFilter = cluster.delayFilter.and(envelope -> !envelope.involves(id));
+      cluster.releaseMessages(envelope -> envelope.involves(id));
+    }
+  }
+
+  private void endFaults() {
+    cluster.healNetwork();
+    cluster.releaseMessages(envelope -> true);
+    cluster.networkDelayMs = () -> 1;
+    cluster.diskDelayMs = () -> 1;
+    cluster.getReplicas().forEach(this::recoverReplica);
+    cluster.advanceTime(8L * cluster.settings.electionTicks() * TestCluster.TICK_MS);
+  }
+
+  private boolean hasConverged() {
+    RaftNode leader = cluster.findLeader().orElseThrow().node;
+    return Memberships.listMembers(leader.getMembership()).stream()
+        .allMatch(
+            id ->
+                isVerified(id)
+                    && cluster.getNode(id).getAppliedIndex() == leader.getLastIndex()
+                    && cluster.getNode(id).getMembership().equals(leader.getMembership())
+                    && cluster.getNode(id).getCachedBytes() == 0);
+  }
+
+  private boolean isVerified(int id) {
+    return cluster.getNode(id) != null && cluster.getNode(id).isVerified();
+  }
+
+  private Predicate<Envelope> createLinkFilter() {
+    long bits = random.nextLong();
+    int id = pickReplica().id;
+    return switch (random.nextInt(6)) {
+      case 0 -> envelope -> envelope.involves(id);
+      case 1 ->
+          envelope -> ((bits >> envelope.getSenderId() ^ bits >> envelope.receiverId()) & 1) != 0;
+      case 2 -> envelope -> (bits >> (8 * envelope.getSenderId() + envelope.receiverId()) & 1) != 0;
+      case 3 -> envelope -> envelope.receiverId() == id;
+      case 4 ->
+          envelope -> envelope.involves(id) && (envelope.isVoteRequest() || envelope.hasEntries());
+      default -> envelope -> random.nextInt(5) == 0;
+    };
+  }
+
+  private LongSupplier createDelayDistribution() {
+    int typicalMs = 2 << random.nextInt(5);
+    int outlierMs = 2 << random.nextInt(9);
+    return () -> 1 + random.nextInt(random.nextInt(30) == 0 ? outlierMs : typicalMs);
+  }
+
+  private void runOnLeaders(Consumer<TestReplica> action) {
+    for (TestReplica replica : cluster.getReplicas()) {
+      if (replica.isResponsive() && replica.node.getRole() == Role.LEADER) {
+        action.accept(replica);
+      }
+    }
+  }
+
+  private void runOnNode(Consumer<TestReplica> action) {
+    TestReplica replica = pickReplica();
+    if (replica.isResponsive()) {
+      action.accept(replica);
+    }
+  }
+
+  private void countIf(String eventName, boolean occurred) {
+    if (occurred) {
+      cluster.countEvent(eventName);
+    }
+  }
+
+  private TestReplica pickReplica() {
+    return pickElement(cluster.getReplicas());
+  }
+
+  private <T> T pickElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+}

@@ -1,0 +1,58 @@
+package dev.tiller.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The system properties {@code raft.firstSeed} and {@code raft.seedCount} select other seeds. */
+class RaftSimulationTest {
+  private static final int DEFAULT_SEED_COUNT = 1000;
+
+  @Test
+  void groupIsSafeUnderFaultsAndConvergesAfterThem() {
+    long firstSeed = Long.getLong("raft.firstSeed", 1);
+    long seedCount = Long.getLong("raft.seedCount", DEFAULT_SEED_COUNT);
+    Map<String, Long> eventCounts = new ConcurrentSkipListMap<>();
+
+    LongStream.range(firstSeed, firstSeed + seedCount)
+        .parallel()
+        .mapToObj(RaftSimulationTest::runSeed)
+        .forEach(
+            counts -> counts.forEach((name, count) -> eventCounts.merge(name, count, Long::sum)));
+
+    if (seedCount > DEFAULT_SEED_COUNT) {
+      System.out.println(seedCount + " seeds: " + eventCounts);
+    }
+    if (seedCount >= DEFAULT_SEED_COUNT) {
+      assertThat(eventCounts)
+          .containsKeys(
+              "WAL read",
+              "deletion",
+              "empty disk",
+              "power loss",
+              "promotion",
+              "removal",
+              "rolled-back disk",
+              "snapshot",
+              "transfer",
+              "truncation",
+              "unverified leader");
+    }
+  }
+
+  @Test
+  void seedReproducesItsRun() {
+    assertThat(runSeed(7)).isEqualTo(runSeed(7));
+  }
+
+  private static Map<String, Long> runSeed(long seed) {
+    try {
+      return new RaftSimulation(seed).run();
+    } catch (RuntimeException | AssertionError failure) {
+      throw new AssertionError("seed " + seed + " failed: " + failure.getMessage(), failure);
+    }
+  }
+}

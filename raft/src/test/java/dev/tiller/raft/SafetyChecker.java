@@ -1,0 +1,90 @@
+package dev.tiller.raft;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Checks the safety properties of one group from its messages, writes and applied entries. */
+final class SafetyChecker {
+  private final TreeMap<Long, Entry> committedEntries = new TreeMap<>();
+  private final Map<Long, Long> leaderIncarnationByTerm = new HashMap<>();
+  private final Map<LogPosition, Integer> flushedReplicaBits = new HashMap<>();
+  private Membership committedMembership;
+
+  SafetyChecker(Membership firstMembership) {
+    committedMembership = firstMembership;
+  }
+
+  Membership getCommittedMembership() {
+    return committedMembership;
+  }
+
+  Map<Long, Entry> getEntriesUpTo(long index) {
+    return committedEntries.headMap(index, true);
+  }
+
+  void onEntryFlushed(int replicaId, Entry entry) {
+    flushedReplicaBits.merge(getPosition(entry), 1 << replicaId, (left, right) -> left | right);
+  }
+
+  void onEntryApplied(RaftNode node, Entry entry) {
+    Entry earlierEntry = committedEntries.putIfAbsent(entry.getIndex(), entry);
+    if (earlierEntry != null) {
+      checkProperty(earlierEntry.equals(entry), "one entry is committed per index", entry);
+    } else if (entry.hasMembership()) {
+      committedMembership = entry.getMembership();
+    } else if (node.getRole() == Role.LEADER
+        && entry.getTerm() == node.getTerm()
+        && node.getMembership().equals(committedMembership)) {
+      // Only the leader that committed the entry knows which membership it counted.
+      int copyCount = Integer.bitCount(flushedReplicaBits.getOrDefault(getPosition(entry), 0));
+      checkProperty(
+          copyCount > committedMembership.getVotersCount() / 2,
+          "a majority flushes an entry before it commits",
+          entry);
+    }
+  }
+
+  void onMessageSent(TestDisk disk, RaftMessage message) {
+    long durableTerm = Math.max(disk.term, disk.checkpoint.getTerm());
+    if (message.hasAppendRequest()) {
+      long incarnation =
+          leaderIncarnationByTerm.computeIfAbsent(
+              message.getTerm(), term -> message.getIncarnation());
+      checkProperty(incarnation == message.getIncarnation(), "a term has one leader", message);
+      checkProperty(durableTerm >= message.getTerm(), "a leader's term is durable", message);
+    }
+    VoteResponse vote = message.getVoteResponse();
+    if (vote.getGranted() && !vote.getPreVote()) {
+      checkProperty(durableTerm >= vote.getCandidateTerm(), "a vote is durable", message);
+    }
+    long acknowledgedIndex = message.getAppendResponse().getDurableIndex();
+    checkProperty(
+        acknowledgedIndex <= disk.checkpoint.getIndex()
+            || disk.findEntry(acknowledgedIndex) != null,
+        "an acknowledged entry is durable",
+        message);
+  }
+
+  /** Checks that a replica has regained each committed entry that it flushed before its restart. */
+  void onReplicaVerified(int replicaId, TestDisk disk) {
+    for (Entry entry : committedEntries.tailMap(disk.checkpoint.getIndex(), false).values()) {
+      if ((flushedReplicaBits.getOrDefault(getPosition(entry), 0) & 1 << replicaId) != 0) {
+        checkProperty(
+            entry.equals(disk.findEntry(entry.getIndex())),
+            "a verified replica has lost no committed entry",
+            entry);
+      }
+    }
+  }
+
+  private static LogPosition getPosition(Entry entry) {
+    return new LogPosition(entry.getTerm(), entry.getIndex());
+  }
+
+  private static void checkProperty(boolean holds, String property, Object evidence) {
+    if (!holds) {
+      throw new AssertionError("violated property \"" + property + "\":\n" + evidence);
+    }
+  }
+}

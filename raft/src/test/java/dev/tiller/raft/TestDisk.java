@@ -1,0 +1,59 @@
+package dev.tiller.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The durable state of one replica. */
+final class TestDisk {
+  final List<Entry> wal = new ArrayList<>();
+  long term;
+  SnapshotMetadata checkpoint = SnapshotMetadata.getDefaultInstance();
+  Tombstone tombstone;
+
+  TestDisk copy() {
+    TestDisk copy = new TestDisk();
+    copy.wal.addAll(wal);
+    copy.term = term;
+    copy.checkpoint = checkpoint;
+    copy.tombstone = tombstone;
+    return copy;
+  }
+
+  boolean hasCheckpoint() {
+    return checkpoint.getIndex() > 0;
+  }
+
+  RecoveredState recoverState() {
+    RecoveredState state = new RecoveredState();
+    state.replayTerm(term);
+    wal.forEach(entry -> state.replayEntry(entry.toBuilder().clearPayload().build()));
+    if (tombstone != null) {
+      state.replayTombstone(tombstone);
+    }
+    return state;
+  }
+
+  /** Returns the entry last written at {@code index}, or null. */
+  Entry findEntry(long index) {
+    for (int i = wal.size() - 1; i >= 0; i--) {
+      if (wal.get(i).getIndex() == index) {
+        return wal.get(i);
+      }
+    }
+    return null;
+  }
+
+  List<Entry> readEntries(long firstIndex, long lastIndex, int maxBytes) {
+    List<Entry> entries = new ArrayList<>();
+    int sizeBytes = 0;
+    for (long index = firstIndex; index <= lastIndex && sizeBytes < maxBytes; index++) {
+      Entry entry = findEntry(index);
+      if (entry == null) {
+        break;
+      }
+      entries.add(entry);
+      sizeBytes += entry.getSerializedSize();
+    }
+    return entries;
+  }
+}

@@ -1,0 +1,266 @@
+package dev.tiller.raft;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A broker that hosts at most one replica over a {@link TestDisk}. */
+final class TestReplica implements RaftHost {
+  private record Write(long sequence, Runnable action) {}
+
+  final int id;
+  TestDisk disk = new TestDisk();
+
+  /** Null while the broker is down or holds no replica. */
+  RaftNode node;
+
+  private final TestCluster cluster;
+  private final ArrayDeque<Write> unflushedWrites = new ArrayDeque<>();
+  private final List<Runnable> deferredInputs = new ArrayList<>();
+  private boolean isRunning;
+  private boolean isPaused;
+  private boolean isDiskStalled;
+  private boolean isFlushScheduled;
+
+  TestReplica(TestCluster cluster, int id) {
+    this.cluster = cluster;
+    this.id = id;
+  }
+
+  boolean isRunning() {
+    return isRunning;
+  }
+
+  boolean isResponsive() {
+    return node != null && !isPaused;
+  }
+
+  void bootstrap(SnapshotMetadata firstState) {
+    disk.checkpoint = firstState;
+    isRunning = true;
+    createNode(Verification.VERIFIED);
+  }
+
+  /** Stops the broker and discards its unflushed writes. */
+  void crash() {
+    isRunning = false;
+    isPaused = false;
+    isFlushScheduled = false;
+    node = null;
+    unflushedWrites.clear();
+    deferredInputs.clear();
+  }
+
+  /** Crashes after up to {@code writeCount} further writes have reached the disk. */
+  void crashDuringFlush(int writeCount) {
+    unflushedWrites.stream().limit(writeCount).forEach(write -> write.action().run());
+    crash();
+  }
+
+  void restart() {
+    restartWithDisk(disk);
+  }
+
+  void restartWithDisk(TestDisk newDisk) {
+    crash();
+    disk = newDisk;
+    isRunning = true;
+    if (disk.hasCheckpoint()) {
+      createNode(Verification.UNVERIFIED);
+    }
+  }
+
+  void deleteReplica() {
+    TestDisk newDisk = new TestDisk();
+    newDisk.tombstone = node.createTombstone();
+    restartWithDisk(newDisk);
+  }
+
+  void setPaused(boolean paused) {
+    isPaused = paused;
+    List<Runnable> inputs = List.copyOf(deferredInputs);
+    deferredInputs.clear();
+    inputs.forEach(this::runInput);
+  }
+
+  void setDiskStalled(boolean stalled) {
+    isDiskStalled = stalled;
+    scheduleFlush();
+  }
+
+  void proposeEntry(String payload) {
+    runInput(() -> node.proposeEntry(ByteString.copyFromUtf8(payload)));
+  }
+
+  /** Returns the payloads that the applied state reflects. */
+  List<String> getAppliedPayloads() {
+    return cluster.checker.getEntriesUpTo(node.getAppliedIndex()).values().stream()
+        .filter(Entry::hasPayload)
+        .map(entry -> entry.getPayload().toStringUtf8())
+        .toList();
+  }
+
+  /** Writes a checkpoint and compacts all but the last {@code retainedCount} applied entries. */
+  void writeCheckpoint(int retainedCount) {
+    disk.checkpoint = node.getAppliedMetadata();
+    long compactedIndex = disk.checkpoint.getIndex() - retainedCount;
+    node.compactLog(compactedIndex);
+    int reclaimedCount = disk.wal.size();
+    while (reclaimedCount > 0 && disk.wal.get(reclaimedCount - 1).getIndex() > compactedIndex) {
+      reclaimedCount--;
+    }
+    disk.wal.subList(0, reclaimedCount).clear();
+  }
+
+  void onTick() {
+    if (isResponsive()) {
+      runInput(node::onTick);
+    }
+  }
+
+  void onMessage(RaftMessage message) {
+    runInput(
+        () -> {
+          if (node == null
+              && (message.hasAppendRequest()
+                  || (message.hasVoteRequest() && disk.tombstone == null))) {
+            createNode(Verification.EMPTY);
+          }
+          if (node != null) {
+            node.onMessage(message);
+          }
+        });
+  }
+
+  /** Runs an input to the node, then applies what it committed. */
+  void runInput(Runnable input) {
+    if (!isRunning) {
+      return;
+    }
+    if (isPaused) {
+      deferredInputs.add(input);
+      return;
+    }
+    boolean wasVerified = node != null && node.isVerified();
+    boolean wasLeader = node != null && node.getRole() == Role.LEADER;
+    input.run();
+    if (node == null) {
+      return;
+    }
+    for (Entry entry; (entry = node.pollCommittedEntry()) != null; ) {
+      cluster.checker.onEntryApplied(node, entry);
+    }
+    if (!wasVerified && node.isVerified()) {
+      cluster.countEvent("verification");
+      cluster.checker.onReplicaVerified(id, disk);
+    }
+    if (!wasLeader && node.getRole() == Role.LEADER) {
+      cluster.countEvent(wasVerified ? "verified leader" : "unverified leader");
+      if (!Memberships.isVoter(node.getMembership(), id)) {
+        cluster.countEvent("non-voter leader");
+      }
+    }
+  }
+
+  @Override
+  public void sendMessage(int receiverId, RaftMessage message) {
+    cluster.checker.onMessageSent(disk, message);
+    cluster.sendMessage(new Envelope(receiverId, message));
+  }
+
+  @Override
+  public void persistTerm(long term, long writeSequence) {
+    addWrite(writeSequence, () -> disk.term = term);
+  }
+
+  @Override
+  public void persistEntry(Entry entry, long writeSequence) {
+    addWrite(
+        writeSequence,
+        () -> {
+          if (!disk.wal.isEmpty()
+              && disk.wal.get(disk.wal.size() - 1).getIndex() >= entry.getIndex()) {
+            cluster.countEvent("truncation");
+          }
+          disk.wal.add(entry);
+          cluster.checker.onEntryFlushed(id, entry);
+        });
+  }
+
+  @Override
+  public void readEntries(
+      long firstIndex, long lastIndex, int maxBytes, Consumer<List<Entry>> callback) {
+    cluster.countEvent("WAL read");
+    scheduleInput(
+        cluster.diskDelayMs.getAsLong(),
+        () -> callback.accept(disk.readEntries(firstIndex, lastIndex, maxBytes)));
+  }
+
+  @Override
+  public void sendSnapshot(int receiverId) {
+    SnapshotMetadata snapshot = disk.checkpoint;
+    TestReplica receiver = cluster.getReplica(receiverId);
+    long delayMs = cluster.networkDelayMs.getAsLong() + cluster.diskDelayMs.getAsLong();
+    if (cluster.isConnected(id, receiverId)) {
+      cluster.scheduleTask(
+          delayMs, () -> receiver.runInput(() -> receiver.installSnapshot(snapshot)));
+    }
+    scheduleInput(delayMs, () -> node.onSnapshotTransferEnded(receiverId));
+  }
+
+  private void installSnapshot(SnapshotMetadata snapshot) {
+    if (node != null && node.needsSnapshot(snapshot)) {
+      cluster.countEvent("snapshot");
+      disk.checkpoint = snapshot;
+      node.onSnapshotInstalled(snapshot);
+    }
+  }
+
+  private void createNode(Verification verification) {
+    node =
+        new RaftNode(
+            id,
+            cluster.settings,
+            this,
+            cluster.random,
+            disk.checkpoint,
+            disk.recoverState(),
+            verification);
+  }
+
+  private void addWrite(long sequence, Runnable action) {
+    unflushedWrites.add(new Write(sequence, action));
+    scheduleFlush();
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled && !isDiskStalled && !unflushedWrites.isEmpty()) {
+      isFlushScheduled = true;
+      long sequence = unflushedWrites.getLast().sequence();
+      scheduleInput(cluster.diskDelayMs.getAsLong(), () -> completeFlush(sequence));
+    }
+  }
+
+  private void completeFlush(long sequence) {
+    while (!unflushedWrites.isEmpty() && unflushedWrites.element().sequence() <= sequence) {
+      unflushedWrites.remove().action().run();
+    }
+    isFlushScheduled = false;
+    node.onFlushed(sequence);
+    scheduleFlush();
+  }
+
+  /** Schedules an input that is dropped if the node has been replaced by then. */
+  private void scheduleInput(long delayMs, Runnable input) {
+    RaftNode currentNode = node;
+    cluster.scheduleTask(
+        delayMs,
+        () -> {
+          if (node == currentNode) {
+            runInput(input);
+          }
+        });
+  }
+}
