@@ -1,5 +1,8 @@
 package dev.tiller.cli;
 
+import dev.tiller.cli.bench.BenchCommand;
+import dev.tiller.cli.bench.DevCommand;
+import dev.tiller.cli.bench.ScenarioCommand;
 import dev.tiller.cli.broker.BrokerCommand;
 import dev.tiller.cli.security.SecurityCommand;
 import java.io.PrintWriter;
@@ -20,6 +23,9 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       BrokerCommand.class,
       SecurityCommand.class,
+      DevCommand.class,
+      BenchCommand.class,
+      ScenarioCommand.class,
       CommandLine.HelpCommand.class,
       AutoComplete.GenerateCompletion.class,
     })

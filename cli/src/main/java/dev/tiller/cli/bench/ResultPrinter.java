@@ -1,0 +1,71 @@
+package dev.tiller.cli.bench;
+
+import dev.tiller.verifier.load.LoadResult;
+import dev.tiller.verifier.measurement.StepResult;
+import dev.tiller.verifier.verification.Verdict;
+import java.io.PrintWriter;
+
+/** Formats the result of a run for a terminal. */
+final class ResultPrinter {
+  private ResultPrinter() {}
+
+  static void printResult(LoadResult result, PrintWriter out) {
+    out.printf(
+        "%10s %10s %10s %9s %9s %9s %9s %9s %8s %8s %8s %9s %8s%n",
+        "offered/s",
+        "sends/s",
+        "commits/s",
+        "p50 ms",
+        "p99 ms",
+        "p99.9 ms",
+        "max ms",
+        "stall ms",
+        "CPU us",
+        "disk B",
+        "net B",
+        "fsync/1k",
+        "leases");
+    result.steps().forEach(step -> printStep(step, out));
+    out.printf(
+        "%nCPU, disk and network are per commit, for all brokers together.%n"
+            + "In all: %d sends (%d refused, %d skipped), %d commits, %d redeliveries, %d resends.%n",
+        result.sends(),
+        result.refusedSends(),
+        result.skippedSends(),
+        result.commits(),
+        result.redeliveries(),
+        result.resends());
+    if (result.backlogDrainS() > 0) {
+      out.printf("The backlog drained in %.1f s.%n", result.backlogDrainS());
+    }
+    result.errors().forEach((kind, count) -> out.printf("Error %s: %d times%n", kind, count));
+    Verdict verdict = result.verdict();
+    verdict.violations().forEach(violation -> out.println("Violation: " + violation));
+    out.printf(
+        "%s: %d lost, %d duplicated, %d reordered, %d state mismatches, %d undetected resends.%n",
+        result.passed() ? "Passed" : "FAILED",
+        verdict.lost(),
+        verdict.duplicated(),
+        verdict.reordered(),
+        verdict.stateMismatches(),
+        result.undetectedResends());
+  }
+
+  private static void printStep(StepResult step, PrintWriter out) {
+    out.printf(
+        "%10.0f %10.0f %10.0f %9.2f %9.2f %9.2f %9.2f %9.0f %8.1f %8.0f %8.0f %9.1f %8d%n",
+        step.offeredSendsPerS(),
+        step.sendsPerS(),
+        step.commitsPerS(),
+        step.latencyMs().p50(),
+        step.latencyMs().p99(),
+        step.latencyMs().p999(),
+        step.latencyMs().max(),
+        step.maxStallMs(),
+        step.brokerCpuUsPerCommit(),
+        step.diskBytesPerCommit(),
+        step.networkBytesPerCommit(),
+        step.fsyncsPer1000Commits(),
+        step.peakLeases());
+  }
+}

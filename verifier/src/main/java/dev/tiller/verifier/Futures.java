@@ -1,0 +1,30 @@
+package dev.tiller.verifier;
+
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Callbacks on futures that nobody waits for. */
+public final class Futures {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Futures.class);
+
+  private Futures() {}
+
+  /**
+   * Passes the result or the unwrapped failure of {@code stage} to {@code callback}; the other is
+   * null. What the callback throws is logged, where a dependent future would hide it.
+   */
+  public static <T> void addCallback(CompletionStage<T> stage, BiConsumer<T, Throwable> callback) {
+    stage.whenComplete(
+        (result, failure) -> {
+          try {
+            callback.accept(
+                result, failure instanceof CompletionException ? failure.getCause() : failure);
+          } catch (RuntimeException e) {
+            LOGGER.error("A callback failed", e);
+          }
+        });
+  }
+}

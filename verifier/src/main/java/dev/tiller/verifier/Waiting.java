@@ -1,0 +1,34 @@
+package dev.tiller.verifier;
+
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/** Blocking waits. An interrupt ends them with an {@link IllegalStateException}. */
+public final class Waiting {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  private Waiting() {}
+
+  /** Sleeps for {@code duration}, or not at all if it is negative. */
+  public static void sleep(Duration duration) {
+    try {
+      TimeUnit.NANOSECONDS.sleep(duration.toNanos());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("the thread was interrupted while waiting", e);
+    }
+  }
+
+  /** Polls {@code condition} and returns whether it became true within {@code timeout}. */
+  public static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
+    long startNs = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - startNs > timeout.toNanos()) {
+        return false;
+      }
+      sleep(POLL_INTERVAL);
+    }
+    return true;
+  }
+}

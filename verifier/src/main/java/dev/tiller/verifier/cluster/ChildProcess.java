@@ -1,0 +1,158 @@
+package dev.tiller.verifier.cluster;
+
+import dev.tiller.verifier.Futures;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+
+/** A child process that cannot outlive this JVM, even if this JVM gets SIGKILL. Thread-safe. */
+public final class ChildProcess implements AutoCloseable {
+  private static final long TERMINATION_TIMEOUT_SECONDS = 30;
+
+  /** Only this JVM holds the watchdog's standard input, so the read ends when this JVM does. */
+  private static final String WATCHDOG_SCRIPT = "trap '' INT HUP TERM; read _; kill -KILL \"$0\"";
+
+  private final Process process;
+  private volatile boolean exitRequested;
+
+  private ChildProcess(Process process) {
+    this.process = process;
+  }
+
+  /** Starts {@code command} and appends its standard output and error to {@code logFile}. */
+  public static ChildProcess start(
+      List<String> command, Map<String, String> environment, Path logFile) {
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(logFile.toFile()));
+    builder.environment().putAll(environment);
+    try {
+      Process process = builder.start();
+      startWatchdog(process);
+      return new ChildProcess(process);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  private static void startWatchdog(Process process) throws IOException {
+    try {
+      Process watchdog =
+          new ProcessBuilder("sh", "-c", WATCHDOG_SCRIPT, Long.toString(process.pid()))
+              .redirectOutput(Redirect.DISCARD)
+              .redirectError(Redirect.DISCARD)
+              .start();
+      Futures.addCallback(process.onExit(), (child, failure) -> watchdog.destroyForcibly());
+    } catch (IOException e) {
+      process.destroyForcibly();
+      throw e;
+    }
+  }
+
+  /** Returns a command that runs {@code mainClass} with this JVM's executable and class path. */
+  public static List<String> buildJavaCommand(
+      List<String> jvmFlags, String mainClass, List<String> arguments) {
+    String classPath =
+        Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+            .map(entry -> new File(entry).getAbsolutePath())
+            .collect(Collectors.joining(File.pathSeparator));
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(jvmFlags);
+    command.addAll(List.of("-cp", classPath, mainClass));
+    command.addAll(arguments);
+    return command;
+  }
+
+  /** Restricts all threads of this JVM to {@code cpuList}, in the syntax of taskset. */
+  public static void pinCurrentProcess(String cpuList) {
+    runUtility("taskset", "-a", "-p", "-c", cpuList, Long.toString(ProcessHandle.current().pid()));
+  }
+
+  public long getPid() {
+    return process.pid();
+  }
+
+  public boolean isAlive() {
+    return process.isAlive();
+  }
+
+  /** Returns the exit code, or nothing while the process runs. */
+  public OptionalInt getExitCode() {
+    return process.isAlive() ? OptionalInt.empty() : OptionalInt.of(process.exitValue());
+  }
+
+  /** Passes the exit code to {@code listener} if neither kill nor terminate ends the process. */
+  void onUnrequestedExit(IntConsumer listener) {
+    Futures.addCallback(
+        process.onExit(),
+        (child, failure) -> {
+          if (!exitRequested) {
+            listener.accept(process.exitValue());
+          }
+        });
+  }
+
+  /** Sends SIGSTOP. */
+  public void pause() {
+    sendSignal("STOP");
+  }
+
+  /** Sends SIGCONT. */
+  public void resume() {
+    sendSignal("CONT");
+  }
+
+  /** Sends SIGKILL and waits for the exit. */
+  public void kill() {
+    exitRequested = true;
+    process.destroyForcibly().onExit().join();
+  }
+
+  /** Sends SIGTERM, and SIGKILL after a timeout. The future completes after the exit. */
+  public CompletableFuture<?> terminate() {
+    exitRequested = true;
+    process.destroy();
+    return process
+        .onExit()
+        .completeOnTimeout(process, TERMINATION_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .thenCompose(child -> child.destroyForcibly().onExit());
+  }
+
+  @Override
+  public void close() {
+    kill();
+  }
+
+  private void sendSignal(String name) {
+    if (process.isAlive()) {
+      // The signal fails only if the process exits after the check, and then it needs none.
+      runUtility("sh", "-c", "kill -s \"$0\" \"$1\" || true", name, Long.toString(process.pid()));
+    }
+  }
+
+  private static void runUtility(String... command) {
+    try {
+      Process utility = new ProcessBuilder(command).redirectErrorStream(true).start();
+      String output = new String(utility.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+      if (utility.onExit().join().exitValue() != 0) {
+        throw new IllegalStateException(String.join(" ", command) + " failed: " + output.strip());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+}

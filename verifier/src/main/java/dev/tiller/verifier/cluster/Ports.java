@@ -1,0 +1,47 @@
+package dev.tiller.verifier.cluster;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntPredicate;
+
+/** Chooses the pair of loopback ports on which a broker listens. */
+final class Ports {
+  static final String HOST = "127.0.0.1";
+  static final int BROKER_STRIDE = 10;
+
+  // Below the ephemeral range, so that no outgoing connection takes the port of a stopped broker.
+  private static final int MIN_PORT = 10_000;
+  private static final int MAX_PORT = 32_000;
+  private static final int MAX_ATTEMPTS = 1000;
+
+  private Ports() {}
+
+  /** Returns an even port that is free, as is its successor. */
+  static int findFreePair(IntPredicate isAssigned) {
+    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      int port = 2 * ThreadLocalRandom.current().nextInt(MIN_PORT / 2, MAX_PORT / 2);
+      if (!isAssigned.test(port) && isFree(port) && isFree(port + 1)) {
+        return port;
+      }
+    }
+    throw new IllegalStateException("no free ports between " + MIN_PORT + " and " + MAX_PORT);
+  }
+
+  static void requireFreePair(int port) {
+    if (!isFree(port) || !isFree(port + 1)) {
+      throw new IllegalStateException("port " + port + " or " + (port + 1) + " is in use");
+    }
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket socket = new ServerSocket()) {
+      socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package dev.tiller.verifier.load;
+
+import dev.tiller.client.TillerException;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Counts client errors by operation and code, and logs the first of each kind. Thread-safe. */
+final class ErrorLog {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ErrorLog.class);
+
+  private final Map<String, Long> counts = new ConcurrentHashMap<>();
+
+  /** Records {@code error}, unless it is null. */
+  void recordError(String operation, @Nullable Throwable error) {
+    if (error == null) {
+      return;
+    }
+    if (error instanceof TillerException failure) {
+      if (counts.merge(operation + " " + failure.getCode(), 1L, Long::sum) == 1) {
+        LOGGER.warn("{} failed: {}", operation, failure.getMessage());
+      }
+    } else if (counts.merge(operation + " " + error.getClass().getName(), 1L, Long::sum) == 1) {
+      LOGGER.error("{} failed", operation, error);
+    }
+  }
+
+  Map<String, Long> createSnapshot() {
+    return new TreeMap<>(counts);
+  }
+}

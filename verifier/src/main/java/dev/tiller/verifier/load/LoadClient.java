@@ -1,0 +1,54 @@
+package dev.tiller.verifier.load;
+
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.TillerException;
+import dev.tiller.protocol.Limits;
+import dev.tiller.verifier.measurement.Recorder;
+import dev.tiller.verifier.verification.EffectSummary;
+import dev.tiller.verifier.verification.ItemSketch;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+
+/**
+ * One {@link TillerClient} with the data that its I/O thread owns, so that no commit takes a lock.
+ * Other threads may read that data once the client's workers are closed.
+ *
+ * @param createdKeys the addresses of the keys whose first state this client committed
+ * @param handlerTimer ends the handlers' waits
+ */
+@SuppressWarnings("ArrayRecordComponent") // payloadBuffer is scratch memory.
+record LoadClient(
+    TillerClient client,
+    Recorder recorder,
+    EffectSummary commits,
+    LongList createdKeys,
+    byte[] payloadBuffer,
+    ScheduledExecutorService handlerTimer)
+    implements AutoCloseable {
+
+  static LoadClient create(TillerClient client, RunContext context) {
+    return new LoadClient(
+        client,
+        new Recorder(context.plan().schedule()),
+        new EffectSummary(new ItemSketch(context.part().computeSketchBytes())),
+        new LongArrayList(),
+        new byte[Limits.MAX_BODY_BYTES],
+        Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "handler-timer")));
+  }
+
+  /** Returns whether {@code failure} shows that its operation has not taken effect. */
+  static boolean isRefusal(Throwable failure) {
+    return failure instanceof TillerException exception
+        && exception.getCode() != ErrorCode.OUTCOME_UNKNOWN;
+  }
+
+  @Override
+  public void close() {
+    client.close(Duration.ZERO);
+    handlerTimer.shutdownNow();
+  }
+}

@@ -1,0 +1,115 @@
+package dev.tiller.verifier.load;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.tiller.verifier.measurement.Event;
+import dev.tiller.verifier.measurement.Measurements;
+import dev.tiller.verifier.measurement.StepResult;
+import dev.tiller.verifier.verification.EffectChecker;
+import dev.tiller.verifier.verification.EffectSummary;
+import dev.tiller.verifier.verification.ItemSketch;
+import dev.tiller.verifier.verification.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * The verified result of a run. docs/benchmarking.md defines the fields.
+ *
+ * @param passed whether every effect was verified; it says nothing about speed
+ */
+public record LoadResult(
+    String workload,
+    boolean passed,
+    @JsonUnwrapped StepResult lastStep,
+    @JsonUnwrapped Verdict verdict,
+    long sends,
+    long commits,
+    long redeliveries,
+    long rejectedCommits,
+    long refusedSends,
+    long skippedSends,
+    long unknownOutcomes,
+    long resends,
+    long undetectedResends,
+    long sessions,
+    double backlogDrainS,
+    Map<String, Long> errors,
+    List<StepResult> steps,
+    List<Measurements.Second> timeline) {
+
+  /** Merges and verifies the summaries of all parts of one run, given in any order. */
+  public static LoadResult mergeParts(List<PartSummary> summaries) {
+    List<PartSummary> parts = sortParts(summaries);
+    PartSummary first = parts.get(0);
+    EffectSummary effects = new EffectSummary(new ItemSketch(first.part().computeSketchBytes()));
+    Map<String, Long> errors = new TreeMap<>();
+    for (PartSummary part : parts) {
+      effects.addAll(part.effects());
+      part.errors().forEach((kind, count) -> errors.merge(kind, count, Long::sum));
+    }
+    Measurements total =
+        parts.stream().map(PartSummary::measurements).reduce(Measurements::mergeWith).orElseThrow();
+    List<StepResult> steps = new ArrayList<>();
+    for (int index = 0; index < total.steps().size(); index++) {
+      steps.add(
+          StepResult.compute(
+              first.plan().schedule().steps().get(index),
+              total.steps().get(index),
+              first.brokerUsage().get(index)));
+    }
+    Verdict verdict = EffectChecker.checkEffects(effects);
+    boolean allSendsFailed =
+        total.countEvents(Event.SAVED_SEND) == 0
+            && total.countEvents(Event.REFUSED_SEND) + total.countEvents(Event.UNKNOWN_OUTCOME) > 0;
+    return new LoadResult(
+        first.plan().workload().name(),
+        verdict.violations().isEmpty()
+            && total.countEvents(Event.UNDETECTED_RESEND) == 0
+            && !allSendsFailed,
+        steps.get(steps.size() - 1),
+        verdict,
+        total.countEvents(Event.SAVED_SEND),
+        total.countEvents(Event.COMMIT),
+        total.countEvents(Event.DELIVERY) - total.countEvents(Event.COMMIT),
+        total.countEvents(Event.REJECTED_COMMIT),
+        total.countEvents(Event.REFUSED_SEND),
+        total.countEvents(Event.SKIPPED_SEND),
+        total.countEvents(Event.UNKNOWN_OUTCOME),
+        total.countEvents(Event.RESEND),
+        total.countEvents(Event.UNDETECTED_RESEND),
+        total.countEvents(Event.OPENED_SESSION),
+        total.backlogDrainUs() / 1e6,
+        errors,
+        steps,
+        total.seconds());
+  }
+
+  private static List<PartSummary> sortParts(List<PartSummary> summaries) {
+    PartSummary reference = summaries.get(0);
+    SortedMap<Integer, PartSummary> byIndex = new TreeMap<>();
+    for (PartSummary summary : summaries) {
+      int index = summary.part().index();
+      if (!summary.plan().equals(reference.plan())
+          || summary.part().count() != reference.part().count()) {
+        throw new IllegalArgumentException(
+            "parts %d and %d differ in their start time, workload, rates or part count"
+                .formatted(reference.part().index(), index));
+      }
+      if (byIndex.put(index, summary) != null) {
+        throw new IllegalArgumentException("part " + index + " is given twice");
+      }
+    }
+    List<Integer> missing =
+        IntStream.range(0, reference.part().count())
+            .filter(index -> !byIndex.containsKey(index))
+            .boxed()
+            .toList();
+    if (!missing.isEmpty()) {
+      throw new IllegalArgumentException("the run cannot be verified without parts " + missing);
+    }
+    return List.copyOf(byIndex.values());
+  }
+}

@@ -1,0 +1,297 @@
+package dev.tiller.verifier.load;
+
+import dev.tiller.client.ClientBuilder;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.Worker;
+import dev.tiller.verifier.Waiting;
+import dev.tiller.verifier.measurement.BrokerMonitor;
+import dev.tiller.verifier.measurement.Event;
+import dev.tiller.verifier.measurement.Measurements;
+import dev.tiller.verifier.measurement.StallTracker;
+import dev.tiller.verifier.verification.EffectSummary;
+import dev.tiller.verifier.verification.Hashing;
+import dev.tiller.verifier.verification.ItemSketch;
+import dev.tiller.verifier.workload.Workload.Stage;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one part of a workload against a cluster. One thread calls {@link #createQueues}, {@link
+ * #sendBacklog}, {@link #start} and {@link #finish} in this order. The load runs in the background
+ * between the last two, so the caller can inject faults.
+ */
+public final class LoadRun implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LoadRun.class);
+  private static final int MAX_DEFAULT_CLIENT_COUNT = 6;
+  private static final long PROGRESS_INTERVAL_SECONDS = 5;
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
+
+  /** Longer than any outage that a run survives, so that outcomes are almost never unknown. */
+  private static final Duration SEND_TIMEOUT = Duration.ofHours(1);
+
+  /** The run ends when nothing was saved or committed for this long, plus the longest lease. */
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(45);
+
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+
+  private final RunContext context;
+  private final SplittableRandom random;
+  private final TillerClient controlClient;
+  private final List<LoadClient> clients = new ArrayList<>();
+  private final List<Worker> workers = new ArrayList<>();
+  private final List<StallTracker> stallTrackers;
+  private final SendTracker sendTracker;
+  private final SendGenerator generator;
+  private final RunQueues queues;
+  private final DrainBarrier drainBarrier;
+  private final BrokerMonitor monitor;
+  private final ScheduledExecutorService executor =
+      Executors.newScheduledThreadPool(2, task -> new Thread(task, "load-generator"));
+  private CompletableFuture<?> sending = new CompletableFuture<>();
+  private long loggedSendCount;
+  private long loggedCommitCount;
+
+  /**
+   * Connects to the cluster.
+   *
+   * @param clientCount the number of clients, each with one I/O thread
+   */
+  public LoadRun(LoadPlan plan, Part part, ClientBuilder clientBuilder, int clientCount) {
+    context = RunContext.create(plan, part);
+    random = new SplittableRandom(Hashing.hashPair(plan.workload().seed(), part.index()));
+    clientBuilder
+        .requestTimeout(REQUEST_TIMEOUT)
+        .sendTimeout(SEND_TIMEOUT)
+        .sendBufferBytes(2L * SendTracker.MAX_UNRESOLVED_BYTES);
+    controlClient = clientBuilder.build();
+    for (int index = 0; index < clientCount; index++) {
+      clients.add(LoadClient.create(clientBuilder.build(), context));
+    }
+    stallTrackers =
+        plan.workload().stages().stream()
+            .map(stage -> new StallTracker(plan.workload().queues().count()))
+            .toList();
+    sendTracker = new SendTracker(part);
+    generator = new SendGenerator(context, clients, sendTracker, random.split());
+    queues = new RunQueues(controlClient.getAdminClient(), context);
+    drainBarrier = new DrainBarrier(controlClient, context);
+    monitor = new BrokerMonitor(controlClient.getAdminClient(), plan.schedule(), context.clock());
+  }
+
+  /** Connects to a cluster without security, for a run in this process alone. */
+  public static LoadRun connect(LoadPlan plan, String bootstrap) {
+    return new LoadRun(
+        plan, Part.WHOLE_RUN, TillerClient.builder(bootstrap), computeDefaultClientCount());
+  }
+
+  /** Leaves half of the processors to the generator, the timers and the garbage collector. */
+  public static int computeDefaultClientCount() {
+    int processorCount = Runtime.getRuntime().availableProcessors();
+    return Math.max(1, Math.min(MAX_DEFAULT_CLIENT_COUNT, processorCount / 2));
+  }
+
+  /** Creates the queues, sends the backlog and starts the load at once. */
+  public void prepareAndStart() {
+    createQueues();
+    sendBacklog();
+    start(Instant.now());
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The periodic task ends with the executor.
+  public void createQueues() {
+    if (context.part().index() == 0) {
+      drainBarrier.createQueue();
+    }
+    queues.createQueues();
+
+    executor.scheduleAtFixedRate(this::logProgress, 0, PROGRESS_INTERVAL_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /** Sends the workload's backlog and waits until it is saved. */
+  public void sendBacklog() {
+    generator.sendBacklog();
+  }
+
+  /** Waits for {@code startTime}, starts the workers and the scheduled sends, and returns. */
+  public void start(Instant startTime) {
+    context.clock().setStart(startTime);
+    context.clock().sleepUntil(0);
+    if (context.part().index() == 0) {
+      monitor.start();
+    }
+    List<Stage> stages = context.getWorkload().stages();
+    for (int index = 0; index < stages.size(); index++) {
+      startWorkers(index, stages.get(index));
+    }
+    sending = CompletableFuture.runAsync(generator::runSchedule, executor);
+  }
+
+  /**
+   * Starts workers for a stage in addition to those of the workload. {@code stage} must equal the
+   * workload's in its state size and outputs.
+   */
+  public void startWorkers(int stageIndex, Stage stage) {
+    int first = (int) context.part().computeRangeStart(stage.workers());
+    int count = (int) context.part().computeRangeEnd(stage.workers()) - first;
+    for (int offset = 0; offset < count; offset++) {
+      LoadClient client = clients.get(workers.size() % clients.size());
+      List<String> queueNames =
+          context
+              .traffic()
+              .listAssignedQueues(first + offset, stage.workers())
+              .mapToObj(queue -> context.plan().formatQueueName(stageIndex, queue))
+              .toList();
+      StallTracker stalls = stallTrackers.get(stageIndex);
+      workers.add(
+          client
+              .client()
+              .newWorker(queueNames)
+              .concurrency(stage.concurrency())
+              .leaseDuration(Duration.ofMillis(stage.leaseMs()))
+              .autoRenew(false)
+              .onError(error -> context.errors().recordError("worker", error))
+              .startAsync(
+                  new StageHandler(context, client, stageIndex, stage, stalls, random.split())));
+    }
+  }
+
+  /** Stops deliveries to the current workers. They finish their handlers until {@code timeout}. */
+  public CompletableFuture<Void> closeWorkers(Duration timeout) {
+    return CompletableFuture.allOf(
+        workers.stream()
+            .map(worker -> worker.closeAsync(timeout))
+            .toArray(CompletableFuture[]::new));
+  }
+
+  /** Sleeps until {@code seconds} after the end of the warm-up. */
+  public void sleepUntilMeasuredTime(double seconds) {
+    long warmupUs = context.plan().schedule().steps().get(0).startUs();
+    context.clock().sleepUntil(warmupUs + Math.round(seconds * 1e6));
+  }
+
+  /** Returns the time since the start, which is also the index into the result's timeline. */
+  public double getElapsedSeconds() {
+    return context.clock().getElapsedUs() / 1e6;
+  }
+
+  /** Returns how often {@code event} has occurred in this part so far. Thread-safe. */
+  public long countEvents(Event event) {
+    return clients.stream().mapToLong(client -> client.recorder().countEvents(event)).sum();
+  }
+
+  /** Returns the address of the broker that carries the most load. Only part 0 knows it. */
+  public String findBusiestBroker() {
+    Waiting.waitUntil(monitor::hasSamples, REQUEST_TIMEOUT);
+    return monitor.findBusiestBroker();
+  }
+
+  /** Cancels the remaining sends. Rates in the result still refer to the scheduled durations. */
+  public void stopSending() {
+    generator.stop();
+  }
+
+  /** Waits for the end of the schedule and for all commits, and reads the final state back. */
+  public PartSummary finish() {
+    sending.join();
+    long sendingEndUs = context.clock().getElapsedUs();
+    generator.closeSessions();
+    if (!awaitSendsResolved()
+        || !drainBarrier.awaitDrained(this::createReport, computeDrainTimeout())) {
+      LOGGER.warn("The run has stopped making progress before all its messages were committed");
+    }
+    monitor.awaitSamplesAfter(sendingEndUs);
+    monitor.close();
+    closeWorkers(CLOSE_TIMEOUT).join();
+
+    EffectSummary effects = new EffectSummary(new ItemSketch(context.part().computeSketchBytes()));
+    try {
+      new StateReadBack(context, clients, effects).readStates();
+    } catch (TillerException e) {
+      // The states that were not read fail the verification.
+      context.errors().recordError("read-back", e);
+    }
+    clients.forEach(LoadClient::close);
+    sendTracker.addEffectsTo(effects);
+    clients.forEach(client -> effects.addAll(client.commits()));
+    return new PartSummary(
+        context.plan(),
+        context.part(),
+        effects,
+        clients.stream()
+            .map(client -> client.recorder().createSnapshot())
+            .reduce(Measurements::mergeWith)
+            .orElseThrow(),
+        context.part().index() == 0 ? monitor.createSnapshot() : List.of(),
+        context.errors().createSnapshot());
+  }
+
+  /** Calls {@link #finish} and verifies the run, which must consist of this part alone. */
+  public LoadResult finishAndVerify() {
+    return LoadResult.mergeParts(List.of(finish()));
+  }
+
+  /** Deletes the queues of all parts. Every part must have finished. */
+  public void deleteQueues() {
+    queues.deleteQueues();
+    controlClient.getAdminClient().deleteQueue(drainBarrier.getQueue()).join();
+  }
+
+  @Override
+  public void close() {
+    generator.stop();
+    executor.shutdownNow();
+    monitor.close();
+    clients.forEach(LoadClient::close);
+    controlClient.close(Duration.ZERO);
+  }
+
+  private boolean awaitSendsResolved() {
+    while (true) {
+      long unresolvedBytes = sendTracker.getUnresolvedBytes();
+      if (unresolvedBytes == 0) {
+        return true;
+      }
+      if (!Waiting.waitUntil(
+          () -> sendTracker.getUnresolvedBytes() < unresolvedBytes, PROGRESS_TIMEOUT)) {
+        return false;
+      }
+    }
+  }
+
+  private DrainDetector.Report createReport(long seenChangeCount) {
+    return new DrainDetector.Report(
+        countEvents(Event.SAVED_SEND) + countEvents(Event.COMMITTED_OUTPUT),
+        countEvents(Event.COMMIT),
+        seenChangeCount);
+  }
+
+  private Duration computeDrainTimeout() {
+    return PROGRESS_TIMEOUT.plusMillis(
+        context.getWorkload().stages().stream().mapToLong(Stage::leaseMs).max().orElseThrow());
+  }
+
+  private void logProgress() {
+    long sendCount = countEvents(Event.SAVED_SEND);
+    long commitCount = countEvents(Event.COMMIT);
+    if (sendCount > loggedSendCount || commitCount > loggedCommitCount) {
+      LOGGER.info(
+          "{}: {} sends/s, {} commits/s, {} messages uncommitted",
+          context.getWorkload().name(),
+          (sendCount - loggedSendCount) / PROGRESS_INTERVAL_SECONDS,
+          (commitCount - loggedCommitCount) / PROGRESS_INTERVAL_SECONDS,
+          sendCount + countEvents(Event.COMMITTED_OUTPUT) - commitCount);
+    }
+    loggedSendCount = sendCount;
+    loggedCommitCount = commitCount;
+  }
+}

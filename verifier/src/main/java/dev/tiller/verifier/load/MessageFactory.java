@@ -1,0 +1,59 @@
+package dev.tiller.verifier.load;
+
+import dev.tiller.client.Message;
+import dev.tiller.client.ReceivedMessage;
+import dev.tiller.verifier.verification.Item;
+import dev.tiller.verifier.workload.PayloadPool;
+import dev.tiller.verifier.workload.TrafficModel;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between the addresses of items and the names of queues and keys. Immutable. */
+final class MessageFactory {
+  private static final String KEY_PREFIX = "key-";
+
+  private final String[][] queueNames;
+  private final PayloadPool payloads;
+
+  /** A message and its identity. */
+  record IdentifiedMessage(Message message, Item item) {}
+
+  MessageFactory(LoadPlan plan) {
+    payloads = new PayloadPool(plan.workload(), MessageHeader.BYTES);
+    queueNames = new String[plan.workload().stages().size()][plan.workload().queues().count()];
+    for (int stage = 0; stage < queueNames.length; stage++) {
+      for (int queue = 0; queue < queueNames[stage].length; queue++) {
+        queueNames[stage][queue] = plan.formatQueueName(stage, queue);
+      }
+    }
+  }
+
+  IdentifiedMessage createMessage(long address, MessageHeader header, RandomGenerator random) {
+    byte[] payload = payloads.createPayload(random);
+    header.writeTo(payload);
+    @Nullable String key =
+        Item.decodeKey(address) == TrafficModel.UNKEYED ? null : formatKey(address);
+    return new IdentifiedMessage(
+        Message.of(getQueueName(address), key, payload),
+        Item.ofMessage(address, header.messageId(), payload, payload.length));
+  }
+
+  String getQueueName(long address) {
+    return queueNames[Item.decodeStage(address)][Item.decodeQueue(address)];
+  }
+
+  static String formatKey(long address) {
+    return KEY_PREFIX + Item.decodeKey(address);
+  }
+
+  /** Returns the address at which {@code message} was delivered, whatever its payload says. */
+  static long parseAddress(int stage, ReceivedMessage message) {
+    String key = message.key();
+    return Item.encodeAddress(
+        stage, parseSuffix(message.queue()), key == null ? TrafficModel.UNKEYED : parseSuffix(key));
+  }
+
+  private static int parseSuffix(String name) {
+    return Integer.parseInt(name, name.lastIndexOf('-') + 1, name.length(), 10);
+  }
+}

@@ -1,0 +1,32 @@
+package dev.tiller.verifier.load;
+
+import java.nio.ByteBuffer;
+
+/**
+ * The first bytes of every payload.
+ *
+ * @param messageId unique within a stage; output i of message m has the ID m * outputs + i
+ * @param scheduledUs when the original send was due, or {@link #BACKLOG}
+ * @param createdMs when this message was passed to the client
+ * @param source identifies the producer session or the upstream key, which defines the order
+ * @param sequence increases with each message of the source
+ */
+record MessageHeader(long messageId, long scheduledUs, int createdMs, int source, int sequence) {
+  static final int BYTES = 2 * Long.BYTES + 3 * Integer.BYTES;
+  static final long BACKLOG = -1;
+
+  static MessageHeader readFrom(byte[] payload) {
+    ByteBuffer buffer = ByteBuffer.wrap(payload);
+    return new MessageHeader(
+        buffer.getLong(), buffer.getLong(), buffer.getInt(), buffer.getInt(), buffer.getInt());
+  }
+
+  void writeTo(byte[] payload) {
+    ByteBuffer.wrap(payload)
+        .putLong(messageId)
+        .putLong(scheduledUs)
+        .putInt(createdMs)
+        .putInt(source)
+        .putInt(sequence);
+  }
+}

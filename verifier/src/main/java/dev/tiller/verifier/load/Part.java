@@ -1,0 +1,44 @@
+package dev.tiller.verifier.load;
+
+/**
+ * One of the processes among which a run is divided. It runs a contiguous range of the producers,
+ * and of each stage's workers.
+ *
+ * @param index from 0
+ */
+public record Part(int index, int count) {
+  public static final int MAX_COUNT = 1000;
+  public static final Part WHOLE_RUN = new Part(0, 1);
+
+  /** The sketches of all parts together, and of one, stay within these sizes. */
+  private static final int MAX_TOTAL_SKETCH_BYTES = 24 << 20;
+
+  private static final int MAX_SKETCH_BYTES = 128 << 10;
+
+  public Part {
+    if (count < 1 || count > MAX_COUNT || index < 0 || index >= count) {
+      throw new IllegalArgumentException(
+          "part %d/%d is invalid: expected 0 <= index < count <= %d"
+              .formatted(index, count, MAX_COUNT));
+    }
+  }
+
+  /** Returns the first of {@code total} elements that belongs to this part. */
+  long computeRangeStart(long total) {
+    return total * index / count;
+  }
+
+  /** Returns the first of {@code total} elements that belongs to a later part. */
+  long computeRangeEnd(long total) {
+    return total * (index + 1) / count;
+  }
+
+  /** Maps this part's counter to a number that no other part uses. */
+  long toGlobalNumber(long counter) {
+    return counter * count + index;
+  }
+
+  int computeSketchBytes() {
+    return Math.min(MAX_SKETCH_BYTES, MAX_TOTAL_SKETCH_BYTES / count);
+  }
+}

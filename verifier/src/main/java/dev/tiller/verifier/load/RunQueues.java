@@ -1,0 +1,64 @@
+package dev.tiller.verifier.load;
+
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.verifier.RequestPipeline;
+import dev.tiller.verifier.workload.Workload.Stage;
+import java.time.Duration;
+import java.util.List;
+
+/** Creates and deletes the queues of a run. */
+final class RunQueues {
+  private static final int MAX_REQUESTS_IN_FLIGHT = 1000;
+
+  private final AdminClient admin;
+  private final RunContext context;
+  private final List<Stage> stages;
+  private final long queueCount;
+
+  RunQueues(AdminClient admin, RunContext context) {
+    this.admin = admin;
+    this.context = context;
+    stages = context.getWorkload().stages();
+    queueCount = (long) stages.size() * context.getWorkload().queues().count();
+  }
+
+  /** Creates this part's share of the queues. */
+  void createQueues() {
+    long first = context.part().computeRangeStart(queueCount);
+    RequestPipeline.runAll(
+        context.part().computeRangeEnd(queueCount) - first,
+        Math.max(1, MAX_REQUESTS_IN_FLIGHT / context.part().count()),
+        offset -> admin.createQueue(formatName(first + offset), createOptions(first + offset)));
+  }
+
+  void deleteQueues() {
+    RequestPipeline.runAll(
+        queueCount, MAX_REQUESTS_IN_FLIGHT, index -> admin.deleteQueue(formatName(index)));
+  }
+
+  private String formatName(long index) {
+    return context
+        .plan()
+        .formatQueueName((int) (index % stages.size()), (int) (index / stages.size()));
+  }
+
+  private QueueOptions createOptions(long index) {
+    int stage = (int) (index % stages.size());
+    int queue = (int) (index / stages.size());
+    QueueOptions options =
+        QueueOptions.DEFAULT
+            .withLeaseDuration(Duration.ofMillis(stages.get(stage).leaseMs()))
+            .withMaxAttempts(0);
+    if (!context.plan().declareRates()) {
+      return options;
+    }
+    double rate =
+        context.plan().schedule().computePeakRate()
+            * (context.traffic().getQueueStart(queue + 1) - context.traffic().getQueueStart(queue));
+    for (Stage upstream : stages.subList(0, stage)) {
+      rate *= upstream.outputs();
+    }
+    return options.withExpectedRate((int) rate);
+  }
+}

@@ -1,0 +1,182 @@
+package dev.tiller.verifier.load;
+
+import dev.tiller.verifier.measurement.Event;
+import dev.tiller.verifier.verification.Hashing;
+import dev.tiller.verifier.verification.Item;
+import dev.tiller.verifier.verification.KeyState;
+import dev.tiller.verifier.workload.Schedule.Interval;
+import dev.tiller.verifier.workload.TrafficModel;
+import dev.tiller.verifier.workload.Workload.Producers;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+
+/** Makes the sends of one part's producers, in open loop. One thread at a time runs it. */
+final class SendGenerator {
+  /** Sends that back-pressure delays this long beyond the end of their step are skipped. */
+  private static final long MAX_OVERRUN_US = 1_000_000;
+
+  private static final long BACK_PRESSURE_POLL_US = 200;
+  private static final long MAX_PARK_US = 100_000;
+  private static final long MAX_UNRESOLVED_BACKLOG_BYTES = 32 << 20;
+  private static final long BACKLOG_TIMEOUT_US = 60_000_000;
+
+  private final RunContext context;
+  private final List<LoadClient> clients;
+  private final SendTracker tracker;
+  private final SplittableRandom random;
+  private final Producers producers;
+  private final int firstProducer;
+  private final LoadSession[] sessions;
+  private final int maxProducersPerKey;
+
+  /** The interval of the {@link TrafficModel} that this part's producers occupy. */
+  private final double trafficStart;
+
+  private final double trafficShare;
+  private long messageCount;
+  private long sessionCount;
+  private volatile boolean stopped;
+
+  SendGenerator(
+      RunContext context, List<LoadClient> clients, SendTracker tracker, SplittableRandom random) {
+    this.context = context;
+    this.clients = clients;
+    this.tracker = tracker;
+    this.random = random;
+    producers = context.getWorkload().producers();
+    firstProducer = (int) context.part().computeRangeStart(producers.count());
+    sessions =
+        new LoadSession[(int) context.part().computeRangeEnd(producers.count()) - firstProducer];
+    trafficStart = (double) firstProducer / producers.count();
+    trafficShare = (double) sessions.length / producers.count();
+    maxProducersPerKey =
+        KeyState.computeSourceCapacity(context.getWorkload().stages().get(0).stateBytes());
+    for (int index = 0; index < sessions.length; index++) {
+      sessions[index] = openSession(index);
+    }
+  }
+
+  /** Sends this part's share of the backlog as fast as the cluster accepts it. */
+  void sendBacklog() {
+    long total = context.getWorkload().backlogMessages();
+    long count =
+        total * (firstProducer + sessions.length) / producers.count()
+            - total * firstProducer / producers.count();
+    for (long index = 0; index < count; index++) {
+      awaitBacklogCapacity(MAX_UNRESOLVED_BACKLOG_BYTES);
+      sendMessage(MessageHeader.BACKLOG);
+    }
+    awaitBacklogCapacity(0);
+  }
+
+  /** Makes the scheduled sends and returns at the end of the schedule, or after {@link #stop}. */
+  void runSchedule() {
+    // The offset keeps the parts of a run from sending at the same instants.
+    double sendsUntilNext = (context.part().index() + 0.5) / context.part().count();
+    List<Interval> steps = context.plan().schedule().steps();
+    int step = 0;
+    for (Interval segment : context.plan().schedule().segments()) {
+      step += segment.endUs() > steps.get(step).endUs() ? 1 : 0;
+      long deadlineUs = steps.get(step).endUs() + MAX_OVERRUN_US;
+      double sendsPerUs = segment.sendsPerSecond() * trafficShare / 1e6;
+      double exactCount = (segment.endUs() - segment.startUs()) * sendsPerUs;
+      long count = (long) Math.ceil(exactCount - sendsUntilNext);
+      for (long index = 0; index < count; index++) {
+        long scheduledUs = segment.startUs() + (long) ((index + sendsUntilNext) / sendsPerUs);
+        if (!awaitTurn(scheduledUs, SendTracker.MAX_UNRESOLVED_BYTES, deadlineUs)) {
+          clients.get(0).recorder().addEvents(Event.SKIPPED_SEND, stopped ? 0 : count - index);
+          break;
+        }
+        sendMessage(scheduledUs);
+      }
+      sendsUntilNext += count - exactCount;
+    }
+    awaitTurn(context.plan().schedule().computeEndUs(), Long.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  /** Ends {@link #runSchedule} early. Any thread may call it. */
+  void stop() {
+    stopped = true;
+  }
+
+  void closeSessions() {
+    for (LoadSession session : sessions) {
+      session.closeWhenResolved();
+    }
+  }
+
+  private void awaitBacklogCapacity(long maxUnresolvedBytes) {
+    long nowUs = context.clock().getElapsedUs();
+    if (!awaitTurn(nowUs, maxUnresolvedBytes, nowUs + BACKLOG_TIMEOUT_US)) {
+      throw new IllegalStateException(
+          "backlog messages are still not saved after " + BACKLOG_TIMEOUT_US / 1_000_000 + " s");
+    }
+  }
+
+  /**
+   * Waits for {@code scheduledUs} and for capacity. Returns false at the deadline or if stopped.
+   */
+  private boolean awaitTurn(long scheduledUs, long maxUnresolvedBytes, long deadlineUs) {
+    while (!stopped) {
+      long nowUs = context.clock().getElapsedUs();
+      if (nowUs > deadlineUs) {
+        break;
+      }
+      if (nowUs >= scheduledUs && tracker.getUnresolvedBytes() <= maxUnresolvedBytes) {
+        return true;
+      }
+      long waitUs = nowUs < scheduledUs ? scheduledUs - nowUs : BACK_PRESSURE_POLL_US;
+      LockSupport.parkNanos(1000 * Math.min(waitUs, MAX_PARK_US));
+    }
+    return false;
+  }
+
+  private void sendMessage(long scheduledUs) {
+    int queue = context.traffic().findQueue(trafficStart + random.nextDouble() * trafficShare);
+    int key = context.traffic().drawKey(queue, random);
+    int index = chooseProducer(queue, key);
+    LoadSession session = sessions[index];
+    MessageHeader header =
+        new MessageHeader(
+            context.part().toGlobalNumber(messageCount++),
+            scheduledUs,
+            (int) (context.clock().getElapsedUs() / 1000),
+            session.getSource(),
+            session.getSendCount());
+    session.sendMessage(
+        context.messages().createMessage(Item.encodeAddress(0, queue, key), header, random),
+        random.nextDouble() < producers.resendFraction());
+    if (session.getSendCount() == producers.sendsPerSession()) {
+      session.closeWhenResolved();
+      sessions[index] = openSession(index);
+    }
+  }
+
+  /**
+   * Chooses one of the queue's producers. A key uses no more of them than its state can remember,
+   * so that the order of every pair of one producer's messages is checked.
+   */
+  private int chooseProducer(int queue, int key) {
+    double start = Math.max(trafficStart, context.traffic().getQueueStart(queue));
+    double end = Math.min(trafficStart + trafficShare, context.traffic().getQueueStart(queue + 1));
+    double fraction =
+        key == TrafficModel.UNKEYED
+            ? random.nextDouble()
+            : new SplittableRandom(Hashing.hashPair(key, random.nextInt(maxProducersPerKey)))
+                .nextDouble();
+    int producer = (int) ((start + fraction * (end - start)) * producers.count());
+    return Math.max(0, Math.min(sessions.length - 1, producer - firstProducer));
+  }
+
+  private LoadSession openSession(int index) {
+    int producer = firstProducer + index;
+    boolean named =
+        Math.round((producer + 1) * producers.namedFraction())
+            > Math.round(producer * producers.namedFraction());
+    int source = (int) context.part().toGlobalNumber(++sessionCount);
+    // Neighbouring producers share queues, so their requests batch best on one connection.
+    LoadClient client = clients.get((int) ((long) index * clients.size() / sessions.length));
+    return new LoadSession(context, client, tracker, source, named);
+  }
+}

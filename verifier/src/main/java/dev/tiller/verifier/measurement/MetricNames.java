@@ -1,0 +1,31 @@
+package dev.tiller.verifier.measurement;
+
+import java.util.List;
+
+/** The broker metrics from which results are computed. */
+public final class MetricNames {
+  public static final String CPU_TIME_NS = "process.cpu.time";
+  public static final String WAL_BYTES = "tiller.wal.bytes";
+  public static final String WAL_FLUSHES = "tiller.wal.flushes";
+  public static final String CHECKPOINT_BYTES = "tiller.checkpoint.bytes";
+  public static final String SENT_BYTES = "tiller.network.sent.bytes";
+  public static final String RECEIVED_BYTES = "tiller.network.received.bytes";
+  public static final String SENT_FRAMES = "tiller.network.sent.frames";
+  public static final String RECEIVED_FRAMES = "tiller.network.received.frames";
+  public static final String ACTIVE_LEASES = "tiller.leases.active";
+  public static final String JVM_MEMORY_BYTES = "jvm.memory.used";
+
+  static final List<String> COUNTERS =
+      List.of(
+          CPU_TIME_NS,
+          WAL_BYTES,
+          WAL_FLUSHES,
+          CHECKPOINT_BYTES,
+          SENT_BYTES,
+          RECEIVED_BYTES,
+          SENT_FRAMES,
+          RECEIVED_FRAMES);
+  static final List<String> GAUGES = List.of(ACTIVE_LEASES, JVM_MEMORY_BYTES);
+
+  private MetricNames() {}
+}

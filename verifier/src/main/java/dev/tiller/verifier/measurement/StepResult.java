@@ -1,0 +1,70 @@
+package dev.tiller.verifier.measurement;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.tiller.verifier.workload.Schedule.Interval;
+import java.util.Arrays;
+import org.HdrHistogram.Histogram;
+
+/** The figures of one measured interval. docs/benchmarking.md defines them. */
+public record StepResult(
+    double offeredSendsPerS,
+    double sendsPerS,
+    double commitsPerS,
+    Latency latencyMs,
+    double maxStallMs,
+    double brokerCpuUsPerCommit,
+    double diskBytesPerCommit,
+    double networkBytesPerCommit,
+    double networkReceivedBytesPerCommit,
+    double framesPerCommit,
+    double receivedFramesPerCommit,
+    @JsonProperty("fsyncs_per_1000_commits") double fsyncsPer1000Commits,
+    long peakLeases,
+    long peakBrokerLeases,
+    long peakBrokerJvmBytes) {
+
+  /** Percentiles of the time from a scheduled send to the reply to its last-stage commit. */
+  public record Latency(double p50, double p99, double p999, double max) {}
+
+  public static StepResult compute(Interval interval, Measurements.Step step, BrokerUsage usage) {
+    Histogram latenciesUs = step.decodeLatencies();
+    double commitCount = (double) step.commitCount();
+    return new StepResult(
+        interval.sendsPerSecond(),
+        divideRounded((double) step.sendCount(), interval.computeDurationSeconds()),
+        divideRounded(commitCount, interval.computeDurationSeconds()),
+        new Latency(
+            toMillis(latenciesUs.getValueAtPercentile(50)),
+            toMillis(latenciesUs.getValueAtPercentile(99)),
+            toMillis(latenciesUs.getValueAtPercentile(99.9)),
+            toMillis(latenciesUs.getMaxValue())),
+        toMillis(step.maxStallUs()),
+        divideIncrease(usage, commitCount * 1000, MetricNames.CPU_TIME_NS),
+        divideIncrease(usage, commitCount, MetricNames.WAL_BYTES, MetricNames.CHECKPOINT_BYTES),
+        divideIncrease(usage, commitCount, MetricNames.SENT_BYTES),
+        divideIncrease(usage, commitCount, MetricNames.RECEIVED_BYTES),
+        divideIncrease(usage, commitCount, MetricNames.SENT_FRAMES),
+        divideIncrease(usage, commitCount, MetricNames.RECEIVED_FRAMES),
+        divideIncrease(usage, commitCount / 1000, MetricNames.WAL_FLUSHES),
+        usage.peakLeases(),
+        usage.brokerPeaks().getOrDefault(MetricNames.ACTIVE_LEASES, 0.0).longValue(),
+        usage.brokerPeaks().getOrDefault(MetricNames.JVM_MEMORY_BYTES, 0.0).longValue());
+  }
+
+  private static double divideIncrease(BrokerUsage usage, double divisor, String... counters) {
+    return divideRounded(
+        Arrays.stream(counters)
+            .mapToDouble(name -> usage.increases().getOrDefault(name, 0.0))
+            .sum(),
+        divisor);
+  }
+
+  private static double toMillis(long micros) {
+    return divideRounded((double) micros, 1000);
+  }
+
+  /** Rounds to two decimals. A divisor of 0 yields 0, because JSON has no infinity. */
+  private static double divideRounded(double dividend, double divisor) {
+    return divisor == 0 ? 0 : Math.round(100 * dividend / divisor) / 100.0;
+  }
+}

@@ -1,0 +1,58 @@
+package dev.tiller.verifier.scenario;
+
+import dev.tiller.verifier.cluster.LocalBroker;
+import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.verifier.load.LoadPlan;
+import dev.tiller.verifier.load.LoadResult;
+import dev.tiller.verifier.load.LoadRun;
+import dev.tiller.verifier.workload.WorkloadBuilder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The user's options for a scenario.
+ *
+ * @param scale multiplies the scenario's counts and rates; 1 is the documented size
+ * @param brokerOverrides applies the user's CPU lists, JVM flags and settings
+ */
+public record ScenarioContext(
+    double scale, Path temporaryParent, Consumer<LocalBroker> brokerOverrides) {
+  private static final List<String> MEMORY_FLAGS =
+      List.of("-Xms1g", "-Xmx1g", "-XX:MaxDirectMemorySize=512m");
+
+  /** Multiplies a count or rate by the scale. The result is at least 1. */
+  public int applyScale(long value) {
+    return Math.toIntExact(Math.max(1, Math.round(value * scale)));
+  }
+
+  /** Starts brokers with 1 GiB of heap each. */
+  public LocalCluster startCluster(int brokerCount) throws IOException {
+    return startCluster(brokerCount, broker -> {});
+  }
+
+  /** Starts brokers with 1 GiB of heap each, unless {@code customizer} changes it. */
+  public LocalCluster startCluster(int brokerCount, Consumer<LocalBroker> customizer)
+      throws IOException {
+    return LocalCluster.builder(brokerCount)
+        .temporaryParent(temporaryParent)
+        .configureBrokers(broker -> broker.addJvmFlags(MEMORY_FLAGS))
+        .configureBrokers(customizer)
+        .configureBrokers(brokerOverrides)
+        .start();
+  }
+
+  /** Connects a run of {@code workload}, with queues of its own, without starting it. */
+  public LoadRun connectLoad(LocalCluster cluster, WorkloadBuilder workload) {
+    return LoadRun.connect(LoadPlan.create(workload.build()), cluster.getBootstrap());
+  }
+
+  /** Runs {@code workload} to its end and verifies it. */
+  public LoadResult runLoad(LocalCluster cluster, WorkloadBuilder workload) {
+    try (LoadRun run = connectLoad(cluster, workload)) {
+      run.prepareAndStart();
+      return run.finishAndVerify();
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package dev.tiller.verifier.workload;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Reads the fields of one JSON object. Every error names the path of the offending field. */
+final class JsonFields {
+  private final JsonNode object;
+  private final String pathPrefix;
+
+  /** Wraps {@code object}, which may have only the fields {@code allowedNames}. */
+  JsonFields(JsonNode object, String path, String... allowedNames) {
+    if (!object.isObject()) {
+      throw new IllegalArgumentException(
+          (path.isEmpty() ? "the workload" : path) + " must be a JSON object");
+    }
+    this.object = object;
+    this.pathPrefix = path.isEmpty() ? "" : path + ".";
+    for (Map.Entry<String, JsonNode> field : object.properties()) {
+      if (!List.of(allowedNames).contains(field.getKey())) {
+        throw createError(
+            field.getKey(), "is unknown; expected one of " + String.join(", ", allowedNames));
+      }
+    }
+  }
+
+  boolean hasField(String name) {
+    return object.has(name);
+  }
+
+  JsonFields getObject(String name, String... allowedNames) {
+    return new JsonFields(getRequired(name), pathPrefix + name, allowedNames);
+  }
+
+  List<JsonFields> getObjects(String name, int minCount, int maxCount, String... allowedNames) {
+    JsonNode array = getRequired(name);
+    if (!array.isArray() || array.size() < minCount || array.size() > maxCount) {
+      throw createError(name, "must be an array of " + minCount + " to " + maxCount + " objects");
+    }
+    List<JsonFields> elements = new ArrayList<>();
+    for (JsonNode element : array) {
+      String path = pathPrefix + name + "[" + elements.size() + "]";
+      elements.add(new JsonFields(element, path, allowedNames));
+    }
+    return elements;
+  }
+
+  String getString(String name) {
+    JsonNode value = getRequired(name);
+    if (!value.isTextual()) {
+      throw createError(name, "must be a string, but is " + value);
+    }
+    return value.asText();
+  }
+
+  double getNumber(String name, double min, double max) {
+    JsonNode value = getRequired(name);
+    if (!value.isNumber() || value.asDouble() < min || value.asDouble() > max) {
+      throw createError(
+          name,
+          "must be a number from %s to %s, but is %s"
+              .formatted(formatNumber(min), formatNumber(max), value));
+    }
+    return value.asDouble();
+  }
+
+  /** Returns a number from 0 to 1, which is 0 if the field is absent. */
+  double getFraction(String name) {
+    return hasField(name) ? getNumber(name, 0, 1) : 0;
+  }
+
+  long getLong(String name, long min, long max) {
+    JsonNode value = getRequired(name);
+    boolean isLong = value.canConvertToExactIntegral() && value.canConvertToLong();
+    if (!isLong || value.asLong() < min || value.asLong() > max) {
+      throw createError(
+          name, "must be an integer from %d to %d, but is %s".formatted(min, max, value));
+    }
+    return value.asLong();
+  }
+
+  int getInt(String name, int min, int max) {
+    return (int) getLong(name, min, max);
+  }
+
+  /** Returns a boolean, which is false if the field is absent. */
+  boolean getBoolean(String name) {
+    if (hasField(name) && !object.get(name).isBoolean()) {
+      throw createError(name, "must be true or false, but is " + object.get(name));
+    }
+    return object.path(name).asBoolean();
+  }
+
+  IllegalArgumentException createError(String name, String problem) {
+    return new IllegalArgumentException("field " + pathPrefix + name + " " + problem);
+  }
+
+  private JsonNode getRequired(String name) {
+    if (!hasField(name)) {
+      throw createError(name, "is missing");
+    }
+    return object.get(name);
+  }
+
+  private static String formatNumber(double number) {
+    return BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
+  }
+}
