@@ -32,7 +32,6 @@ import java.util.zip.CRC32C;
 public final class DataDirectory implements AutoCloseable {
   private static final int FORMAT_VERSION = 1;
   private static final String FORMAT_FILE = "format";
-  private static final String CORRUPTION_FILE = "corrupt";
   private static final Pattern FORMAT_PATTERN = Pattern.compile("tiller (\\d{1,9}) \\w+\n");
   private static final String WAL_DIRECTORY = "wal";
   private static final String CHECKPOINT_DIRECTORY = "checkpoint";
@@ -89,19 +88,6 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   /**
-   * Records corruption found while running, which opening alone would not detect again. Until
-   * {@link #quarantine}, opening the log or the checkpoint store throws {@link
-   * CorruptionException}. May be called from any thread.
-   */
-  public synchronized void markCorrupt(String reason) {
-    try {
-      new LocalFileSystem(store, false).replaceFile(CORRUPTION_FILE, reason.getBytes(UTF_8));
-    } catch (IOException e) {
-      throw new StorageException("cannot mark " + store + " as corrupt", e);
-    }
-  }
-
-  /**
    * Moves the closed log and checkpoint store to {@code quarantine}, replacing an earlier one, and
    * creates empty ones. For corrupt data that other replicas can replace.
    */
@@ -150,10 +136,6 @@ public final class DataDirectory implements AutoCloseable {
 
   private Path resolveComponent(String name) {
     verifyFormatVersion();
-    Path marker = store.resolve(CORRUPTION_FILE);
-    if (Files.exists(marker)) {
-      throw new CorruptionException(store + " was marked as corrupt: " + readText(marker));
-    }
     return requireExisting(store.resolve(name));
   }
 

@@ -54,15 +54,15 @@ class DataDirectoryTest {
   }
 
   @Test
-  void directoryMarkedAsCorruptOpensOnlyAfterQuarantine() throws IOException {
+  void corruptDirectoryOpensAfterQuarantine() throws IOException {
     try (DataDirectory directory = DataDirectory.open(root)) {
       directory.openWalFileSystem().replaceFile("data", new byte[1]);
-      directory.markCorrupt("checksum mismatch");
+      Files.delete(root.resolve("store/format"));
     }
     try (DataDirectory directory = DataDirectory.open(root)) {
       assertThatThrownBy(directory::openWalFileSystem)
           .isInstanceOf(CorruptionException.class)
-          .hasMessageContaining("checksum mismatch");
+          .hasMessageContaining("is missing");
 
       directory.quarantine();
 
