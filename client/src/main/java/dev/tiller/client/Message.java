@@ -1,5 +1,8 @@
 package dev.tiller.client;
 
+import dev.tiller.client.internal.Errors;
+import dev.tiller.client.internal.StagedMessage;
+import dev.tiller.protocol.Validation;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -61,6 +64,17 @@ public final class Message {
   /** Returns a copy that joins its key's order only {@code delay} after it is stored. */
   public Message withDelay(Duration delay) {
     return new Message(queue, key, body, headers, delay);
+  }
+
+  /**
+   * Checks the message as sending it would, without contacting a broker.
+   *
+   * @throws TillerException if the queue name or key is invalid, or a size or the delay is out of
+   *     range
+   */
+  public void checkLimits() {
+    Errors.throwIfRefused(Validation.checkName("queue", queue));
+    StagedMessage.copyOf(this);
   }
 
   /** Returns the name of the destination queue. */

@@ -1,0 +1,120 @@
+package dev.tiller.client;
+
+import static dev.tiller.client.ScriptedCluster.QUEUE_A;
+import static dev.tiller.client.ScriptedCluster.createGrant;
+import static dev.tiller.protocol.wire.Request.BodyCase.COMMIT;
+import static dev.tiller.protocol.wire.Request.BodyCase.NACK;
+import static dev.tiller.protocol.wire.Request.BodyCase.SEND;
+import static dev.tiller.protocol.wire.Request.BodyCase.SUBSCRIBE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.protocol.wire.Commit;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Grant;
+import dev.tiller.shard.Call;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LowLevelClientTest {
+  private static final Grant GRANT = createGrant(QUEUE_A, 5, "body");
+
+  private final ScriptedCluster cluster = new ScriptedCluster();
+  private final LowLevelClient operations = cluster.client.getLowLevelClient();
+
+  @Test
+  void leaseTextIsUrlSafeAndWorksInAnotherClient() {
+    String lease = receiveLease();
+    assertThat(lease).matches("[A-Za-z0-9][A-Za-z0-9_-]*");
+
+    ScriptedCluster other = new ScriptedCluster();
+    other.client.getLowLevelClient().commit(lease, StateChange.DELETE, List.of());
+
+    Commit commit = other.takeCall(COMMIT).getRequest().getCommit();
+    assertThat(commit.getLease()).isEqualTo(GRANT.getLease());
+    assertThat(commit.getDeleteState()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "not a lease", "AQAA", "AgAAKAE", "AQAA____"})
+  void refusesMalformedLease(String lease) {
+    assertThat(cluster.getErrorCode(operations.renew(lease, Duration.ZERO)))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
+  void receiveWithoutWaitCollectsReportedBacklog() {
+    var received = operations.receive("a", ReceiveOptions.DEFAULT.withMaxMessages(5));
+    Call subscription = cluster.takeCall(SUBSCRIBE);
+    cluster.deliverGrants(subscription, 2);
+    cluster.deliverGrants(subscription, 1, GRANT);
+    cluster.deliverGrants(subscription, 0, createGrant(QUEUE_A, 6, "second"));
+    cluster.acceptCall(subscription);
+
+    assertThat(received.getNow(null)).extracting(Delivery::fencingToken).containsExactly(5L, 6L);
+  }
+
+  @Test
+  void receiveFailsInsteadOfReturningNothingWhenShardIsSilent() {
+    var received = operations.receive("a", ReceiveOptions.DEFAULT);
+    cluster.loop.advanceMs(ScriptedCluster.REQUEST_TIMEOUT_MS);
+
+    assertThat(cluster.getErrorCode(received)).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void receiveFromMissingQueueFails() {
+    assertThat(cluster.getErrorCode(operations.receive("missing", ReceiveOptions.DEFAULT)))
+        .isEqualTo(ErrorCode.QUEUE_NOT_FOUND);
+  }
+
+  @Test
+  void cancelledReceiveReturnsItsGrants() {
+    var received =
+        operations.receive("a", ReceiveOptions.DEFAULT.withWaitTime(Duration.ofMinutes(1)));
+    Call subscription = cluster.takeCall(SUBSCRIBE);
+    received.cancel(false);
+    cluster.deliverGrants(subscription, 0, GRANT);
+
+    assertThat(cluster.takeCall(NACK).getRequest().getNack().getUnattempted()).isTrue();
+  }
+
+  @Test
+  void expiredLeaseIsFinalEvenAfterUnansweredCommit() {
+    var committed = operations.commit(receiveLease(), StateChange.KEEP, List.of());
+    cluster.resetConnections();
+    cluster.refuseCall(cluster.takeCall(COMMIT), FailureCode.LEASE_EXPIRED);
+
+    assertThat(cluster.getErrorCode(committed)).isEqualTo(ErrorCode.LEASE_EXPIRED);
+  }
+
+  @Test
+  void fencingAfterUnansweredSendIsOutcomeUnknown() {
+    var sent = operations.send("name", 1, 1, List.of(Message.of("a", "k", new byte[0])));
+    cluster.resetConnections();
+    cluster.refuseCall(cluster.takeCall(SEND), FailureCode.FENCED_EPOCH);
+
+    assertThat(cluster.getErrorCode(sent)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void clientCloseResolvesPendingAndLaterOperations() {
+    var committed = operations.commit(receiveLease(), StateChange.KEEP, List.of());
+    var read = operations.readState("a", "k");
+    cluster.client.closeAsync(Duration.ofMillis(100));
+    cluster.loop.advanceMs(100);
+
+    assertThat(cluster.getErrorCode(committed)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(cluster.getErrorCode(read)).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(cluster.getErrorCode(operations.readState("a", "k")))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  private String receiveLease() {
+    var received = operations.receive("a", ReceiveOptions.DEFAULT);
+    cluster.deliverGrants(cluster.takeCall(SUBSCRIBE), 0, GRANT);
+    return received.getNow(null).get(0).lease();
+  }
+}

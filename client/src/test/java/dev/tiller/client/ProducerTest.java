@@ -1,0 +1,288 @@
+package dev.tiller.client;
+
+import static dev.tiller.protocol.wire.Request.BodyCase.SEND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Send;
+import dev.tiller.protocol.wire.SendResult;
+import dev.tiller.shard.Call;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ProducerTest {
+  private final ScriptedCluster cluster = new ScriptedCluster();
+  private Producer producer = cluster.client.openProducer();
+
+  @Test
+  void batchesSendsAndFlagsDuplicates() {
+    var first = sendText("a", "1");
+    var second = sendText("a", "2");
+    Call call = cluster.takeCall(SEND);
+    assertThat(getBodies(call)).containsExactly("1", "2");
+    assertThat(first).isNotDone();
+
+    cluster.answerCall(
+        call, Response.newBuilder().setSend(SendResult.newBuilder().setDuplicateCount(1)));
+
+    assertThat(first.getNow(null).duplicate()).isTrue();
+    assertThat(second.getNow(null).duplicate()).isFalse();
+    assertThat(second.getNow(null).sequence()).isEqualTo(2);
+  }
+
+  @Test
+  void opensOneSessionPerShardAndDeletesThemOnClose() {
+    sendText("a", "1");
+    sendText("c", "2");
+    var closed = producer.closeAsync(Duration.ofSeconds(5));
+    Map<Integer, Call> calls = cluster.takeCallsByShard(SEND);
+    assertThat(getBodies(calls.get(1))).containsExactly("1");
+    assertThat(getBodies(calls.get(2))).containsExactly("2");
+    assertThat(closed).isNotDone();
+
+    calls.values().forEach(cluster::acceptCall);
+
+    assertThat(closed).isDone();
+    assertThat(cluster.closedSessions).hasSize(2);
+    assertThat(cluster.getErrorCode(sendText("a", "3"))).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void unansweredBatchesKeepTheirIdentityAndOrder() {
+    Send first = getSend(sendAndTake("a", "1"));
+    Send second = getSend(sendAndTake("a", "2"));
+    cluster.resetConnections();
+    sendText("a", "3");
+
+    Call probe = cluster.takeCall(SEND);
+    assertThat(getSend(probe)).isEqualTo(first);
+    cluster.acceptCall(probe);
+
+    List<Call> rest = cluster.takeCalls(SEND);
+    assertThat(getSend(rest.get(0))).isEqualTo(second);
+    assertThat(getSend(rest.get(1)).getFirstSequence()).isEqualTo(3);
+  }
+
+  @Test
+  void gapBehindRefusedBatchIsRetried() {
+    Call first = sendAndTake("a", "1");
+    Call second = sendAndTake("a", "2");
+    cluster.refuseCall(first, FailureCode.OVERLOADED);
+    cluster.refuseCall(second, FailureCode.SEQUENCE_GAP);
+    cluster.skipBackoff();
+
+    Call retry = cluster.takeCall(SEND);
+    assertThat(getBodies(retry)).containsExactly("1", "2");
+    assertThat(getSend(retry).getFirstSequence()).isEqualTo(1);
+  }
+
+  @Test
+  void timedOutSendStillPrecedesItsSuccessor() {
+    var timedOut = sendText("a", "1");
+    cluster.loop.advanceMs(ScriptedCluster.SEND_TIMEOUT_MS);
+    assertThat(cluster.getErrorCode(timedOut)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    sendText("a", "2");
+    cluster.resetConnections();
+
+    Call retry = cluster.takeCall(SEND);
+    assertThat(getBodies(retry)).containsExactly("1");
+    cluster.acceptCall(retry);
+    assertThat(getSend(cluster.takeCall(SEND)).getFirstSequence()).isEqualTo(2);
+  }
+
+  @Test
+  void sendReportedUnavailableIsNeverTransmitted() {
+    cluster.acceptCall(sendAndTake("a", "1"));
+    cluster.stopBroker();
+    var refused = sendText("a", "2");
+    cluster.loop.advanceMs(ScriptedCluster.SEND_TIMEOUT_MS);
+    assertThat(cluster.getErrorCode(refused)).isEqualTo(ErrorCode.UNAVAILABLE);
+
+    cluster.startBroker();
+    sendText("a", "3");
+    cluster.skipBackoff();
+
+    Call call = cluster.takeCall(SEND);
+    assertThat(getBodies(call)).containsExactly("3");
+    assertThat(getSend(call).getFirstSequence()).isEqualTo(2);
+  }
+
+  @Test
+  void expiredSessionReopensSilentlyWhenNothingIsUnresolved() {
+    var send = sendText("a", "1");
+    Call expired = cluster.takeCall(SEND);
+    cluster.refuseCall(expired, FailureCode.SESSION_EXPIRED);
+
+    Call retry = cluster.takeCall(SEND);
+    assertThat(getSend(retry).getSession()).isNotEqualTo(getSend(expired).getSession());
+    cluster.acceptCall(retry);
+    assertThat(send).isCompleted();
+  }
+
+  @Test
+  void unansweredSendIsNeverResentUnderNewSession() {
+    var unanswered = sendText("a", "1");
+    cluster.resetConnections();
+    sendText("a", "2");
+    cluster.refuseCall(cluster.takeCall(SEND), FailureCode.SESSION_EXPIRED);
+
+    assertThat(cluster.getErrorCode(unanswered)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(getBodies(cluster.takeCall(SEND))).containsExactly("2");
+  }
+
+  @Test
+  void refusalAfterUnansweredAttemptDeletesSessionInsteadOfReusingSequences() {
+    var unanswered = sendText("a", "1");
+    cluster.resetConnections();
+    Call retry = cluster.takeCall(SEND);
+    cluster.refuseCall(retry, FailureCode.PERMISSION_DENIED);
+
+    assertThat(cluster.getErrorCode(unanswered)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(cluster.closedSessions).containsExactly(getSend(retry).getSession());
+    assertThat(getSend(sendAndTake("a", "2")).getSession()).isNotIn(cluster.closedSessions);
+  }
+
+  @Test
+  void refusedQueueDoesNotFailOtherQueuesOfItsBatch() {
+    var forbidden = sendText("a", "1");
+    var allowed = sendText("b", "2");
+    Call mixed = cluster.takeCall(SEND);
+    assertThat(getBodies(mixed)).containsExactly("1", "2");
+    cluster.refuseCall(mixed, FailureCode.PERMISSION_DENIED);
+    cluster.refuseCall(cluster.takeCall(SEND), FailureCode.PERMISSION_DENIED);
+    cluster.acceptCall(cluster.takeCall(SEND));
+
+    assertThat(cluster.getErrorCode(forbidden)).isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(allowed.getNow(null).sequence()).isEqualTo(1);
+  }
+
+  @Test
+  void drainsKeyRangeBeforeMovingItAfterSplit() {
+    Call beforeSplit = sendAndTake("b", "1");
+    cluster.splitAtQueue(ScriptedCluster.QUEUE_B);
+    cluster.refuseCall(beforeSplit, FailureCode.NOT_LEADER);
+    cluster.skipBackoff();
+    Call forwarded = cluster.takeCall(SEND);
+
+    sendText("b", "2");
+    assertThat(cluster.takeCalls(SEND)).isEmpty();
+    cluster.acceptCall(forwarded);
+
+    assertThat(cluster.takeCall(SEND).getRequest().getShardId()).isEqualTo(3);
+  }
+
+  @Test
+  void invalidSendsFailWithoutConsumingSequences() {
+    assertThat(cluster.getErrorCode(sendText("missing", "1"))).isEqualTo(ErrorCode.QUEUE_NOT_FOUND);
+    assertThat(cluster.getErrorCode(sendText("no spaces", "1")))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(cluster.getErrorCode(producer.send("a", "", new byte[0])))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+    assertThat(cluster.getErrorCode(producer.send("a", "k", new byte[Limits.MAX_BODY_BYTES + 1])))
+        .isEqualTo(ErrorCode.TOO_LARGE);
+    assertThat(getSend(sendAndTake("a", "2")).getFirstSequence()).isEqualTo(1);
+  }
+
+  @Test
+  void fullBufferRefusesSendsUntilEarlierOnesResolve() {
+    byte[] body = new byte[ScriptedCluster.SEND_BUFFER_BYTES / 2];
+    producer.send("a", "k", body);
+    assertThat(cluster.getErrorCode(producer.send("a", "k", body))).isEqualTo(ErrorCode.OVERLOADED);
+
+    cluster.acceptCall(cluster.takeCall(SEND));
+    var accepted = producer.send("a", "k", body);
+    cluster.acceptCall(cluster.takeCall(SEND));
+    assertThat(accepted).isCompleted();
+  }
+
+  @Test
+  void clientCloseMeetsItsTimeoutAndResolvesEverySend() {
+    var unanswered = sendText("a", "1");
+    cluster.stopBroker();
+    var neverWritten = sendText("a", "2");
+    var closed = cluster.client.closeAsync(Duration.ofSeconds(1));
+    cluster.loop.advanceMs(1000);
+
+    assertThat(closed).isCompleted();
+    assertThat(cluster.getErrorCode(unanswered)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(cluster.getErrorCode(neverWritten)).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void fencingAfterUnansweredAttemptIsOutcomeUnknown() {
+    producer = openNamedProducer();
+    var unanswered = sendText("a", "1");
+    cluster.resetConnections();
+    var neverWritten = sendText("a", "2");
+    cluster.refuseCall(cluster.takeCall(SEND), FailureCode.FENCED_EPOCH);
+
+    assertThat(cluster.getErrorCode(unanswered)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(cluster.getErrorCode(neverWritten)).isEqualTo(ErrorCode.FENCED_EPOCH);
+    assertThat(cluster.getErrorCode(sendText("a", "3"))).isEqualTo(ErrorCode.FENCED_EPOCH);
+  }
+
+  @Test
+  void suppliedSequencesAreSentUnchanged() {
+    NamedProducer named = openNamedProducer();
+    Message message = Message.of("a", "k", new byte[0]);
+    named.send(1, message);
+    var second = named.send(2, message);
+    var skipping = named.send(4, message);
+    List<Call> calls = cluster.takeCalls(SEND);
+    assertThat(calls).extracting(call -> getSend(call).getFirstSequence()).containsExactly(1L, 4L);
+    cluster.acceptCall(calls.get(0));
+    cluster.refuseCall(calls.get(1), FailureCode.SEQUENCE_GAP);
+    cluster.skipBackoff();
+    cluster.refuseCall(cluster.takeCall(SEND), FailureCode.SEQUENCE_GAP);
+
+    assertThat(second).isCompletedWithValue(new SendReceipt("outbox", named.getEpoch(), 2, false));
+    assertThat(cluster.getErrorCode(skipping)).isEqualTo(ErrorCode.SEQUENCE_GAP);
+    assertThat(cluster.getErrorCode(named.send(message))).isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
+  void receiptOfAnonymousSendLetsLowLevelClientRepeatIt() {
+    Message message =
+        Message.of("c", "k", new byte[] {1}).withHeader("h", "v").withDelay(Duration.ofSeconds(1));
+    var send = producer.send(message);
+    Call original = cluster.takeCall(SEND);
+    cluster.acceptCall(original);
+    SendReceipt receipt = send.getNow(null);
+
+    cluster
+        .client
+        .getLowLevelClient()
+        .send(receipt.producerId(), receipt.epoch(), receipt.sequence(), List.of(message));
+
+    assertThat(getSend(cluster.takeCall(SEND))).isEqualTo(getSend(original));
+  }
+
+  private NamedProducer openNamedProducer() {
+    var opened = cluster.client.openProducerAsync("outbox");
+    cluster.loop.runUntilIdle();
+    return opened.getNow(null);
+  }
+
+  private CompletableFuture<SendReceipt> sendText(String queue, String body) {
+    return producer.send(queue, "key", body.getBytes(UTF_8));
+  }
+
+  private Call sendAndTake(String queue, String body) {
+    sendText(queue, body);
+    return cluster.takeCall(SEND);
+  }
+
+  private static Send getSend(Call call) {
+    return call.getRequest().getSend();
+  }
+
+  private static List<String> getBodies(Call call) {
+    return ScriptedCluster.getBodies(getSend(call).getMessagesList());
+  }
+}

@@ -1,0 +1,323 @@
+package dev.tiller.client;
+
+import static dev.tiller.client.ScriptedCluster.LEASE_MS;
+import static dev.tiller.client.ScriptedCluster.QUEUE_A;
+import static dev.tiller.client.ScriptedCluster.QUEUE_B;
+import static dev.tiller.client.ScriptedCluster.createGrant;
+import static dev.tiller.protocol.wire.Request.BodyCase.COMMIT;
+import static dev.tiller.protocol.wire.Request.BodyCase.NACK;
+import static dev.tiller.protocol.wire.Request.BodyCase.RENEW;
+import static dev.tiller.protocol.wire.Request.BodyCase.SUBSCRIBE;
+import static dev.tiller.protocol.wire.Request.BodyCase.UPDATE_SUBSCRIPTION;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.client.internal.ClientSettings;
+import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.wire.Commit;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Nack;
+import dev.tiller.protocol.wire.RenewResult;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.protocol.wire.UpdateSubscription;
+import dev.tiller.shard.Call;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class WorkerTest {
+  private final ScriptedCluster cluster = new ScriptedCluster();
+  private final List<String> outcomes = new ArrayList<>();
+  private final List<Throwable> errors = new ArrayList<>();
+  private final List<CompletableFuture<Void>> startedHandlers = new ArrayList<>();
+
+  @Test
+  void commitsRunInOneStepWithStatePassedAlong() {
+    configureWorker("a").start(WorkerTest::appendBodyToState);
+    deliverRun("x", "y", "z");
+
+    Call call = cluster.takeCall(COMMIT);
+    Commit commit = call.getRequest().getCommit();
+    assertThat(commit.getMessageCount()).isEqualTo(3);
+    assertThat(commit.getState().toStringUtf8()).isEqualTo("xyz");
+    assertThat(ScriptedCluster.getBodies(commit.getOutputsList())).containsExactly("x", "y", "z");
+    cluster.acceptCall(call);
+    assertThat(outcomes).containsExactly("x:committed", "y:committed", "z:committed");
+  }
+
+  @Test
+  void handlerFailureCommitsPrefixAndNacksWithoutRunningSuccessors() {
+    configureWorker("a").start(WorkerTest::appendBodyToState);
+    deliverRun("x", "throw", "z");
+
+    Call commit = cluster.takeCall(COMMIT);
+    assertThat(commit.getRequest().getCommit().getState().toStringUtf8()).isEqualTo("x");
+    cluster.acceptCall(commit);
+
+    Nack nack = takeNack();
+    assertThat(nack.getIndex()).isEqualTo(1);
+    assertThat(nack.getUnattempted()).isFalse();
+    assertThat(nack.getError()).contains("scripted handler failure");
+    assertThat(outcomes).containsExactly("x:committed");
+    assertThat(errors).singleElement().isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void unknownOutputQueueCountsOnlyAgainstItsOwnMessage() {
+    configureWorker("a")
+        .start((message, transaction) -> transaction.send(getText(message), "k", new byte[0]));
+    deliverRun("b", "missing", "c");
+    cluster.acceptCall(cluster.takeCall(COMMIT));
+
+    assertThat(takeNack().getIndex()).isEqualTo(1);
+    assertThat(outcomes)
+        .containsExactly("b:committed", "missing:QUEUE_NOT_FOUND", "c:LEASE_EXPIRED");
+  }
+
+  @Test
+  void dividesRunThatExceedsOutputLimit() {
+    configureWorker("a")
+        .start(
+            (message, transaction) ->
+                IntStream.range(0, Limits.MAX_OUTPUTS_PER_COMMIT / 2)
+                    .forEach(index -> transaction.send("b", null, new byte[0])));
+    deliverRun("x", "y", "z");
+
+    Call first = cluster.takeCall(COMMIT);
+    assertThat(first.getRequest().getCommit().getMessageCount()).isEqualTo(2);
+    cluster.acceptCall(first);
+    assertThat(cluster.takeCall(COMMIT).getRequest().getCommit().getFirstIndex()).isEqualTo(2);
+  }
+
+  @Test
+  void slowMessageDoesNotDelayCommitOfItsPredecessors() {
+    startManualWorker(configureWorker("a"));
+    deliverRun("fast", "slow", "unstarted");
+    startedHandlers.get(0).complete(null);
+    cluster.loop.advanceMs(LEASE_MS / 10);
+    cluster.acceptCall(cluster.takeCall(COMMIT));
+    assertThat(outcomes).containsExactly("fast:committed");
+
+    startedHandlers.get(1).complete(null);
+    cluster.acceptCall(cluster.takeCall(COMMIT));
+    Nack nack = takeNack();
+    assertThat(nack.getIndex()).isEqualTo(2);
+    assertThat(nack.getUnattempted()).isTrue();
+  }
+
+  @Test
+  void freesSlotOnSubmitUntilPendingCommitLimit() {
+    configureWorker("a").maxPendingCommits(1).start((message, transaction) -> {});
+    Call subscription = deliverRun("x");
+    Call firstCommit = cluster.takeCall(COMMIT);
+    UpdateSubscription update =
+        cluster.takeCall(UPDATE_SUBSCRIPTION).getRequest().getUpdateSubscription();
+    assertThat(update.getAddedCredit()).isEqualTo(1);
+    assertThat(update.getMaxRunLength()).isEqualTo(256);
+
+    cluster.deliverGrants(subscription, 0, createGrant(QUEUE_A, 2, "y"));
+    assertThat(cluster.takeCalls(UPDATE_SUBSCRIPTION)).isEmpty();
+    cluster.acceptCall(firstCommit);
+    assertThat(cluster.takeCalls(UPDATE_SUBSCRIPTION)).hasSize(1);
+  }
+
+  @Test
+  void refusalOfRetriedCommitIsOutcomeUnknown() {
+    configureWorker("a").start((message, transaction) -> {});
+    deliverRun("x");
+    Commit original = cluster.takeCall(COMMIT).getRequest().getCommit();
+    cluster.resetConnections();
+
+    Call retry = cluster.takeCall(COMMIT);
+    assertThat(retry.getRequest().getCommit()).isEqualTo(original);
+    cluster.refuseCall(retry, FailureCode.PERMISSION_DENIED);
+    assertThat(outcomes).containsExactly("x:OUTCOME_UNKNOWN");
+  }
+
+  @Test
+  void expiredWorkNeverStarts() {
+    List<Runnable> queuedTasks = new ArrayList<>();
+    startManualWorker(configureWorker("a").autoRenew(false).executor(queuedTasks::add));
+    deliverRun("x");
+    cluster.loop.advanceMs(LEASE_MS);
+    queuedTasks.forEach(Runnable::run);
+
+    assertThat(startedHandlers).isEmpty();
+    assertThat(cluster.takeCalls(RENEW)).isEmpty();
+    assertThat(takeNack().getUnattempted()).isTrue();
+  }
+
+  @Test
+  void nackCarriesItsDelayAndDiscardsEffects() {
+    configureWorker("a")
+        .start(
+            (message, transaction) -> {
+              appendBodyToState(message, transaction);
+              transaction.nack(Duration.ofSeconds(2));
+            });
+    deliverRun("x");
+
+    assertThat(takeNack().getDelayMs()).isEqualTo(2000);
+    assertThat(cluster.takeCalls(COMMIT)).isEmpty();
+  }
+
+  @Test
+  void abandonFreesSlotAndSendsNothingElse() {
+    configureWorker("a").start((message, transaction) -> transaction.abandon());
+    deliverRun("x");
+    cluster.loop.advanceMs(LEASE_MS);
+
+    assertThat(cluster.takeCalls(UPDATE_SUBSCRIPTION)).hasSize(1);
+    assertThat(Stream.of(COMMIT, NACK, RENEW).map(cluster::takeCalls)).allMatch(List::isEmpty);
+  }
+
+  @Test
+  void resubscribesToBothHalvesOfSplitWithTheirHeldTokens() {
+    startManualWorker(configureWorker("a", "b").concurrency(4));
+    Call subscription = cluster.takeCall(SUBSCRIBE);
+    cluster.deliverGrants(
+        subscription, 0, createGrant(QUEUE_A, 7, "x"), createGrant(QUEUE_B, 8, "y"));
+    cluster.splitAtQueue(QUEUE_B);
+    cluster.refuseCall(subscription, FailureCode.WRONG_SHARD);
+    cluster.skipBackoff();
+
+    Map<Integer, Call> calls = cluster.takeCallsByShard(SUBSCRIBE);
+    Subscribe left = calls.get(1).getRequest().getSubscribe();
+    Subscribe right = calls.get(3).getRequest().getSubscribe();
+    assertThat(left.getQueueIdsList()).containsExactly(QUEUE_A);
+    assertThat(left.getHeldTokensList()).containsExactly(7L);
+    assertThat(right.getHeldTokensList()).containsExactly(8L);
+    assertThat(List.of(left, right)).allMatch(Subscribe::getReconnecting);
+    assertThat(left.getCredit() + right.getCredit()).isEqualTo(2);
+  }
+
+  @Test
+  void singleCreditFollowsBacklogHint() {
+    startManualWorker(configureWorker("a", "c"));
+    List<Call> calls = new ArrayList<>(cluster.takeCalls(SUBSCRIBE));
+    calls.sort(Comparator.comparingInt(call -> call.getRequest().getSubscribe().getCredit()));
+    cluster.loop.advanceMs(60_000);
+    assertThat(cluster.takeCalls(UPDATE_SUBSCRIPTION)).isEmpty();
+
+    cluster.deliverGrants(calls.get(0), 1);
+    assertThat(
+            cluster
+                .takeCall(UPDATE_SUBSCRIPTION)
+                .getRequest()
+                .getUpdateSubscription()
+                .getRecalledCredit())
+        .isEqualTo(1);
+    cluster.returnCredit(calls.get(1), 1);
+
+    Request update = cluster.takeCall(UPDATE_SUBSCRIPTION).getRequest();
+    assertThat(update.getShardId()).isEqualTo(calls.get(0).getRequest().getShardId());
+    assertThat(update.getUpdateSubscription().getAddedCredit()).isEqualTo(1);
+  }
+
+  @Test
+  void subscribesOnceMissingQueueIsCreated() {
+    startManualWorker(configureWorker("later"));
+    assertThat(cluster.takeCalls(SUBSCRIBE)).isEmpty();
+    assertThat(errors).singleElement().asString().contains("QUEUE_NOT_FOUND");
+
+    cluster.queueIds.put("later", 11);
+    cluster.loop.advanceMs(ClientSettings.Tuning.DEFAULT.errorRetryMs());
+    assertThat(cluster.takeCall(SUBSCRIBE).getRequest().getSubscribe().getQueueIdsList())
+        .containsExactly(11);
+  }
+
+  @Test
+  void closeStopsFetchingButKeepsRenewingUntilCommit() {
+    Worker worker = startManualWorker(configureWorker("a").concurrency(2));
+    Call subscription = deliverRun("running");
+    var closed = worker.closeAsync(Duration.ofSeconds(30));
+    assertThat(
+            cluster.takeCall(UPDATE_SUBSCRIPTION).getRequest().getUpdateSubscription().getCancel())
+        .isTrue();
+    cluster.deliverGrants(subscription, 0, createGrant(QUEUE_A, 2, "late"));
+    cluster.acceptCall(subscription);
+    assertThat(takeNack().getUnattempted()).isTrue();
+
+    for (int count = 0; count < 15; count++) {
+      cluster.loop.advanceMs(LEASE_MS / 3);
+      cluster.answerCall(
+          cluster.takeCall(RENEW),
+          Response.newBuilder().setRenew(RenewResult.newBuilder().setRemainingMs(LEASE_MS)));
+    }
+    startedHandlers.forEach(handler -> handler.complete(null));
+    Call commit = cluster.takeCall(COMMIT);
+    assertThat(closed).isNotDone();
+    cluster.acceptCall(commit);
+
+    assertThat(outcomes).containsExactly("running:committed");
+    assertThat(closed).isCompleted();
+  }
+
+  @Test
+  void closeWithoutBrokersMeetsItsTimeout() {
+    Worker worker = configureWorker("a").start((message, transaction) -> {});
+    deliverRun("x");
+    cluster.stopBroker();
+    var closed = worker.closeAsync(Duration.ofSeconds(2));
+    cluster.loop.advanceMs(2000);
+
+    assertThat(closed).isCompleted();
+    assertThat(outcomes).containsExactly("x:OUTCOME_UNKNOWN");
+  }
+
+  private WorkerBuilder configureWorker(String... queues) {
+    return cluster
+        .client
+        .newWorker(queues)
+        .onError(errors::add)
+        .onCommit(
+            (message, failure) ->
+                outcomes.add(
+                    getText(message) + ":" + (failure == null ? "committed" : failure.getCode())));
+  }
+
+  private Worker startManualWorker(WorkerBuilder builder) {
+    return builder.startAsync(
+        (message, transaction) -> {
+          CompletableFuture<Void> handler = new CompletableFuture<>();
+          startedHandlers.add(handler);
+          return handler;
+        });
+  }
+
+  private Call deliverRun(String... bodies) {
+    Call subscription = cluster.takeCall(SUBSCRIBE);
+    cluster.deliverGrants(subscription, 0, createGrant(QUEUE_A, 1, bodies));
+    return subscription;
+  }
+
+  private Nack takeNack() {
+    Call call = cluster.takeCall(NACK);
+    cluster.acceptCall(call);
+    return call.getRequest().getNack();
+  }
+
+  private static void appendBodyToState(ReceivedMessage message, Transaction transaction)
+      throws IOException {
+    byte[] state = transaction.getState();
+    String previous = state == null ? "" : new String(state, UTF_8);
+    transaction.setState((previous + getText(message)).getBytes(UTF_8));
+    transaction.send("c", message.key(), message.body());
+    if (getText(message).equals("throw")) {
+      throw new IOException("scripted handler failure");
+    }
+  }
+
+  private static String getText(ReceivedMessage message) {
+    return new String(message.body(), UTF_8);
+  }
+}

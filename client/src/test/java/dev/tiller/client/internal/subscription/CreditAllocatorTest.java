@@ -1,0 +1,166 @@
+package dev.tiller.client.internal.subscription;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Runs the allocator against model shards that answer once per simulated millisecond. */
+class CreditAllocatorTest {
+  private static final int RECALL_DELAY_MS = 20;
+  private static final int CONVERGENCE_MS = 5 * RECALL_DELAY_MS;
+
+  private final List<ModelShard> shards = new ArrayList<>();
+  private final List<CreditAccount> occupiedSlots = new ArrayList<>();
+  private CreditAllocator allocator;
+  private int capacity;
+  private long nowMs;
+  private long recallDueMs = -1;
+  private int updateCount;
+
+  @Test
+  void noMessageWaitsWhileCapacityIsFree() {
+    for (int seed = 0; seed < 300; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      startAllocator(1 + random.nextInt(40), 1 + random.nextInt(20));
+      for (int step = 0; step < 100; step++) {
+        shards.get(random.nextInt(shards.size())).readyCount +=
+            random.nextInt(1 + capacity / 2 + 1);
+        releaseSlots(random.nextInt(occupiedSlots.size() + 1));
+        advanceMs(random.nextInt(3));
+        if (step % 10 == 0) {
+          advanceMs(CONVERGENCE_MS);
+          boolean waiting = shards.stream().anyMatch(shard -> shard.readyCount > 0);
+          assertThat(waiting && occupiedSlots.size() < capacity)
+              .as("seed %d step %d", seed, step)
+              .isFalse();
+        }
+      }
+    }
+  }
+
+  @Test
+  void idleAndSaturatedConsumersSendNothing() {
+    startAllocator(8, 600);
+    advanceMs(CONVERGENCE_MS);
+    assertThat(updateCount).isZero();
+
+    shards.forEach(shard -> shard.readyCount = 100);
+    advanceMs(CONVERGENCE_MS);
+    assertThat(occupiedSlots).hasSize(8);
+    assertThat(updateCount).isZero();
+  }
+
+  @Test
+  void quietShardIsServedInTurnBesideFloodedShard() {
+    startAllocator(8, 2);
+    shards.get(0).readyCount = 1_000_000;
+    advanceMs(CONVERGENCE_MS);
+    shards.get(1).readyCount = 1;
+    advanceMs(1);
+    releaseSlots(2);
+    advanceMs(1);
+
+    assertThat(shards.get(1).readyCount).isZero();
+  }
+
+  @Test
+  void everyShardRegainsCreditAfterBurst() {
+    startAllocator(16, 4);
+    shards.get(0).readyCount = 16;
+    advanceMs(CONVERGENCE_MS);
+    releaseSlots(16);
+
+    assertThat(shards).allMatch(shard -> shard.credit > 0);
+  }
+
+  @Test
+  void silentShardDoesNotBlockRecallFromOthers() {
+    startAllocator(2, 3);
+    shards.get(0).silent = true;
+    shards.get(2).readyCount = 1;
+    advanceMs(CONVERGENCE_MS);
+
+    assertThat(shards.get(2).readyCount).isZero();
+  }
+
+  private void startAllocator(int newCapacity, int shardCount) {
+    capacity = newCapacity;
+    allocator = new CreditAllocator(capacity, RECALL_DELAY_MS);
+    shards.clear();
+    occupiedSlots.clear();
+    for (int index = 0; index < shardCount; index++) {
+      ModelShard shard = new ModelShard();
+      shard.credit = allocator.activateAccount(shard.account, shardCount);
+      shards.add(shard);
+    }
+  }
+
+  private void releaseSlots(int slotCount) {
+    for (int index = 0; index < slotCount; index++) {
+      allocator.releaseSlot(occupiedSlots.remove(0));
+    }
+    allocateCredit();
+  }
+
+  private void allocateCredit() {
+    if (allocator.allocateCredit(nowMs) && recallDueMs <= nowMs) {
+      recallDueMs = nowMs + RECALL_DELAY_MS;
+    }
+    int totalCredit = shards.stream().mapToInt(shard -> shard.credit).sum();
+    assertThat(totalCredit + occupiedSlots.size()).isLessThanOrEqualTo(capacity);
+  }
+
+  private void advanceMs(int durationMs) {
+    for (int count = 0; count < durationMs; count++) {
+      boolean allocationDue = ++nowMs == recallDueMs;
+      for (ModelShard shard : shards) {
+        allocationDue |= shard.sendDeliveries();
+      }
+      if (allocationDue) {
+        allocateCredit();
+      }
+    }
+  }
+
+  private final class ModelShard {
+    final CreditAccount account = new CreditAccount(this::onCreditChange);
+    int credit;
+    int readyCount;
+    boolean silent;
+    private int recalledCredit;
+    private boolean hinted;
+
+    void onCreditChange(int added, int recalled) {
+      updateCount++;
+      credit += added;
+      recalledCredit += recalled;
+      hinted &= added == 0;
+    }
+
+    boolean sendDeliveries() {
+      int grantCount = Math.min(credit, readyCount);
+      if (silent || (grantCount == 0 && recalledCredit == 0 && (readyCount == 0 || hinted))) {
+        return false;
+      }
+      credit -= grantCount;
+      readyCount -= grantCount;
+      if (grantCount > 0) {
+        allocator.onGrants(account, grantCount);
+        occupiedSlots.addAll(Collections.nCopies(grantCount, account));
+      }
+      if (recalledCredit > 0) {
+        int returnedCredit = Math.min(credit, recalledCredit);
+        credit -= returnedCredit;
+        recalledCredit = 0;
+        allocator.onRecallAnswered(account, returnedCredit);
+      }
+      hinted = readyCount > 0;
+      allocator.onBacklogReported(account, readyCount, nowMs);
+      return true;
+    }
+  }
+}
