@@ -4,7 +4,15 @@ import dev.tiller.cli.bench.BenchCommand;
 import dev.tiller.cli.bench.DevCommand;
 import dev.tiller.cli.bench.ScenarioCommand;
 import dev.tiller.cli.broker.BrokerCommand;
+import dev.tiller.cli.cluster.ClusterCommand;
+import dev.tiller.cli.message.LeaseCommand;
+import dev.tiller.cli.message.ReceiveCommand;
+import dev.tiller.cli.message.SendCommand;
+import dev.tiller.cli.message.StateCommand;
+import dev.tiller.cli.producer.ProducerCommand;
+import dev.tiller.cli.queue.QueueCommand;
 import dev.tiller.cli.security.SecurityCommand;
+import dev.tiller.cli.token.TokenCommand;
 import java.io.PrintWriter;
 import java.util.Objects;
 import picocli.AutoComplete;
@@ -26,6 +34,14 @@ import picocli.CommandLine.ScopeType;
       DevCommand.class,
       BenchCommand.class,
       ScenarioCommand.class,
+      QueueCommand.class,
+      SendCommand.class,
+      ReceiveCommand.class,
+      LeaseCommand.class,
+      StateCommand.class,
+      ProducerCommand.class,
+      ClusterCommand.class,
+      TokenCommand.class,
       CommandLine.HelpCommand.class,
       AutoComplete.GenerateCompletion.class,
     })

@@ -1,5 +1,8 @@
 package dev.tiller.cli.broker;
 
+import dev.tiller.cli.cluster.DrainBrokerCommand;
+import dev.tiller.cli.cluster.RemoveBrokerCommand;
+import dev.tiller.cli.cluster.VouchCommand;
 import picocli.CommandLine.Command;
 
 /** {@code tiller broker}. */
@@ -9,5 +12,8 @@ import picocli.CommandLine.Command;
     subcommands = {
       RunCommand.class,
       SettingsCommand.class,
+      DrainBrokerCommand.class,
+      RemoveBrokerCommand.class,
+      VouchCommand.class,
     })
 public final class BrokerCommand {}

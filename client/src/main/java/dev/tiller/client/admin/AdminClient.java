@@ -9,6 +9,14 @@ import java.util.concurrent.CompletableFuture;
  * Each operation retries until {@link dev.tiller.client.ClientBuilder#requestTimeout}.
  */
 public interface AdminClient {
+  /**
+   * Returns the operations on the content of queues: counts, peek, stuck keys, purge and redrive.
+   */
+  MessageAdmin getMessageAdmin();
+
+  /** Returns the operations on producer names. */
+  ProducerAdmin getProducerAdmin();
+
   /** Creates a queue. It fails with {@code CONFLICT} if the queue exists with other settings. */
   CompletableFuture<QueueInfo> createQueue(String name, QueueOptions options);
 

@@ -27,7 +27,7 @@ public final class DefaultClient extends ClosingResource implements TillerClient
     super(new ClientContext(environment, settings));
     sendBuffer = new SendBuffer(context);
     lowLevelClient = new DefaultLowLevelClient(context);
-    adminClient = new DefaultAdminClient(context);
+    adminClient = new DefaultAdminClient(context, lowLevelClient);
     environment.loop().execute(context.getRouter()::refreshRouting);
   }
 

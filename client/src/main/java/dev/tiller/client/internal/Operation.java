@@ -53,6 +53,11 @@ public final class Operation<T> implements Resource {
     }
   }
 
+  /** Moves the deadline to one request timeout from now. */
+  public void restartTimeout() {
+    deadlineMs = context.getMonotonicMs() + context.getSettings().requestTimeoutMs();
+  }
+
   /** Returns the time until the deadline. */
   public long getRemainingMs() {
     return Math.max(1, deadlineMs - context.getMonotonicMs());
@@ -175,15 +180,22 @@ public final class Operation<T> implements Resource {
   private void runUnlessFinished(Runnable step) {
     if (future.isDone()) {
       context.getResources().unregister(this);
-    } else {
+      return;
+    }
+    try {
       step.run();
+    } catch (RuntimeException exception) {
+      // Steps call the application's progress listeners, whose failure must not leave it waiting.
+      future.completeExceptionally(exception);
+      context.getResources().unregister(this);
+      throw exception;
     }
   }
 
   private void runFirstStep(Consumer<Operation<T>> firstStep) {
     if (context.getResources().tryRegister(this)) {
-      deadlineMs = context.getMonotonicMs() + context.getSettings().requestTimeoutMs();
-      firstStep.accept(this);
+      restartTimeout();
+      runUnlessFinished(() -> firstStep.accept(this));
     } else {
       fail(Errors.createClosed("client"));
     }

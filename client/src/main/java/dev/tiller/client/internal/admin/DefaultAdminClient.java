@@ -1,12 +1,15 @@
 package dev.tiller.client.internal.admin;
 
 import dev.tiller.client.ErrorCode;
+import dev.tiller.client.LowLevelClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.BrokerDescription;
 import dev.tiller.client.admin.BrokerMetrics;
 import dev.tiller.client.admin.ClusterOptions;
 import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.client.admin.MessageAdmin;
+import dev.tiller.client.admin.ProducerAdmin;
 import dev.tiller.client.admin.QueueInfo;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.QueuePage;
@@ -53,10 +56,24 @@ import org.jspecify.annotations.Nullable;
 /** Maps each administrative call to requests to the controller or to one broker. */
 public final class DefaultAdminClient implements AdminClient {
   private final ClientContext context;
+  private final MessageAdmin messageAdmin;
+  private final ProducerAdmin producerAdmin;
 
   /** Creates the administrative view of a client. */
-  public DefaultAdminClient(ClientContext context) {
+  public DefaultAdminClient(ClientContext context, LowLevelClient lowLevelClient) {
     this.context = context;
+    messageAdmin = new DefaultMessageAdmin(context, lowLevelClient);
+    producerAdmin = new DefaultProducerAdmin(context);
+  }
+
+  @Override
+  public MessageAdmin getMessageAdmin() {
+    return messageAdmin;
+  }
+
+  @Override
+  public ProducerAdmin getProducerAdmin() {
+    return producerAdmin;
   }
 
   @Override

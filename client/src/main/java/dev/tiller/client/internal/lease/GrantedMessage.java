@@ -26,10 +26,8 @@ public final class GrantedMessage implements Delivery {
   }
 
   /** Returns the text form of a message ID. */
-  public static String formatMessageId(DeliveredMessage message) {
-    return Integer.toUnsignedString(message.getOriginShardId())
-        + "-"
-        + Long.toUnsignedString(message.getNumber());
+  public static String formatMessageId(int originShardId, long number) {
+    return Integer.toUnsignedString(originShardId) + "-" + Long.toUnsignedString(number);
   }
 
   /** Returns headers as an unmodifiable map in their order. */
@@ -66,7 +64,8 @@ public final class GrantedMessage implements Delivery {
 
   @Override
   public String messageId() {
-    return formatMessageId(grant.getMessages(index));
+    DeliveredMessage message = grant.getMessages(index);
+    return formatMessageId(message.getOriginShardId(), message.getNumber());
   }
 
   @Override

@@ -156,6 +156,7 @@ public final class SubscriptionSet {
             .setWorkerId(workerId)
             .setLeaseMs(leaseMs)
             .setMaxRunLength(runLength)
+            .setEndKey(shard.getEndKey())
             .setReconnecting(afterFailure || everAssigned);
     for (LeaseHandle lease : listener.getHeldLeases()) {
       if (lease.getRouteKey() >= shard.getStartKey() && lease.getRouteKey() < shard.getEndKey()) {

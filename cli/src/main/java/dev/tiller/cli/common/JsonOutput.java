@@ -1,0 +1,81 @@
+package dev.tiller.cli.common;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import com.fasterxml.jackson.databind.JsonSerializer;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.cfg.MapperConfig;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The JSON form of results: snake case, durations as {@code ..._ms}, and instants in ISO 8601. It
+ * is pure ASCII, so it does not depend on the locale and cannot control a terminal.
+ */
+public final class JsonOutput {
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
+          .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
+          .propertyNamingStrategy(new UnitSuffixNaming())
+          .addModule(
+              new SimpleModule()
+                  .addSerializer(Instant.class, ToStringSerializer.instance)
+                  .addSerializer(Duration.class, new DurationSerializer()))
+          .build();
+
+  private JsonOutput() {}
+
+  /** Returns an empty object. */
+  public static ObjectNode createObject() {
+    return MAPPER.createObjectNode();
+  }
+
+  /** Converts a record to an object to which fields can be added. */
+  public static ObjectNode toObject(Record value) {
+    return MAPPER.valueToTree(value);
+  }
+
+  /** Adds bytes as the HTTP API does: as text in {@code name}, or else in {@code name_base64}. */
+  public static ObjectNode putBytes(ObjectNode object, String name, byte @Nullable [] bytes) {
+    if (bytes == null) {
+      return object.putNull(name);
+    }
+    String text = TerminalText.decodeUtf8(bytes);
+    return text != null ? object.put(name, text) : object.put(name + "_base64", bytes);
+  }
+
+  static String formatLine(Object value) {
+    try {
+      return MAPPER.writeValueAsString(value);
+    } catch (JsonProcessingException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static final class UnitSuffixNaming extends PropertyNamingStrategies.SnakeCaseStrategy {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public String nameForGetterMethod(MapperConfig<?> config, AnnotatedMethod method, String name) {
+      return translate(name) + (method.getRawReturnType() == Duration.class ? "_ms" : "");
+    }
+  }
+
+  private static final class DurationSerializer extends JsonSerializer<Duration> {
+    @Override
+    public void serialize(Duration value, JsonGenerator generator, SerializerProvider provider)
+        throws IOException {
+      generator.writeNumber(value.toMillis());
+    }
+  }
+}

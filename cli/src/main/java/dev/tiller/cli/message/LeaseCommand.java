@@ -1,0 +1,135 @@
+package dev.tiller.cli.message;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tiller.cli.common.ClientCommand;
+import dev.tiller.cli.common.Durations;
+import dev.tiller.client.CommitReceipt;
+import dev.tiller.client.Message;
+import dev.tiller.client.StateChange;
+import dev.tiller.client.TillerClient;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code tiller lease} commands. */
+@Command(
+    name = "lease",
+    description = "Commit, renew or nack a message from 'tiller receive'.",
+    subcommands = {
+      LeaseCommand.CommitCommand.class,
+      LeaseCommand.RenewCommand.class,
+      LeaseCommand.NackCommand.class
+    })
+public final class LeaseCommand {
+  private LeaseCommand() {}
+
+  private abstract static class SingleLeaseCommand extends ClientCommand {
+    @Parameters(paramLabel = "LEASE", description = "The lease that 'tiller receive' printed.")
+    String lease = "";
+  }
+
+  @Command(
+      name = "commit",
+      description = "Acknowledge a message, change its key's state and send outputs, in one step.",
+      footer = {
+        "  tiller lease commit $LEASE --state booked \\",
+        "    --output '{\"queue\":\"billing\",\"key\":\"customer-7\",\"body\":\"invoice\"}'"
+      })
+  static final class CommitCommand extends SingleLeaseCommand {
+    @Option(
+        names = "--state",
+        paramLabel = "TEXT",
+        description = "The key's new state. Default: unchanged.")
+    private @Nullable String state;
+
+    @Option(names = "--delete-state", description = "Delete the key's state.")
+    private boolean deleteState;
+
+    @Option(
+        names = "--output",
+        paramLabel = "JSON",
+        description = "A message in the format of 'tiller send --jsonl'. Repeatable.")
+    private List<String> outputLines = new ArrayList<>();
+
+    @Override
+    protected void runCommand(TillerClient client) throws IOException {
+      CommitReceipt receipt =
+          client.getLowLevelClient().commit(lease, getStateChange(), parseOutputs()).join();
+      printResult(
+          receipt, receipt.duplicate() ? "Committed before; nothing was changed." : "Committed.");
+    }
+
+    private StateChange getStateChange() {
+      if (state == null) {
+        return deleteState ? StateChange.DELETE : StateChange.KEEP;
+      }
+      if (deleteState) {
+        throw createUsageError("--state and --delete-state are mutually exclusive");
+      }
+      return StateChange.set(state.getBytes(UTF_8));
+    }
+
+    private List<Message> parseOutputs() throws IOException {
+      InputStream input = new ByteArrayInputStream(String.join("\n", outputLines).getBytes(UTF_8));
+      List<Message> outputs = new ArrayList<>();
+      try (MessageReader reader = new MessageReader(input, "--output", null)) {
+        for (Message output = reader.readMessage(); output != null; output = reader.readMessage()) {
+          outputs.add(output);
+        }
+      }
+      return outputs;
+    }
+  }
+
+  @Command(
+      name = "renew",
+      description = "Extend a lease.",
+      footer = "  tiller lease renew $LEASE --lease 5m")
+  static final class RenewCommand extends SingleLeaseCommand {
+    @Option(
+        names = "--lease",
+        paramLabel = "DURATION",
+        converter = Durations.class,
+        description = "The time from now. Default: the queue's setting.")
+    private Duration leaseDuration = Duration.ZERO;
+
+    @Override
+    protected void runCommand(TillerClient client) {
+      Duration remaining = client.getLowLevelClient().renew(lease, leaseDuration).join();
+      printResult(
+          Map.of("remaining_ms", remaining.toMillis()),
+          "The lease expires in " + Durations.formatRounded(remaining) + ".");
+    }
+  }
+
+  @Command(
+      name = "nack",
+      description = "End a lease as a failed attempt.",
+      footer = "  tiller lease nack $LEASE --delay 1m --error 'carrier is offline'")
+  static final class NackCommand extends SingleLeaseCommand {
+    @Option(
+        names = "--delay",
+        paramLabel = "DURATION",
+        converter = Durations.class,
+        description = "The time until the next delivery. Default: the queue's backoff.")
+    private @Nullable Duration delay;
+
+    @Option(names = "--error", paramLabel = "TEXT", description = "The cause, for operators.")
+    private String error = "";
+
+    @Override
+    protected void runCommand(TillerClient client) {
+      client.getLowLevelClient().nack(lease, delay, error).join();
+      printResult(Map.of(), "Nacked.");
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package dev.tiller.cli.message;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tiller.cli.common.ClientCommand;
+import dev.tiller.cli.common.Durations;
+import dev.tiller.cli.common.InputFiles;
+import dev.tiller.client.Message;
+import dev.tiller.client.NamedProducer;
+import dev.tiller.client.Producer;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.TillerException;
+import dev.tiller.protocol.Limits;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code tiller send} command. */
+@Command(
+    name = "send",
+    description = "Send one message, or many from JSON Lines.",
+    footer = {
+      "  tiller send dispatch --key container-17 'pick up at 9'",
+      "  tiller send dispatch --body-file order.bin --delay 5m -H trace=7f3a",
+      "  tiller send dispatch --jsonl orders.jsonl",
+      "  tiller send --jsonl orders.jsonl --producer import-1 --first-sequence 1"
+    })
+public final class SendCommand extends ClientCommand {
+  @Parameters(
+      index = "0",
+      arity = "0..1",
+      paramLabel = "QUEUE",
+      description = "The destination. With --jsonl, that of lines without a queue.")
+  private @Nullable String queue;
+
+  @Parameters(index = "1", arity = "0..1", paramLabel = "BODY", description = "The body as text.")
+  private @Nullable String body;
+
+  @Option(
+      names = {"-k", "--key"},
+      paramLabel = "KEY",
+      description = "The ordering key. Default: none.")
+  private @Nullable String key;
+
+  @Option(
+      names = {"-H", "--header"},
+      paramLabel = "NAME=VALUE",
+      description = "A header. Repeatable.")
+  private Map<String, String> headers = new LinkedHashMap<>();
+
+  @Option(
+      names = "--delay",
+      paramLabel = "DURATION",
+      converter = Durations.class,
+      description = "Deliver the message only after this time.")
+  private Duration delay = Duration.ZERO;
+
+  @Option(
+      names = "--body-file",
+      paramLabel = "FILE",
+      description = "Read the body from a file; - is standard input.")
+  private @Nullable Path bodyFile;
+
+  @Option(
+      names = "--jsonl",
+      paramLabel = "FILE",
+      description =
+          "Send one message per line; - is standard input. A line is a JSON object with body or"
+              + " body_base64, and optionally queue, key, headers and delay_ms.")
+  private @Nullable Path jsonLinesFile;
+
+  @Option(
+      names = "--producer",
+      paramLabel = "NAME",
+      description = "Send as a named producer, which fences any running producer of that name.")
+  private @Nullable String producerName;
+
+  @Option(
+      names = "--first-sequence",
+      paramLabel = "N",
+      description =
+          "With --producer, number the messages from N, so that a rerun stores only those that are missing.")
+  private @Nullable Long firstSequence;
+
+  private final SendTotals totals = new SendTotals();
+  private long submittedCount;
+
+  @Override
+  protected void runCommand(TillerClient client) throws IOException {
+    checkArguments();
+    if (jsonLinesFile != null && InputFiles.isRereadable(jsonLinesFile)) {
+      validateLines(jsonLinesFile);
+    }
+    Producer producer =
+        producerName == null ? client.openProducer() : client.openProducer(producerName);
+    try {
+      if (jsonLinesFile != null) {
+        sendLines(producer, jsonLinesFile);
+      } else {
+        submitMessage(producer, createMessage(), 0);
+      }
+    } finally {
+      producer.flush().join();
+      if (jsonLinesFile != null || totals.getCounts().saved() > 0) {
+        printResult(totals.getCounts(), totals.getCounts().formatSentence());
+      }
+    }
+    if (totals.getFirstFailure() != null) {
+      throw new IllegalStateException(totals.getFirstFailure());
+    }
+  }
+
+  private void checkArguments() {
+    if (Stream.of(body, bodyFile, jsonLinesFile).filter(Objects::nonNull).count() != 1
+        || (queue == null && jsonLinesFile == null)) {
+      throw createUsageError("Give QUEUE and exactly one of BODY, --body-file and --jsonl");
+    }
+    if (jsonLinesFile != null && (key != null || !headers.isEmpty() || !delay.isZero())) {
+      throw createUsageError("With --jsonl, put --key, --header and --delay into the lines");
+    }
+    if (firstSequence != null && producerName == null) {
+      throw createUsageError("--first-sequence needs --producer");
+    }
+  }
+
+  private Message createMessage() {
+    byte[] content =
+        bodyFile != null
+            ? InputFiles.readBytes(bodyFile, Limits.MAX_BODY_BYTES)
+            : Objects.requireNonNull(body).getBytes(UTF_8);
+    return Message.of(Objects.requireNonNull(queue), key, content)
+        .withHeaders(headers)
+        .withDelay(delay);
+  }
+
+  /** Reads the whole file first, so that an invalid line does not leave it partly sent. */
+  private void validateLines(Path file) throws IOException {
+    try (MessageReader reader = openReader(file)) {
+      for (Message message = reader.readMessage();
+          message != null;
+          message = reader.readMessage()) {
+        try {
+          message.checkLimits();
+        } catch (TillerException refusal) {
+          throw reader.createError(refusal.getDetail());
+        }
+        reportProgress(() -> "Checked " + reader.getLineNumber() + " lines.");
+      }
+    }
+  }
+
+  private void sendLines(Producer producer, Path file) throws IOException {
+    try (MessageReader reader = openReader(file)) {
+      Message message = reader.readMessage();
+      while (message != null && totals.getFirstFailure() == null) {
+        submitMessage(producer, message, reader.getLineNumber());
+        reportProgress(() -> totals.getCounts().formatSentence());
+        message = reader.readMessage();
+      }
+    }
+  }
+
+  private MessageReader openReader(Path file) throws IOException {
+    return new MessageReader(InputFiles.openStream(file), InputFiles.describeFile(file), queue);
+  }
+
+  private void submitMessage(Producer producer, Message message, int lineNumber) {
+    totals.trackSend(
+        firstSequence != null && producer instanceof NamedProducer named
+            ? named.send(firstSequence + submittedCount, message)
+            : producer.send(message),
+        lineNumber);
+    submittedCount++;
+  }
+}

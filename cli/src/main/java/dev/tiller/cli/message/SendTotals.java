@@ -1,0 +1,69 @@
+package dev.tiller.cli.message;
+
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.SendReceipt;
+import dev.tiller.client.TillerException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the outcomes of a command's sends. Thread-safe. */
+final class SendTotals {
+  /** The counts at one instant. {@code duplicates} are included in {@code saved}. */
+  record Counts(long saved, long duplicates, long refused, long outcomeUnknown) {
+    String formatSentence() {
+      return "Saved "
+          + saved
+          + (saved == 1 ? " message" : " messages")
+          + (duplicates == 0 ? "" : " (" + duplicates + " stored before)")
+          + (refused == 0 ? "" : "; " + refused + " refused")
+          + (outcomeUnknown == 0 ? "" : "; " + outcomeUnknown + " with unknown outcome")
+          + ".";
+    }
+  }
+
+  private long savedCount;
+  private long duplicateCount;
+  private long refusedCount;
+  private long unknownCount;
+  private volatile @Nullable String firstFailure;
+
+  /** Counts a send when it ends. {@code lineNumber} is its line in the input, or 0. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
+  void trackSend(CompletableFuture<SendReceipt> send, int lineNumber) {
+    send.whenComplete(
+        (receipt, failure) -> {
+          if (failure == null) {
+            recordReceipt(receipt);
+          } else {
+            recordFailure(failure, lineNumber);
+          }
+        });
+  }
+
+  @Nullable String getFirstFailure() {
+    return firstFailure;
+  }
+
+  synchronized Counts getCounts() {
+    return new Counts(savedCount, duplicateCount, refusedCount, unknownCount);
+  }
+
+  private synchronized void recordReceipt(SendReceipt receipt) {
+    savedCount++;
+    if (receipt.duplicate()) {
+      duplicateCount++;
+    }
+  }
+
+  private synchronized void recordFailure(Throwable failure, int lineNumber) {
+    if (failure instanceof TillerException refusal
+        && refusal.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
+      refusedCount++;
+    } else {
+      unknownCount++;
+    }
+    if (firstFailure == null) {
+      firstFailure = (lineNumber == 0 ? "" : "line " + lineNumber + ": ") + failure.getMessage();
+    }
+  }
+}

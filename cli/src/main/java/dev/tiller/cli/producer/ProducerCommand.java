@@ -1,0 +1,126 @@
+package dev.tiller.cli.producer;
+
+import dev.tiller.cli.common.ClientCommand;
+import dev.tiller.cli.common.DestructiveCommand;
+import dev.tiller.cli.common.Table;
+import dev.tiller.client.ProducerSession;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.ProducerAdmin;
+import dev.tiller.client.admin.ProducerInfo;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code tiller producer} commands. */
+@Command(
+    name = "producer",
+    description = "Inspect, fence and delete named producers.",
+    subcommands = {
+      ProducerCommand.ListCommand.class,
+      ProducerCommand.ShowCommand.class,
+      ProducerCommand.FenceCommand.class,
+      ProducerCommand.DeleteCommand.class
+    })
+public final class ProducerCommand {
+  private ProducerCommand() {}
+
+  private static Table createTable(List<ProducerInfo> producers) {
+    Table table = new Table().addRow("PRODUCER", "OWNER", "EPOCH", "NEXT SEQUENCE", "LAST USED");
+    producers.forEach(
+        producer ->
+            table.addRow(
+                producer.name(),
+                producer.owner(),
+                producer.epoch(),
+                producer.nextSequence(),
+                producer.lastUsedAt()));
+    return table;
+  }
+
+  @Command(
+      name = "list",
+      aliases = "ls",
+      description = "List producer names.",
+      footer = "  tiller producer list --max 50000 --json")
+  static final class ListCommand extends ClientCommand {
+    @Option(
+        names = {"-n", "--max"},
+        paramLabel = "COUNT",
+        description = "The most names to print. Default: 1000.")
+    private int maxCount = 1000;
+
+    @Override
+    protected void runCommand(TillerClient client) {
+      List<ProducerInfo> producers =
+          client.getAdminClient().getProducerAdmin().listProducers(maxCount).join().stream()
+              .sorted(Comparator.comparing(ProducerInfo::name))
+              .toList();
+      printResult(Map.of("producers", producers), createTable(producers));
+      if (producers.size() == maxCount) {
+        printNotice("There may be more names; raise --max to list them.");
+      }
+    }
+  }
+
+  @Command(
+      name = "show",
+      aliases = "get",
+      description = "Show a producer's epoch and next sequence.",
+      footer = "  tiller producer show billing-outbox")
+  static final class ShowCommand extends ClientCommand {
+    @Parameters(paramLabel = "NAME", description = "The name of the producer.")
+    private String name = "";
+
+    @Override
+    protected void runCommand(TillerClient client) {
+      ProducerInfo producer =
+          client.getAdminClient().getProducerAdmin().describeProducer(name).join();
+      printResult(producer, createTable(List.of(producer)));
+    }
+  }
+
+  @Command(
+      name = "fence",
+      description = "Start a new epoch, so that the running producer can no longer send.",
+      footer = "  tiller producer fence billing-outbox")
+  static final class FenceCommand extends DestructiveCommand {
+    @Parameters(paramLabel = "NAME", description = "The name of the producer.")
+    private String name = "";
+
+    @Override
+    protected void runCommand(TillerClient client) {
+      ProducerInfo producer =
+          client.getAdminClient().getProducerAdmin().describeProducer(name).join();
+      requireConfirmation(
+          "Sends of producer " + name + " with epoch " + producer.epoch() + " will be refused.");
+      ProducerSession session = client.getLowLevelClient().openProducer(name).join();
+      printResult(
+          session,
+          "Producer %s now has epoch %d and next sequence %d."
+              .formatted(name, session.epoch(), session.nextSequence()));
+    }
+  }
+
+  @Command(
+      name = "delete",
+      description = "Delete a producer name and its sequence.",
+      footer = "  tiller producer delete billing-outbox")
+  static final class DeleteCommand extends DestructiveCommand {
+    @Parameters(paramLabel = "NAME", description = "The name of the producer.")
+    private String name = "";
+
+    @Override
+    protected void runCommand(TillerClient client) {
+      ProducerAdmin admin = client.getAdminClient().getProducerAdmin();
+      ProducerInfo producer = admin.describeProducer(name).join();
+      requireConfirmation(
+          "If producer %s is opened again, it starts at sequence 1 instead of %d, so it can store its old messages again."
+              .formatted(name, producer.nextSequence()));
+      admin.deleteProducer(name, producer.epoch()).join();
+      printResult(Map.of("deleted", name), "Deleted producer " + name + ".");
+    }
+  }
+}

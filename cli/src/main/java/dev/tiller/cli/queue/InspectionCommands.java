@@ -1,0 +1,177 @@
+package dev.tiller.cli.queue;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tiller.cli.common.ClientCommand;
+import dev.tiller.cli.common.Durations;
+import dev.tiller.cli.common.JsonOutput;
+import dev.tiller.cli.common.Table;
+import dev.tiller.cli.common.TerminalText;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.KeyInfo;
+import dev.tiller.client.admin.MessageAdmin;
+import dev.tiller.client.admin.QueueInfo;
+import dev.tiller.client.admin.QueueStats;
+import dev.tiller.client.admin.StoredMessage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that read a queue without changing it. */
+final class InspectionCommands {
+  private InspectionCommands() {}
+
+  private abstract static class SingleQueueCommand extends ClientCommand {
+    @Parameters(index = "0", paramLabel = "QUEUE", description = "The name of the queue.")
+    String queue = "";
+  }
+
+  @Command(
+      name = "show",
+      aliases = "get",
+      description = "Show a queue's counts and settings.",
+      footer = "  tiller queue show dispatch")
+  static final class ShowCommand extends SingleQueueCommand {
+    @Override
+    protected void runCommand(TillerClient client) {
+      QueueInfo info = client.getAdminClient().getQueue(queue).join();
+      QueueStats stats = client.getAdminClient().getMessageAdmin().getQueueStats(queue).join();
+      Table table =
+          new Table()
+              .addRow("Queue:", queue)
+              .addRow("Ready:", stats.ready())
+              .addRow("Leased:", stats.leased())
+              .addRow("Delayed:", stats.delayed())
+              .addRow("Parked keys:", stats.parkedKeys())
+              .addRow("Oldest:", Durations.formatRounded(stats.oldestAge()))
+              .addRow("Outbox lag:", Durations.formatRounded(stats.outboxLag()))
+              .addRow("Workers:", stats.workers())
+              .addRow(
+                  "Totals:",
+                  "%d stored, %d committed, %d failed attempts"
+                      .formatted(
+                          stats.storedTotal(), stats.committedTotal(), stats.failedAttemptTotal()));
+      ObjectNode object = QueueFormats.toJson(info).setAll(JsonOutput.toObject(stats));
+      printResult(object, QueueFormats.addSettings(table, info));
+      if (stats.parkedKeys() > 0 && !isJson()) {
+        printNotice("To list the parked keys, run: tiller queue keys " + queue + " --stuck");
+      }
+    }
+  }
+
+  @Command(
+      name = "peek",
+      description = "Print messages without leasing them, key by key. Delayed ones are left out.",
+      footer = "  tiller queue peek dispatch --key container-17")
+  static final class PeekCommand extends SingleQueueCommand {
+    @Option(
+        names = {"-k", "--key"},
+        paramLabel = "KEY",
+        description = "Only this key's messages.")
+    private @Nullable String key;
+
+    @Option(
+        names = {"-n", "--max"},
+        paramLabel = "COUNT",
+        description = "The most messages to print. Default: 10.")
+    private int maxCount = 10;
+
+    @Override
+    protected void runCommand(TillerClient client) {
+      Table table = new Table().addRow("MESSAGE", "STORED", "KEY", "HEADERS", "BODY");
+      List<ObjectNode> objects = new ArrayList<>();
+      for (StoredMessage message :
+          client.getAdminClient().getMessageAdmin().peekMessages(queue, key, maxCount).join()) {
+        table.addRow(
+            message.messageId(),
+            message.storedAt(),
+            message.key(),
+            message.headers().isEmpty() ? null : message.headers(),
+            TerminalText.describeBytes(message.body()));
+        ObjectNode object =
+            JsonOutput.createObject()
+                .put("message_id", message.messageId())
+                .put("stored_at", message.storedAt().toString())
+                .put("key", message.key())
+                .putPOJO("headers", message.headers());
+        objects.add(JsonOutput.putBytes(object, "body", message.body()));
+      }
+      printResult(Map.of("messages", objects), table);
+    }
+  }
+
+  @Command(
+      name = "keys",
+      description = "Show what keys are waiting for: status, holder, attempts, age and last error.",
+      footer = {
+        "  tiller queue keys dispatch --stuck",
+        "  tiller queue keys dispatch --key container-17"
+      })
+  static final class KeysCommand extends SingleQueueCommand {
+    @Option(
+        names = {"-k", "--key"},
+        paramLabel = "KEY",
+        description = "Only this key.")
+    private @Nullable String key;
+
+    @Option(
+        names = "--stuck",
+        description = "Only keys that are parked or whose first message has failed.")
+    private boolean stuckOnly;
+
+    @Option(
+        names = {"-n", "--max"},
+        paramLabel = "COUNT",
+        description = "The most keys to print. Default: 100.")
+    private int maxCount = 100;
+
+    @Override
+    protected void runCommand(TillerClient client) {
+      MessageAdmin admin = client.getAdminClient().getMessageAdmin();
+      List<KeyInfo> keys =
+          key != null
+              ? List.of(admin.describeKey(queue, key).join())
+              : admin.listKeys(queue, stuckOnly, maxCount).join();
+      Table table =
+          new Table()
+              .addRow(
+                  "KEY", "STATUS", "MESSAGES", "FIRST", "AGE", "FAILURES", "HOLDER", "LAST ERROR");
+      for (KeyInfo info : keys) {
+        table.addRow(
+            info.key(),
+            describeStatus(info),
+            info.messageCount(),
+            info.headMessageId(),
+            Durations.formatRounded(info.headAge()),
+            info.failedAttempts(),
+            describeHolder(info),
+            info.lastError());
+      }
+      printResult(Map.of("keys", keys), table);
+      if (key == null && keys.size() == maxCount) {
+        printNotice("There may be more keys; raise --max to list them.");
+      }
+    }
+
+    private static String describeStatus(KeyInfo info) {
+      return info.status()
+          + (info.remaining().isZero()
+              ? ""
+              : " (" + Durations.formatRounded(info.remaining()) + " left)");
+    }
+
+    private static String describeHolder(KeyInfo info) {
+      return info.holderWorkerId().isEmpty()
+          ? ""
+          : "%s %s for %s"
+              .formatted(
+                  info.holderPrincipal(),
+                  info.holderWorkerId(),
+                  Durations.formatRounded(info.leaseAge()))
+              .strip();
+    }
+  }
+}

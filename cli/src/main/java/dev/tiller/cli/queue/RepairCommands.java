@@ -1,0 +1,135 @@
+package dev.tiller.cli.queue;
+
+import dev.tiller.cli.common.ClientCommand;
+import dev.tiller.cli.common.DestructiveCommand;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.KeyInfo;
+import dev.tiller.client.admin.MessageAdmin;
+import dev.tiller.client.admin.QueueStats;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that move or delete a queue's messages. */
+final class RepairCommands {
+  private RepairCommands() {}
+
+  @Command(
+      name = "retry",
+      description = "Deliver the first message of a parked or failing key again now.",
+      footer = {
+        "  tiller queue retry dispatch --key container-17",
+        "  tiller queue retry dispatch --all"
+      })
+  static final class RetryCommand extends ClientCommand {
+    @Parameters(paramLabel = "QUEUE", description = "The name of the queue.")
+    private String queue = "";
+
+    @ArgGroup(multiplicity = "1")
+    private HeadSelection selection = new HeadSelection();
+
+    @Override
+    protected void runCommand(TillerClient client) {
+      MessageAdmin admin = client.getAdminClient().getMessageAdmin();
+      int retriedCount = selection.applyAction(admin, queue, keys -> {}, admin::retryHead);
+      printResult(Map.of("retried", retriedCount), "Messages retried: " + retriedCount);
+    }
+  }
+
+  @Command(
+      name = "discard",
+      description =
+          "Delete the first message of a parked or failing key, so that the next proceeds.",
+      footer = "  tiller queue discard dispatch --key container-17")
+  static final class DiscardCommand extends DestructiveCommand {
+    @Parameters(paramLabel = "QUEUE", description = "The name of the queue.")
+    private String queue = "";
+
+    @ArgGroup(multiplicity = "1")
+    private HeadSelection selection = new HeadSelection();
+
+    @Override
+    protected void runCommand(TillerClient client) {
+      MessageAdmin admin = client.getAdminClient().getMessageAdmin();
+      int discardedCount =
+          selection.applyAction(admin, queue, this::confirmDiscard, admin::discardHead);
+      printResult(Map.of("discarded", discardedCount), "Messages discarded: " + discardedCount);
+    }
+
+    private void confirmDiscard(List<KeyInfo> keys) {
+      String messages =
+          keys.size() == 1 ? "message " + keys.get(0).headMessageId() : keys.size() + " messages";
+      requireConfirmation("This deletes " + messages + " of queue " + queue + ".");
+    }
+  }
+
+  @Command(
+      name = "purge",
+      description =
+          "Delete all messages of a queue, including leased and delayed ones. States stay.",
+      footer = "  tiller queue purge dispatch")
+  static final class PurgeCommand extends DestructiveCommand {
+    @Parameters(paramLabel = "QUEUE", description = "The name of the queue.")
+    private String queue = "";
+
+    @Override
+    protected void runCommand(TillerClient client) {
+      MessageAdmin admin = client.getAdminClient().getMessageAdmin();
+      QueueStats stats = admin.getQueueStats(queue).join();
+      requireConfirmation(
+          "This deletes every message of queue %s, now %d."
+              .formatted(queue, stats.ready() + stats.leased() + stats.delayed()));
+      long purgedCount =
+          admin.purgeQueue(queue, count -> reportProgress(() -> "Purged so far: " + count)).join();
+      printResult(Map.of("purged", purgedCount), "Messages purged: " + purgedCount);
+    }
+  }
+
+  @Command(
+      name = "redrive",
+      description =
+          "Move messages from a dead-letter queue back to the queues that they came from.",
+      footer = {
+        "  tiller queue redrive billing-dead",
+        "  tiller queue redrive billing-dead --to billing-v2 --max 10"
+      })
+  static final class RedriveCommand extends ClientCommand {
+    @Parameters(paramLabel = "QUEUE", description = "The dead-letter queue.")
+    private String queue = "";
+
+    @Option(
+        names = "--to",
+        paramLabel = "QUEUE",
+        description = "Move all messages to this queue instead.")
+    private @Nullable String targetQueue;
+
+    @Option(
+        names = {"-n", "--max"},
+        paramLabel = "COUNT",
+        description = "The most messages to move. Default: as many as are ready now.")
+    private @Nullable Long maxCount;
+
+    @Override
+    protected void runCommand(TillerClient client) {
+      MessageAdmin admin = client.getAdminClient().getMessageAdmin();
+      if (targetQueue != null) {
+        // A mistyped name fails here, before any message is leased.
+        admin.getQueueStats(targetQueue).join();
+      }
+      long limit = maxCount != null ? maxCount : admin.getQueueStats(queue).join().ready();
+      long movedCount =
+          admin
+              .redriveMessages(
+                  queue,
+                  targetQueue,
+                  limit,
+                  count -> reportProgress(() -> "Moved " + count + " of " + limit + "."))
+              .join();
+      printResult(Map.of("moved", movedCount), "Messages moved: " + movedCount);
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package dev.tiller.cli.queue;
+
+import dev.tiller.cli.common.Durations;
+import dev.tiller.client.admin.QueueOptions;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that set a queue's settings. */
+final class SettingsOptions {
+  @Option(
+      names = "--lease",
+      paramLabel = "DURATION",
+      converter = Durations.class,
+      description = "How long a delivery stays leased without a renewal.")
+  private @Nullable Duration leaseDuration;
+
+  @Option(
+      names = "--max-attempts",
+      paramLabel = "COUNT",
+      description = "Attempts before a key is parked or its message dead-lettered. 0 is unlimited.")
+  private @Nullable Integer maxAttempts;
+
+  @Option(
+      names = "--retry-backoff",
+      paramLabel = "DURATION",
+      converter = Durations.class,
+      description = "The delay after the first failed attempt.")
+  private @Nullable Duration retryBackoff;
+
+  @Option(
+      names = "--max-retry-backoff",
+      paramLabel = "DURATION",
+      converter = Durations.class,
+      description = "The limit to which that delay grows.")
+  private @Nullable Duration maxRetryBackoff;
+
+  @Option(
+      names = "--max-hold",
+      paramLabel = "DURATION",
+      converter = Durations.class,
+      description = "The time beyond which renewals cannot extend a lease.")
+  private @Nullable Duration maxHoldTime;
+
+  @Option(
+      names = "--max-depth",
+      paramLabel = "COUNT",
+      description = "Refuse sends above this many messages. 0 is unlimited.")
+  private @Nullable Long maxDepth;
+
+  @Option(
+      names = "--dead-letter-queue",
+      paramLabel = "QUEUE",
+      description = "Move a message here after --max-attempts. '' parks its key instead.")
+  private @Nullable String deadLetterQueue;
+
+  @Option(
+      names = "--expected-rate",
+      paramLabel = "SENDS_PER_S",
+      description = "Split the queue in advance for this rate.")
+  private @Nullable Integer expectedRate;
+
+  QueueOptions toQueueOptions() {
+    return new QueueOptions(
+        leaseDuration,
+        maxAttempts,
+        retryBackoff,
+        maxRetryBackoff,
+        maxHoldTime,
+        maxDepth,
+        deadLetterQueue,
+        expectedRate);
+  }
+}

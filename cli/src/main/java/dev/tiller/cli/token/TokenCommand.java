@@ -1,0 +1,135 @@
+package dev.tiller.cli.token;
+
+import dev.tiller.cli.common.ClientCommand;
+import dev.tiller.cli.common.DestructiveCommand;
+import dev.tiller.cli.common.Table;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.TokenGrant;
+import dev.tiller.client.admin.TokenInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code tiller token} commands. */
+@Command(
+    name = "token",
+    description = "Create, list and revoke access tokens.",
+    subcommands = {
+      TokenCommand.CreateCommand.class,
+      TokenCommand.ListCommand.class,
+      TokenCommand.RevokeCommand.class
+    })
+public final class TokenCommand {
+  private TokenCommand() {}
+
+  @Command(
+      name = "create",
+      description = {
+        "Create a token and print its secret, which cannot be shown again.",
+        "A right covers the queues whose names start with PREFIX. '' or '*' covers all."
+      },
+      footer = {
+        "  tiller token create dispatcher --consume dispatch --send billing > token.txt",
+        "  tiller token create on-call --admin '*'"
+      })
+  static final class CreateCommand extends ClientCommand {
+    private record Created(String name, String secret) {}
+
+    @Parameters(paramLabel = "NAME", description = "The name of the token.")
+    private String name = "";
+
+    @Option(
+        names = "--send",
+        paramLabel = "PREFIX",
+        description = "Allow sends and outputs. Repeatable.")
+    private List<String> sendPrefixes = new ArrayList<>();
+
+    @Option(
+        names = "--consume",
+        paramLabel = "PREFIX",
+        description = "Allow receiving, committing and reading state. Repeatable.")
+    private List<String> consumePrefixes = new ArrayList<>();
+
+    @Option(
+        names = "--admin",
+        paramLabel = "PREFIX",
+        description =
+            "Allow everything. On all queues, it also covers the cluster and its tokens. Repeatable.")
+    private List<String> adminPrefixes = new ArrayList<>();
+
+    @Override
+    protected void runCommand(TillerClient client) {
+      List<TokenGrant> grants =
+          Stream.of(sendPrefixes, consumePrefixes, adminPrefixes)
+              .flatMap(List::stream)
+              .distinct()
+              .map(this::createGrant)
+              .toList();
+      if (grants.isEmpty()) {
+        throw createUsageError("Give at least one of --send, --consume and --admin");
+      }
+      String secret = client.getAdminClient().createToken(name, grants).join();
+      printResult(new Created(name, secret), secret);
+      printNotice("Created token " + name + ". Its secret cannot be shown again.");
+    }
+
+    private TokenGrant createGrant(String prefix) {
+      return new TokenGrant(
+          prefix.replaceFirst("\\*$", ""),
+          sendPrefixes.contains(prefix),
+          consumePrefixes.contains(prefix),
+          adminPrefixes.contains(prefix));
+    }
+  }
+
+  @Command(
+      name = "list",
+      aliases = "ls",
+      description = "List the tokens and their rights.",
+      footer = "  tiller token list")
+  static final class ListCommand extends ClientCommand {
+    @Override
+    protected void runCommand(TillerClient client) {
+      List<TokenInfo> tokens = client.getAdminClient().listTokens().join();
+      Table table = new Table().addRow("NAME", "CREATED", "SEND", "CONSUME", "ADMIN");
+      for (TokenInfo token : tokens) {
+        table.addRow(
+            token.name(),
+            token.createdAt(),
+            formatPrefixes(token, TokenGrant::send),
+            formatPrefixes(token, TokenGrant::consume),
+            formatPrefixes(token, TokenGrant::admin));
+      }
+      printResult(Map.of("tokens", tokens), table);
+    }
+
+    private static String formatPrefixes(TokenInfo token, Predicate<TokenGrant> hasRight) {
+      return token.grants().stream()
+          .filter(hasRight)
+          .map(grant -> grant.queuePrefix() + "*")
+          .collect(Collectors.joining(","));
+    }
+  }
+
+  @Command(
+      name = "revoke",
+      description = "Revoke a token.",
+      footer = "  tiller token revoke dispatcher")
+  static final class RevokeCommand extends DestructiveCommand {
+    @Parameters(paramLabel = "NAME", description = "The name of the token.")
+    private String name = "";
+
+    @Override
+    protected void runCommand(TillerClient client) {
+      requireConfirmation("Every client that uses token " + name + " will be refused.");
+      client.getAdminClient().revokeToken(name).join();
+      printResult(Map.of("revoked", name), "Revoked token " + name + ".");
+    }
+  }
+}

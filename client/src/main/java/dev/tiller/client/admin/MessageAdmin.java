@@ -1,0 +1,72 @@
+package dev.tiller.client.admin;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Inspects and repairs the content of queues. It is thread-safe and never blocks. An operation that
+ * spans shards visits them in turn, so its result is not a snapshot, and {@link
+ * dev.tiller.client.ClientBuilder#requestTimeout} applies to each step.
+ */
+public interface MessageAdmin {
+  /** The most items that one call returns. */
+  int MAX_RESULT_COUNT = 10_000;
+
+  /** Returns a queue's message counts. */
+  CompletableFuture<QueueStats> getQueueStats(String queue);
+
+  /**
+   * Reads messages without leasing them, key by key. Delayed messages are left out.
+   *
+   * @param key restricts the result to one key, unless it is null
+   */
+  CompletableFuture<List<StoredMessage>> peekMessages(
+      String queue, @Nullable String key, int maxCount);
+
+  /**
+   * Lists keys that have messages. An unkeyed message counts as a key of its own.
+   *
+   * @param stuckOnly lists only keys that are parked or whose first message has failed
+   */
+  CompletableFuture<List<KeyInfo>> listKeys(String queue, boolean stuckOnly, int maxCount);
+
+  /** Explains what a key is waiting for. */
+  CompletableFuture<KeyInfo> describeKey(String queue, String key);
+
+  /**
+   * Makes the first message of a key that is parked or in backoff deliverable now. It fails with
+   * {@code CONFLICT} if the key has since changed its status or its first message.
+   *
+   * @param headReference from {@link KeyInfo#headReference}
+   */
+  CompletableFuture<Void> retryHead(String headReference);
+
+  /** Deletes that first message instead, under the same conditions as {@link #retryHead}. */
+  CompletableFuture<Void> discardHead(String headReference);
+
+  /**
+   * Deletes a queue's messages, including leased and delayed ones. States stay. After a failure,
+   * some messages may have been deleted.
+   *
+   * @param progressListener receives the count so far, on the client's I/O thread
+   * @return the number of messages deleted, leaving out any step whose response was lost
+   */
+  CompletableFuture<Long> purgeQueue(String queue, LongConsumer progressListener);
+
+  /**
+   * Moves ready messages out of a dead-letter queue, each exactly once, without the headers that
+   * dead-lettering added. After a failure, some messages may have been moved.
+   *
+   * @param targetQueue the destination, or null for the queue that each message came from
+   * @param maxCount bounds the work if messages keep failing and returning
+   * @param progressListener receives the count so far, on the client's I/O thread
+   * @return the number of messages moved
+   */
+  CompletableFuture<Long> redriveMessages(
+      String deadLetterQueue,
+      @Nullable String targetQueue,
+      long maxCount,
+      LongConsumer progressListener);
+}

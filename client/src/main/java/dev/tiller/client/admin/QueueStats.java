@@ -1,0 +1,26 @@
+package dev.tiller.client.admin;
+
+import java.time.Duration;
+
+/**
+ * The counts of a queue, over all its shards.
+ *
+ * @param ready messages that are due and not leased, including those of parked keys
+ * @param storedTotal messages stored since the queue was created
+ * @param committedTotal messages committed since then
+ * @param failedAttemptTotal nacks and expired leases since then
+ * @param oldestAge the age of the oldest message among a sample of the keys
+ * @param workers subscribed workers and waiting receives
+ * @param outboxLag the age of the oldest output, on the queue's shards, that is not yet stored
+ */
+public record QueueStats(
+    long ready,
+    long leased,
+    long delayed,
+    long parkedKeys,
+    long storedTotal,
+    long committedTotal,
+    long failedAttemptTotal,
+    Duration oldestAge,
+    int workers,
+    Duration outboxLag) {}

@@ -1,0 +1,82 @@
+package dev.tiller.client.internal.admin;
+
+import dev.tiller.client.admin.ProducerAdmin;
+import dev.tiller.client.admin.ProducerInfo;
+import dev.tiller.client.internal.ClientContext;
+import dev.tiller.client.internal.Errors;
+import dev.tiller.client.internal.Operation;
+import dev.tiller.client.internal.producer.ProducerIds;
+import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.DeleteProducer;
+import dev.tiller.protocol.wire.DescribeProducer;
+import dev.tiller.protocol.wire.ListProducers;
+import dev.tiller.protocol.wire.ShardAdminRequest;
+import dev.tiller.protocol.wire.ShardAdminResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Maps producer administration to requests to the home shards of the names. */
+final class DefaultProducerAdmin implements ProducerAdmin {
+  private final ClientContext context;
+
+  DefaultProducerAdmin(ClientContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public CompletableFuture<List<ProducerInfo>> listProducers(int maxCount) {
+    return Operation.catchRefusal(
+        () -> {
+          Errors.throwIfRefused(Validation.checkRange("max_count", maxCount, 1, Integer.MAX_VALUE));
+          return readProducers(
+              ShardAdminCalls.createRequest(0)
+                  .setListProducers(ListProducers.newBuilder().setMaxCount(maxCount)),
+              maxCount,
+              Stream::toList);
+        });
+  }
+
+  @Override
+  public CompletableFuture<ProducerInfo> describeProducer(String name) {
+    return Operation.catchRefusal(
+        () ->
+            readProducers(
+                createHomeRequest(name)
+                    .setDescribeProducer(DescribeProducer.newBuilder().setName(name)),
+                1,
+                producers -> producers.findFirst().orElseThrow()));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteProducer(String name, long epoch) {
+    return Operation.catchRefusal(
+        () -> {
+          ShardAdminRequest.Builder request =
+              createHomeRequest(name)
+                  .setDeleteProducer(DeleteProducer.newBuilder().setName(name).setEpoch(epoch));
+          return Operation.start(
+              context, operation -> ShardAdminCalls.writeShard(operation, request));
+        });
+  }
+
+  private <T> CompletableFuture<T> readProducers(
+      ShardAdminRequest.Builder request, int maxCount, Function<Stream<ProducerInfo>, T> finisher) {
+    return Operation.start(
+        context,
+        operation ->
+            ShardAdminCalls.collectPages(
+                operation,
+                request,
+                ShardAdminResponse::getProducersList,
+                maxCount,
+                producers ->
+                    operation.complete(
+                        finisher.apply(producers.map(ShardConversions::toProducerInfo)))));
+  }
+
+  private static ShardAdminRequest.Builder createHomeRequest(String name) {
+    return ShardAdminCalls.createRequest(ProducerIds.parseName(name).getRouteKey());
+  }
+}
