@@ -144,7 +144,8 @@ public final class ChildProcess implements AutoCloseable {
     }
   }
 
-  private static void runUtility(String... command) {
+  /** Runs a short command, and throws with its output if it fails. */
+  public static void runUtility(String... command) {
     try {
       Process utility = new ProcessBuilder(command).redirectErrorStream(true).start();
       String output = new String(utility.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
