@@ -1,0 +1,134 @@
+package dev.tiller.queue;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.queue.ordering.LoadSampler;
+import dev.tiller.queue.runtime.QueueDependencies;
+import dev.tiller.queue.runtime.ShardMetadata;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.Call;
+import dev.tiller.shard.ShardContext;
+import dev.tiller.shard.ShardService;
+import java.util.ArrayDeque;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The service of a queue shard's leader. It holds calls back while it recovers and while a split
+ * waits for the outbox to drain, and otherwise passes them to its {@link QueueShard}. It and all
+ * its parts are owned by the shard's loop.
+ */
+public final class QueueService implements ShardService {
+  private static final long SPLIT_POLL_MS = 1;
+
+  /** The heap that a waiting call needs beyond its encoded size. */
+  private static final int CALL_OVERHEAD_BYTES = 400;
+
+  private final ShardRuntime runtime;
+  private final LoadSampler loadSampler = new LoadSampler();
+  private final ArrayDeque<Call> waitingCalls = new ArrayDeque<>();
+
+  /** Null until the shard row has been read. */
+  private @Nullable QueueShard shard;
+
+  private boolean recovered;
+  private boolean splitting;
+
+  /** Creates the service and starts its recovery. */
+  public QueueService(ShardContext context, QueueDependencies dependencies) {
+    runtime = new ShardRuntime(context, dependencies);
+    context.store().get(ShardMetadata.getRowKey(context.range().start()), this::onShardRowRead);
+  }
+
+  @Override
+  public void onCall(Call call) {
+    // Two shards that split at once drain into each other, so a split lets transfers pass.
+    if (recovered && (!splitting || call.getRequest().hasTransfer())) {
+      requireNonNull(shard).handleCall(call);
+    } else if (call.getRequest().hasSend() && runtime.sendMemory.isExhausted()) {
+      call.fail(FailureCode.OVERLOADED, "shard " + runtime.shardId + " has too many waiting sends");
+    } else {
+      runtime.sendMemory.addBytes(getHeapBytes(call));
+      waitingCalls.add(call);
+    }
+  }
+
+  @Override
+  public void beforeSeal() {
+    requireNonNull(shard).beforeSeal();
+  }
+
+  @Override
+  public void stop() {
+    drainWaitingCalls(
+        call ->
+            call.fail(
+                FailureCode.NOT_LEADER,
+                "shard " + runtime.shardId + " split or changed its leader"));
+    runtime.stop();
+  }
+
+  @Override
+  public long getOperationCount() {
+    return loadSampler.getOperationCount();
+  }
+
+  @Override
+  public OptionalLong chooseSplitKey() {
+    return loadSampler.chooseSplitKey();
+  }
+
+  @Override
+  public void prepareSplit(long splitKey, Consumer<Boolean> onPrepared) {
+    long timeoutMs = runtime.timing.splitTimeoutMs();
+    boolean dividesRange = splitKey > runtime.range.start() && splitKey < runtime.range.end();
+    if (!dividesRange
+        || !recovered
+        || splitting
+        || requireNonNull(shard).getOutbox().getLagMs() >= timeoutMs) {
+      onPrepared.accept(false);
+      return;
+    }
+    splitting = true;
+    pollSplit(splitKey, runtime.loop.getMonotonicMs() + timeoutMs, onPrepared);
+  }
+
+  private void pollSplit(long splitKey, long deadlineMs, Consumer<Boolean> onPrepared) {
+    QueueShard recoveredShard = requireNonNull(shard);
+    if (recoveredShard.isReadyToSplit(splitKey)) {
+      recoveredShard.writeSplit(splitKey);
+      onPrepared.accept(true);
+    } else if (runtime.loop.getMonotonicMs() < deadlineMs) {
+      runtime.scheduleTask(SPLIT_POLL_MS, () -> pollSplit(splitKey, deadlineMs, onPrepared));
+    } else {
+      splitting = false;
+      onPrepared.accept(false);
+      drainWaitingCalls(recoveredShard::handleCall);
+    }
+  }
+
+  private void onShardRowRead(@Nullable ByteString value) {
+    QueueShard newShard = new QueueShard(runtime, new ShardMetadata(runtime, value), loadSampler);
+    shard = newShard;
+    newShard.recoverState(
+        () -> {
+          recovered = true;
+          drainWaitingCalls(newShard::handleCall);
+        });
+  }
+
+  private void drainWaitingCalls(Consumer<Call> handler) {
+    while (!waitingCalls.isEmpty()) {
+      Call call = waitingCalls.remove();
+      runtime.sendMemory.releaseBytes(getHeapBytes(call));
+      handler.accept(call);
+    }
+  }
+
+  private static long getHeapBytes(Call call) {
+    return (long) call.getRequest().getSerializedSize() + CALL_OVERHEAD_BYTES;
+  }
+}

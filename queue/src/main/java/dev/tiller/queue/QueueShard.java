@@ -1,0 +1,196 @@
+package dev.tiller.queue;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.queue.admin.AdminHandler;
+import dev.tiller.queue.admin.DeletedQueueCleaner;
+import dev.tiller.queue.admin.KeyInspector;
+import dev.tiller.queue.admin.KeyResolver;
+import dev.tiller.queue.admin.MessagePeeker;
+import dev.tiller.queue.admin.QueuePurger;
+import dev.tiller.queue.admin.QueueStatistics;
+import dev.tiller.queue.delivery.RunLoader;
+import dev.tiller.queue.delivery.Subscriptions;
+import dev.tiller.queue.enqueue.MessageWriter;
+import dev.tiller.queue.enqueue.SendAdmission;
+import dev.tiller.queue.enqueue.TransferReceiver;
+import dev.tiller.queue.lease.CommitHandler;
+import dev.tiller.queue.lease.DeadLetterMover;
+import dev.tiller.queue.lease.LeaseHandler;
+import dev.tiller.queue.lease.LeaseTable;
+import dev.tiller.queue.lease.StateReader;
+import dev.tiller.queue.ordering.KeyEditor;
+import dev.tiller.queue.ordering.KeyEntry;
+import dev.tiller.queue.ordering.KeyListener;
+import dev.tiller.queue.ordering.KeyStates;
+import dev.tiller.queue.ordering.KeyTable;
+import dev.tiller.queue.ordering.LoadSampler;
+import dev.tiller.queue.ordering.QueueState;
+import dev.tiller.queue.outbox.HoldTracker;
+import dev.tiller.queue.outbox.Outbox;
+import dev.tiller.queue.outbox.TransferSources;
+import dev.tiller.queue.producer.Producers;
+import dev.tiller.queue.runtime.CoalescingTimer;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.ShardMetadata;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.Call;
+
+/** Connects the parts of a queue service whose shard row has been read. */
+final class QueueShard implements KeyListener {
+  private final ShardRuntime runtime;
+  private final ShardMetadata metadata;
+  private final KeyTable keys;
+  private final Outbox outbox;
+  private final TransferSources sources;
+  private final MessageWriter writer;
+  private final SendAdmission admission;
+  private final TransferReceiver transferReceiver;
+  private final Producers producers;
+  private final LeaseTable leases;
+  private final LeaseHandler leaseHandler;
+  private final CommitHandler commitHandler;
+  private final StateReader stateReader;
+  private final DeadLetterMover deadLetterMover;
+  private final Subscriptions subscriptions;
+  private final AdminHandler adminHandler;
+  private final DeletedQueueCleaner cleaner;
+  private final CoalescingTimer tickTimer;
+
+  QueueShard(ShardRuntime runtime, ShardMetadata metadata, LoadSampler loadSampler) {
+    this.runtime = runtime;
+    this.metadata = metadata;
+    keys = new KeyTable(runtime, metadata, this);
+    KeyEditor editor = new KeyEditor(runtime, metadata, keys, loadSampler);
+    KeyStates states = new KeyStates(runtime, keys);
+
+    outbox = new Outbox(runtime, metadata);
+    sources = new TransferSources(runtime);
+    HoldTracker holds = new HoldTracker(runtime, outbox, sources);
+    writer = new MessageWriter(runtime, metadata, keys, editor, outbox);
+    admission = new SendAdmission(runtime, keys.getQueues(), outbox);
+    transferReceiver = new TransferReceiver(runtime, sources, outbox, writer, admission);
+    producers = new Producers(runtime, metadata, outbox, writer, admission);
+
+    leases = new LeaseTable(runtime, metadata, keys, editor);
+    leaseHandler = new LeaseHandler(runtime, keys, leases);
+    commitHandler = new CommitHandler(runtime, keys, states, leases, writer, outbox);
+    stateReader = new StateReader(runtime, outbox);
+    deadLetterMover = new DeadLetterMover(runtime, keys, editor, writer);
+    RunLoader loader = new RunLoader(runtime, keys, states, outbox, holds);
+    subscriptions = new Subscriptions(runtime, metadata, keys, leases, loader);
+
+    QueuePurger purger = new QueuePurger(runtime, metadata, keys, editor, leases);
+    cleaner = new DeletedQueueCleaner(runtime, keys.getQueues(), purger, subscriptions);
+    adminHandler =
+        new AdminHandler(
+            runtime,
+            new QueueStatistics(runtime, keys.getQueues(), outbox, subscriptions),
+            new MessagePeeker(runtime, keys, holds),
+            new KeyInspector(runtime, metadata, keys, outbox, holds, subscriptions),
+            new KeyResolver(runtime, keys, editor),
+            purger,
+            producers.admin);
+    tickTimer = runtime.createTimer(this::onTick);
+  }
+
+  /** Reads the only tables that must be in memory, then runs {@code onRecovered}. */
+  void recoverState(Runnable onRecovered) {
+    Operation recovery = new Operation();
+    recovery.addDependency();
+    outbox.recoverRecords(recovery::resolveDependency);
+    recovery.addDependency();
+    sources.recoverWatermarks(recovery::resolveDependency);
+    recovery.start(
+        () -> {
+          writer.startDelayedMessages();
+          tickTimer.scheduleWithin(runtime.timing.tickMs());
+          onRecovered.run();
+        });
+  }
+
+  void handleCall(Call call) {
+    Request.BodyCase bodyCase = call.getRequest().getBodyCase();
+    switch (bodyCase) {
+      case SEND -> producers.sendHandler.onSend(call);
+      case COMMIT -> commitHandler.onCommit(call);
+      case UPDATE_SUBSCRIPTION -> subscriptions.onUpdateSubscription(call);
+      case TRANSFER -> transferReceiver.onTransfer(call);
+      case NACK -> leaseHandler.onNack(call);
+      case RENEW -> leaseHandler.onRenew(call);
+      case SUBSCRIBE -> subscriptions.onSubscribe(call);
+      case OPEN_SESSION -> producers.sessionHandler.onOpenSession(call);
+      case CLOSE_SESSION -> producers.sessionHandler.onCloseSession(call);
+      case READ_STATE -> stateReader.onReadState(call);
+      case SHARD_ADMIN -> adminHandler.onAdminRequest(call);
+      default -> call.fail(FailureCode.INVALID_REQUEST, "a queue shard cannot handle " + bodyCase);
+    }
+  }
+
+  void beforeSeal() {
+    subscriptions.beforeSeal();
+    keys.writeDirtyRows();
+    outbox.beforeSeal();
+    admission.beforeSeal();
+    metadata.writeRow();
+  }
+
+  Outbox getOutbox() {
+    return outbox;
+  }
+
+  /** Returns whether {@link #writeSplit} is possible now. If not, it may be a moment later. */
+  boolean isReadyToSplit(long splitKey) {
+    return getSplitQueue(splitKey).isLoaded() && outbox.isEmpty();
+  }
+
+  /** Writes the rows that the right half inherits, and ends the subscriptions. */
+  void writeSplit(long splitKey) {
+    subscriptions.failAll(
+        Failures.create(FailureCode.WRONG_SHARD, "shard " + runtime.shardId + " has split"));
+    keys.getQueues().writeChildRow(getSplitQueue(splitKey), splitKey);
+    sources.writeChildRows(splitKey, metadata.getRow().getNextOutboxPosition());
+    metadata.writeChildRow(splitKey);
+  }
+
+  @Override
+  public void onQueueChanged(QueueState queue) {
+    subscriptions.onQueueChanged(queue);
+  }
+
+  @Override
+  public void onLeaseLoaded(KeyEntry entry) {
+    leases.indexLease(entry);
+    if (subscriptions.isLostGrant(requireNonNull(entry.getLease()))) {
+      leases.revokeLease(entry);
+    }
+  }
+
+  @Override
+  public void onLeaseDue(KeyEntry entry) {
+    leases.expireLeaseIfDue(entry);
+  }
+
+  @Override
+  public void onKeyParked(KeyEntry entry) {
+    deadLetterMover.onKeyParked(entry);
+  }
+
+  private QueueState getSplitQueue(long splitKey) {
+    return keys.getQueues().getQueue(RouteKeys.getQueueId(splitKey));
+  }
+
+  private void onTick() {
+    if (keys.hasDeadlines()) {
+      metadata.writeRow();
+    }
+    leases.onTick();
+    producers.trimmer.onTick();
+    cleaner.onTick();
+    tickTimer.scheduleWithin(runtime.timing.tickMs());
+  }
+}

@@ -1,0 +1,123 @@
+package dev.tiller.queue.admin;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.ShardAdminRequest;
+import dev.tiller.queue.producer.ProducerAdmin;
+import dev.tiller.queue.runtime.AdminCall;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.Call;
+import dev.tiller.shard.Principal;
+import org.jspecify.annotations.Nullable;
+
+/** Checks administrative requests and passes each to the part that answers it. */
+public final class AdminHandler {
+  private static final int MAX_QUEUES_PER_REQUEST = 100_000;
+
+  private final ShardRuntime runtime;
+  private final QueueStatistics statistics;
+  private final MessagePeeker peeker;
+  private final KeyInspector inspector;
+  private final KeyResolver resolver;
+  private final QueuePurger purger;
+  private final ProducerAdmin producers;
+
+  /** Creates a handler. */
+  public AdminHandler(
+      ShardRuntime runtime,
+      QueueStatistics statistics,
+      MessagePeeker peeker,
+      KeyInspector inspector,
+      KeyResolver resolver,
+      QueuePurger purger,
+      ProducerAdmin producers) {
+    this.runtime = runtime;
+    this.statistics = statistics;
+    this.peeker = peeker;
+    this.inspector = inspector;
+    this.resolver = resolver;
+    this.purger = purger;
+    this.producers = producers;
+  }
+
+  /** Handles a {@link ShardAdminRequest}. */
+  public void onAdminRequest(Call originalCall) {
+    ShardAdminRequest request = originalCall.getRequest().getShardAdmin();
+    Failure failure = checkRequest(originalCall.getPrincipal(), request);
+    if (failure != null) {
+      originalCall.fail(failure);
+      return;
+    }
+    AdminCall call = new AdminCall(runtime, originalCall);
+    switch (request.getBodyCase()) {
+      case GET_QUEUE_STATS -> statistics.reportStatistics(call, request.getGetQueueStats());
+      case PEEK_MESSAGES -> peeker.peekMessages(call, request.getPeekMessages());
+      case LIST_KEYS -> inspector.listKeys(call, request.getListKeys());
+      case DESCRIBE_KEY -> inspector.describeKey(call, request.getDescribeKey());
+      case RESOLVE_KEY -> resolver.resolveKey(call, request.getResolveKey());
+      case PURGE_QUEUE -> purger.purgeQueue(call);
+      case LIST_PRODUCERS -> producers.listProducers(call, request.getListProducers());
+      case DESCRIBE_PRODUCER -> producers.describeProducer(call, request.getDescribeProducer());
+      case DELETE_PRODUCER -> producers.deleteProducer(call, request.getDeleteProducer());
+      case BODY_NOT_SET ->
+          originalCall.fail(FailureCode.INVALID_REQUEST, "the request has no body");
+    }
+  }
+
+  private @Nullable Failure checkRequest(Principal principal, ShardAdminRequest request) {
+    Failure failure = runtime.checkRouteKey(request.getCursor().getRouteKey());
+    if (failure == null) {
+      failure =
+          checkKeySize("cursor", request.getCursor().getSuffix(), 0, 2 * Limits.MAX_KEY_BYTES);
+    }
+    if (failure == null) {
+      failure = checkBody(request);
+    }
+    return failure != null ? failure : checkRight(principal, request);
+  }
+
+  private static @Nullable Failure checkBody(ShardAdminRequest request) {
+    int maxBytes = Limits.MAX_KEY_BYTES;
+    return switch (request.getBodyCase()) {
+      case GET_QUEUE_STATS ->
+          Validation.checkRange(
+              "queue count",
+              request.getGetQueueStats().getQueueIdsCount(),
+              0,
+              MAX_QUEUES_PER_REQUEST);
+      case PEEK_MESSAGES -> checkKeySize("key", request.getPeekMessages().getKey(), 0, maxBytes);
+      case DESCRIBE_KEY -> checkKeySize("key", request.getDescribeKey().getKey(), 1, maxBytes);
+      case RESOLVE_KEY -> checkKeySize("key", request.getResolveKey().getKey(), 1, maxBytes);
+      case DESCRIBE_PRODUCER ->
+          Validation.checkName("producer", request.getDescribeProducer().getName());
+      case DELETE_PRODUCER ->
+          Validation.checkName("producer", request.getDeleteProducer().getName());
+      case LIST_KEYS, PURGE_QUEUE, LIST_PRODUCERS, BODY_NOT_SET -> null;
+    };
+  }
+
+  private @Nullable Failure checkRight(Principal principal, ShardAdminRequest request) {
+    int queueId = RouteKeys.getQueueId(request.getCursor().getRouteKey());
+    return switch (request.getBodyCase()) {
+      case GET_QUEUE_STATS, BODY_NOT_SET -> null;
+      case PEEK_MESSAGES, LIST_KEYS, DESCRIBE_KEY, RESOLVE_KEY, PURGE_QUEUE ->
+          runtime.checkAccess(principal, Principal.Right.ADMIN, queueId);
+      case LIST_PRODUCERS, DESCRIBE_PRODUCER, DELETE_PRODUCER ->
+          principal.hasRight(Principal.Right.ADMIN, "")
+              ? null
+              : Failures.create(
+                  FailureCode.PERMISSION_DENIED,
+                  "\"" + principal.getName() + "\" lacks the ADMIN right on the cluster");
+    };
+  }
+
+  private static @Nullable Failure checkKeySize(
+      String parameter, ByteString key, int minBytes, int maxBytes) {
+    return Validation.checkRange(parameter + " size in bytes", key.size(), minBytes, maxBytes);
+  }
+}

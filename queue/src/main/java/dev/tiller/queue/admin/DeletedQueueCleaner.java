@@ -1,0 +1,96 @@
+package dev.tiller.queue.admin;
+
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.queue.delivery.Subscriptions;
+import dev.tiller.queue.ordering.QueueTable;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.TableScan;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.Row;
+import dev.tiller.shard.RowKey;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * Removes the rows of deleted queues, one page per commit. A queue's row of counts goes last, so a
+ * new leader finds what is left by scanning those rows.
+ */
+public final class DeletedQueueCleaner {
+  private final ShardRuntime runtime;
+  private final QueueTable queues;
+  private final QueuePurger purger;
+  private final Subscriptions subscriptions;
+  private long seenDeletionCount;
+  private long cleanedDeletionCount;
+  private boolean cleaning;
+
+  /** Creates a cleaner. */
+  public DeletedQueueCleaner(
+      ShardRuntime runtime, QueueTable queues, QueuePurger purger, Subscriptions subscriptions) {
+    this.runtime = runtime;
+    this.queues = queues;
+    this.purger = purger;
+    this.subscriptions = subscriptions;
+  }
+
+  /** Acts on the deletions that the catalog has learned of. */
+  public void onTick() {
+    long deletionCount = runtime.catalog.getDeletionCount();
+    if (deletionCount != seenDeletionCount) {
+      seenDeletionCount = deletionCount;
+      subscriptions.closeDeletedQueues();
+    }
+    if (deletionCount != cleanedDeletionCount && !cleaning) {
+      cleanedDeletionCount = deletionCount;
+      cleaning = true;
+      // Scans see only committed rows, and no later batch adds a message to these queues.
+      runtime.store.afterCommit(this::scanQueues);
+    }
+  }
+
+  private void scanQueues() {
+    TableScan.scanTable(
+        runtime,
+        Tables.QUEUE,
+        runtime.range,
+        (rows, continuation) -> cleanNextQueue(rows.iterator(), continuation),
+        () -> {
+          cleaning = false;
+          queues.evictDeletedQueues();
+        });
+  }
+
+  private void cleanNextQueue(Iterator<Row> rows, Runnable continuation) {
+    while (rows.hasNext()) {
+      RowKey queueKey = rows.next().key();
+      if (runtime.catalog.isDeleted(RouteKeys.getQueueId(queueKey.routeKey()))) {
+        Runnable onCleaned = () -> cleanNextQueue(rows, continuation);
+        RowKey firstKey = RowKey.of(Tables.KEY, queueKey.routeKey());
+        runtime.store.afterCommit(
+            () -> deleteMessages(firstKey, () -> deleteStatesAndCounts(queueKey, onCleaned)));
+        return;
+      }
+    }
+    continuation.run();
+  }
+
+  private void deleteMessages(RowKey from, Runnable onDeleted) {
+    purger.purgePage(
+        from,
+        progress -> {
+          RowKey nextKey = progress.nextKey();
+          runtime.store.afterCommit(
+              nextKey == null ? onDeleted : () -> deleteMessages(nextKey, onDeleted));
+        });
+  }
+
+  private void deleteStatesAndCounts(RowKey queueKey, Runnable onDeleted) {
+    TableScan.scanTable(
+        runtime,
+        Tables.STATE,
+        runtime.getQueueRange(RouteKeys.getQueueId(queueKey.routeKey())),
+        (rows, continuation) ->
+            TableScan.deleteRows(runtime, rows.stream().map(Row::key).toList(), continuation),
+        () -> TableScan.deleteRows(runtime, List.of(queueKey), onDeleted));
+  }
+}

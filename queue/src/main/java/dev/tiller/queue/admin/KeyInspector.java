@@ -1,0 +1,160 @@
+package dev.tiller.queue.admin;
+
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.DescribeKey;
+import dev.tiller.protocol.wire.KeyDescription;
+import dev.tiller.protocol.wire.KeyStatus;
+import dev.tiller.protocol.wire.ListKeys;
+import dev.tiller.queue.delivery.Subscriptions;
+import dev.tiller.queue.ordering.KeyEntry;
+import dev.tiller.queue.ordering.KeyTable;
+import dev.tiller.queue.ordering.Lease;
+import dev.tiller.queue.ordering.MessageReader;
+import dev.tiller.queue.outbox.HoldTracker;
+import dev.tiller.queue.outbox.Outbox;
+import dev.tiller.queue.rows.MessageRow;
+import dev.tiller.queue.runtime.AdminCall;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.ShardMetadata;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.Tables;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Explains why keys are or are not being delivered. */
+public final class KeyInspector {
+  private final ShardRuntime runtime;
+  private final ShardMetadata metadata;
+  private final KeyTable keys;
+  private final Outbox outbox;
+  private final HoldTracker holds;
+  private final Subscriptions subscriptions;
+  private final MessageReader reader;
+
+  /** Creates an inspector. */
+  public KeyInspector(
+      ShardRuntime runtime,
+      ShardMetadata metadata,
+      KeyTable keys,
+      Outbox outbox,
+      HoldTracker holds,
+      Subscriptions subscriptions) {
+    this.runtime = runtime;
+    this.metadata = metadata;
+    this.keys = keys;
+    this.outbox = outbox;
+    this.holds = holds;
+    this.subscriptions = subscriptions;
+    reader = new MessageReader(runtime.store);
+  }
+
+  void describeKey(AdminCall call, DescribeKey request) {
+    Operation operation = new Operation();
+    KeyEntry entry = keys.acquireKey(call.getRouteKey(), request.getKey(), operation);
+    operation.start(() -> describeEntries(call, List.of(entry), () -> keys.releaseKey(entry)));
+  }
+
+  void listKeys(AdminCall call, ListKeys request) {
+    int maxCount = call.getPageCount(request.getMaxCount());
+    KeyPage.acquirePage(
+        runtime,
+        keys,
+        call.getCursorKey(Tables.KEY),
+        request.getStuckOnly() ? runtime.sizes.pageRows() : maxCount,
+        page -> {
+          KeyPage selection = selectKeys(page, request.getStuckOnly(), maxCount);
+          call.setNextCursor(selection.nextKey(), RouteKeys.getQueueEnd(call.getQueueId()));
+          describeEntries(
+              call, selection.entries(), () -> page.entries().forEach(keys::releaseKey));
+        });
+  }
+
+  /** Describing a key reads its first message, so the selection is also limited by size. */
+  private KeyPage selectKeys(KeyPage page, boolean stuckOnly, int maxCount) {
+    List<KeyEntry> selected = new ArrayList<>();
+    long byteCount = 0;
+    for (KeyEntry entry : page.entries()) {
+      if (selected.size() == maxCount || byteCount >= runtime.sizes.pageBytes()) {
+        return new KeyPage(selected, entry.rowKey);
+      }
+      if (stuckOnly ? entry.getFailedAttempts() > 0 : entry.getMessageCount() > 0) {
+        selected.add(entry);
+        byteCount += entry.getMaxMessageBytes();
+      }
+    }
+    return new KeyPage(selected, page.nextKey());
+  }
+
+  private void describeEntries(AdminCall call, List<KeyEntry> entries, Runnable releaseAction) {
+    Operation operation = new Operation();
+    for (KeyEntry entry : entries) {
+      KeyDescription.Builder description = call.response.addKeysBuilder();
+      describeRow(entry, description);
+      if (entry.getMessageCount() > 0) {
+        operation.addDependency();
+        reader.readMessages(
+            entry,
+            0,
+            1,
+            messages -> {
+              messages.forEach(head -> describeHead(entry, head.header(), description));
+              operation.resolveDependency();
+            });
+      }
+    }
+    operation.start(
+        () -> {
+          releaseAction.run();
+          call.respond();
+        });
+  }
+
+  private void describeRow(KeyEntry entry, KeyDescription.Builder description) {
+    long nowMs = metadata.getClockMs();
+    description
+        .setRouteKey(entry.rowKey.routeKey())
+        .setKey(entry.rowKey.suffix())
+        .setUnkeyed(entry.isUnkeyed())
+        .setStatus(getStatus(entry))
+        .setMessageCount(entry.getMessageCount())
+        .setFailedAttempts(entry.getFailedAttempts())
+        .setLastError(entry.getLastError())
+        .setRemainingMs(Math.max(0, entry.getRetryAtMs() - nowMs));
+    Lease lease = entry.getLease();
+    if (lease != null) {
+      description
+          .setHolderWorkerId(lease.workerId)
+          .setHolderPrincipal(subscriptions.getPrincipalName(lease.workerId))
+          .setLeaseAgeMs(nowMs - lease.grantedAtMs)
+          .setRemainingMs(Math.max(0, lease.getDeadlineMs() - nowMs));
+    }
+  }
+
+  private void describeHead(KeyEntry entry, MessageRow head, KeyDescription.Builder description) {
+    description
+        .setHeadOriginShardId(head.getOriginShardId())
+        .setHeadNumber(head.getNumber())
+        .setHeadAgeMs(Math.max(0, runtime.loop.getWallClockMs() - head.getStoredAtMs()));
+    if (description.getStatus() == KeyStatus.KEY_STATUS_READY
+        && entry.isSuspended()
+        && holds.isHeld(head)) {
+      description.setStatus(KeyStatus.KEY_STATUS_HELD);
+    }
+  }
+
+  private KeyStatus getStatus(KeyEntry entry) {
+    if (outbox.hasRecords(entry.rowKey)) {
+      return KeyStatus.KEY_STATUS_AWAITING_OUTPUTS;
+    }
+    if (entry.getMessageCount() == 0) {
+      return KeyStatus.KEY_STATUS_EMPTY;
+    }
+    if (entry.getLease() != null) {
+      return KeyStatus.KEY_STATUS_LEASED;
+    }
+    if (entry.isParked()) {
+      return KeyStatus.KEY_STATUS_PARKED;
+    }
+    return entry.getRetryAtMs() != 0 ? KeyStatus.KEY_STATUS_BACKOFF : KeyStatus.KEY_STATUS_READY;
+  }
+}

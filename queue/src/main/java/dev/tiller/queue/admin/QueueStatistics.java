@@ -1,0 +1,84 @@
+package dev.tiller.queue.admin;
+
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.GetQueueStats;
+import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.ShardQueueStats;
+import dev.tiller.queue.delivery.Subscriptions;
+import dev.tiller.queue.ordering.QueueState;
+import dev.tiller.queue.ordering.QueueTable;
+import dev.tiller.queue.outbox.Outbox;
+import dev.tiller.queue.rows.QueueRowOrBuilder;
+import dev.tiller.queue.runtime.AdminCall;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.Principal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Reports this shard's part of the statistics of queues. */
+public final class QueueStatistics {
+  private final ShardRuntime runtime;
+  private final QueueTable queues;
+  private final Outbox outbox;
+  private final Subscriptions subscriptions;
+
+  /** Creates a reporter. */
+  public QueueStatistics(
+      ShardRuntime runtime, QueueTable queues, Outbox outbox, Subscriptions subscriptions) {
+    this.runtime = runtime;
+    this.queues = queues;
+    this.outbox = outbox;
+    this.subscriptions = subscriptions;
+  }
+
+  void reportStatistics(AdminCall call, GetQueueStats request) {
+    Operation operation = new Operation();
+    List<QueueState> reportedQueues = new ArrayList<>();
+    long nextRouteKey = RouteKeys.END_KEY;
+    for (int queueId : request.getQueueIdsList()) {
+      if (runtime.overlapsQueue(queueId) && hasAnyRight(call.principal, queueId)) {
+        reportedQueues.add(queues.acquireQueue(queueId, operation));
+      }
+      if (RouteKeys.getQueueEnd(queueId) > runtime.range.end()) {
+        long routeKey = Math.max(runtime.range.end(), RouteKeys.getQueueStart(queueId));
+        nextRouteKey = Math.min(nextRouteKey, routeKey);
+      }
+    }
+    if (nextRouteKey != RouteKeys.END_KEY) {
+      call.response.getNextCursorBuilder().setRouteKey(nextRouteKey);
+    }
+    operation.start(
+        () -> {
+          reportedQueues.forEach(queue -> call.response.addQueueStats(describeQueue(queue)));
+          call.respond();
+        });
+  }
+
+  private boolean hasAnyRight(Principal principal, int queueId) {
+    QueueDescriptor queue = runtime.catalog.findQueue(queueId);
+    return queue != null
+        && Arrays.stream(Principal.Right.values())
+            .anyMatch(right -> principal.hasRight(right, queue.getName()));
+  }
+
+  private ShardQueueStats describeQueue(QueueState queue) {
+    QueueRowOrBuilder counts = queue.getCounts();
+    long storedAtMs = queue.getOldestStoredAtMs();
+    return ShardQueueStats.newBuilder()
+        .setQueueId(queue.queueId)
+        .setReadyCount(counts.getMessageCount() - counts.getLeasedCount())
+        .setLeasedCount(counts.getLeasedCount())
+        .setDelayedCount(counts.getDelayedCount())
+        .setParkedKeyCount(counts.getParkedKeyCount())
+        .setStoredTotal(counts.getStoredTotal())
+        .setCommittedTotal(counts.getCommittedTotal())
+        .setFailedAttemptTotal(counts.getFailedAttemptTotal())
+        .setOldestAgeMs(
+            storedAtMs == 0 ? 0 : Math.max(0, runtime.loop.getWallClockMs() - storedAtMs))
+        .setWorkerCount(subscriptions.countWorkers(queue.queueId))
+        .setOutboxLagMs(outbox.getLagMs())
+        .build();
+  }
+}

@@ -1,0 +1,31 @@
+package dev.tiller.queue.delivery;
+
+/**
+ * Joins a subscription to one of its queues. It is either available to the queue, which uses it for
+ * its next ready key, or waits in the subscription for credit. Each side moves it to the other when
+ * it finds it useless, so no event costs time in proportion to the queues or the workers.
+ */
+final class Attachment {
+  final Subscription subscription;
+  final QueueSubscribers subscribers;
+
+  Attachment(Subscription subscription, QueueSubscribers subscribers) {
+    this.subscription = subscription;
+    this.subscribers = subscribers;
+  }
+
+  boolean hasReadyKeys() {
+    return subscribers.queue.getReadyKeyCount() > 0;
+  }
+
+  void awaitCredit() {
+    subscribers.availableAttachments.remove(this);
+    subscription.waitingAttachments.add(this);
+    subscribers.hintCandidates.add(this);
+  }
+
+  void awaitKeys() {
+    subscription.waitingAttachments.remove(this);
+    subscribers.availableAttachments.add(this);
+  }
+}

@@ -1,0 +1,156 @@
+package dev.tiller.queue.delivery;
+
+import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.wire.Deliveries;
+import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.queue.lease.LeaseTable;
+import dev.tiller.queue.ordering.QueueState;
+import dev.tiller.queue.runtime.ShardRuntime;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Sends each subscription its grants, once they are durable, and its backlog. */
+final class DeliveryResponder {
+  /** The backlog is extrapolated from this many queues, so that its cost is constant. */
+  private static final int BACKLOG_SAMPLE_SIZE = 8;
+
+  private final ShardRuntime runtime;
+  private final LeaseTable leases;
+  private final List<Subscription> dueSubscriptions = new ArrayList<>();
+
+  /** Those without a first response, and those that have credit and were told of a backlog. */
+  private final Set<Subscription> watchedSubscriptions = new LinkedHashSet<>();
+
+  DeliveryResponder(ShardRuntime runtime, LeaseTable leases) {
+    this.runtime = runtime;
+    this.leases = leases;
+  }
+
+  /** Sends the first response once the subscription's backlog is known. */
+  void watchSubscription(Subscription subscription) {
+    watchedSubscriptions.add(subscription);
+  }
+
+  /** Adds a grant to the next response, which releases {@code heapBytes} of delivery memory. */
+  void addGrant(Subscription subscription, Grant grant, long heapBytes) {
+    if (subscription.grantBytes >= runtime.sizes.pageBytes()) {
+      sendDeliveries(subscription, Deliveries.newBuilder());
+    }
+    subscription.grants.add(grant);
+    subscription.grantBytes += heapBytes;
+    requestResponse(subscription);
+  }
+
+  void requestResponse(Subscription subscription) {
+    if (!subscription.responseDue) {
+      subscription.responseDue = true;
+      dueSubscriptions.add(subscription);
+    }
+  }
+
+  void sendDueResponses() {
+    for (Subscription subscription : watchedSubscriptions) {
+      if (subscription.answered ? countBacklog(subscription) == 0 : !isLoading(subscription)) {
+        requestResponse(subscription);
+      }
+    }
+    for (Subscription subscription : dueSubscriptions) {
+      if (subscription.responseDue) {
+        sendDeliveries(subscription, Deliveries.newBuilder());
+      }
+    }
+    dueSubscriptions.clear();
+  }
+
+  /** Sends {@code deliveries} with the subscription's pending grants and its backlog. */
+  void sendDeliveries(Subscription subscription, Deliveries.Builder deliveries) {
+    int backlog = countBacklog(subscription);
+    if (backlog > 0 && subscription.credit + subscription.reservedCredit > 0) {
+      watchedSubscriptions.add(subscription);
+    } else {
+      watchedSubscriptions.remove(subscription);
+    }
+    deliveries.addAllGrants(subscription.grants).setBacklog(backlog);
+    // The first response may say that the queues are empty, which only a leader knows.
+    boolean needsCommit = !subscription.answered || !subscription.grants.isEmpty();
+    subscription.hinted = backlog > 0;
+    subscription.answered = true;
+    subscription.responseDue = false;
+    sendResponse(
+        subscription,
+        Response.newBuilder().setPartial(true).setDeliveries(deliveries),
+        needsCommit);
+  }
+
+  /** Ends the stream after its pending grants. */
+  void sendFinalResponse(Subscription subscription, Response.Builder response) {
+    if (!subscription.grants.isEmpty()) {
+      sendDeliveries(subscription, Deliveries.newBuilder());
+    }
+    subscription.responseDue = false;
+    watchedSubscriptions.remove(subscription);
+    sendResponse(subscription, response, response.hasFailure());
+  }
+
+  private void sendResponse(
+      Subscription subscription, Response.Builder response, boolean needsCommit) {
+    if (!needsCommit && subscription.uncommittedResponseCount == 0) {
+      subscription.call.respond(response);
+      return;
+    }
+    List<Grant> grants = subscription.grants;
+    long grantBytes = subscription.grantBytes;
+    subscription.grants = new ArrayList<>();
+    subscription.grantBytes = 0;
+    subscription.uncommittedResponseCount++;
+    runtime.store.afterCommit(
+        () -> {
+          subscription.uncommittedResponseCount--;
+          runtime.deliveryMemory.releaseBytes(grantBytes);
+          if (subscription.disconnected && response.getPartial()) {
+            revokeGrants(subscription, grants);
+          } else {
+            subscription.call.respond(response);
+          }
+        });
+  }
+
+  private void revokeGrants(Subscription subscription, List<Grant> grants) {
+    for (Grant grant : grants) {
+      leases.revokeLostGrant(subscription.workerId, grant.getLease().getFirstToken());
+    }
+  }
+
+  private static boolean isLoading(Subscription subscription) {
+    QueueState queue = subscription.credit > 0 ? subscription.findUnsettledQueue() : null;
+    return subscription.reservedCredit > 0 || (queue != null && queue.getReadyKeyCount() == 0);
+  }
+
+  private static int countBacklog(Subscription subscription) {
+    long keyCount = 0;
+    int queueCount = 0;
+    Iterator<Attachment> attachments = subscription.waitingAttachments.iterator();
+    while (attachments.hasNext() && queueCount < BACKLOG_SAMPLE_SIZE) {
+      Attachment attachment = attachments.next();
+      if (attachment.hasReadyKeys()) {
+        keyCount += attachment.subscribers.queue.getReadyKeyCount();
+        queueCount++;
+      } else {
+        attachments.remove();
+        attachment.subscribers.availableAttachments.add(attachment);
+      }
+    }
+    if (queueCount > 0) {
+      long estimate = keyCount * subscription.waitingAttachments.size() / queueCount;
+      return (int) Math.min(Limits.MAX_CREDIT, estimate);
+    }
+    boolean expectsGrant =
+        (subscription.reservedCredit > 0 && subscription.grants.isEmpty())
+            || (subscription.credit > 0 && subscription.findUnsettledQueue() != null);
+    return expectsGrant ? 1 : 0;
+  }
+}

@@ -1,0 +1,219 @@
+package dev.tiller.queue.delivery;
+
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.queue.lease.LeaseTable;
+import dev.tiller.queue.ordering.KeyEntry;
+import dev.tiller.queue.ordering.KeyTable;
+import dev.tiller.queue.ordering.StoredMessage;
+import dev.tiller.queue.runtime.CoalescingTimer;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.Principal;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Matches ready keys with credit. Queues take turns, and so do the workers of a queue and the
+ * queues of a worker, one grant at a time.
+ */
+final class Dispatcher {
+  private static final int MAX_STEPS_PER_TASK = 2048;
+  private static final long BACK_PRESSURE_POLL_MS = 2;
+
+  private final ShardRuntime runtime;
+  private final KeyTable keys;
+  private final LeaseTable leases;
+  private final RunLoader loader;
+  private final DeliveryResponder responder;
+  private final BiConsumer<Subscription, Failure> accessFailureHandler;
+  private final BacklogHints hints;
+  private final CoalescingTimer dispatchTimer;
+  private final CoalescingTimer backPressureTimer;
+  private final ArrayDeque<QueueSubscribers> activeQueues = new ArrayDeque<>();
+  private final ArrayDeque<Subscription> activeSubscriptions = new ArrayDeque<>();
+  private final Set<Subscription> backPressuredSubscriptions = new LinkedHashSet<>();
+
+  Dispatcher(
+      ShardRuntime runtime,
+      KeyTable keys,
+      LeaseTable leases,
+      RunLoader loader,
+      DeliveryResponder responder,
+      BiConsumer<Subscription, Failure> accessFailureHandler) {
+    this.runtime = runtime;
+    this.keys = keys;
+    this.leases = leases;
+    this.loader = loader;
+    this.responder = responder;
+    this.accessFailureHandler = accessFailureHandler;
+    hints = new BacklogHints(runtime, responder);
+    dispatchTimer = runtime.createTimer(this::dispatchKeys);
+    backPressureTimer = runtime.createTimer(this::retryBackPressuredSubscriptions);
+  }
+
+  /** Reports that a queue may have both ready keys and credit. */
+  void activateQueue(QueueSubscribers subscribers) {
+    enqueueQueue(subscribers);
+    dispatchTimer.scheduleWithin(0);
+  }
+
+  /** Reports that a subscription may have both credit and ready keys. */
+  void activateSubscription(Subscription subscription) {
+    enqueueSubscription(subscription);
+    dispatchTimer.scheduleWithin(0);
+  }
+
+  /** Makes the grants that are possible now, and sends the responses that are due. */
+  void dispatchKeys() {
+    for (int stepCount = 0;
+        !activeQueues.isEmpty() || !activeSubscriptions.isEmpty();
+        stepCount++) {
+      if (runtime.deliveryMemory.isExhausted() || runtime.pinnedMemory.isExhausted()) {
+        dispatchTimer.scheduleWithin(BACK_PRESSURE_POLL_MS);
+        break;
+      }
+      if (stepCount == MAX_STEPS_PER_TASK) {
+        dispatchTimer.scheduleWithin(0);
+        break;
+      }
+      // Queues that have waited for a subscription's credit go before those that have not.
+      if (activeSubscriptions.isEmpty() || (stepCount % 2 == 1 && !activeQueues.isEmpty())) {
+        serveQueue(activeQueues.remove());
+      } else {
+        serveSubscription(activeSubscriptions.remove());
+      }
+    }
+    responder.sendDueResponses();
+  }
+
+  private void serveQueue(QueueSubscribers subscribers) {
+    subscribers.active = false;
+    if (subscribers.queue.getReadyKeyCount() == 0) {
+      return;
+    }
+    while (!subscribers.availableAttachments.isEmpty()) {
+      Attachment attachment = subscribers.availableAttachments.first();
+      if (canReceiveGrant(attachment.subscription)) {
+        subscribers.availableAttachments.addAndMoveToLast(attachment);
+        startGrant(attachment);
+        enqueueQueue(subscribers);
+        return;
+      }
+      attachment.awaitCredit();
+    }
+    hints.onQueueStarved(subscribers);
+  }
+
+  private void serveSubscription(Subscription subscription) {
+    subscription.active = false;
+    if (!canReceiveGrant(subscription)) {
+      return;
+    }
+    while (!subscription.waitingAttachments.isEmpty()) {
+      Attachment attachment = subscription.waitingAttachments.first();
+      if (attachment.hasReadyKeys()) {
+        subscription.waitingAttachments.addAndMoveToLast(attachment);
+        startGrant(attachment);
+        enqueueSubscription(subscription);
+        return;
+      }
+      attachment.awaitKeys();
+    }
+  }
+
+  private void enqueueQueue(QueueSubscribers subscribers) {
+    if (!subscribers.active && subscribers.queue.getReadyKeyCount() > 0) {
+      subscribers.active = true;
+      activeQueues.add(subscribers);
+    }
+  }
+
+  private void enqueueSubscription(Subscription subscription) {
+    if (!subscription.active && !subscription.waitingAttachments.isEmpty()) {
+      subscription.active = true;
+      activeSubscriptions.add(subscription);
+    }
+  }
+
+  private boolean canReceiveGrant(Subscription subscription) {
+    if (subscription.credit == 0 || subscription.closed) {
+      return false;
+    }
+    if (subscription.call.isBackPressured()) {
+      backPressuredSubscriptions.add(subscription);
+      backPressureTimer.scheduleWithin(BACK_PRESSURE_POLL_MS);
+      return false;
+    }
+    return true;
+  }
+
+  private void retryBackPressuredSubscriptions() {
+    backPressuredSubscriptions.forEach(this::activateSubscription);
+    backPressuredSubscriptions.clear();
+  }
+
+  private void startGrant(Attachment attachment) {
+    Subscription subscription = attachment.subscription;
+    KeyEntry entry = keys.takeReadyKey(attachment.subscribers.queue);
+    subscription.credit--;
+    subscription.reservedCredit++;
+    loader.loadRun(entry, subscription.maxRunLength, run -> finishGrant(subscription, entry, run));
+  }
+
+  private void finishGrant(Subscription subscription, KeyEntry entry, RunLoader.@Nullable Run run) {
+    subscription.reservedCredit--;
+    if (run == null) {
+      subscription.credit++;
+      activateSubscription(subscription);
+      return;
+    }
+    QueueDescriptor queue = subscription.closed ? null : findPermittedQueue(subscription, entry);
+    if (queue == null) {
+      runtime.deliveryMemory.releaseBytes(run.heapBytes);
+    } else {
+      responder.addGrant(subscription, createGrant(subscription, queue, entry, run), run.heapBytes);
+    }
+    keys.resumeKey(entry);
+  }
+
+  /** Returns the key's queue, or ends the subscription if it may no longer consume from it. */
+  private @Nullable QueueDescriptor findPermittedQueue(Subscription subscription, KeyEntry entry) {
+    int queueId = entry.queue.queueId;
+    QueueDescriptor queue = runtime.catalog.findQueue(queueId);
+    Failure failure =
+        runtime.checkAccess(subscription.call.getPrincipal(), Principal.Right.CONSUME, queueId);
+    if (failure != null) {
+      accessFailureHandler.accept(subscription, failure);
+      return null;
+    }
+    return queue;
+  }
+
+  private Grant createGrant(
+      Subscription subscription, QueueDescriptor queue, KeyEntry entry, RunLoader.Run run) {
+    int leaseMs =
+        subscription.leaseMs != 0 ? subscription.leaseMs : queue.getSettings().getLeaseMs();
+    Principal principal = subscription.call.getPrincipal();
+    Grant.Builder grant =
+        Grant.newBuilder()
+            .setLease(
+                leases.grantLease(
+                    entry, run.messages.size(), subscription.workerId, principal, leaseMs))
+            .setLeaseMs(leaseMs)
+            .setAttempt(entry.getFailedAttempts() + 1);
+    if (run.state != null) {
+      grant.setState(run.state);
+    }
+    for (StoredMessage message : run.messages) {
+      grant.addMessages(message.toDeliveredMessage());
+    }
+    if (entry.getFailedAttempts() > 0) {
+      runtime.metrics.redeliveries.increment();
+    }
+    return grant.build();
+  }
+}

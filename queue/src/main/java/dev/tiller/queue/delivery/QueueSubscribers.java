@@ -1,0 +1,27 @@
+package dev.tiller.queue.delivery;
+
+import dev.tiller.queue.ordering.QueueState;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+
+/** The subscriptions of one queue. */
+final class QueueSubscribers {
+  final QueueState queue;
+
+  /** Served in rotation. Their subscriptions may have run out of credit since. */
+  final ReferenceLinkedOpenHashSet<Attachment> availableAttachments =
+      new ReferenceLinkedOpenHashSet<>(1);
+
+  /** Those that have run out of credit since they were last considered for a hint. */
+  final ReferenceLinkedOpenHashSet<Attachment> hintCandidates = new ReferenceLinkedOpenHashSet<>(1);
+
+  int subscriptionCount;
+
+  /** The size of the next round of hints, or 0 if none is scheduled. */
+  int nextHintCount;
+
+  boolean active;
+
+  QueueSubscribers(QueueState queue) {
+    this.queue = queue;
+  }
+}

@@ -1,0 +1,78 @@
+package dev.tiller.queue.delivery;
+
+import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.queue.ordering.QueueState;
+import dev.tiller.shard.Call;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One worker's stream of deliveries from this shard. It is not replicated. */
+final class Subscription {
+  final Call call;
+  final long workerId;
+  final int leaseMs;
+  final List<Attachment> attachments = new ArrayList<>();
+
+  /** Served in rotation when credit arrives. Their queues may have run out of keys since. */
+  final ReferenceLinkedOpenHashSet<Attachment> waitingAttachments =
+      new ReferenceLinkedOpenHashSet<>(1);
+
+  int credit;
+  int maxRunLength;
+
+  /** The credits taken by grants that are waiting for reads. */
+  int reservedCredit;
+
+  /** The grants of the next response, and the delivery memory that they hold. */
+  List<Grant> grants = new ArrayList<>();
+
+  long grantBytes;
+  int uncommittedResponseCount;
+  boolean responseDue;
+  boolean answered;
+
+  /** The worker knows of a backlog and has not added credit since. */
+  boolean hinted;
+
+  boolean active;
+  boolean closed;
+  boolean disconnected;
+
+  /** The first attachment whose queue has not been seen loaded and drained. */
+  private int unsettledIndex;
+
+  private final LongSet heldTokens;
+  private final long firstOwnToken;
+
+  Subscription(Call call, long nextToken) {
+    Subscribe request = call.getRequest().getSubscribe();
+    this.call = call;
+    workerId = request.getWorkerId();
+    leaseMs = request.getLeaseMs();
+    credit = request.getCredit();
+    maxRunLength = Math.max(1, request.getMaxRunLength());
+    heldTokens = new LongOpenHashSet(request.getHeldTokensList());
+    firstOwnToken = request.getReconnecting() ? nextToken : 0;
+  }
+
+  /** Returns whether the worker has declared that it never received one of its earlier grants. */
+  boolean isLostGrant(long firstToken) {
+    return firstToken < firstOwnToken && !heldTokens.contains(firstToken);
+  }
+
+  /** Returns a queue that has been loading or had ready keys ever since the start, or null. */
+  @Nullable QueueState findUnsettledQueue() {
+    for (; unsettledIndex < attachments.size(); unsettledIndex++) {
+      QueueState queue = attachments.get(unsettledIndex).subscribers.queue;
+      if (queue.isLoadingKeys() || queue.getReadyKeyCount() > 0) {
+        return queue;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,242 @@
+package dev.tiller.queue.delivery;
+
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.Deliveries;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.protocol.wire.UpdateSubscription;
+import dev.tiller.queue.lease.LeaseTable;
+import dev.tiller.queue.ordering.KeyTable;
+import dev.tiller.queue.ordering.Lease;
+import dev.tiller.queue.ordering.QueueState;
+import dev.tiller.queue.ordering.QueueTable;
+import dev.tiller.queue.runtime.ShardMetadata;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.Call;
+import dev.tiller.shard.Principal;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Starts, changes and ends the subscriptions of workers. */
+public final class Subscriptions {
+  private final ShardRuntime runtime;
+  private final ShardMetadata metadata;
+  private final QueueTable queues;
+  private final LeaseTable leases;
+  private final DeliveryResponder responder;
+  private final Dispatcher dispatcher;
+  private final Long2ObjectMap<Subscription> subscriptionsByWorker = new Long2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<QueueSubscribers> subscribersByQueue = new Int2ObjectOpenHashMap<>();
+
+  /** Creates an instance without subscriptions. */
+  public Subscriptions(
+      ShardRuntime runtime,
+      ShardMetadata metadata,
+      KeyTable keys,
+      LeaseTable leases,
+      RunLoader loader) {
+    this.runtime = runtime;
+    this.metadata = metadata;
+    this.leases = leases;
+    queues = keys.getQueues();
+    responder = new DeliveryResponder(runtime, leases);
+    dispatcher = new Dispatcher(runtime, keys, leases, loader, responder, this::failSubscription);
+  }
+
+  /** Handles a {@link Subscribe}. */
+  public void onSubscribe(Call call) {
+    Subscribe request = call.getRequest().getSubscribe();
+    Failure failure = checkRequest(call.getPrincipal(), request);
+    if (failure != null) {
+      call.fail(failure);
+      return;
+    }
+    Subscription replaced = subscriptionsByWorker.get(request.getWorkerId());
+    if (replaced != null) {
+      closeSubscription(replaced, Response.newBuilder());
+    }
+    Subscription subscription = new Subscription(call, metadata.getRow().getNextToken());
+    subscriptionsByWorker.put(subscription.workerId, subscription);
+    request.getQueueIdsList().stream()
+        .distinct()
+        .filter(runtime::overlapsQueue)
+        .forEach(queueId -> attachQueue(subscription, queueId));
+    responder.watchSubscription(subscription);
+    dispatcher.activateSubscription(subscription);
+    if (request.getReconnecting()) {
+      Arrays.stream(leases.listTokens(subscription.workerId))
+          .filter(subscription::isLostGrant)
+          .forEach(token -> leases.revokeLostGrant(subscription.workerId, token));
+    }
+    call.setDisconnectHandler(
+        () -> {
+          subscription.disconnected = true;
+          closeSubscription(subscription, Response.newBuilder());
+        });
+  }
+
+  /** Handles an {@link UpdateSubscription}. One for an unknown subscription changes nothing. */
+  public void onUpdateSubscription(Call call) {
+    UpdateSubscription update = call.getRequest().getUpdateSubscription();
+    Subscription subscription = subscriptionsByWorker.get(update.getWorkerId());
+    if (subscription != null && isOwner(call.getPrincipal(), subscription)) {
+      updateSubscription(subscription, update);
+    }
+    call.respond(Response.newBuilder());
+  }
+
+  /** Reports that a queue has got ready keys or has finished loading. */
+  public void onQueueChanged(QueueState queue) {
+    QueueSubscribers subscribers = subscribersByQueue.get(queue.queueId);
+    if (subscribers != null) {
+      dispatcher.activateQueue(subscribers);
+    }
+  }
+
+  /** Returns whether a lease's worker has reconnected without it. */
+  public boolean isLostGrant(Lease lease) {
+    Subscription subscription = subscriptionsByWorker.get(lease.workerId);
+    return subscription != null && subscription.isLostGrant(lease.firstToken);
+  }
+
+  /** Adds the grants that are possible to the open batch. */
+  public void beforeSeal() {
+    dispatcher.dispatchKeys();
+  }
+
+  /** Returns the number of workers that are subscribed to a queue. */
+  public int countWorkers(int queueId) {
+    QueueSubscribers subscribers = subscribersByQueue.get(queueId);
+    return subscribers == null ? 0 : subscribers.subscriptionCount;
+  }
+
+  /** Returns the name of a worker's principal, or the empty string if it is not subscribed. */
+  public String getPrincipalName(long workerId) {
+    Subscription subscription = subscriptionsByWorker.get(workerId);
+    return subscription == null ? "" : subscription.call.getPrincipal().getName();
+  }
+
+  /** Ends the subscriptions that include a deleted queue. */
+  public void closeDeletedQueues() {
+    for (Subscription subscription : List.copyOf(subscriptionsByWorker.values())) {
+      subscription.attachments.stream()
+          .mapToInt(attachment -> attachment.subscribers.queue.queueId)
+          .filter(runtime.catalog::isDeleted)
+          .findFirst()
+          .ifPresent(id -> failSubscription(subscription, ShardRuntime.createQueueNotFound(id)));
+    }
+  }
+
+  /** Ends every subscription once the open batch has committed. */
+  public void failAll(Failure failure) {
+    List.copyOf(subscriptionsByWorker.values())
+        .forEach(subscription -> failSubscription(subscription, failure));
+  }
+
+  private @Nullable Failure checkRequest(Principal principal, Subscribe request) {
+    if (request.getEndKey() > runtime.range.end()) {
+      return runtime.createWrongShard();
+    }
+    Subscription replaced = subscriptionsByWorker.get(request.getWorkerId());
+    if (replaced != null && !isOwner(principal, replaced)) {
+      return Failures.create(
+          FailureCode.PERMISSION_DENIED, "worker_id belongs to another principal");
+    }
+    int queueCount = request.getQueueIdsCount();
+    Failure failure =
+        Validation.checkRange("queue count", queueCount, 1, Limits.MAX_QUEUES_PER_SUBSCRIPTION);
+    if (failure == null) {
+      failure = Validation.checkLeaseMs(request.getLeaseMs());
+    }
+    if (failure == null) {
+      failure = Validation.checkRange("credit", request.getCredit(), 0, Limits.MAX_CREDIT);
+    }
+    if (failure == null) {
+      int maxRunLength = request.getMaxRunLength();
+      failure = Validation.checkRange("max_run_length", maxRunLength, 0, Limits.MAX_RUN_LENGTH);
+    }
+    for (int index = 0; failure == null && index < queueCount; index++) {
+      failure = runtime.checkAccess(principal, Principal.Right.CONSUME, request.getQueueIds(index));
+    }
+    return failure;
+  }
+
+  private void attachQueue(Subscription subscription, int queueId) {
+    QueueState queue = queues.getQueue(queueId);
+    QueueSubscribers subscribers =
+        subscribersByQueue.computeIfAbsent(queueId, unused -> new QueueSubscribers(queue));
+    Attachment attachment = new Attachment(subscription, subscribers);
+    subscription.attachments.add(attachment);
+    subscribers.availableAttachments.add(attachment);
+    subscribers.subscriptionCount++;
+    dispatcher.activateQueue(subscribers);
+  }
+
+  private void updateSubscription(Subscription subscription, UpdateSubscription update) {
+    if (update.getCancel()) {
+      closeSubscription(subscription, Response.newBuilder());
+      return;
+    }
+    if (update.getMaxRunLength() != 0) {
+      subscription.maxRunLength = limitUnsigned(update.getMaxRunLength(), Limits.MAX_RUN_LENGTH);
+    }
+    if (update.getAddedCredit() != 0) {
+      int addedCredit = limitUnsigned(update.getAddedCredit(), Limits.MAX_CREDIT);
+      subscription.credit = Math.min(Limits.MAX_CREDIT, subscription.credit + addedCredit);
+      subscription.hinted = false;
+      dispatcher.activateSubscription(subscription);
+    }
+    if (update.getRecalledCredit() != 0) {
+      recallCredit(subscription, update.getRecalledCredit());
+    }
+  }
+
+  /** Returns only the credit that no ready key can use. */
+  private void recallCredit(Subscription subscription, int recalledCredit) {
+    dispatcher.dispatchKeys();
+    if (!subscription.closed) {
+      int returnedCredit = limitUnsigned(recalledCredit, subscription.credit);
+      subscription.credit -= returnedCredit;
+      responder.sendDeliveries(
+          subscription, Deliveries.newBuilder().setReturnedCredit(returnedCredit));
+    }
+  }
+
+  private void failSubscription(Subscription subscription, Failure failure) {
+    closeSubscription(subscription, Response.newBuilder().setFailure(failure));
+  }
+
+  private void closeSubscription(Subscription subscription, Response.Builder finalResponse) {
+    if (subscription.closed) {
+      return;
+    }
+    responder.sendFinalResponse(subscription, finalResponse);
+    subscription.closed = true;
+    subscriptionsByWorker.remove(subscription.workerId);
+    for (Attachment attachment : subscription.attachments) {
+      QueueSubscribers subscribers = attachment.subscribers;
+      subscribers.availableAttachments.remove(attachment);
+      subscribers.hintCandidates.remove(attachment);
+      if (--subscribers.subscriptionCount == 0) {
+        subscribersByQueue.remove(subscribers.queue.queueId);
+      }
+    }
+  }
+
+  private static boolean isOwner(Principal principal, Subscription subscription) {
+    return principal.getName().equals(subscription.call.getPrincipal().getName());
+  }
+
+  private static int limitUnsigned(int value, int max) {
+    return (int) Math.min(Integer.toUnsignedLong(value), max);
+  }
+}

@@ -1,0 +1,135 @@
+package dev.tiller.queue.enqueue;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.tiller.protocol.wire.Hold;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.TransferRecord;
+import dev.tiller.queue.ordering.KeyEditor;
+import dev.tiller.queue.ordering.KeyEntry;
+import dev.tiller.queue.ordering.KeyTable;
+import dev.tiller.queue.outbox.Outbox;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.ShardMetadata;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.RowKey;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Stores messages in their keys' order if this shard has the key, and otherwise in the outbox. */
+public final class MessageWriter {
+  private final ShardRuntime runtime;
+  private final KeyTable keys;
+  private final KeyEditor editor;
+  private final Outbox outbox;
+  private final DelayedMessages delayedMessages;
+
+  /** Creates a writer. */
+  public MessageWriter(
+      ShardRuntime runtime,
+      ShardMetadata metadata,
+      KeyTable keys,
+      KeyEditor editor,
+      Outbox outbox) {
+    this.runtime = runtime;
+    this.keys = keys;
+    this.editor = editor;
+    this.outbox = outbox;
+    delayedMessages = new DelayedMessages(runtime, metadata, keys.getQueues(), this);
+  }
+
+  /** Starts to store delayed messages as they become due. */
+  public void startDelayedMessages() {
+    delayedMessages.scanDueRows();
+  }
+
+  /** Makes {@code operation} wait for the messages' keys. Its body must close the batch. */
+  public Batch prepareBatch(List<OutgoingMessage> messages, Operation operation) {
+    Batch batch = new Batch(messages);
+    for (int index = 0; index < messages.size(); index++) {
+      OutgoingMessage message = messages.get(index);
+      long routeKey = message.getRouteKey();
+      if (!runtime.range.contains(routeKey)) {
+        batch.hasRemoteMessages = true;
+      } else if (message.getKey().isEmpty()) {
+        batch.entries[index] = keys.acquireSyntheticKey(routeKey, operation);
+      } else {
+        batch.entries[index] = keys.acquireKey(routeKey, message.getKey(), operation);
+      }
+    }
+    return batch;
+  }
+
+  /** Messages whose keys are acquired. Any of them may be stored, in order, in one task. */
+  public final class Batch {
+    private final List<OutgoingMessage> messages;
+    private final @Nullable KeyEntry[] entries;
+    private final List<TransferRecord.Builder> remoteRecords = new ArrayList<>(0);
+    private boolean hasRemoteMessages;
+
+    private Batch(List<OutgoingMessage> messages) {
+      this.messages = messages;
+      entries = new KeyEntry[messages.size()];
+    }
+
+    /** Stores all messages so that none is delivered before each has its position. */
+    public void storeOutputs(RowKey owner) {
+      Hold hold = hasRemoteMessages && entries.length > 1 ? outbox.createNextHold() : null;
+      for (int index = 0; index < entries.length; index++) {
+        // Whether a remote output needs a hold depends on the transfer that carries it.
+        storeMessage(index, entries[index] == null ? null : hold, 0);
+      }
+      forwardRemoteMessages(owner, true);
+    }
+
+    /** Stores one message of a send. {@link #forwardMessages} must follow. */
+    public void storeMessage(int index) {
+      storeMessage(index, null, 0);
+    }
+
+    private void storeMessage(int index, @Nullable Hold hold, long delayedNumber) {
+      OutgoingMessage message = messages.get(index);
+      KeyEntry entry = entries[index];
+      if (entry == null) {
+        remoteRecords.add(createRecord(message, hold).setDelayedNumber(delayedNumber));
+      } else if (message.getDelayMs() > 0) {
+        delayedMessages.addMessage(entry.queue, createRecord(message, hold));
+      } else if (delayedNumber == 0 || delayedMessages.admitMessage(entry.queue, delayedNumber)) {
+        editor.appendMessage(entry, message, hold);
+      }
+    }
+
+    /** Adds the stored messages for other shards to the outbox, as independent messages. */
+    public void forwardMessages(@Nullable RowKey owner) {
+      forwardRemoteMessages(owner, false);
+    }
+
+    /** Releases the keys. */
+    public void close() {
+      checkState(remoteRecords.isEmpty(), "stored messages were not forwarded");
+      for (KeyEntry entry : entries) {
+        if (entry != null) {
+          keys.releaseKey(entry);
+        }
+      }
+    }
+
+    /** Stores one message with the attributes of its record. */
+    void storeRecord(int index, TransferRecord record) {
+      storeMessage(index, record.hasHold() ? record.getHold() : null, record.getDelayedNumber());
+    }
+
+    private void forwardRemoteMessages(@Nullable RowKey owner, boolean atomic) {
+      if (!remoteRecords.isEmpty()) {
+        outbox.addGroup(owner, remoteRecords, atomic);
+        remoteRecords.clear();
+      }
+    }
+  }
+
+  private static TransferRecord.Builder createRecord(OutgoingMessage message, @Nullable Hold hold) {
+    TransferRecord.Builder record = TransferRecord.newBuilder().setMessage(message);
+    return hold == null ? record : record.setHold(hold);
+  }
+}

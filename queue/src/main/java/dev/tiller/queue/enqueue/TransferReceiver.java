@@ -1,0 +1,119 @@
+package dev.tiller.queue.enqueue;
+
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.StoreRecords;
+import dev.tiller.protocol.wire.TransferRecord;
+import dev.tiller.protocol.wire.TransferRequest;
+import dev.tiller.protocol.wire.TransferResponse;
+import dev.tiller.queue.outbox.Outbox;
+import dev.tiller.queue.outbox.TransferSources;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.Call;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Handles the requests of other shards, and stores each of their records exactly once. */
+public final class TransferReceiver {
+  private final ShardRuntime runtime;
+  private final TransferSources sources;
+  private final Outbox outbox;
+  private final MessageWriter writer;
+  private final SendAdmission admission;
+
+  /** Creates a receiver. */
+  public TransferReceiver(
+      ShardRuntime runtime,
+      TransferSources sources,
+      Outbox outbox,
+      MessageWriter writer,
+      SendAdmission admission) {
+    this.runtime = runtime;
+    this.sources = sources;
+    this.outbox = outbox;
+    this.writer = writer;
+    this.admission = admission;
+  }
+
+  /** Handles a {@link TransferRequest}. */
+  public void onTransfer(Call call) {
+    TransferRequest request = call.getRequest().getTransfer();
+    if (!call.getPrincipal().isBroker()) {
+      call.fail(FailureCode.PERMISSION_DENIED, "only a broker may make a transfer");
+      return;
+    }
+    switch (request.getBodyCase()) {
+      case STORE_RECORDS -> onStoreRecords(call, request.getStoreRecords());
+      case AWAIT_COMPLETION -> outbox.onAwaitCompletion(call, request.getAwaitCompletion());
+      case CHECK_QUEUE_ID -> onCheckQueue(call, request.getCheckQueueId());
+      case BODY_NOT_SET -> call.fail(FailureCode.INVALID_REQUEST, "the transfer has no body");
+    }
+  }
+
+  private void onCheckQueue(Call call, int queueId) {
+    TransferResponse.Builder response = TransferResponse.newBuilder();
+    if (runtime.overlapsQueue(queueId)) {
+      reportIfRefusing(runtime.getQueueRange(queueId).start(), response);
+    }
+    runtime.respondAfterCommit(call, Response.newBuilder().setTransfer(response));
+  }
+
+  private void onStoreRecords(Call call, StoreRecords transfer) {
+    List<OutgoingMessage> messages = new ArrayList<>(transfer.getRecordsCount());
+    for (TransferRecord record : transfer.getRecordsList()) {
+      OutgoingMessage message = record.getMessage();
+      if (transfer.getEndKey() != runtime.range.end()
+          || !runtime.range.contains(message.getRouteKey())) {
+        call.fail(runtime.createWrongShard());
+        return;
+      }
+      boolean deleted = runtime.catalog.isDeleted(RouteKeys.getQueueId(message.getRouteKey()));
+      messages.add(deleted ? DeadLetterMessages.createForDeletedQueue(message) : message);
+    }
+    TransferSources.Source source = sources.getSource(transfer.getSourceStartKey());
+    source.advanceCompletion(transfer.getCompletedBelow());
+    Operation operation = new Operation();
+    source.appendOperation(operation);
+    MessageWriter.Batch batch = writer.prepareBatch(messages, operation);
+    operation.start(
+        () -> {
+          if (transfer.getAfterPosition() > source.getWatermark()) {
+            call.fail(
+                FailureCode.SEQUENCE_GAP,
+                "after_position %d is above the watermark %d"
+                    .formatted(transfer.getAfterPosition(), source.getWatermark()));
+          } else {
+            runtime.respondAfterCommit(call, storeRecords(transfer, source, batch));
+          }
+          batch.close();
+        });
+  }
+
+  private Response.Builder storeRecords(
+      StoreRecords transfer, TransferSources.Source source, MessageWriter.Batch batch) {
+    TransferResponse.Builder response = TransferResponse.newBuilder();
+    long watermark = source.getWatermark();
+    for (int index = 0; index < transfer.getRecordsCount(); index++) {
+      TransferRecord record = transfer.getRecords(index);
+      if (record.getPosition() > watermark) {
+        watermark = record.getPosition();
+        batch.storeRecord(index, record);
+      }
+      if (transfer.getHasSends()) {
+        reportIfRefusing(record.getMessage().getRouteKey(), response);
+      }
+    }
+    batch.forwardMessages(null);
+    sources.advanceWatermark(source, watermark);
+    return Response.newBuilder().setTransfer(response);
+  }
+
+  private void reportIfRefusing(long routeKey, TransferResponse.Builder response) {
+    if (admission.findRefusalReason(routeKey) != null) {
+      response.addRefusingQueueIds(RouteKeys.getQueueId(routeKey));
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package dev.tiller.queue.lease;
+
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.Commit;
+import dev.tiller.protocol.wire.CommitResult;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.LeaseHandle;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.queue.enqueue.MessageWriter;
+import dev.tiller.queue.ordering.KeyEntry;
+import dev.tiller.queue.ordering.KeyStates;
+import dev.tiller.queue.ordering.KeyTable;
+import dev.tiller.queue.ordering.Lease;
+import dev.tiller.queue.outbox.Outbox;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.Call;
+import dev.tiller.shard.Principal;
+import dev.tiller.shard.RowKey;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides commits: the acknowledgement, the new state and the outputs go into one batch, and the
+ * reply waits until every output is stored.
+ */
+public final class CommitHandler {
+  private static final int LATENCY_SAMPLE_INTERVAL = 61;
+
+  private final ShardRuntime runtime;
+  private final KeyTable keys;
+  private final KeyStates states;
+  private final LeaseTable leases;
+  private final MessageWriter writer;
+  private final Outbox outbox;
+  private long commitCount;
+
+  /** Creates a handler. */
+  public CommitHandler(
+      ShardRuntime runtime,
+      KeyTable keys,
+      KeyStates states,
+      LeaseTable leases,
+      MessageWriter writer,
+      Outbox outbox) {
+    this.runtime = runtime;
+    this.keys = keys;
+    this.states = states;
+    this.leases = leases;
+    this.writer = writer;
+    this.outbox = outbox;
+  }
+
+  /** Handles a {@link Commit}. */
+  public void onCommit(Call call) {
+    Commit commit = call.getRequest().getCommit();
+    Failure failure = checkRequest(call.getPrincipal(), commit);
+    if (failure != null) {
+      runtime.failAfterCommit(call, failure);
+      return;
+    }
+    LeaseHandle handle = commit.getLease();
+    Operation operation = new Operation();
+    KeyEntry entry = keys.acquireKey(handle.getRouteKey(), handle.getKey(), operation);
+    if (commit.getFirstIndex() > 0) {
+      awaitEarlierOutputs(entry, operation);
+    }
+    entry.appendOperation(operation);
+    MessageWriter.Batch outputs = writer.prepareBatch(commit.getOutputsList(), operation);
+    operation.start(
+        () -> {
+          executeCommit(call, entry, outputs);
+          outputs.close();
+          keys.releaseKey(entry);
+        });
+  }
+
+  /** An output of a later part of a run would reveal an earlier part that is still incomplete. */
+  private void awaitEarlierOutputs(KeyEntry entry, Operation operation) {
+    Operation barrier = new Operation();
+    entry.appendOperation(barrier);
+    operation.addDependency();
+    barrier.start(() -> outbox.runWhenStored(entry.rowKey, operation::resolveDependency));
+  }
+
+  private @Nullable Failure checkRequest(Principal principal, Commit commit) {
+    int tokenCount = commit.getLease().getTokenCount();
+    Failure failure = leases.checkHandle(principal, commit.getLease());
+    if (failure == null) {
+      failure = Validation.checkRange("first_index", commit.getFirstIndex(), 0, tokenCount - 1);
+    }
+    if (failure == null) {
+      int maxCount = tokenCount - commit.getFirstIndex();
+      failure = Validation.checkRange("message_count", commit.getMessageCount(), 1, maxCount);
+    }
+    return failure != null ? failure : Validation.checkCommit(commit);
+  }
+
+  private void executeCommit(Call call, KeyEntry entry, MessageWriter.Batch outputs) {
+    Commit commit = call.getRequest().getCommit();
+    int endIndex = commit.getFirstIndex() + commit.getMessageCount();
+    Lease lease = leases.findLiveLease(entry, commit.getLease());
+    if (lease == null) {
+      runtime.store.afterCommit(() -> answerEndedLease(call, entry.rowKey, endIndex));
+      return;
+    }
+    if (endIndex <= lease.getCommittedCount()) {
+      outbox.runWhenCommittedAndStored(entry.rowKey, () -> answerDuplicate(call));
+      return;
+    }
+    Failure failure = checkNewCommit(call.getPrincipal(), commit, lease);
+    if (failure != null) {
+      runtime.failAfterCommit(call, failure);
+      return;
+    }
+    leases.commitMessages(entry, lease, commit.getMessageCount());
+    if (commit.hasState()) {
+      states.writeState(entry, commit.getState());
+    } else if (commit.getDeleteState() && !entry.isUnkeyed()) {
+      states.writeState(entry, null);
+    }
+    outputs.storeOutputs(entry.rowKey);
+    outbox.runWhenCommittedAndStored(entry.rowKey, createReply(call));
+  }
+
+  private @Nullable Failure checkNewCommit(Principal principal, Commit commit, Lease lease) {
+    if (commit.getFirstIndex() != lease.getCommittedCount()) {
+      return Failures.create(
+          FailureCode.SEQUENCE_GAP,
+          "first_index is %d but the run's first uncommitted message has index %d"
+              .formatted(commit.getFirstIndex(), lease.getCommittedCount()));
+    }
+    Failure failure = null;
+    for (int index = 0; failure == null && index < commit.getOutputsCount(); index++) {
+      int queueId = RouteKeys.getQueueId(commit.getOutputs(index).getRouteKey());
+      failure = runtime.checkAccess(principal, Principal.Right.SEND, queueId);
+    }
+    return failure;
+  }
+
+  private Runnable createReply(Call call) {
+    Runnable reply =
+        () -> call.respond(Response.newBuilder().setCommit(CommitResult.getDefaultInstance()));
+    if (commitCount++ % LATENCY_SAMPLE_INTERVAL != 0) {
+      return reply;
+    }
+    long startNanos = runtime.loop.getMonotonicNanos();
+    return () -> {
+      reply.run();
+      long latencyNanos = runtime.loop.getMonotonicNanos() - startNanos;
+      runtime.metrics.commitLatency.record(Duration.ofNanos(latencyNanos));
+    };
+  }
+
+  private void answerEndedLease(Call call, RowKey owner, int endIndex) {
+    LeaseHandle handle = call.getRequest().getCommit().getLease();
+    leases
+        .getRevocations()
+        .readOutcome(
+            handle,
+            endIndex,
+            outcome -> {
+              switch (outcome) {
+                case COMMITTED -> outbox.runWhenStored(owner, () -> answerDuplicate(call));
+                case REVOKED -> {
+                  runtime.metrics.rejectedCommits.increment();
+                  call.respond(LeaseHandler.createLeaseExpired(handle));
+                }
+                case UNKNOWN ->
+                    call.fail(
+                        FailureCode.OUTCOME_UNKNOWN,
+                        "the outcome of fencing token %d is no longer recorded"
+                            .formatted(handle.getFirstToken()));
+              }
+            });
+  }
+
+  private void answerDuplicate(Call call) {
+    runtime.metrics.duplicateCommits.increment();
+    call.respond(Response.newBuilder().setCommit(CommitResult.newBuilder().setDuplicate(true)));
+  }
+}

@@ -1,0 +1,112 @@
+package dev.tiller.queue.lease;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.queue.enqueue.DeadLetterMessages;
+import dev.tiller.queue.enqueue.MessageWriter;
+import dev.tiller.queue.ordering.KeyEditor;
+import dev.tiller.queue.ordering.KeyEntry;
+import dev.tiller.queue.ordering.KeyTable;
+import dev.tiller.queue.ordering.MessageReader;
+import dev.tiller.queue.ordering.StoredMessage;
+import dev.tiller.queue.runtime.CoalescingTimer;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.ShardRuntime;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the first message of each parked key to its queue's dead-letter queue, if it has one. The
+ * move is atomic like a commit. Parking is its durable intent, so a new leader resumes it.
+ */
+public final class DeadLetterMover {
+  /** Bounds the message bodies in memory. */
+  private static final int MAX_CONCURRENT_MOVES = 16;
+
+  private final ShardRuntime runtime;
+  private final KeyTable keys;
+  private final KeyEditor editor;
+  private final MessageWriter writer;
+  private final MessageReader reader;
+  private final CoalescingTimer timer;
+  private final ArrayDeque<KeyEntry> waitingKeys = new ArrayDeque<>();
+  private int moveCount;
+
+  /** Creates a mover. */
+  public DeadLetterMover(
+      ShardRuntime runtime, KeyTable keys, KeyEditor editor, MessageWriter writer) {
+    this.runtime = runtime;
+    this.keys = keys;
+    this.editor = editor;
+    this.writer = writer;
+    reader = new MessageReader(runtime.store);
+    timer = runtime.createTimer(this::startMoves);
+  }
+
+  /** Takes over a parked key if its queue has a dead-letter queue. */
+  public void onKeyParked(KeyEntry entry) {
+    if (findSourceQueue(entry) != null) {
+      keys.suspendKey(entry);
+      waitingKeys.add(entry);
+      timer.scheduleWithin(0);
+    }
+  }
+
+  private void startMoves() {
+    while (moveCount < MAX_CONCURRENT_MOVES && !waitingKeys.isEmpty()) {
+      KeyEntry entry = waitingKeys.remove();
+      moveCount++;
+      int count = entry.isParked() ? 1 : 0;
+      reader.readMessages(entry, 0, count, messages -> moveMessage(entry, messages));
+    }
+  }
+
+  private void moveMessage(KeyEntry entry, List<StoredMessage> messages) {
+    QueueDescriptor source = findSourceQueue(entry);
+    if (source == null || messages.isEmpty()) {
+      finishMove(entry);
+      return;
+    }
+    OutgoingMessage original =
+        OutgoingMessage.newBuilder()
+            .setRouteKey(entry.rowKey.routeKey())
+            .setKey(entry.isUnkeyed() ? ByteString.EMPTY : entry.rowKey.suffix())
+            .setBody(messages.get(0).body())
+            .addAllHeaders(messages.get(0).header().getHeadersList())
+            .build();
+    OutgoingMessage copy =
+        DeadLetterMessages.createForFailure(
+            original, source, entry.getFailedAttempts(), entry.getLastError());
+    long headSequence = entry.getHeadSequence();
+    Operation operation = new Operation();
+    MessageWriter.Batch batch = writer.prepareBatch(List.of(copy), operation);
+    operation.start(
+        () -> {
+          if (entry.isParked() && entry.getHeadSequence() == headSequence) {
+            editor.discardMessages(entry, 1);
+            batch.storeOutputs(entry.rowKey);
+            runtime.metrics.deadLetteredMessages.increment();
+          }
+          batch.close();
+          finishMove(entry);
+        });
+  }
+
+  private void finishMove(KeyEntry entry) {
+    keys.resumeKey(entry);
+    runtime.store.afterCommit(
+        () -> {
+          moveCount--;
+          timer.scheduleWithin(0);
+        });
+  }
+
+  /** Returns the key's queue if that has a dead-letter queue. */
+  private @Nullable QueueDescriptor findSourceQueue(KeyEntry entry) {
+    QueueDescriptor queue = runtime.catalog.findQueue(entry.queue.queueId);
+    int targetId = queue == null ? 0 : queue.getSettings().getDeadLetterQueueId();
+    return targetId != 0 && !runtime.catalog.isDeleted(targetId) ? queue : null;
+  }
+}

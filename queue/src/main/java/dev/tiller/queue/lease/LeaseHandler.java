@@ -1,0 +1,114 @@
+package dev.tiller.queue.lease;
+
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.LeaseHandle;
+import dev.tiller.protocol.wire.Nack;
+import dev.tiller.protocol.wire.Renew;
+import dev.tiller.protocol.wire.RenewResult;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.queue.ordering.KeyEntry;
+import dev.tiller.queue.ordering.KeyTable;
+import dev.tiller.queue.ordering.Lease;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.Call;
+import java.util.OptionalLong;
+import java.util.function.BiFunction;
+
+/** Handles nacks and renewals. */
+public final class LeaseHandler {
+  private final ShardRuntime runtime;
+  private final KeyTable keys;
+  private final LeaseTable leases;
+
+  /** Creates a handler. */
+  public LeaseHandler(ShardRuntime runtime, KeyTable keys, LeaseTable leases) {
+    this.runtime = runtime;
+    this.keys = keys;
+    this.leases = leases;
+  }
+
+  /** Handles a {@link Nack}, after the commits of its key that arrived before it. */
+  public void onNack(Call call) {
+    Nack nack = call.getRequest().getNack();
+    answerCall(call, nack.getLease(), true, (entry, lease) -> executeNack(nack, entry, lease));
+  }
+
+  /** Handles a {@link Renew}. It overtakes a commit that waits, which needs the lease to last. */
+  public void onRenew(Call call) {
+    Renew renew = call.getRequest().getRenew();
+    Failure failure = Validation.checkLeaseMs(Integer.toUnsignedLong(renew.getLeaseMs()));
+    if (failure != null) {
+      call.fail(failure);
+      return;
+    }
+    answerCall(
+        call,
+        renew.getLease(),
+        false,
+        (entry, lease) -> {
+          int remainingMs = leases.renewLease(entry, lease, renew.getLeaseMs());
+          return Response.newBuilder()
+              .setRenew(RenewResult.newBuilder().setRemainingMs(remainingMs));
+        });
+  }
+
+  static Response.Builder createLeaseExpired(LeaseHandle handle) {
+    return Failures.createResponse(
+        FailureCode.LEASE_EXPIRED,
+        "the lease with fencing token " + handle.getFirstToken() + " has ended");
+  }
+
+  private void answerCall(
+      Call call,
+      LeaseHandle handle,
+      boolean ordered,
+      BiFunction<KeyEntry, Lease, Response.Builder> handler) {
+    Failure failure = leases.checkHandle(call.getPrincipal(), handle);
+    if (failure != null) {
+      runtime.failAfterCommit(call, failure);
+      return;
+    }
+    Operation operation = new Operation();
+    KeyEntry entry = keys.acquireKey(handle.getRouteKey(), handle.getKey(), operation);
+    if (ordered) {
+      entry.appendOperation(operation);
+    }
+    operation.start(
+        () -> {
+          Lease lease = leases.findLiveLease(entry, handle);
+          runtime.respondAfterCommit(
+              call, lease == null ? createLeaseExpired(handle) : handler.apply(entry, lease));
+          keys.releaseKey(entry);
+        });
+  }
+
+  private Response.Builder executeNack(Nack nack, KeyEntry entry, Lease lease) {
+    long index = Integer.toUnsignedLong(nack.getIndex());
+    if (index < lease.getCommittedCount()) {
+      return createLeaseExpired(nack.getLease());
+    }
+    if (index > lease.getCommittedCount()) {
+      return Failures.createResponse(
+          FailureCode.SEQUENCE_GAP,
+          "index is %d but the run's first uncommitted message has index %d"
+              .formatted(index, lease.getCommittedCount()));
+    }
+    if (nack.getUnattempted()) {
+      leases.revokeLease(entry);
+    } else {
+      String error = nack.getError();
+      leases.failAttempt(
+          entry,
+          error.substring(0, Math.min(error.length(), Limits.MAX_ERROR_LENGTH)),
+          nack.hasDelayMs()
+              ? OptionalLong.of(Integer.toUnsignedLong(nack.getDelayMs()))
+              : OptionalLong.empty());
+    }
+    return Response.newBuilder();
+  }
+}

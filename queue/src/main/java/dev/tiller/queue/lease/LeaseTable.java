@@ -1,0 +1,214 @@
+package dev.tiller.queue.lease;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.LeaseHandle;
+import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.QueueSettings;
+import dev.tiller.queue.ordering.KeyEditor;
+import dev.tiller.queue.ordering.KeyEntry;
+import dev.tiller.queue.ordering.KeyTable;
+import dev.tiller.queue.ordering.Lease;
+import dev.tiller.queue.runtime.ShardMetadata;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.Principal;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts and ends leases, and indexes those in memory by worker. A method that takes a {@link
+ * KeyEntry} leaves it to the caller to release, resume or reindex the key.
+ */
+public final class LeaseTable {
+  private static final int MAX_BACKOFF_DOUBLINGS = 30;
+
+  private final ShardRuntime runtime;
+  private final ShardMetadata metadata;
+  private final KeyTable keys;
+  private final KeyEditor editor;
+  private final RevocationLog revocations;
+  private final LeaseSigner signer;
+
+  /** By worker ID, then by first token. */
+  private final Long2ObjectMap<Long2ObjectMap<KeyEntry>> leasesByWorker =
+      new Long2ObjectOpenHashMap<>();
+
+  private long leasedMessageCount;
+
+  /** Creates an empty table. */
+  public LeaseTable(ShardRuntime runtime, ShardMetadata metadata, KeyTable keys, KeyEditor editor) {
+    this.runtime = runtime;
+    this.metadata = metadata;
+    this.keys = keys;
+    this.editor = editor;
+    revocations = new RevocationLog(runtime, metadata);
+    signer = new LeaseSigner(metadata.getRow());
+    runtime.addStopAction(() -> countLeasedMessages(-leasedMessageCount));
+  }
+
+  /** Leases a key's first {@code count} messages to a worker, and returns the signed handle. */
+  public LeaseHandle grantLease(
+      KeyEntry entry, int count, long workerId, Principal principal, int leaseMs) {
+    long nowMs = metadata.getClockMs();
+    Lease lease =
+        new Lease(metadata.allocateTokens(count), count, workerId, nowMs, nowMs + leaseMs);
+    editor.startLease(entry, lease);
+    indexLease(entry);
+    LeaseHandle.Builder handle =
+        LeaseHandle.newBuilder()
+            .setRouteKey(entry.rowKey.routeKey())
+            .setKey(entry.rowKey.suffix())
+            .setUnkeyed(entry.isUnkeyed())
+            .setFirstToken(lease.firstToken)
+            .setTokenCount(count);
+    return handle.setSignature(signer.computeSignature(handle, principal)).build();
+  }
+
+  /** Adds the lease of a key to the index. */
+  public void indexLease(KeyEntry entry) {
+    Lease lease = requireNonNull(entry.getLease());
+    leasesByWorker
+        .computeIfAbsent(lease.workerId, unused -> new Long2ObjectOpenHashMap<>(2))
+        .put(lease.firstToken, entry);
+    countLeasedMessages(lease.getUncommittedCount());
+  }
+
+  /** Ends a key's lease without counting an attempt. */
+  public void revokeLease(KeyEntry entry) {
+    Lease lease = requireNonNull(entry.getLease());
+    revocations.recordRevocation(entry.rowKey.routeKey(), lease);
+    countLeasedMessages(-lease.getUncommittedCount());
+    removeFromIndex(lease);
+    editor.endLease(entry);
+  }
+
+  /** Returns the first tokens of a worker's leases that are in memory, in ascending order. */
+  public long[] listTokens(long workerId) {
+    Long2ObjectMap<KeyEntry> leases = leasesByWorker.get(workerId);
+    return leases == null ? new long[0] : leases.keySet().longStream().sorted().toArray();
+  }
+
+  /** Makes a grant that never reached its worker ready again, if it is still live. */
+  public void revokeLostGrant(long workerId, long firstToken) {
+    Long2ObjectMap<KeyEntry> leases = leasesByWorker.get(workerId);
+    KeyEntry entry = leases == null ? null : leases.get(firstToken);
+    if (entry != null) {
+      revokeLease(entry);
+      keys.reindexKey(entry);
+    }
+  }
+
+  /** Ends a key's lease as a failed attempt if its deadline has passed. */
+  public void expireLeaseIfDue(KeyEntry entry) {
+    Lease lease = entry.getLease();
+    if (lease != null && lease.getDeadlineMs() <= metadata.getClockMs()) {
+      runtime.metrics.expiredLeases.increment();
+      // The lease's duration has already spaced the attempts, so there is no backoff.
+      failAttempt(entry, "lease expired", OptionalLong.of(0));
+    }
+  }
+
+  /** Deletes old revocations if that is due. */
+  public void onTick() {
+    revocations.trimIfDue(
+        () ->
+            leasesByWorker.values().stream()
+                .flatMapToLong(leases -> leases.keySet().longStream())
+                .min()
+                .orElse(metadata.getRow().getNextToken()));
+  }
+
+  RevocationLog getRevocations() {
+    return revocations;
+  }
+
+  /** Returns the refusal of a handle that this shard did not issue to the caller, or null. */
+  @Nullable Failure checkHandle(Principal principal, LeaseHandle handle) {
+    if (!runtime.range.contains(handle.getRouteKey())) {
+      return runtime.createWrongShard();
+    }
+    if (handle.getKey().size() > Limits.MAX_KEY_BYTES
+        || handle.getSignature() != signer.computeSignature(handle, principal)) {
+      return Failures.create(
+          FailureCode.INVALID_REQUEST, "the lease was altered or belongs to another principal");
+    }
+    int queueId = RouteKeys.getQueueId(handle.getRouteKey());
+    Failure failure = runtime.checkAccess(principal, Principal.Right.CONSUME, queueId);
+    // A retry of a commit that preceded the queue's deletion still gets its original answer.
+    return failure == null || failure.getCode() == FailureCode.QUEUE_NOT_FOUND ? null : failure;
+  }
+
+  /** Returns the lease that {@code handle} names, or null if it has ended or ends now. */
+  @Nullable Lease findLiveLease(KeyEntry entry, LeaseHandle handle) {
+    expireLeaseIfDue(entry);
+    if (entry.getLease() != null && runtime.catalog.isDeleted(entry.queue.queueId)) {
+      revokeLease(entry);
+    }
+    Lease lease = entry.getLease();
+    return lease != null && lease.firstToken == handle.getFirstToken() ? lease : null;
+  }
+
+  void commitMessages(KeyEntry entry, Lease lease, int count) {
+    editor.commitMessages(entry, count);
+    countLeasedMessages(-count);
+    if (lease.getUncommittedCount() == 0) {
+      removeFromIndex(lease);
+    }
+  }
+
+  /** Ends a lease, then parks the key or retries after {@code delayMs} or the queue's backoff. */
+  void failAttempt(KeyEntry entry, String error, OptionalLong delayMs) {
+    revokeLease(entry);
+    editor.recordFailure(entry, error);
+    QueueSettings settings = getSettings(entry);
+    int attemptCount = entry.getFailedAttempts();
+    if (settings.getMaxAttempts() > 0 && attemptCount >= settings.getMaxAttempts()) {
+      editor.parkKey(entry);
+      return;
+    }
+    long backoffMs =
+        (long) settings.getRetryBackoffMs() << Math.min(attemptCount - 1, MAX_BACKOFF_DOUBLINGS);
+    editor.startBackoff(
+        entry, delayMs.orElse(Math.min(backoffMs, settings.getMaxRetryBackoffMs())));
+  }
+
+  /**
+   * Extends a lease and returns the time that is left. A deadline never moves backwards, so a
+   * delayed renewal cannot undo a later one.
+   */
+  int renewLease(KeyEntry entry, Lease lease, int leaseMs) {
+    QueueSettings settings = getSettings(entry);
+    long nowMs = metadata.getClockMs();
+    long requestedMs = nowMs + (leaseMs == 0 ? settings.getLeaseMs() : leaseMs);
+    long deadlineMs = Math.min(requestedMs, lease.grantedAtMs + settings.getMaxHoldMs());
+    if (deadlineMs > lease.getDeadlineMs()) {
+      editor.setLeaseDeadline(entry, deadlineMs);
+    }
+    return (int) Math.max(0, lease.getDeadlineMs() - nowMs);
+  }
+
+  private QueueSettings getSettings(KeyEntry entry) {
+    QueueDescriptor queue = runtime.catalog.findQueue(entry.queue.queueId);
+    return queue == null ? QueueSettings.getDefaultInstance() : queue.getSettings();
+  }
+
+  private void removeFromIndex(Lease lease) {
+    Long2ObjectMap<KeyEntry> leases = leasesByWorker.get(lease.workerId);
+    leases.remove(lease.firstToken);
+    if (leases.isEmpty()) {
+      leasesByWorker.remove(lease.workerId);
+    }
+  }
+
+  private void countLeasedMessages(long count) {
+    leasedMessageCount += count;
+    runtime.metrics.activeLeases.add(count);
+  }
+}

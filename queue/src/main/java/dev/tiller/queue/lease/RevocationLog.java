@@ -1,0 +1,98 @@
+package dev.tiller.queue.lease;
+
+import dev.tiller.protocol.wire.LeaseHandle;
+import dev.tiller.queue.ordering.Lease;
+import dev.tiller.queue.rows.RevocationRow;
+import dev.tiller.queue.rows.ShardRow;
+import dev.tiller.queue.runtime.RowCodec;
+import dev.tiller.queue.runtime.ShardMetadata;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.TableScan;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.Row;
+import dev.tiller.shard.RowKey;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Records each grant that ended without committing all its messages. An issued token that is
+ * neither live nor recorded here was committed, so a commit itself writes no receipt.
+ */
+final class RevocationLog {
+  /** What became of messages of a grant that is no longer live. */
+  enum Outcome {
+    COMMITTED,
+    REVOKED,
+    UNKNOWN
+  }
+
+  private final ShardRuntime runtime;
+  private final ShardRow.Builder shardRow;
+  private boolean trimming;
+
+  RevocationLog(ShardRuntime runtime, ShardMetadata metadata) {
+    this.runtime = runtime;
+    shardRow = metadata.getRow();
+  }
+
+  /**
+   * Moves the horizon and deletes the rows below it, once per retention time.
+   *
+   * @param minLiveToken supplies the lowest token of a live lease, or the next token
+   */
+  void trimIfDue(LongSupplier minLiveToken) {
+    long nowMs = runtime.loop.getWallClockMs();
+    long elapsedMs = Math.abs(nowMs - shardRow.getHorizonMovedAtMs());
+    if (trimming || elapsedMs < runtime.timing.revocationRetentionMs()) {
+      return;
+    }
+    long horizon = shardRow.getNextTokenHorizon();
+    shardRow.setHorizonMovedAtMs(nowMs).setNextTokenHorizon(minLiveToken.getAsLong());
+    if (horizon > shardRow.getTokenHorizon()) {
+      shardRow.setTokenHorizon(horizon);
+      trimming = true;
+      TableScan.scanTable(
+          runtime, Tables.REVOCATION, runtime.range, this::trimPage, () -> trimming = false);
+    }
+  }
+
+  void recordRevocation(long routeKey, Lease lease) {
+    RevocationRow row =
+        RevocationRow.newBuilder().setFirstRevokedIndex(lease.getCommittedCount()).build();
+    runtime.store.insert(getRowKey(routeKey, lease.firstToken), row.toByteString());
+  }
+
+  /**
+   * Reports the outcome of a run's messages below {@code endIndex}. The batch that ended the grant
+   * must have committed.
+   */
+  void readOutcome(LeaseHandle handle, int endIndex, Consumer<Outcome> callback) {
+    runtime.store.get(
+        getRowKey(handle.getRouteKey(), handle.getFirstToken()),
+        value -> {
+          if (value != null) {
+            RevocationRow row = RowCodec.parseRow(RevocationRow.parser(), value);
+            callback.accept(
+                endIndex <= row.getFirstRevokedIndex() ? Outcome.COMMITTED : Outcome.REVOKED);
+          } else if (handle.getFirstToken() < shardRow.getTokenHorizon()) {
+            callback.accept(Outcome.UNKNOWN);
+          } else {
+            callback.accept(Outcome.COMMITTED);
+          }
+        });
+  }
+
+  private void trimPage(List<Row> rows, Runnable continuation) {
+    List<RowKey> expiredKeys =
+        rows.stream()
+            .map(Row::key)
+            .filter(key -> Tables.getLeadingNumber(key) < shardRow.getTokenHorizon())
+            .toList();
+    TableScan.deleteRows(runtime, expiredKeys, continuation);
+  }
+
+  private static RowKey getRowKey(long routeKey, long firstToken) {
+    return Tables.createKey(Tables.REVOCATION, routeKey, firstToken);
+  }
+}

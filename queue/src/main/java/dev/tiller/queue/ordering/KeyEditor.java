@@ -1,0 +1,168 @@
+package dev.tiller.queue.ordering;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.protocol.wire.Hold;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.queue.rows.MessageRow;
+import dev.tiller.queue.rows.QueueRow;
+import dev.tiller.queue.runtime.RowCodec;
+import dev.tiller.queue.runtime.ShardMetadata;
+import dev.tiller.queue.runtime.ShardRuntime;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every change to a key, with the message rows and queue counts that go with it. The key must be
+ * loaded. The change reaches the indexes when the caller releases, resumes or reindexes the key.
+ */
+public final class KeyEditor {
+  private final ShardRuntime runtime;
+  private final ShardMetadata metadata;
+  private final KeyTable keys;
+  private final LoadSampler loadSampler;
+
+  /** Creates an editor that reports each stored and committed message to {@code loadSampler}. */
+  public KeyEditor(
+      ShardRuntime runtime, ShardMetadata metadata, KeyTable keys, LoadSampler loadSampler) {
+    this.runtime = runtime;
+    this.metadata = metadata;
+    this.keys = keys;
+    this.loadSampler = loadSampler;
+  }
+
+  /** Gives a message its ID and the last position in its key's order. */
+  public void appendMessage(KeyEntry entry, OutgoingMessage message, @Nullable Hold hold) {
+    long number = metadata.allocateNumber();
+    MessageRow.Builder header =
+        MessageRow.newBuilder()
+            .setOriginShardId(runtime.shardId)
+            .setNumber(number)
+            .setStoredAtMs(runtime.loop.getWallClockMs());
+    if (message.getHeadersCount() > 0) {
+      header.addAllHeaders(message.getHeadersList());
+    }
+    if (hold != null) {
+      header.setHold(hold);
+    }
+    if (entry.messageCount == 0) {
+      // Each message consumes a number, so this is above every sequence that the key has had.
+      entry.headSequence = number;
+      entry.headStoredAtMs = header.getStoredAtMs();
+      entry.maxMessageBytes = 0;
+    }
+    StoredMessage stored = new StoredMessage(header.build(), message.getBody());
+    ByteString value = RowCodec.encodeRow(stored.header(), stored.body());
+    runtime.store.insert(MessageReader.getRowKey(entry, entry.messageCount), value);
+    keys.markDirty(entry).addMessage(stored);
+    entry.messageCount++;
+    entry.maxMessageBytes = Math.max(entry.maxMessageBytes, value.size());
+    QueueRow.Builder counts = editCounts(entry);
+    counts.setMessageCount(counts.getMessageCount() + 1);
+    counts.setStoredTotal(counts.getStoredTotal() + 1);
+    runtime.metrics.storedMessages.increment();
+    loadSampler.recordOperations(entry.rowKey.routeKey(), 1);
+  }
+
+  /** Leases the key's first messages. */
+  public void startLease(KeyEntry entry, Lease lease) {
+    checkState(entry.lease == null, "the key already has a live lease");
+    checkState(lease.tokenCount <= entry.messageCount, "the run exceeds the key's messages");
+    entry.lease = lease;
+    addLeasedCount(entry, lease.tokenCount);
+  }
+
+  /** Moves the deadline of the key's lease. */
+  public void setLeaseDeadline(KeyEntry entry, long deadlineMs) {
+    requireNonNull(entry.lease).deadlineMs = deadlineMs;
+    keys.markDirty(entry);
+  }
+
+  /** Acknowledges the first {@code count} leased messages. The lease ends with its last one. */
+  public void commitMessages(KeyEntry entry, int count) {
+    Lease lease = requireNonNull(entry.lease);
+    checkState(count <= lease.getUncommittedCount(), "the commit exceeds its run");
+    lease.committedCount += count;
+    if (lease.getUncommittedCount() == 0) {
+      entry.lease = null;
+    }
+    addLeasedCount(entry, -count);
+    deleteMessages(entry, count);
+    QueueRow.Builder counts = editCounts(entry);
+    counts.setCommittedTotal(counts.getCommittedTotal() + count);
+    runtime.metrics.committedMessages.increment(count);
+    loadSampler.recordOperations(entry.rowKey.routeKey(), count);
+  }
+
+  /** Ends the key's lease and leaves its uncommitted messages at the head of the key. */
+  public void endLease(KeyEntry entry) {
+    addLeasedCount(entry, -requireNonNull(entry.lease).getUncommittedCount());
+    entry.lease = null;
+  }
+
+  /** Counts a failed attempt of the first message. */
+  public void recordFailure(KeyEntry entry, String error) {
+    entry.failedAttempts = Math.min(entry.failedAttempts + 1, Integer.MAX_VALUE - 1);
+    entry.setLastError(error);
+    QueueRow.Builder counts = editCounts(entry);
+    counts.setFailedAttemptTotal(counts.getFailedAttemptTotal() + 1);
+  }
+
+  /** Keeps the key out of delivery for {@code delayMs}. */
+  public void startBackoff(KeyEntry entry, long delayMs) {
+    entry.retryAtMs = metadata.getClockMs() + delayMs;
+    keys.markDirty(entry);
+  }
+
+  /** Keeps the key out of delivery until its first message is retried or removed. */
+  public void parkKey(KeyEntry entry) {
+    entry.parked = true;
+    QueueRow.Builder counts = editCounts(entry);
+    counts.setParkedKeyCount(counts.getParkedKeyCount() + 1);
+    runtime.metrics.parkedKeys.increment();
+  }
+
+  /** Forgets the failed attempts of the first message, and ends its backoff or parking. */
+  public void clearFailures(KeyEntry entry) {
+    QueueRow.Builder counts = editCounts(entry);
+    if (entry.parked) {
+      counts.setParkedKeyCount(counts.getParkedKeyCount() - 1);
+    }
+    entry.parked = false;
+    entry.failedAttempts = 0;
+    entry.retryAtMs = 0;
+    entry.setLastError("");
+  }
+
+  /** Removes the first {@code count} messages of a key without a lease. */
+  public void discardMessages(KeyEntry entry, int count) {
+    checkState(entry.lease == null, "the key has a live lease");
+    deleteMessages(entry, count);
+  }
+
+  private void deleteMessages(KeyEntry entry, int count) {
+    checkState(count <= entry.messageCount, "the key has fewer than %s messages", count);
+    for (int index = 0; index < count; index++) {
+      runtime.store.delete(MessageReader.getRowKey(entry, index));
+    }
+    entry.headSequence += count;
+    entry.messageCount -= count;
+    QueueRow.Builder counts = editCounts(entry);
+    counts.setMessageCount(counts.getMessageCount() - count);
+    if (entry.failedAttempts > 0) {
+      clearFailures(entry);
+    }
+  }
+
+  private void addLeasedCount(KeyEntry entry, int count) {
+    QueueRow.Builder counts = editCounts(entry);
+    counts.setLeasedCount(counts.getLeasedCount() + count);
+  }
+
+  /** Marks the key and its queue as changed, and returns the queue's counts. */
+  private QueueRow.Builder editCounts(KeyEntry entry) {
+    keys.markDirty(entry);
+    return keys.getQueues().editCounts(entry.queue);
+  }
+}

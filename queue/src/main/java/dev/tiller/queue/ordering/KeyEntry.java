@@ -1,0 +1,166 @@
+package dev.tiller.queue.ordering;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.queue.rows.KeyRow;
+import dev.tiller.queue.runtime.MemoryBudget;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.RowCodec;
+import dev.tiller.shard.RowKey;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An ordering key in memory: its row and its membership of the shard's indexes. An unkeyed message
+ * has a synthetic key of its own. Only this package changes an entry; others use {@link KeyEditor}.
+ */
+public final class KeyEntry {
+  /** The heap size of an entry with its lease and index nodes, without the key's bytes. */
+  private static final int BASE_BYTES = 340;
+
+  public final RowKey rowKey;
+  public final QueueState queue;
+
+  // The contents of the row.
+  boolean unkeyed;
+  long headSequence;
+  long messageCount;
+  int maxMessageBytes;
+  long headStoredAtMs;
+  @Nullable Lease lease;
+  int failedAttempts;
+  String lastError = "";
+  long retryAtMs;
+  boolean parked;
+
+  /** Non-null until the row has been read. */
+  @Nullable List<Operation> loadWaiters;
+
+  /** Non-null until the last batch that changed the key has committed. */
+  @Nullable UncommittedWrites uncommittedWrites;
+
+  boolean rowExists;
+  int pinCount;
+  boolean inReadyList;
+
+  /** Excluded from delivery and eviction while it is being granted, blocked or dead-lettered. */
+  boolean suspended;
+
+  /** The time under which {@link KeyTimers} holds the entry, or 0. */
+  long timerMs;
+
+  MemoryBudget.@Nullable Account chargedAccount;
+  @Nullable Operation lastOperation;
+
+  KeyEntry(RowKey rowKey, QueueState queue) {
+    this.rowKey = rowKey;
+    this.queue = queue;
+  }
+
+  public boolean isUnkeyed() {
+    return unkeyed;
+  }
+
+  /** Returns the sequence of the first message. It changes whenever that message is removed. */
+  public long getHeadSequence() {
+    return headSequence;
+  }
+
+  public long getMessageCount() {
+    return messageCount;
+  }
+
+  /** Returns an upper bound on the size of each of the key's message rows. */
+  public int getMaxMessageBytes() {
+    return maxMessageBytes;
+  }
+
+  public @Nullable Lease getLease() {
+    return lease;
+  }
+
+  public int getFailedAttempts() {
+    return failedAttempts;
+  }
+
+  public String getLastError() {
+    return lastError;
+  }
+
+  /** Returns the shard clock time at which the backoff ends, or 0. */
+  public long getRetryAtMs() {
+    return retryAtMs;
+  }
+
+  public boolean isSuspended() {
+    return suspended;
+  }
+
+  public boolean isParked() {
+    return parked;
+  }
+
+  /** Orders {@code operation} after those passed here before. The entry must be acquired. */
+  public void appendOperation(Operation operation) {
+    operation.runAfter(lastOperation);
+    lastOperation = operation;
+  }
+
+  boolean isReady() {
+    return messageCount > 0 && lease == null && retryAtMs == 0 && !parked && !suspended;
+  }
+
+  /** Moves the entry's size to {@code account}, or releases it if that is null. */
+  void chargeMemory(MemoryBudget.@Nullable Account account) {
+    if (account == chargedAccount) {
+      return;
+    }
+    long sizeBytes = BASE_BYTES + rowKey.suffix().size() + 2L * lastError.length();
+    if (chargedAccount != null) {
+      chargedAccount.releaseBytes(sizeBytes);
+    }
+    if (account != null) {
+      account.addBytes(sizeBytes);
+    }
+    chargedAccount = account;
+  }
+
+  void setLastError(String error) {
+    MemoryBudget.Account account = chargedAccount;
+    chargeMemory(null);
+    lastError = error;
+    chargeMemory(account);
+  }
+
+  void applyRow(ByteString value) {
+    KeyRow row = RowCodec.parseRow(KeyRow.parser(), value);
+    rowExists = true;
+    unkeyed = row.getUnkeyed();
+    headSequence = row.getHeadSequence();
+    messageCount = row.getMessageCount();
+    maxMessageBytes = row.getMaxMessageBytes();
+    headStoredAtMs = row.getHeadStoredAtMs();
+    lease = row.hasLease() ? new Lease(row.getLease()) : null;
+    failedAttempts = row.getFailedAttempts();
+    setLastError(row.getLastError());
+    retryAtMs = row.getRetryAtMs();
+    parked = row.getParked();
+  }
+
+  ByteString encodeRow() {
+    KeyRow.Builder row =
+        KeyRow.newBuilder()
+            .setUnkeyed(unkeyed)
+            .setHeadSequence(headSequence)
+            .setMessageCount(messageCount)
+            .setMaxMessageBytes(maxMessageBytes)
+            .setHeadStoredAtMs(headStoredAtMs)
+            .setFailedAttempts(failedAttempts)
+            .setLastError(lastError)
+            .setRetryAtMs(retryAtMs)
+            .setParked(parked);
+    if (lease != null) {
+      row.setLease(lease.toRow());
+    }
+    return row.build().toByteString();
+  }
+}

@@ -1,0 +1,281 @@
+package dev.tiller.queue.ordering;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.RowCodec;
+import dev.tiller.queue.runtime.ShardMetadata;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.Row;
+import dev.tiller.shard.RowKey;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cache of key rows. An entry stays in memory while it is acquired, leased, suspended, in its
+ * queue's ready list or not yet committed. Parked and backed-off keys stay while memory allows.
+ */
+public final class KeyTable {
+  private final ShardRuntime runtime;
+  private final ShardMetadata metadata;
+  private final KeyListener listener;
+  private final QueueTable queues;
+  private final KeyPager pager;
+  private final KeyTimers timers;
+  private final Map<RowKey, KeyEntry> entries = new HashMap<>();
+  private List<KeyEntry> dirtyEntries = new ArrayList<>();
+
+  /** Creates an empty cache. */
+  public KeyTable(ShardRuntime runtime, ShardMetadata metadata, KeyListener listener) {
+    this.runtime = runtime;
+    this.metadata = metadata;
+    this.listener = listener;
+    pager = new KeyPager(runtime, metadata, this::onRowScanned, listener);
+    queues = new QueueTable(runtime, pager::requestPageIfNeeded);
+    timers = new KeyTimers(runtime, metadata, this::onTimerDue);
+  }
+
+  public QueueTable getQueues() {
+    return queues;
+  }
+
+  /** Returns whether a lease or a backoff depends on the progress of the shard clock. */
+  public boolean hasDeadlines() {
+    return !timers.isEmpty() || pager.hasDeferredQueues();
+  }
+
+  /**
+   * Pins a key in memory and makes {@code operation} wait until it is loaded. The operation must
+   * pass the entry to {@link #releaseKey}.
+   */
+  public KeyEntry acquireKey(long routeKey, ByteString key, Operation operation) {
+    RowKey rowKey = new RowKey(Tables.KEY, routeKey, key);
+    KeyEntry entry = entries.get(rowKey);
+    if (entry == null) {
+      entry = addEntry(rowKey, queues.getQueue(RouteKeys.getQueueId(routeKey)));
+      entry.pinCount++;
+      if (!entry.queue.fullyResident) {
+        loadEntry(entry);
+      }
+    } else {
+      entry.pinCount++;
+    }
+    if (entry.loadWaiters != null) {
+      operation.addDependency();
+      entry.loadWaiters.add(operation);
+    }
+    return entry;
+  }
+
+  /**
+   * Acquires a new key for one unkeyed message. It never hashes to {@code routeKey}, so no ordering
+   * key can share its rows.
+   */
+  public KeyEntry acquireSyntheticKey(long routeKey, Operation operation) {
+    int queueId = RouteKeys.getQueueId(routeKey);
+    RowKey rowKey;
+    do {
+      rowKey = Tables.createKey(Tables.KEY, routeKey, metadata.allocateNumber());
+    } while (RouteKeys.ofKey(queueId, rowKey.suffix()) == routeKey);
+    KeyEntry entry = addEntry(rowKey, queues.acquireQueue(queueId, operation));
+    entry.unkeyed = true;
+    entry.pinCount++;
+    return entry;
+  }
+
+  /** Unpins an acquired key and acts on the changes made to it. */
+  public void releaseKey(KeyEntry entry) {
+    checkState(entry.pinCount > 0, "the key is not acquired");
+    if (--entry.pinCount == 0) {
+      entry.lastOperation = null;
+    }
+    reindexKey(entry);
+  }
+
+  /** Suspends and returns the key of {@code queue} that has been ready longest. One must exist. */
+  public KeyEntry takeReadyKey(QueueState queue) {
+    KeyEntry entry = queue.readyKeys.remove();
+    checkState(entry.isReady(), "a key in the ready list is not ready");
+    entry.inReadyList = false;
+    suspendKey(entry);
+    queue.polledSincePage++;
+    pager.requestPageIfNeeded(queue);
+    return entry;
+  }
+
+  /** Keeps a key that is not ready in memory and out of delivery until {@link #resumeKey}. */
+  public void suspendKey(KeyEntry entry) {
+    entry.suspended = true;
+    entry.chargeMemory(runtime.pinnedMemory);
+  }
+
+  /** Ends a suspension and acts on the changes made to the key. */
+  public void resumeKey(KeyEntry entry) {
+    entry.suspended = false;
+    reindexKey(entry);
+  }
+
+  /** Removes the acquired keys whose messages were purged from the ready list of {@code queue}. */
+  public void removeEmptyKeys(QueueState queue) {
+    queue.readyKeys.removeIf(
+        entry -> {
+          entry.inReadyList = entry.messageCount > 0;
+          return !entry.inReadyList;
+        });
+  }
+
+  /** Brings the key's timer, ready list entry and residency in line with its state. */
+  public void reindexKey(KeyEntry entry) {
+    if (entry.retryAtMs != 0 && entry.retryAtMs <= metadata.getClockMs()) {
+      entry.retryAtMs = 0;
+    }
+    timers.setTimer(entry, entry.lease != null ? entry.lease.deadlineMs : entry.retryAtMs);
+    if (entry.isReady() && !entry.inReadyList) {
+      if (entry.queue.readyKeys.size() < pager.getReadyKeyLimit()) {
+        addReadyKey(entry);
+      } else {
+        pager.requestCycle(entry.queue, 0);
+      }
+    } else if (entry.parked && !entry.suspended) {
+      listener.onKeyParked(entry);
+    }
+    updateResidency(entry);
+  }
+
+  /** Writes each changed key row and queue row once. */
+  public void writeDirtyRows() {
+    for (KeyEntry entry : dirtyEntries) {
+      if (entry.messageCount == 0) {
+        if (entry.rowExists) {
+          runtime.store.delete(entry.rowKey);
+        }
+      } else if (entry.rowExists) {
+        runtime.store.put(entry.rowKey, entry.encodeRow());
+      } else {
+        runtime.store.insert(entry.rowKey, entry.encodeRow());
+      }
+      entry.rowExists = entry.messageCount > 0;
+    }
+    dirtyEntries = new ArrayList<>();
+    queues.writeDirtyRows();
+  }
+
+  /** Makes the open batch store the key's row. */
+  UncommittedWrites markDirty(KeyEntry entry) {
+    UncommittedWrites writes = entry.uncommittedWrites;
+    if (writes == null) {
+      writes = new UncommittedWrites();
+      entry.uncommittedWrites = writes;
+    }
+    long batch = runtime.store.getOpenBatch();
+    if (writes.lastBatch != batch) {
+      writes.lastBatch = batch;
+      List<KeyEntry> batchEntries = dirtyEntries;
+      if (batchEntries.isEmpty()) {
+        runtime.store.afterCommit(() -> onBatchCommitted(batch, batchEntries));
+      }
+      batchEntries.add(entry);
+    }
+    return writes;
+  }
+
+  private void onBatchCommitted(long batch, List<KeyEntry> batchEntries) {
+    for (KeyEntry entry : batchEntries) {
+      UncommittedWrites writes = requireNonNull(entry.uncommittedWrites);
+      if (writes.lastBatch == batch) {
+        entry.uncommittedWrites = null;
+        reindexKey(entry);
+      } else {
+        writes.dropMessages(batch);
+      }
+    }
+  }
+
+  private void updateResidency(KeyEntry entry) {
+    if (entry.lease != null || entry.suspended) {
+      entry.chargeMemory(runtime.pinnedMemory);
+    } else if (entry.inReadyList || shouldCacheBlockedKey(entry)) {
+      entry.chargeMemory(runtime.cachedKeyMemory);
+    } else {
+      entry.chargeMemory(null);
+      if (entry.pinCount == 0 && entry.uncommittedWrites == null) {
+        checkState(entries.remove(entry.rowKey) == entry, "the evicted key was not resident");
+        entry.queue.residentKeyCount--;
+        timers.setTimer(entry, 0);
+        pager.onKeyEvicted(entry);
+        entry.queue.calibrateDepth();
+      }
+    }
+  }
+
+  private boolean shouldCacheBlockedKey(KeyEntry entry) {
+    return (entry.parked || entry.retryAtMs != 0) && !runtime.cachedKeyMemory.isHalfExhausted();
+  }
+
+  private void addReadyKey(KeyEntry entry) {
+    entry.inReadyList = true;
+    entry.queue.readyKeys.add(entry);
+    if (entry.queue.readyKeys.size() == 1) {
+      listener.onQueueChanged(entry.queue);
+    }
+  }
+
+  private KeyEntry addEntry(RowKey rowKey, QueueState queue) {
+    KeyEntry entry = new KeyEntry(RowCodec.copyKey(rowKey), queue);
+    entries.put(entry.rowKey, entry);
+    queue.residentKeyCount++;
+    return entry;
+  }
+
+  private void loadEntry(KeyEntry entry) {
+    entry.loadWaiters = new ArrayList<>(1);
+    Operation read = new Operation();
+    queues.acquireQueue(entry.queue.queueId, read);
+    read.start(() -> runtime.store.get(entry.rowKey, value -> onRowRead(entry, value)));
+  }
+
+  private void onRowRead(KeyEntry entry, @Nullable ByteString value) {
+    List<Operation> waiters = requireNonNull(entry.loadWaiters);
+    entry.loadWaiters = null;
+    if (value != null) {
+      applyRow(entry, value);
+      reindexKey(entry);
+    }
+    waiters.forEach(Operation::resolveDependency);
+  }
+
+  private void onRowScanned(QueueState queue, Row row) {
+    KeyEntry entry = entries.get(row.key());
+    if (entry == null) {
+      entry = addEntry(row.key(), queue);
+      applyRow(entry, row.value());
+    }
+    if (entry.loadWaiters == null) {
+      if (entry.isReady() && !entry.inReadyList) {
+        addReadyKey(entry);
+      }
+      reindexKey(entry);
+    }
+  }
+
+  private void applyRow(KeyEntry entry, ByteString value) {
+    entry.applyRow(value);
+    if (entry.lease != null) {
+      listener.onLeaseLoaded(entry);
+    }
+  }
+
+  private void onTimerDue(KeyEntry entry) {
+    if (entry.lease != null) {
+      listener.onLeaseDue(entry);
+    }
+    reindexKey(entry);
+  }
+}

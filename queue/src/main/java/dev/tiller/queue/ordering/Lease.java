@@ -1,0 +1,56 @@
+package dev.tiller.queue.ordering;
+
+import dev.tiller.queue.rows.LeaseRow;
+
+/** A live grant of a run of one key's first messages. Times are on the shard clock. */
+public final class Lease {
+  public final long firstToken;
+  public final int tokenCount;
+  public final long workerId;
+  public final long grantedAtMs;
+  int committedCount;
+  long deadlineMs;
+
+  /** Creates a lease with no committed message. */
+  public Lease(long firstToken, int tokenCount, long workerId, long grantedAtMs, long deadlineMs) {
+    this.firstToken = firstToken;
+    this.tokenCount = tokenCount;
+    this.workerId = workerId;
+    this.grantedAtMs = grantedAtMs;
+    this.deadlineMs = deadlineMs;
+  }
+
+  Lease(LeaseRow row) {
+    this(
+        row.getFirstToken(),
+        row.getTokenCount(),
+        row.getWorkerId(),
+        row.getGrantedAtMs(),
+        row.getDeadlineMs());
+    committedCount = row.getCommittedCount();
+  }
+
+  public int getCommittedCount() {
+    return committedCount;
+  }
+
+  /** Returns the number of messages that are still leased. */
+  public int getUncommittedCount() {
+    return tokenCount - committedCount;
+  }
+
+  public long getDeadlineMs() {
+    return deadlineMs;
+  }
+
+  LeaseRow toRow() {
+    return LeaseRow.newBuilder()
+        .setFirstToken(firstToken)
+        .setTokenCount(tokenCount)
+        .setCommittedCount(committedCount)
+        .setWorkerId(workerId)
+        .setGrantedAtMs(grantedAtMs)
+        .setDeadlineMs(deadlineMs)
+        .build();
+  }
+}

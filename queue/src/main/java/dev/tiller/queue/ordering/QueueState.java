@@ -1,0 +1,90 @@
+package dev.tiller.queue.ordering;
+
+import dev.tiller.queue.rows.QueueRow;
+import dev.tiller.queue.rows.QueueRowOrBuilder;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.RowKey;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One queue's part of the shard: its counts, its ready keys and the state of its paging. */
+public final class QueueState {
+  static final long NEVER = Long.MAX_VALUE;
+
+  public final int queueId;
+
+  /** The queue's route keys within this shard. */
+  public final KeyRange range;
+
+  /** In the order in which they became ready. */
+  final ArrayDeque<KeyEntry> readyKeys = new ArrayDeque<>(1);
+
+  final QueueRow.Builder counts = QueueRow.newBuilder();
+
+  /** Non-null until the counts have been read. */
+  @Nullable List<Operation> loadWaiters = new ArrayList<>();
+
+  boolean dirty;
+  int residentKeyCount;
+
+  /** Every key row is in memory, so a key that is not in memory needs no read. */
+  boolean fullyResident;
+
+  /** The error that a split's estimate left in the message count, as far as it is known. */
+  long messageCountError;
+
+  /** Where the current scan cycle continues, or null between cycles. */
+  @Nullable RowKey scanCursor;
+
+  /** The shard clock time at which a key that is not in memory may be ready. */
+  long nextCycleMs;
+
+  boolean pageRequested;
+  boolean spilledInCycle;
+  int polledSincePage;
+
+  QueueState(int queueId, KeyRange range) {
+    this.queueId = queueId;
+    this.range = range;
+  }
+
+  /** Returns whether the counts have been read. */
+  public boolean isLoaded() {
+    return loadWaiters == null;
+  }
+
+  public QueueRowOrBuilder getCounts() {
+    return counts;
+  }
+
+  /** Returns the number of messages in this shard, leased ones included but not delayed ones. */
+  public long getDepth() {
+    return counts.getMessageCount() - messageCountError;
+  }
+
+  /** Returns the number of ready keys in memory. */
+  public int getReadyKeyCount() {
+    return readyKeys.size();
+  }
+
+  /** Returns whether more ready keys may be about to be read. */
+  public boolean isLoadingKeys() {
+    return loadWaiters != null || pageRequested;
+  }
+
+  /** Returns about when the next message to be delivered was stored, or 0 if there is none. */
+  public long getOldestStoredAtMs() {
+    KeyEntry entry = readyKeys.peekFirst();
+    return entry == null ? 0 : entry.headStoredAtMs;
+  }
+
+  /** Learns the error of the message count if the queue is known to be empty. */
+  void calibrateDepth() {
+    if (fullyResident && residentKeyCount == 0) {
+      messageCountError = counts.getMessageCount();
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package dev.tiller.queue.ordering;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.queue.rows.QueueRow;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.RowCodec;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.RowKey;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The queues that this leader has used, and the rows with their counts. */
+public final class QueueTable {
+  private final ShardRuntime runtime;
+  private final Consumer<QueueState> loadListener;
+  private final Int2ObjectMap<QueueState> queues = new Int2ObjectOpenHashMap<>();
+  private final List<QueueState> dirtyQueues = new ArrayList<>();
+
+  QueueTable(ShardRuntime runtime, Consumer<QueueState> loadListener) {
+    this.runtime = runtime;
+    this.loadListener = loadListener;
+  }
+
+  /** Returns a queue that overlaps the shard. It starts loading on first use. */
+  public QueueState getQueue(int queueId) {
+    QueueState queue = queues.get(queueId);
+    return queue != null ? queue : loadQueue(queueId);
+  }
+
+  /** Returns a queue, and makes {@code operation} wait for its counts. */
+  public QueueState acquireQueue(int queueId, Operation operation) {
+    QueueState queue = getQueue(queueId);
+    if (queue.loadWaiters != null) {
+      operation.addDependency();
+      queue.loadWaiters.add(operation);
+    }
+    return queue;
+  }
+
+  /** Returns the counts of a loaded queue. The open batch stores the caller's changes. */
+  public QueueRow.Builder editCounts(QueueState queue) {
+    if (!queue.dirty) {
+      checkState(queue.loadWaiters == null, "queue %s is not loaded", queue.queueId);
+      queue.dirty = true;
+      dirtyQueues.add(queue);
+    }
+    return queue.counts;
+  }
+
+  /** Gives the shard that starts at {@code splitKey} its estimated share of a queue's counts. */
+  public void writeChildRow(QueueState queue, long splitKey) {
+    KeyRange range = queue.range;
+    if (splitKey == range.start()) {
+      return;
+    }
+    double fraction = (double) (range.end() - splitKey) / (range.end() - range.start());
+    QueueRow.Builder counts = editCounts(queue);
+    QueueRow child =
+        QueueRow.newBuilder()
+            .setMessageCount(Math.round(counts.getMessageCount() * fraction))
+            .setLeasedCount(Math.round(counts.getLeasedCount() * fraction))
+            .setPurgeNumber(counts.getPurgeNumber())
+            .build();
+    counts.setMessageCount(counts.getMessageCount() - child.getMessageCount());
+    counts.setLeasedCount(counts.getLeasedCount() - child.getLeasedCount());
+    runtime.store.put(RowKey.of(Tables.QUEUE, splitKey), child.toByteString());
+  }
+
+  /** Forgets the deleted queues that nothing refers to any more. */
+  public void evictDeletedQueues() {
+    queues
+        .values()
+        .removeIf(
+            queue ->
+                queue.residentKeyCount == 0
+                    && queue.fullyResident
+                    && runtime.catalog.isDeleted(queue.queueId));
+  }
+
+  void writeDirtyRows() {
+    for (QueueState queue : dirtyQueues) {
+      queue.dirty = false;
+      runtime.store.put(getRowKey(queue), queue.counts.build().toByteString());
+    }
+    dirtyQueues.clear();
+  }
+
+  private QueueState loadQueue(int queueId) {
+    QueueState queue = new QueueState(queueId, runtime.getQueueRange(queueId));
+    queues.put(queueId, queue);
+    runtime.store.get(getRowKey(queue), value -> onRowRead(queue, value));
+    return queue;
+  }
+
+  private void onRowRead(QueueState queue, @Nullable ByteString value) {
+    if (value != null) {
+      queue.counts.mergeFrom(RowCodec.parseRow(QueueRow.parser(), value));
+    }
+    List<Operation> waiters = requireNonNull(queue.loadWaiters);
+    queue.loadWaiters = null;
+    loadListener.accept(queue);
+    waiters.forEach(Operation::resolveDependency);
+  }
+
+  private static RowKey getRowKey(QueueState queue) {
+    return RowKey.of(Tables.QUEUE, queue.range.start());
+  }
+}

@@ -1,0 +1,96 @@
+package dev.tiller.queue.outbox;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tiller.protocol.wire.Hold;
+import dev.tiller.protocol.wire.TransferRequest;
+import dev.tiller.queue.rows.MessageRow;
+import dev.tiller.queue.runtime.ShardRuntime;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Finds out when the commit that a hold names is complete, by asking its source. A release is never
+ * written: whoever has forgotten it asks again.
+ */
+public final class HoldTracker {
+  private static final int MAX_RELEASED_HOLDS = 1 << 14;
+
+  private record HoldId(long sourceStartKey, long position) {
+    HoldId(Hold hold) {
+      this(hold.getSourceStartKey(), hold.getPosition());
+    }
+  }
+
+  private final ShardRuntime runtime;
+  private final Outbox outbox;
+  private final TransferSources sources;
+  private final Map<HoldId, List<Runnable>> waitersByHold = new HashMap<>();
+
+  /** Recent commits that completed while an earlier one of their source was incomplete. */
+  private final Set<HoldId> releasedHolds = new LinkedHashSet<>();
+
+  /** Creates a tracker that resolves this shard's own holds through {@code outbox}. */
+  public HoldTracker(ShardRuntime runtime, Outbox outbox, TransferSources sources) {
+    this.runtime = runtime;
+    this.outbox = outbox;
+    this.sources = sources;
+  }
+
+  /** Returns whether a message has a hold whose commit is not known to be complete. */
+  public boolean isHeld(MessageRow message) {
+    if (!message.hasHold()) {
+      return false;
+    }
+    Hold hold = message.getHold();
+    if (hold.getSourceStartKey() == runtime.range.start()) {
+      return !outbox.isComplete(hold.getPosition());
+    }
+    return !sources.getSource(hold.getSourceStartKey()).isComplete(hold.getPosition())
+        && !releasedHolds.contains(new HoldId(hold));
+  }
+
+  /** Runs {@code action} once the commit that {@code hold} names is complete. */
+  public void runWhenReleased(Hold hold, Runnable action) {
+    if (hold.getSourceStartKey() == runtime.range.start()) {
+      outbox.runWhenComplete(hold.getPosition(), action);
+      return;
+    }
+    List<Runnable> waiters =
+        waitersByHold.computeIfAbsent(new HoldId(hold), unused -> new ArrayList<>(1));
+    waiters.add(action);
+    if (waiters.size() == 1) {
+      querySource(hold, 0);
+    }
+  }
+
+  private void querySource(Hold hold, int failureCount) {
+    runtime.sendTransfer(
+        hold.getSourceStartKey(),
+        TransferRequest.newBuilder().setAwaitCompletion(hold),
+        response -> {
+          if (response.hasFailure()) {
+            long delayMs = runtime.router.getSettings().getRetryDelayMs(failureCount + 1);
+            runtime.scheduleTask(delayMs, () -> querySource(hold, failureCount + 1));
+          } else {
+            releaseHold(new HoldId(hold), response.getTransfer().getCompletedBelow());
+          }
+        });
+  }
+
+  private void releaseHold(HoldId hold, long completedBelow) {
+    TransferSources.Source source = sources.getSource(hold.sourceStartKey());
+    source.advanceCompletion(completedBelow);
+    if (!source.isComplete(hold.position())) {
+      releasedHolds.add(hold);
+      if (releasedHolds.size() > MAX_RELEASED_HOLDS) {
+        releasedHolds.remove(releasedHolds.iterator().next());
+      }
+    }
+    requireNonNull(waitersByHold.remove(hold)).forEach(Runnable::run);
+  }
+}

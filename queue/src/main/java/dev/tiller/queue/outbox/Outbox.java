@@ -1,0 +1,253 @@
+package dev.tiller.queue.outbox;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Hold;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.TransferRecord;
+import dev.tiller.protocol.wire.TransferResponse;
+import dev.tiller.queue.rows.OutboxRow;
+import dev.tiller.queue.rows.ShardRow;
+import dev.tiller.queue.runtime.CoalescingTimer;
+import dev.tiller.queue.runtime.RowCodec;
+import dev.tiller.queue.runtime.ShardMetadata;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.TableScan;
+import dev.tiller.shard.Call;
+import dev.tiller.shard.RowKey;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated messages that wait for another shard to store them, and whatever waits for that.
+ * Each group of records has an owner: the row key of the ordering key or session that produced it.
+ */
+public final class Outbox {
+  /** Deleting a row is not urgent, so it waits this long for a batch that is written anyway. */
+  private static final long DELETION_DELAY_MS = 100;
+
+  private final ShardRuntime runtime;
+  private final ShardRow.Builder shardRow;
+  private final TransferSender sender;
+  private final CoalescingTimer deletionTimer;
+  private final Long2ObjectLinkedOpenHashMap<OutputGroup> incompleteGroups =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private final Map<RowKey, OutputGroup> lastGroupsByOwner = new HashMap<>();
+  private final LongList storedPositions = new LongArrayList();
+  private List<OutboxRecord> openRecords = new ArrayList<>();
+  private long recordCount;
+
+  /** When the oldest incomplete group became the oldest. */
+  private long lastProgressMs;
+
+  /** Creates an outbox, which must not be used before {@link #recoverRecords} has finished. */
+  public Outbox(ShardRuntime runtime, ShardMetadata metadata) {
+    this.runtime = runtime;
+    shardRow = metadata.getRow();
+    sender = new TransferSender(runtime, this);
+    deletionTimer = runtime.createTimer(this::deleteStoredRows);
+    runtime.addStopAction(() -> runtime.metrics.outboxRecords.add(-recordCount));
+  }
+
+  /** Reads and resends the records of earlier leaders, then runs {@code onRecovered}. */
+  public void recoverRecords(Runnable onRecovered) {
+    List<OutboxRecord> records = new ArrayList<>();
+    TableScan.scanRows(
+        runtime,
+        OutboxRecord.getRowKey(runtime.range, shardRow.getMinOutboxPosition()),
+        runtime.range.start() + 1,
+        (rows, continuation) -> {
+          rows.forEach(row -> records.add(recoverRecord(row.value())));
+          continuation.run();
+        },
+        () -> {
+          sender.sendRecords(records);
+          onRecovered.run();
+        });
+  }
+
+  /** Returns the hold that ends when the next group to be added is complete. */
+  public Hold createNextHold() {
+    return createHold(shardRow.getNextOutboxPosition());
+  }
+
+  /**
+   * Writes a group of records, and transfers them once the open batch has committed.
+   *
+   * @param atomic whether none may be delivered before all are stored
+   */
+  public void addGroup(
+      @Nullable RowKey owner, List<TransferRecord.Builder> records, boolean atomic) {
+    long position = shardRow.getNextOutboxPosition();
+    OutputGroup group = openGroup(position, atomic ? records.size() : 0, owner);
+    List<OutboxRecord> batchRecords = openRecords;
+    if (batchRecords.isEmpty()) {
+      runtime.store.afterCommit(() -> sender.sendRecords(batchRecords));
+    }
+    for (TransferRecord.Builder builder : records) {
+      TransferRecord content = builder.setPosition(position++).build();
+      ByteString value = OutboxRecord.encodeRow(content, group);
+      runtime.store.insert(OutboxRecord.getRowKey(runtime.range, content.getPosition()), value);
+      OutboxRecord record = addRecord(content, value.size(), group);
+      record.content = content;
+      batchRecords.add(record);
+    }
+    shardRow.setNextOutboxPosition(position);
+  }
+
+  /** Returns whether a record of {@code owner} is not yet stored. */
+  public boolean hasRecords(RowKey owner) {
+    return lastGroupsByOwner.containsKey(owner);
+  }
+
+  /** Runs {@code action} once the present records of {@code owner} are stored, which may be now. */
+  public void runWhenStored(RowKey owner, Runnable action) {
+    runWhenComplete(lastGroupsByOwner.get(owner), action);
+  }
+
+  /** Like {@link #runWhenStored}, but also waits for the open batch to commit. */
+  public void runWhenCommittedAndStored(RowKey owner, Runnable action) {
+    OutputGroup group = lastGroupsByOwner.get(owner);
+    runtime.store.afterCommit(group == null ? action : () -> group.runWhenComplete(action));
+  }
+
+  /** Returns whether sends to another shard's {@code routeKey} should be refused for now. */
+  public boolean isRefusingSends(long routeKey) {
+    return runtime.pinnedMemory.isExhausted() || sender.isRefusingSends(routeKey);
+  }
+
+  public boolean isEmpty() {
+    return incompleteGroups.isEmpty();
+  }
+
+  /** Returns a lower bound on the age of the oldest record that is not yet stored. */
+  public long getLagMs() {
+    return isEmpty() ? 0 : runtime.loop.getMonotonicMs() - lastProgressMs;
+  }
+
+  /** Completes the open batch. */
+  public void beforeSeal() {
+    deleteStoredRows();
+    shardRow.setMinOutboxPosition(getCompletedBelow());
+    openRecords = new ArrayList<>();
+  }
+
+  /** Answers a destination once the commit that {@code hold} names is complete. */
+  public void onAwaitCompletion(Call call, Hold hold) {
+    if (hold.getSourceStartKey() != runtime.range.start()) {
+      call.fail(runtime.createWrongShard());
+    } else if (hold.getPosition() >= shardRow.getNextOutboxPosition()) {
+      call.fail(FailureCode.NOT_LEADER, "a later leader assigned position " + hold.getPosition());
+    } else {
+      // Completion is permanent, so even a deposed leader's answer is true and needs no flush.
+      runWhenComplete(
+          hold.getPosition(),
+          () ->
+              call.respond(
+                  Response.newBuilder()
+                      .setTransfer(
+                          TransferResponse.newBuilder().setCompletedBelow(getCompletedBelow()))));
+    }
+  }
+
+  Hold createHold(long position) {
+    return Hold.newBuilder().setSourceStartKey(runtime.range.start()).setPosition(position).build();
+  }
+
+  long getCompletedBelow() {
+    return isEmpty() ? shardRow.getNextOutboxPosition() : incompleteGroups.firstLongKey();
+  }
+
+  boolean isComplete(long groupPosition) {
+    return !incompleteGroups.containsKey(groupPosition);
+  }
+
+  void runWhenComplete(long groupPosition, Runnable action) {
+    runWhenComplete(incompleteGroups.get(groupPosition), action);
+  }
+
+  private static void runWhenComplete(@Nullable OutputGroup group, Runnable action) {
+    if (group == null) {
+      action.run();
+    } else {
+      group.runWhenComplete(action);
+    }
+  }
+
+  void onRecordsStored(List<OutboxRecord> records) {
+    long completedBelow = getCompletedBelow();
+    countRecords(-records.size());
+    for (OutboxRecord record : records) {
+      storedPositions.add(record.position);
+      OutputGroup group = record.group;
+      while (group != null && --group.dependencyCount == 0) {
+        completeGroup(group);
+        group = group.successor;
+      }
+    }
+    if (getCompletedBelow() != completedBelow) {
+      lastProgressMs = runtime.loop.getMonotonicMs();
+    }
+    deletionTimer.scheduleWithin(DELETION_DELAY_MS);
+  }
+
+  private void completeGroup(OutputGroup group) {
+    incompleteGroups.remove(group.position);
+    if (group.owner != null && group.successor == null) {
+      lastGroupsByOwner.remove(group.owner);
+    }
+    group.waiters.forEach(Runnable::run);
+  }
+
+  private OutboxRecord recoverRecord(ByteString value) {
+    OutboxRow row = RowCodec.parseHeader(OutboxRow.parser(), value);
+    OutputGroup group = incompleteGroups.get(row.getGroupPosition());
+    if (group == null) {
+      RowKey owner =
+          row.getOwnerTable() == 0
+              ? null
+              : new RowKey(row.getOwnerTable(), row.getOwnerRouteKey(), row.getOwnerSuffix());
+      group = openGroup(row.getGroupPosition(), row.getAtomicCount(), owner);
+    }
+    return addRecord(row.getRecord(), value.size(), group);
+  }
+
+  private OutputGroup openGroup(long position, int atomicCount, @Nullable RowKey owner) {
+    if (isEmpty()) {
+      lastProgressMs = runtime.loop.getMonotonicMs();
+    }
+    OutputGroup group = new OutputGroup(position, atomicCount, owner);
+    incompleteGroups.put(position, group);
+    OutputGroup predecessor = owner == null ? null : lastGroupsByOwner.put(owner, group);
+    if (predecessor != null) {
+      predecessor.successor = group;
+      group.dependencyCount++;
+    }
+    return group;
+  }
+
+  private OutboxRecord addRecord(TransferRecord record, int rowBytes, OutputGroup group) {
+    group.dependencyCount++;
+    countRecords(1);
+    return new OutboxRecord(record, rowBytes, group);
+  }
+
+  private void countRecords(int count) {
+    recordCount += count;
+    runtime.metrics.outboxRecords.add(count);
+    runtime.pinnedMemory.addBytes((long) count * OutboxRecord.HEAP_BYTES);
+  }
+
+  private void deleteStoredRows() {
+    for (int index = 0; index < storedPositions.size(); index++) {
+      runtime.store.delete(OutboxRecord.getRowKey(runtime.range, storedPositions.getLong(index)));
+    }
+    storedPositions.clear();
+  }
+}

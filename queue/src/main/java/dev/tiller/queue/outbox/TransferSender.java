@@ -1,0 +1,93 @@
+package dev.tiller.queue.outbox;
+
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.routing.ShardLocation;
+import dev.tiller.queue.runtime.CoalescingTimer;
+import dev.tiller.queue.runtime.ShardRuntime;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Divides committed outbox records among one {@link TransferStream} per destination range. */
+final class TransferSender {
+  private final ShardRuntime runtime;
+  private final Outbox outbox;
+  private final CoalescingTimer routingTimer;
+  private final Int2ObjectMap<TransferStream> streamsByShard = new Int2ObjectOpenHashMap<>();
+  private final List<OutboxRecord> unroutedRecords = new ArrayList<>();
+
+  TransferSender(ShardRuntime runtime, Outbox outbox) {
+    this.runtime = runtime;
+    this.outbox = outbox;
+    routingTimer = runtime.createTimer(this::refreshRouting);
+    Runnable rangeListener = this::onRangesChanged;
+    runtime.router.addRangeListener(rangeListener);
+    runtime.addStopAction(() -> runtime.router.removeRangeListener(rangeListener));
+  }
+
+  /** Transfers committed records, which are in position order. */
+  void sendRecords(List<OutboxRecord> records) {
+    List<TransferStream> idleStreams = new ArrayList<>();
+    for (OutboxRecord record : records) {
+      TransferStream stream = findStream(record.routeKey);
+      if (stream == null) {
+        unroutedRecords.add(record);
+        routingTimer.scheduleWithin(0);
+      } else if (stream.addRecord(record)) {
+        idleStreams.add(stream);
+      }
+    }
+    idleStreams.forEach(TransferStream::sendTransfers);
+    // A record that has to wait must not keep its request's frame reachable.
+    records.forEach(record -> record.content = null);
+  }
+
+  boolean isRefusingSends(long routeKey) {
+    TransferStream stream = findStream(routeKey);
+    return stream != null && stream.isRefusingSends(RouteKeys.getQueueId(routeKey));
+  }
+
+  private @Nullable TransferStream findStream(long routeKey) {
+    ShardLocation destination = runtime.router.getTable().findShard(routeKey);
+    if (destination == null) {
+      return null;
+    }
+    TransferStream stream = streamsByShard.get(destination.getShardId());
+    if (stream == null) {
+      stream = new TransferStream(runtime, outbox, destination);
+      streamsByShard.put(destination.getShardId(), stream);
+    }
+    return stream;
+  }
+
+  /**
+   * Reroutes records before any later one can reach a new range. Otherwise: (1) record 5 waits in
+   * the stream of the old range; (2) record 6 goes to the new right half and raises its watermark;
+   * (3) record 5 arrives there and is skipped as a duplicate.
+   */
+  private void onRangesChanged() {
+    List<OutboxRecord> records = new ArrayList<>(unroutedRecords);
+    unroutedRecords.clear();
+    for (Iterator<TransferStream> streams = streamsByShard.values().iterator();
+        streams.hasNext(); ) {
+      TransferStream stream = streams.next();
+      if (stream.hasStaleRange()) {
+        records.addAll(stream.close());
+        streams.remove();
+      }
+    }
+    records.sort(Comparator.comparingLong(record -> record.position));
+    sendRecords(records);
+  }
+
+  private void refreshRouting() {
+    if (!unroutedRecords.isEmpty()) {
+      runtime.router.refreshRouting();
+      routingTimer.scheduleWithin(runtime.router.getSettings().maxRetryDelayMs());
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package dev.tiller.queue.outbox;
+
+import dev.tiller.queue.rows.WatermarkRow;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.RowCodec;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.TableScan;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.Row;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** What this shard knows of each shard that has transferred to it. All of it stays in memory. */
+public final class TransferSources {
+  private final ShardRuntime runtime;
+  private final Long2ObjectMap<Source> sources = new Long2ObjectOpenHashMap<>();
+
+  /** One source shard. */
+  public static final class Source {
+    private final long startKey;
+    private long watermark;
+    private long completedBelow;
+    private @Nullable Operation lastOperation;
+
+    private Source(long startKey) {
+      this.startKey = startKey;
+    }
+
+    /** Returns the position up to which the source's records for this shard are stored. */
+    public long getWatermark() {
+      return watermark;
+    }
+
+    /** Orders {@code operation} after those passed here before. */
+    public void appendOperation(Operation operation) {
+      operation.runAfter(lastOperation);
+      lastOperation = operation;
+    }
+
+    /** Records that the source's commits below {@code position} are complete. */
+    public void advanceCompletion(long position) {
+      completedBelow = Math.max(completedBelow, position);
+    }
+
+    boolean isComplete(long position) {
+      return position < completedBelow;
+    }
+  }
+
+  public TransferSources(ShardRuntime runtime) {
+    this.runtime = runtime;
+  }
+
+  /** Reads the watermarks, then runs {@code onRecovered}. */
+  public void recoverWatermarks(Runnable onRecovered) {
+    TableScan.scanTable(
+        runtime,
+        Tables.WATERMARK,
+        runtime.range,
+        (rows, continuation) -> {
+          rows.forEach(this::recoverWatermark);
+          continuation.run();
+        },
+        onRecovered);
+  }
+
+  /** Returns the source whose range starts at {@code startKey}. */
+  public Source getSource(long startKey) {
+    return sources.computeIfAbsent(startKey, Source::new);
+  }
+
+  /** Stores a higher watermark in the open batch. */
+  public void advanceWatermark(Source source, long position) {
+    source.watermark = position;
+    writeRow(runtime.range.start(), source);
+  }
+
+  /**
+   * Copies the watermarks for the shard that starts at {@code splitKey}, and tells it that this
+   * shard's commits below {@code nextOutboxPosition} are complete.
+   */
+  public void writeChildRows(long splitKey, long nextOutboxPosition) {
+    getSource(runtime.range.start()).advanceCompletion(nextOutboxPosition);
+    sources.values().forEach(source -> writeRow(splitKey, source));
+  }
+
+  private void recoverWatermark(Row row) {
+    WatermarkRow watermark = RowCodec.parseRow(WatermarkRow.parser(), row.value());
+    Source source = getSource(Tables.getLeadingNumber(row.key()));
+    source.watermark = watermark.getPosition();
+    source.completedBelow = watermark.getCompletedBelow();
+  }
+
+  private void writeRow(long shardStartKey, Source source) {
+    WatermarkRow row =
+        WatermarkRow.newBuilder()
+            .setPosition(source.watermark)
+            .setCompletedBelow(source.completedBelow)
+            .build();
+    runtime.store.put(
+        Tables.createKey(Tables.WATERMARK, shardStartKey, source.startKey), row.toByteString());
+  }
+}

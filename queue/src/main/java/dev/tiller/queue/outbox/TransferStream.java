@@ -1,0 +1,246 @@
+package dev.tiller.queue.outbox;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import dev.tiller.protocol.routing.ShardLocation;
+import dev.tiller.protocol.wire.Hold;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.StoreRecords;
+import dev.tiller.protocol.wire.TransferRecord;
+import dev.tiller.protocol.wire.TransferRequest;
+import dev.tiller.protocol.wire.TransferResponse;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.ShardRuntime;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Sends the records for one destination range in order, with a window of unacknowledged transfers.
+ * After a failure it resends from the oldest unacknowledged record.
+ */
+final class TransferStream {
+  private static final long ADMISSION_POLL_MS = 20;
+
+  private final ShardRuntime runtime;
+  private final Outbox outbox;
+  private final ShardLocation destination;
+  private final long endKey;
+  private final ArrayDeque<OutboxRecord> unsentRecords = new ArrayDeque<>();
+  private final ArrayDeque<OutboxRecord> sentRecords = new ArrayDeque<>();
+  private final IntSet refusingQueueIds = new IntOpenHashSet();
+  private long lastPosition;
+  private long unsentBytes;
+  private long sentBytes;
+  private int failureCount;
+
+  /** Distinguishes the reads, responses and retries that precede a failure or {@link #close}. */
+  private int generation;
+
+  /** Waiting for the rows of the next transfer, or for a retry. */
+  private boolean paused;
+
+  TransferStream(ShardRuntime runtime, Outbox outbox, ShardLocation destination) {
+    this.runtime = runtime;
+    this.outbox = outbox;
+    this.destination = destination;
+    endKey = destination.getEndKey();
+  }
+
+  /** Queues a record, and returns whether it is the only unsent one. */
+  boolean addRecord(OutboxRecord record) {
+    checkState(record.position > lastPosition, "position %s is out of order", record.position);
+    lastPosition = record.position;
+    unsentRecords.add(record);
+    unsentBytes += record.rowBytes;
+    return unsentRecords.size() == 1;
+  }
+
+  boolean isRefusingSends(int queueId) {
+    return unsentBytes >= runtime.sizes.transferWindowBytes() || refusingQueueIds.contains(queueId);
+  }
+
+  boolean hasStaleRange() {
+    return destination.getEndKey() != endKey;
+  }
+
+  /** Ends the stream and returns its unacknowledged records. */
+  List<OutboxRecord> close() {
+    rewindStream();
+    refusingQueueIds.clear();
+    return List.copyOf(unsentRecords);
+  }
+
+  void sendTransfers() {
+    // A destination that has failed is probed with one transfer at a time.
+    long windowBytes = failureCount == 0 ? runtime.sizes.transferWindowBytes() : 1;
+    while (!paused && !unsentRecords.isEmpty() && sentBytes < windowBytes) {
+      startTransfer();
+    }
+  }
+
+  private void startTransfer() {
+    long afterPosition = sentRecords.isEmpty() ? 0 : sentRecords.getLast().position;
+    List<OutboxRecord> records = takeUnsentRecords();
+    TransferRecord[] contents = new TransferRecord[records.size()];
+    Operation operation = new Operation();
+    for (int index = 0; index < contents.length; index++) {
+      readContent(records.get(index), contents, index, operation);
+    }
+    int expectedGeneration = generation;
+    operation.start(
+        () -> {
+          if (generation == expectedGeneration) {
+            sendTransfer(afterPosition, records, contents);
+            resumeStream();
+          }
+        });
+    paused = !operation.isFinished();
+  }
+
+  private List<OutboxRecord> takeUnsentRecords() {
+    List<OutboxRecord> records = new ArrayList<>();
+    long byteCount = 0;
+    while (!unsentRecords.isEmpty() && byteCount < runtime.sizes.maxTransferBytes()) {
+      OutboxRecord record = unsentRecords.remove();
+      records.add(record);
+      sentRecords.add(record);
+      byteCount += record.rowBytes;
+    }
+    unsentBytes -= byteCount;
+    sentBytes += byteCount;
+    return records;
+  }
+
+  private void readContent(
+      OutboxRecord record, TransferRecord[] contents, int index, Operation operation) {
+    if (record.content != null) {
+      contents[index] = record.content;
+      return;
+    }
+    operation.addDependency();
+    runtime.store.get(
+        OutboxRecord.getRowKey(runtime.range, record.position),
+        value -> {
+          // The row is gone only if a stream that replaced this one has transferred it.
+          if (value != null) {
+            contents[index] = OutboxRecord.parseContent(value);
+          }
+          operation.resolveDependency();
+        });
+  }
+
+  private void sendTransfer(
+      long afterPosition, List<OutboxRecord> records, TransferRecord[] contents) {
+    addHolds(records, contents);
+    StoreRecords.Builder transfer =
+        StoreRecords.newBuilder()
+            .setSourceStartKey(runtime.range.start())
+            .setEndKey(endKey)
+            .setAfterPosition(afterPosition)
+            .setCompletedBelow(outbox.getCompletedBelow())
+            .setHasSends(records.stream().anyMatch(record -> record.group.atomicCount == 0))
+            .addAllRecords(Arrays.asList(contents));
+    int expectedGeneration = generation;
+    long lastSentPosition = records.get(records.size() - 1).position;
+    runtime.sendTransfer(
+        destination.getStartKey(),
+        TransferRequest.newBuilder().setStoreRecords(transfer),
+        response -> {
+          if (generation != expectedGeneration) {
+            return;
+          }
+          if (response.hasFailure()) {
+            onTransferFailed();
+          } else {
+            onTransferStored(lastSentPosition, response.getTransfer());
+          }
+        });
+  }
+
+  /** Holds the outputs of each commit that this transfer does not complete by itself. */
+  private void addHolds(List<OutboxRecord> records, TransferRecord[] contents) {
+    int end;
+    for (int start = 0; start < contents.length; start = end) {
+      OutputGroup group = records.get(start).group;
+      end = start + 1;
+      while (end < contents.length && records.get(end).group == group) {
+        end++;
+      }
+      if (end - start < group.atomicCount) {
+        Hold hold = outbox.createHold(group.position);
+        for (int index = start; index < end; index++) {
+          contents[index] = contents[index].toBuilder().setHold(hold).build();
+        }
+      }
+    }
+  }
+
+  private void onTransferStored(long storedPosition, TransferResponse response) {
+    failureCount = 0;
+    List<OutboxRecord> records = new ArrayList<>();
+    while (!sentRecords.isEmpty() && sentRecords.getFirst().position <= storedPosition) {
+      OutboxRecord record = sentRecords.remove();
+      sentBytes -= record.rowBytes;
+      records.add(record);
+    }
+    for (int queueId : response.getRefusingQueueIdsList()) {
+      if (refusingQueueIds.add(queueId)) {
+        scheduleAdmissionPoll(queueId);
+      }
+    }
+    sendTransfers();
+    outbox.onRecordsStored(records);
+  }
+
+  private void onTransferFailed() {
+    runtime.metrics.transferRetries.increment();
+    rewindStream();
+    int expectedGeneration = generation;
+    runtime.scheduleTask(
+        runtime.router.getSettings().getRetryDelayMs(++failureCount),
+        () -> {
+          if (generation == expectedGeneration) {
+            resumeStream();
+          }
+        });
+  }
+
+  private void resumeStream() {
+    if (paused) {
+      paused = false;
+      sendTransfers();
+    }
+  }
+
+  private void rewindStream() {
+    generation++;
+    paused = true;
+    while (!sentRecords.isEmpty()) {
+      unsentRecords.addFirst(sentRecords.removeLast());
+    }
+    unsentBytes += sentBytes;
+    sentBytes = 0;
+  }
+
+  private void scheduleAdmissionPoll(int queueId) {
+    runtime.scheduleTask(
+        ADMISSION_POLL_MS,
+        () ->
+            runtime.sendTransfer(
+                destination.getStartKey(),
+                TransferRequest.newBuilder().setCheckQueueId(queueId),
+                response -> onAdmissionResponse(queueId, response)));
+  }
+
+  private void onAdmissionResponse(int queueId, Response response) {
+    if (response.getTransfer().getRefusingQueueIdsCount() == 0) {
+      refusingQueueIds.remove(queueId);
+    } else if (refusingQueueIds.contains(queueId)) {
+      scheduleAdmissionPoll(queueId);
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package dev.tiller.queue.producer;
+
+import dev.tiller.queue.enqueue.MessageWriter;
+import dev.tiller.queue.enqueue.SendAdmission;
+import dev.tiller.queue.outbox.Outbox;
+import dev.tiller.queue.runtime.ShardMetadata;
+import dev.tiller.queue.runtime.ShardRuntime;
+
+/** The parts of a shard that deal with producer sessions, over one session cache. */
+public final class Producers {
+  public final SessionHandler sessionHandler;
+  public final SendHandler sendHandler;
+  public final ProducerAdmin admin;
+  public final SessionTrimmer trimmer;
+
+  /** Creates the parts. */
+  public Producers(
+      ShardRuntime runtime,
+      ShardMetadata metadata,
+      Outbox outbox,
+      MessageWriter writer,
+      SendAdmission admission) {
+    SessionTable sessions = new SessionTable(runtime);
+    sessionHandler = new SessionHandler(runtime, metadata, sessions, outbox);
+    sendHandler = new SendHandler(runtime, sessions, outbox, writer, admission);
+    admin = new ProducerAdmin(runtime, metadata, sessions, outbox);
+    trimmer = new SessionTrimmer(runtime, metadata, sessions);
+  }
+}

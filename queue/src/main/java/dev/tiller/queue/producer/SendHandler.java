@@ -1,0 +1,164 @@
+package dev.tiller.queue.producer;
+
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Send;
+import dev.tiller.protocol.wire.SendResult;
+import dev.tiller.queue.enqueue.MessageWriter;
+import dev.tiller.queue.enqueue.SendAdmission;
+import dev.tiller.queue.outbox.Outbox;
+import dev.tiller.queue.rows.SessionRow;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.Call;
+import dev.tiller.shard.Principal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores each sequence of a session once. The replies of a session keep their order, and each waits
+ * until the messages forwarded up to then are stored.
+ */
+public final class SendHandler {
+  /** The heap that an uncommitted message needs beyond its encoded size. */
+  private static final int MESSAGE_OVERHEAD_BYTES = 600;
+
+  private final ShardRuntime runtime;
+  private final SessionTable sessions;
+  private final Outbox outbox;
+  private final MessageWriter writer;
+  private final SendAdmission admission;
+
+  SendHandler(
+      ShardRuntime runtime,
+      SessionTable sessions,
+      Outbox outbox,
+      MessageWriter writer,
+      SendAdmission admission) {
+    this.runtime = runtime;
+    this.sessions = sessions;
+    this.outbox = outbox;
+    this.writer = writer;
+    this.admission = admission;
+  }
+
+  /** Handles a {@link Send}. */
+  public void onSend(Call call) {
+    Send send = call.getRequest().getSend();
+    Failure failure = checkRequest(call, send);
+    if (failure != null) {
+      call.fail(failure);
+      return;
+    }
+    long heapBytes =
+        send.getSerializedSize() + (long) MESSAGE_OVERHEAD_BYTES * send.getMessagesCount();
+    runtime.sendMemory.addBytes(heapBytes);
+    Operation operation = new Operation();
+    MessageWriter.Batch batch = writer.prepareBatch(send.getMessagesList(), operation);
+    sessions.runOperation(
+        Session.getRowKey(send.getSession()),
+        operation,
+        session -> {
+          Response.Builder response = executeSend(call, session, batch);
+          batch.close();
+          runtime.store.afterCommit(() -> runtime.sendMemory.releaseBytes(heapBytes));
+          outbox.runWhenCommittedAndStored(session.rowKey, () -> call.respond(response));
+        });
+  }
+
+  private @Nullable Failure checkRequest(Call call, Send send) {
+    Failure failure = runtime.checkRouteKey(send.getSession().getRouteKey());
+    if (failure == null) {
+      failure = Validation.checkSend(send);
+    }
+    for (int index = 0; failure == null && index < send.getMessagesCount(); index++) {
+      int queueId = getQueueId(send, index);
+      failure = runtime.checkAccess(call.getPrincipal(), Principal.Right.SEND, queueId);
+      if (failure != null && failure.getCode() == FailureCode.QUEUE_NOT_FOUND) {
+        failure = null;
+      }
+    }
+    if (failure == null && runtime.sendMemory.isExhausted()) {
+      return createOverloaded("too many sends are waiting for the disk");
+    }
+    return failure;
+  }
+
+  private Response.Builder executeSend(Call call, Session session, MessageWriter.Batch batch) {
+    Send send = call.getRequest().getSend();
+    SessionRow row = session.row;
+    if (row == null) {
+      return Failures.createResponse(
+          FailureCode.SESSION_EXPIRED, "the session is closed, expired or was never opened");
+    }
+    long storedCount = row.getLastSequence() + 1 - send.getFirstSequence();
+    int duplicateCount = (int) Math.min(send.getMessagesCount(), Math.max(0, storedCount));
+    Failure failure = checkSession(call, send, row);
+    if (failure == null) {
+      failure = checkAdmission(send, duplicateCount);
+    }
+    if (failure != null) {
+      return Response.newBuilder().setFailure(failure);
+    }
+    SendResult.Builder result = SendResult.newBuilder().setDuplicateCount(duplicateCount);
+    for (int index = 0; index < send.getMessagesCount(); index++) {
+      if (runtime.catalog.isDeleted(getQueueId(send, index))) {
+        result.addDeletedQueueIndexes(index);
+      } else if (index >= duplicateCount) {
+        batch.storeMessage(index);
+      }
+    }
+    batch.forwardMessages(session.rowKey);
+    sessions.writeRow(
+        session,
+        row.toBuilder()
+            .setLastSequence(row.getLastSequence() + send.getMessagesCount() - duplicateCount)
+            .setLastUsedAtMs(runtime.loop.getWallClockMs())
+            .build());
+    runtime.metrics.duplicateMessages.increment(duplicateCount);
+    return Response.newBuilder().setSend(result);
+  }
+
+  private static @Nullable Failure checkSession(Call call, Send send, SessionRow row) {
+    Failure failure = SessionHandler.checkOwner(call, row);
+    if (failure != null) {
+      return failure;
+    }
+    if (send.getEpoch() != row.getEpoch()) {
+      return Failures.create(
+          FailureCode.FENCED_EPOCH,
+          "epoch is " + send.getEpoch() + " but the producer's current epoch is " + row.getEpoch());
+    }
+    long nextSequence = row.getLastSequence() + 1;
+    return send.getFirstSequence() > nextSequence
+        ? Failures.create(
+            FailureCode.SEQUENCE_GAP,
+            "first_sequence is " + send.getFirstSequence() + " but the next is " + nextSequence)
+        : null;
+  }
+
+  private @Nullable Failure checkAdmission(Send send, int firstIndex) {
+    for (int index = firstIndex; index < send.getMessagesCount(); index++) {
+      String reason = admission.findRefusalReason(send.getMessages(index).getRouteKey());
+      QueueDescriptor queue =
+          reason == null ? null : runtime.catalog.findQueue(getQueueId(send, index));
+      if (queue != null) {
+        return createOverloaded("queue \"" + queue.getName() + "\" refuses sends: " + reason);
+      }
+    }
+    return null;
+  }
+
+  private Failure createOverloaded(String detail) {
+    runtime.metrics.overloadedSends.increment();
+    return Failures.create(FailureCode.OVERLOADED, detail);
+  }
+
+  private static int getQueueId(Send send, int index) {
+    return RouteKeys.getQueueId(send.getMessages(index).getRouteKey());
+  }
+}

@@ -1,0 +1,34 @@
+package dev.tiller.queue.producer;
+
+import dev.tiller.protocol.wire.SessionId;
+import dev.tiller.queue.rows.SessionRow;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.RowKey;
+import org.jspecify.annotations.Nullable;
+
+/** A producer session's row in memory, or the knowledge that there is none. */
+final class Session {
+  /** The heap size of a session with a typical name and its index entries. */
+  static final int HEAP_BYTES = 400;
+
+  final RowKey rowKey;
+
+  /** Null if the session does not exist. */
+  @Nullable SessionRow row;
+
+  /** The operations that wait, run or have an uncommitted batch. */
+  int pinCount;
+
+  @Nullable Operation lastOperation;
+
+  Session(RowKey rowKey) {
+    this.rowKey = rowKey;
+  }
+
+  static RowKey getRowKey(SessionId id) {
+    return id.getName().isEmpty()
+        ? Tables.createKey(Tables.ANONYMOUS_SESSION, id.getRouteKey(), id.getNumber())
+        : new RowKey(Tables.NAMED_SESSION, id.getRouteKey(), id.getNameBytes());
+  }
+}

@@ -1,0 +1,145 @@
+package dev.tiller.queue.producer;
+
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.SessionId;
+import dev.tiller.protocol.wire.SessionOpened;
+import dev.tiller.queue.outbox.Outbox;
+import dev.tiller.queue.rows.SessionRow;
+import dev.tiller.queue.rows.ShardRow;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.ShardMetadata;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.Call;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens and closes producer sessions. Each reply waits for the sends that the session forwarded.
+ */
+public final class SessionHandler {
+  private final ShardRuntime runtime;
+  private final ShardMetadata metadata;
+  private final SessionTable sessions;
+  private final Outbox outbox;
+
+  SessionHandler(
+      ShardRuntime runtime, ShardMetadata metadata, SessionTable sessions, Outbox outbox) {
+    this.runtime = runtime;
+    this.metadata = metadata;
+    this.sessions = sessions;
+    this.outbox = outbox;
+  }
+
+  /** Handles an {@link OpenSession}. */
+  public void onOpenSession(Call call) {
+    SessionId id = call.getRequest().getOpenSession().getSession();
+    Failure failure = checkNewId(id);
+    if (failure != null) {
+      call.fail(failure);
+    } else if (id.getName().isEmpty()) {
+      SessionId numberedId = id.toBuilder().setNumber(metadata.allocateNumber()).build();
+      sessions.markAbsent(Session.getRowKey(numberedId));
+      answerCall(call, numberedId, session -> startEpoch(call, numberedId, session, 1));
+    } else {
+      answerCall(call, id, session -> openNamedSession(call, id, session));
+    }
+  }
+
+  /** Handles a {@link CloseSession}. Closing an unknown session succeeds. */
+  public void onCloseSession(Call call) {
+    SessionId id = call.getRequest().getCloseSession().getSession();
+    if (!runtime.range.contains(id.getRouteKey())) {
+      call.fail(runtime.createWrongShard());
+    } else if (!id.getName().isEmpty()) {
+      call.fail(FailureCode.INVALID_REQUEST, "only an anonymous session can be closed");
+    } else {
+      answerCall(call, id, session -> closeSession(call, session));
+    }
+  }
+
+  /** Returns the refusal if the session belongs to another principal than the caller, or null. */
+  static @Nullable Failure checkOwner(Call call, SessionRow row) {
+    return row.getOwner().equals(call.getPrincipal().getName())
+        ? null
+        : Failures.create(
+            FailureCode.PERMISSION_DENIED, "the producer belongs to another principal");
+  }
+
+  private void answerCall(Call call, SessionId id, Function<Session, Response.Builder> handler) {
+    sessions.runOperation(
+        Session.getRowKey(id),
+        new Operation(),
+        session -> {
+          Response.Builder response = handler.apply(session);
+          outbox.runWhenCommittedAndStored(session.rowKey, () -> call.respond(response));
+        });
+  }
+
+  private @Nullable Failure checkNewId(SessionId id) {
+    if (id.getName().isEmpty()) {
+      return runtime.checkRouteKey(id.getRouteKey());
+    }
+    if (id.getRouteKey() != RouteKeys.ofProducerName(id.getName())) {
+      return Failures.create(
+          FailureCode.INVALID_REQUEST,
+          "route_key " + id.getRouteKey() + " does not match the producer's name");
+    }
+    Failure failure = Validation.checkName("producer", id.getName());
+    return failure != null ? failure : runtime.checkRouteKey(id.getRouteKey());
+  }
+
+  private Response.Builder openNamedSession(Call call, SessionId id, Session session) {
+    SessionRow row = session.row;
+    if (row != null) {
+      Failure failure = checkOwner(call, row);
+      return failure != null
+          ? Response.newBuilder().setFailure(failure)
+          : startEpoch(call, id, session, row.getEpoch() + 1);
+    }
+    ShardRow.Builder shardRow = metadata.getRow();
+    if (shardRow.getNamedProducerCount() >= runtime.sizes.maxNamedProducers()) {
+      return Failures.createResponse(
+          FailureCode.QUOTA_EXCEEDED,
+          "shard %d has its limit of %d producer names; delete unused producers"
+              .formatted(runtime.shardId, runtime.sizes.maxNamedProducers()));
+    }
+    shardRow.setNamedProducerCount(shardRow.getNamedProducerCount() + 1);
+    return startEpoch(call, id, session, shardRow.getMaxDeletedEpoch() + 1);
+  }
+
+  private Response.Builder startEpoch(Call call, SessionId id, Session session, long epoch) {
+    long lastSequence = session.row == null ? 0 : session.row.getLastSequence();
+    sessions.writeRow(
+        session,
+        SessionRow.newBuilder()
+            .setEpoch(epoch)
+            .setLastSequence(lastSequence)
+            .setOwner(call.getPrincipal().getName())
+            .setLastUsedAtMs(runtime.loop.getWallClockMs())
+            .build());
+    runtime.metrics.openedSessions.increment();
+    return Response.newBuilder()
+        .setSessionOpened(
+            SessionOpened.newBuilder()
+                .setSession(id)
+                .setEpoch(epoch)
+                .setNextSequence(lastSequence + 1));
+  }
+
+  private Response.Builder closeSession(Call call, Session session) {
+    SessionRow row = session.row;
+    if (row != null) {
+      Failure failure = checkOwner(call, row);
+      if (failure != null) {
+        return Response.newBuilder().setFailure(failure);
+      }
+      sessions.deleteRow(session);
+    }
+    return Response.newBuilder();
+  }
+}

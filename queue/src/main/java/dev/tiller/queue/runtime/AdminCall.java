@@ -1,0 +1,70 @@
+package dev.tiller.queue.runtime;
+
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.AdminCursor;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.ShardAdminResponse;
+import dev.tiller.shard.Call;
+import dev.tiller.shard.Principal;
+import dev.tiller.shard.RowKey;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link ShardAdminRequest} whose cursor lies in this shard, and its response so far. */
+public final class AdminCall {
+  public final AdminCursor cursor;
+  public final Principal principal;
+  public final ShardAdminResponse.Builder response = ShardAdminResponse.newBuilder();
+  private final ShardRuntime runtime;
+  private final Call call;
+
+  /** Wraps {@code call}. */
+  public AdminCall(ShardRuntime runtime, Call call) {
+    this.runtime = runtime;
+    this.call = call;
+    cursor = call.getRequest().getShardAdmin().getCursor();
+    principal = call.getPrincipal();
+  }
+
+  public long getRouteKey() {
+    return cursor.getRouteKey();
+  }
+
+  public int getQueueId() {
+    return RouteKeys.getQueueId(cursor.getRouteKey());
+  }
+
+  /** Returns the key of {@code table} at which the cursor stands. */
+  public RowKey getCursorKey(int table) {
+    return new RowKey(table, cursor.getRouteKey(), cursor.getSuffix());
+  }
+
+  /** Returns the size of the page for a request's {@code maxCount}, where 0 selects the largest. */
+  public int getPageCount(int maxCount) {
+    int pageRows = runtime.sizes.pageRows();
+    return maxCount > 0 ? Math.min(maxCount, pageRows) : pageRows;
+  }
+
+  /**
+   * Continues at {@code nextKey}. If that is null, continues in the next shard unless this one
+   * reaches {@code endKey}.
+   */
+  public void setNextCursor(@Nullable RowKey nextKey, long endKey) {
+    if (nextKey != null) {
+      response.getNextCursorBuilder().setRouteKey(nextKey.routeKey()).setSuffix(nextKey.suffix());
+    } else if (runtime.range.end() < endKey) {
+      response.getNextCursorBuilder().setRouteKey(runtime.range.end());
+    }
+  }
+
+  /** Sends the response once the open batch has committed. */
+  public void respond() {
+    runtime.respondAfterCommit(call, Response.newBuilder().setShardAdmin(response));
+  }
+
+  /** Sends a refusal once the open batch has committed. */
+  public void fail(FailureCode code, String detail) {
+    runtime.failAfterCommit(call, Failures.create(code, detail));
+  }
+}

@@ -1,0 +1,66 @@
+package dev.tiller.queue.runtime;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A limit on one use of memory, shared by all shards of a broker. Thread-safe. */
+public final class MemoryBudget {
+  /** An account publishes its usage in steps of this fraction of the limit, to avoid contention. */
+  private static final int STEP_COUNT = 1024;
+
+  private final long limitBytes;
+  private final AtomicLong totalBytes = new AtomicLong();
+
+  MemoryBudget(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  Account openAccount() {
+    return new Account();
+  }
+
+  /** One service's usage of the budget. Owned by the service's loop. */
+  public final class Account {
+    private long usedBytes;
+    private long publishedBytes;
+
+    private Account() {}
+
+    /** Records an allocation, even beyond the limit. */
+    public void addBytes(long byteCount) {
+      usedBytes += byteCount;
+      if (Math.abs(usedBytes - publishedBytes) > limitBytes / STEP_COUNT || usedBytes == 0) {
+        publishUsage();
+      }
+    }
+
+    /** Undoes {@link #addBytes}. */
+    public void releaseBytes(long byteCount) {
+      addBytes(-byteCount);
+    }
+
+    /** Returns whether the limit is reached. An empty account may always make one allocation. */
+    public boolean isExhausted() {
+      return usedBytes > 0 && getTotalBytes() >= limitBytes;
+    }
+
+    /** Returns whether half the limit is reached. */
+    public boolean isHalfExhausted() {
+      return usedBytes > 0 && getTotalBytes() >= limitBytes / 2;
+    }
+
+    void close() {
+      releaseBytes(usedBytes);
+    }
+
+    private long getTotalBytes() {
+      return totalBytes.get() + usedBytes - publishedBytes;
+    }
+
+    private void publishUsage() {
+      if (usedBytes != publishedBytes) {
+        totalBytes.addAndGet(usedBytes - publishedBytes);
+        publishedBytes = usedBytes;
+      }
+    }
+  }
+}

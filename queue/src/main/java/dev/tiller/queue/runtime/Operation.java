@@ -1,0 +1,61 @@
+package dev.tiller.queue.runtime;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Work that runs atomically once the rows it needs are in memory and its predecessor has run. The
+ * creator adds the dependencies, then calls {@link #start}. Without any, the body runs inline.
+ */
+public final class Operation {
+  /** The missing call of {@link #start} counts as one. */
+  private int dependencyCount = 1;
+
+  private @Nullable Runnable body;
+  private @Nullable Operation successor;
+  private boolean finished;
+
+  /** Orders this operation after {@code predecessor}, which must have no other successor. */
+  public void runAfter(@Nullable Operation predecessor) {
+    if (predecessor != null && !predecessor.finished) {
+      checkState(predecessor.successor == null, "the predecessor already has a successor");
+      predecessor.successor = this;
+      dependencyCount++;
+    }
+  }
+
+  /** Delays the body until a matching call of {@link #resolveDependency}. */
+  public void addDependency() {
+    dependencyCount++;
+  }
+
+  /** Resolves one dependency. After the last, runs the body and each successor that is ready. */
+  public void resolveDependency() {
+    Operation operation = this;
+    while (operation != null && --operation.dependencyCount == 0) {
+      operation = operation.runBody();
+    }
+  }
+
+  /** Sets the body, which runs now or when the last dependency is resolved. */
+  public void start(Runnable body) {
+    this.body = body;
+    resolveDependency();
+  }
+
+  public boolean isFinished() {
+    return finished;
+  }
+
+  /** Returns the successor. A finished operation may stay reachable, so it keeps no references. */
+  private @Nullable Operation runBody() {
+    requireNonNull(body).run();
+    Operation next = successor;
+    body = null;
+    successor = null;
+    finished = true;
+    return next;
+  }
+}

@@ -1,0 +1,37 @@
+package dev.tiller.queue.runtime;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The memory of one loop's queue services. The budgets are shared with the broker's other loops.
+ *
+ * @param pinned what cannot be evicted: leases, blocked keys and outbox records; limits grants
+ * @param cachedKeys ready, parked and backed-off keys; the rest is paged in from their rows
+ * @param sends accepted sends until their batch commits
+ * @param deliveries runs from the start of their reads until they are written to the connection
+ * @param sessions cached producer sessions
+ * @param stateCache this loop's own cache
+ */
+public record QueueMemory(
+    MemoryBudget pinned,
+    MemoryBudget cachedKeys,
+    MemoryBudget sends,
+    MemoryBudget deliveries,
+    MemoryBudget sessions,
+    StateCache stateCache) {
+
+  /** Divides {@code totalBytes} among the uses, and returns one instance for each loop. */
+  public static List<QueueMemory> createForLoops(long totalBytes, int loopCount) {
+    MemoryBudget pinned = new MemoryBudget(totalBytes * 44 / 100);
+    MemoryBudget cachedKeys = new MemoryBudget(totalBytes * 14 / 100);
+    MemoryBudget sends = new MemoryBudget(totalBytes * 10 / 100);
+    MemoryBudget deliveries = new MemoryBudget(totalBytes * 10 / 100);
+    MemoryBudget sessions = new MemoryBudget(totalBytes * 4 / 100);
+    long cacheBytes = totalBytes * 18 / 100 / loopCount;
+    return Stream.generate(() -> new StateCache(cacheBytes))
+        .limit(loopCount)
+        .map(cache -> new QueueMemory(pinned, cachedKeys, sends, deliveries, sessions, cache))
+        .toList();
+  }
+}

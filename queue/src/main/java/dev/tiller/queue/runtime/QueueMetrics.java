@@ -1,0 +1,62 @@
+package dev.tiller.queue.runtime;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+
+/** The meters of all queue services of a broker. Thread-safe. */
+public final class QueueMetrics {
+  public final Counter storedMessages;
+  public final Counter committedMessages;
+  public final Counter duplicateMessages;
+  public final Counter deadLetteredMessages;
+  public final Counter redeliveries;
+  public final Counter expiredLeases;
+  public final Counter rejectedCommits;
+  public final Counter duplicateCommits;
+  public final Counter overloadedSends;
+  public final Counter parkedKeys;
+  public final Counter heldKeys;
+  public final Counter spilledKeys;
+  public final Counter stateCacheMisses;
+  public final Counter transferRetries;
+  public final Counter openedSessions;
+  public final Counter expiredSessions;
+  public final Timer commitLatency;
+  public final LongAdder activeLeases = new LongAdder();
+  public final LongAdder outboxRecords = new LongAdder();
+
+  /** Registers the meters. */
+  public QueueMetrics(MeterRegistry registry) {
+    storedMessages = registry.counter("tiller.messages.stored");
+    committedMessages = registry.counter("tiller.messages.committed");
+    duplicateMessages = registry.counter("tiller.messages.duplicate");
+    deadLetteredMessages = registry.counter("tiller.messages.dead.lettered");
+    redeliveries = registry.counter("tiller.redeliveries");
+    expiredLeases = registry.counter("tiller.leases.expired");
+    rejectedCommits = registry.counter("tiller.commits.rejected");
+    duplicateCommits = registry.counter("tiller.commits.duplicate");
+    overloadedSends = registry.counter("tiller.sends.overloaded");
+    parkedKeys = registry.counter("tiller.keys.parked");
+    heldKeys = registry.counter("tiller.keys.held");
+    spilledKeys = registry.counter("tiller.keys.spilled");
+    stateCacheMisses = registry.counter("tiller.state.cache.misses");
+    transferRetries = registry.counter("tiller.transfer.retries");
+    openedSessions = registry.counter("tiller.sessions.opened");
+    expiredSessions = registry.counter("tiller.sessions.expired");
+    commitLatency =
+        Timer.builder("tiller.commit.latency")
+            .description("From the arrival of a commit to its reply, for a sample of commits")
+            .serviceLevelObjectives(
+                IntStream.of(1, 2, 5, 10, 25, 50, 100, 250, 1000, 5000)
+                    .mapToObj(Duration::ofMillis)
+                    .toArray(Duration[]::new))
+            .register(registry);
+    Gauge.builder("tiller.leases.active", activeLeases::sum).register(registry);
+    Gauge.builder("tiller.outbox.records", outboxRecords::sum).register(registry);
+  }
+}

@@ -1,0 +1,63 @@
+package dev.tiller.queue.runtime;
+
+/** The intervals and sizes of the queue service. */
+public record QueueServiceSettings(Timing timing, Sizes sizes) {
+  public static final QueueServiceSettings DEFAULT =
+      new QueueServiceSettings(
+          new Timing(500, 500, 600_000, 3_600_000, 250, 25),
+          new Sizes(256, 1 << 20, 100_000, 1 << 20, 1 << 20, 8 << 20, 256, 2_000_000));
+
+  /**
+   * Intervals.
+   *
+   * @param reconnectGraceMs how long a new leader keeps the shard clock stopped, at most
+   * @param tickMs how often the shard clock is logged while deadlines exist, and how often the
+   *     shard checks for deleted queues and rows to trim
+   * @param revocationRetentionMs how long a retried commit gets a definite answer, at least
+   * @param sessionRetentionMs how long an idle anonymous session is kept, at least
+   * @param splitTimeoutMs how long a split may pause requests while the outbox drains
+   * @param congestionLatencyMs the batch commit latency above which a shard counts as congested
+   */
+  public record Timing(
+      long reconnectGraceMs,
+      long tickMs,
+      long revocationRetentionMs,
+      long sessionRetentionMs,
+      long splitTimeoutMs,
+      long congestionLatencyMs) {}
+
+  /**
+   * Counts and sizes.
+   *
+   * @param pageRows the rows of one scan, and the keys that one task expires or purges
+   * @param pageBytes the bytes of one scan or one response with messages
+   * @param maxReadyKeys the ready keys of one queue that a shard keeps in memory
+   * @param maxRunBytes the size of a run of more than one message
+   * @param maxTransferBytes the size at which a transfer takes no more records
+   * @param transferWindowBytes the unacknowledged bytes for one destination
+   * @param congestedBacklog the waiting messages from which a congested shard's queue refuses sends
+   * @param maxNamedProducers the producer names of one shard
+   */
+  public record Sizes(
+      int pageRows,
+      int pageBytes,
+      int maxReadyKeys,
+      int maxRunBytes,
+      int maxTransferBytes,
+      int transferWindowBytes,
+      int congestedBacklog,
+      int maxNamedProducers) {}
+
+  /** Returns a copy with another retention time for idle anonymous sessions. */
+  public QueueServiceSettings withSessionRetentionMs(long sessionRetentionMs) {
+    return new QueueServiceSettings(
+        new Timing(
+            timing.reconnectGraceMs(),
+            timing.tickMs(),
+            timing.revocationRetentionMs(),
+            sessionRetentionMs,
+            timing.splitTimeoutMs(),
+            timing.congestionLatencyMs()),
+        sizes);
+  }
+}

@@ -1,0 +1,100 @@
+package dev.tiller.queue.runtime;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.queue.rows.ShardRow;
+import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.RowKey;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shard's counters, secret and clock: one row, which every batch rewrites.
+ *
+ * <p>The shard clock continues from its last logged value, so it stands still while the shard has
+ * no leader. A new leader keeps it stopped for a reconnect grace that is no longer than the clock
+ * has run since the previous grace, so repeated elections cannot stop it for good.
+ */
+public final class ShardMetadata {
+  private final ShardRuntime runtime;
+  private final ShardRow.Builder row;
+  private final long startClockMs;
+  private final long graceEndMs;
+
+  /** Continues from the stored row, or starts a new shard if {@code value} is null. */
+  public ShardMetadata(ShardRuntime runtime, @Nullable ByteString value) {
+    this.runtime = runtime;
+    row =
+        value == null
+            ? createFirstRow(runtime.random)
+            : RowCodec.parseRow(ShardRow.parser(), value).toBuilder();
+    startClockMs = row.getClockMs();
+    long graceMs =
+        Math.min(runtime.timing.reconnectGraceMs(), startClockMs - row.getLastGraceClockMs());
+    graceEndMs = runtime.loop.getMonotonicMs() + graceMs;
+    row.setLastGraceClockMs(startClockMs);
+  }
+
+  /** Returns the key of the row of the shard that starts at {@code startKey}. */
+  public static RowKey getRowKey(long startKey) {
+    return RowKey.of(Tables.SHARD, startKey);
+  }
+
+  /** Returns the mutable row. A change is stored with the next batch. */
+  public ShardRow.Builder getRow() {
+    return row;
+  }
+
+  /** Returns the shard clock. */
+  public long getClockMs() {
+    return startClockMs + Math.max(0, runtime.loop.getMonotonicMs() - graceEndMs);
+  }
+
+  /** Returns the real time until the shard clock reaches {@code clockMs}. */
+  public long getDelayMs(long clockMs) {
+    return clockMs <= startClockMs
+        ? 0
+        : graceEndMs + (clockMs - startClockMs) - runtime.loop.getMonotonicMs();
+  }
+
+  /** Returns a number that neither this shard nor a shard that it was split from has used. */
+  public long allocateNumber() {
+    long number = row.getNextNumber();
+    row.setNextNumber(number + 1);
+    return number;
+  }
+
+  /** Returns the first of {@code count} consecutive new fencing tokens. */
+  public long allocateTokens(int count) {
+    long firstToken = row.getNextToken();
+    row.setNextToken(firstToken + count);
+    return firstToken;
+  }
+
+  /** Writes the row to the open batch. */
+  public void writeRow() {
+    row.setClockMs(getClockMs());
+    runtime.store.put(getRowKey(runtime.range.start()), row.build().toByteString());
+  }
+
+  /** Writes the row of the shard that a split at {@code splitKey} creates. */
+  public void writeChildRow(long splitKey) {
+    KeyRange range = runtime.range;
+    double childFraction = (double) (range.end() - splitKey) / (range.end() - range.start());
+    long childProducerCount = Math.round(row.getNamedProducerCount() * childFraction);
+    row.setNamedProducerCount(row.getNamedProducerCount() - childProducerCount);
+    ShardRow childRow =
+        row.clone().setClockMs(getClockMs()).setNamedProducerCount(childProducerCount).build();
+    runtime.store.put(getRowKey(splitKey), childRow.toByteString());
+  }
+
+  private static ShardRow.Builder createFirstRow(RandomGenerator random) {
+    return ShardRow.newBuilder()
+        .setNextNumber(1)
+        .setNextToken(1)
+        .setTokenHorizon(1)
+        .setNextTokenHorizon(1)
+        .setNextOutboxPosition(1)
+        .setSecretHigh(random.nextLong())
+        .setSecretLow(random.nextLong());
+  }
+}

@@ -1,0 +1,176 @@
+package dev.tiller.queue.runtime;
+
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.routing.ResponseHandler;
+import dev.tiller.protocol.routing.ShardRouter;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.TransferRequest;
+import dev.tiller.shard.Call;
+import dev.tiller.shard.Catalog;
+import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.Principal;
+import dev.tiller.shard.RowStore;
+import dev.tiller.shard.ShardContext;
+import dev.tiller.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What every part of one queue service uses. Like those parts, it is owned by the shard's loop and
+ * lives for one period of leadership.
+ */
+public final class ShardRuntime {
+  public final int shardId;
+  public final KeyRange range;
+  public final RowStore store;
+  public final EventLoop loop;
+  public final Catalog catalog;
+  public final ShardRouter router;
+  public final QueueServiceSettings.Timing timing;
+  public final QueueServiceSettings.Sizes sizes;
+  public final RandomGenerator random;
+  public final QueueMetrics metrics;
+  public final StateCache stateCache;
+  public final MemoryBudget.Account pinnedMemory;
+  public final MemoryBudget.Account cachedKeyMemory;
+  public final MemoryBudget.Account sendMemory;
+  public final MemoryBudget.Account deliveryMemory;
+  public final MemoryBudget.Account sessionMemory;
+  private final List<Runnable> stopActions = new ArrayList<>();
+  private boolean stopped;
+
+  /** Opens the service's memory accounts. */
+  public ShardRuntime(ShardContext context, QueueDependencies dependencies) {
+    shardId = context.shardId();
+    range = context.range();
+    store = context.store();
+    loop = context.loop();
+    catalog = dependencies.catalog();
+    router = dependencies.router();
+    timing = dependencies.settings().timing();
+    sizes = dependencies.settings().sizes();
+    random = dependencies.random();
+    metrics = dependencies.metrics();
+    QueueMemory memory = dependencies.memory();
+    stateCache = memory.stateCache();
+    pinnedMemory = openAccount(memory.pinned());
+    cachedKeyMemory = openAccount(memory.cachedKeys());
+    sendMemory = openAccount(memory.sends());
+    deliveryMemory = openAccount(memory.deliveries());
+    sessionMemory = openAccount(memory.sessions());
+  }
+
+  /** Creates a timer that lasts until the service stops. */
+  public CoalescingTimer createTimer(Runnable task) {
+    CoalescingTimer timer = new CoalescingTimer(loop, task);
+    addStopAction(timer::close);
+    return timer;
+  }
+
+  /** Runs {@code task} once after a short delay, unless the service has stopped by then. */
+  public void scheduleTask(long delayMs, Runnable task) {
+    loop.schedule(
+        delayMs,
+        () -> {
+          if (!stopped) {
+            task.run();
+          }
+        });
+  }
+
+  /** Makes one attempt of a request to another shard. A stopped service gets no response. */
+  public void sendTransfer(
+      long routeKey, TransferRequest.Builder request, ResponseHandler handler) {
+    router.sendToKey(
+        routeKey,
+        Request.newBuilder().setTransfer(request),
+        response -> {
+          if (!stopped) {
+            handler.onResponse(response);
+          }
+        });
+  }
+
+  /** Sends a response that depends on replicated state. */
+  public void respondAfterCommit(Call call, Response.Builder response) {
+    store.afterCommit(() -> call.respond(response));
+  }
+
+  /** Sends a refusal that depends on replicated state. */
+  public void failAfterCommit(Call call, Failure failure) {
+    store.afterCommit(() -> call.fail(failure));
+  }
+
+  /** Returns the route keys of a queue within this shard. The queue must overlap the shard. */
+  public KeyRange getQueueRange(int queueId) {
+    return new KeyRange(
+        Math.max(range.start(), RouteKeys.getQueueStart(queueId)),
+        Math.min(range.end() - 1, RouteKeys.getQueueEnd(queueId) - 1) + 1);
+  }
+
+  /** Returns whether some route keys of a queue belong to this shard. */
+  public boolean overlapsQueue(int queueId) {
+    return queueId >= RouteKeys.getQueueId(range.start())
+        && queueId <= RouteKeys.getQueueId(range.end() - 1);
+  }
+
+  /** Returns the refusal of a route key that belongs to another shard, or null. */
+  public @Nullable Failure checkRouteKey(long routeKey) {
+    return range.contains(routeKey) ? null : createWrongShard();
+  }
+
+  /** Returns the refusal that makes a caller refresh its routing table. */
+  public Failure createWrongShard() {
+    return Failures.create(
+        FailureCode.WRONG_SHARD,
+        "shard " + shardId + " has the route keys [" + range.start() + ", " + range.end() + ")");
+  }
+
+  /** Returns the refusal of a request for a deleted queue. */
+  public static Failure createQueueNotFound(int queueId) {
+    return Failures.create(FailureCode.QUEUE_NOT_FOUND, "queue " + queueId + " is deleted");
+  }
+
+  /**
+   * Returns the refusal if a queue is unknown or {@code principal} lacks a right on it, or null.
+   */
+  public @Nullable Failure checkAccess(Principal principal, Principal.Right right, int queueId) {
+    QueueDescriptor queue = catalog.findQueue(queueId);
+    if (queue == null) {
+      return catalog.isDeleted(queueId)
+          ? createQueueNotFound(queueId)
+          : Failures.create(FailureCode.STALE_METADATA, "queue " + queueId + " is not yet known");
+    }
+    return principal.hasRight(right, queue.getName())
+        ? null
+        : Failures.create(
+            FailureCode.PERMISSION_DENIED,
+            "\"%s\" lacks the %s right on queue \"%s\""
+                .formatted(principal.getName(), right, queue.getName()));
+  }
+
+  /** Runs {@code action} when the service stops. */
+  public void addStopAction(Runnable action) {
+    stopActions.add(action);
+  }
+
+  /** Cancels all timers and releases all memory accounts. */
+  public void stop() {
+    stopped = true;
+    stopActions.forEach(Runnable::run);
+    stopActions.clear();
+  }
+
+  private MemoryBudget.Account openAccount(MemoryBudget budget) {
+    MemoryBudget.Account account = budget.openAccount();
+    addStopAction(account::close);
+    return account;
+  }
+}

@@ -1,0 +1,62 @@
+package dev.tiller.queue.runtime;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.tiller.shard.RowKey;
+import java.nio.ByteBuffer;
+
+/** The tables of a queue shard and the keys of their rows. They are part of the stored format. */
+public final class Tables {
+  /** One row under the start of the shard's range. */
+  public static final int SHARD = 1;
+
+  /** One row for each queue, under the queue's lowest route key within the shard. */
+  public static final int QUEUE = 2;
+
+  /** By route key and ordering key. */
+  public static final int KEY = 3;
+
+  /** By route key, ordering key and sequence. No row key is ever used twice. */
+  public static final int MESSAGE = 4;
+
+  /** By route key and ordering key. */
+  public static final int STATE = 5;
+
+  /** By route key and the grant's first token. */
+  public static final int REVOCATION = 6;
+
+  /** By route key and session number. */
+  public static final int ANONYMOUS_SESSION = 7;
+
+  /** By route key and producer name. */
+  public static final int NAMED_SESSION = 8;
+
+  /** Under the start of the shard's range, by position. */
+  public static final int OUTBOX = 9;
+
+  /** Under the start of the shard's range, by the start of the source's range. */
+  public static final int WATERMARK = 10;
+
+  /** Under the start of the shard's range, by due time and number. */
+  public static final int DELAYED = 11;
+
+  private Tables() {}
+
+  /** Returns a key whose suffix is a number. */
+  public static RowKey createKey(int table, long routeKey, long number) {
+    return createKey(table, routeKey, ByteString.EMPTY, number);
+  }
+
+  /** Returns a key whose suffix is {@code prefix} followed by a number. */
+  public static RowKey createKey(int table, long routeKey, ByteString prefix, long number) {
+    ByteBuffer suffix = ByteBuffer.allocate(prefix.size() + Long.BYTES);
+    prefix.copyTo(suffix);
+    suffix.putLong(number);
+    return new RowKey(table, routeKey, UnsafeByteOperations.unsafeWrap(suffix.array()));
+  }
+
+  /** Returns the number with which the suffix of {@code key} starts. */
+  public static long getLeadingNumber(RowKey key) {
+    return key.suffix().asReadOnlyByteBuffer().getLong();
+  }
+}
