@@ -17,8 +17,10 @@ import dev.tiller.protocol.wire.BrokerMetrics;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Routing;
-import dev.tiller.queue.QueueDependencies;
 import dev.tiller.queue.QueueService;
+import dev.tiller.queue.runtime.QueueDependencies;
+import dev.tiller.queue.runtime.QueueMemory;
+import dev.tiller.queue.runtime.QueueMetrics;
 import dev.tiller.replication.HostEnvironment;
 import dev.tiller.replication.ReplicaHost;
 import dev.tiller.shard.Call;
@@ -105,7 +107,14 @@ public final class Broker {
   }
 
   private void startServing() {
-    environment.loops().forEach(loop -> queueDependencies.put(loop, createQueueDependencies(loop)));
+    List<EventLoop> loops = environment.loops();
+    QueueMetrics metrics = new QueueMetrics(environment.meterRegistry());
+    List<QueueMemory> memory =
+        QueueMemory.createForLoops(settings.queueMemoryBytes(), loops.size());
+    for (int index = 0; index < loops.size(); index++) {
+      EventLoop loop = loops.get(index);
+      queueDependencies.put(loop, createQueueDependencies(loop, metrics, memory.get(index)));
+    }
     RequestDispatcher dispatcher =
         new RequestDispatcher(
             environment.loops(),
@@ -123,16 +132,13 @@ public final class Broker {
     agent.start();
   }
 
-  private QueueDependencies createQueueDependencies(EventLoop loop) {
+  private QueueDependencies createQueueDependencies(
+      EventLoop loop, QueueMetrics metrics, QueueMemory memory) {
     ConnectionPool pool =
         new ConnectionPool(loop, environment.network(), this::createHello, settings.router());
     ShardRouter router = new ShardRouter(pool, List.of(identity.advertisedAddress()));
-    return QueueDependencies.create(
-        agent.getCatalog(),
-        router,
-        settings.queue(),
-        environment.random(),
-        environment.meterRegistry());
+    return new QueueDependencies(
+        agent.getCatalog(), router, settings.queue(), environment.random(), metrics, memory);
   }
 
   private ShardService createService(ShardContext context) {

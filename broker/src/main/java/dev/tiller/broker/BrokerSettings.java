@@ -2,7 +2,7 @@ package dev.tiller.broker;
 
 import dev.tiller.controller.ControlSettings;
 import dev.tiller.protocol.routing.RouterSettings;
-import dev.tiller.queue.QueueServiceSettings;
+import dev.tiller.queue.runtime.QueueServiceSettings;
 import dev.tiller.replication.ReplicationSettings;
 import dev.tiller.storage.checkpoint.RocksDbSettings;
 import dev.tiller.storage.wal.WalSettings;
@@ -13,23 +13,26 @@ import dev.tiller.storage.wal.WalSettings;
  * @param loopCount the number of event loops that own shards and connections
  * @param readThreadCount the number of concurrent disk reads
  * @param maxPendingSendBytes the size of all unanswered sends at which further ones are refused
+ * @param queueMemoryBytes the heap for the keys, leases, states and sessions of the shards led here
  */
 public record BrokerSettings(
     int loopCount,
     int readThreadCount,
     long maxPendingSendBytes,
+    long queueMemoryBytes,
     QueueServiceSettings queue,
     ControlSettings control,
     ReplicationSettings replication,
     RouterSettings router,
     WalSettings wal,
     RocksDbSettings store) {
-  /** Sized for 4 cores and 1 GiB of heap. */
+  /** Sized for 4 cores and at least 1 GiB of heap. */
   public static final BrokerSettings DEFAULT =
       new BrokerSettings(
           3,
           8,
           128L << 20,
+          Runtime.getRuntime().maxMemory() / 100 * 45,
           QueueServiceSettings.DEFAULT,
           ControlSettings.DEFAULT,
           ReplicationSettings.DEFAULTS,
@@ -46,9 +49,10 @@ public record BrokerSettings(
           "loopCount (%d) and readThreadCount (%d) must be from 1 to %d"
               .formatted(loopCount, readThreadCount, MAX_THREAD_COUNT));
     }
-    if (maxPendingSendBytes < 1) {
+    if (maxPendingSendBytes < 1 || queueMemoryBytes < 1) {
       throw new IllegalArgumentException(
-          "maxPendingSendBytes is " + maxPendingSendBytes + " but must be positive");
+          "maxPendingSendBytes (%d) and queueMemoryBytes (%d) must be positive"
+              .formatted(maxPendingSendBytes, queueMemoryBytes));
     }
   }
 }
