@@ -5,6 +5,7 @@ import dev.tiller.cli.bench.DevCommand;
 import dev.tiller.cli.bench.ScenarioCommand;
 import dev.tiller.cli.broker.BrokerCommand;
 import dev.tiller.cli.cluster.ClusterCommand;
+import dev.tiller.cli.demo.DemoCommand;
 import dev.tiller.cli.message.LeaseCommand;
 import dev.tiller.cli.message.ReceiveCommand;
 import dev.tiller.cli.message.SendCommand;
@@ -31,6 +32,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       BrokerCommand.class,
       SecurityCommand.class,
+      DemoCommand.class,
       DevCommand.class,
       BenchCommand.class,
       ScenarioCommand.class,

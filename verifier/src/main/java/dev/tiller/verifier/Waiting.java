@@ -20,6 +20,15 @@ public final class Waiting {
     }
   }
 
+  /** Polls {@code condition}, and throws if {@code expectation} is not met within the timeout. */
+  public static void requireWithin(
+      String expectation, Duration timeout, BooleanSupplier condition) {
+    if (!waitUntil(condition, timeout)) {
+      throw new IllegalStateException(
+          "timed out after " + timeout.toSeconds() + " s waiting for " + expectation);
+    }
+  }
+
   /** Polls {@code condition} and returns whether it became true within {@code timeout}. */
   public static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
     long startNs = System.nanoTime();

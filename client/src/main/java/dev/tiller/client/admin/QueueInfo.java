@@ -7,11 +7,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * A queue's entry in the catalog. {@link QueueOptions} describes the settings.
  *
+ * @param id never reused, not even by a later queue of the same name
  * @param deadLetterQueue null if keys are parked instead
  * @param shardCount the number of shards that the queue spans
  * @param created the call that returned this value created the queue
  */
 public record QueueInfo(
+    int id,
     String name,
     Duration leaseDuration,
     int maxAttempts,

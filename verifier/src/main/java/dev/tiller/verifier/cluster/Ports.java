@@ -8,7 +8,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntPredicate;
 
 /** Chooses the pair of loopback ports on which a broker listens. */
-final class Ports {
+public final class Ports {
   static final String HOST = "127.0.0.1";
   static final int BROKER_STRIDE = 10;
 
@@ -20,18 +20,22 @@ final class Ports {
   private Ports() {}
 
   /** Returns an even port that is free, as is its successor. */
-  static int findFreePair(IntPredicate isAssigned) {
+  public static int findFreePair(IntPredicate isAssigned) {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       int port = 2 * ThreadLocalRandom.current().nextInt(MIN_PORT / 2, MAX_PORT / 2);
-      if (!isAssigned.test(port) && isFree(port) && isFree(port + 1)) {
+      if (!isAssigned.test(port) && isFreePair(port)) {
         return port;
       }
     }
     throw new IllegalStateException("no free ports between " + MIN_PORT + " and " + MAX_PORT);
   }
 
+  public static boolean isFreePair(int port) {
+    return isFree(port) && isFree(port + 1);
+  }
+
   static void requireFreePair(int port) {
-    if (!isFree(port) || !isFree(port + 1)) {
+    if (!isFreePair(port)) {
       throw new IllegalStateException("port " + port + " or " + (port + 1) + " is in use");
     }
   }

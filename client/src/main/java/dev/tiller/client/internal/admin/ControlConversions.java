@@ -63,6 +63,7 @@ final class ControlConversions {
   static QueueInfo toQueueInfo(QueueEntry entry) {
     QueueSettings settings = entry.getQueue().getSettings();
     return new QueueInfo(
+        entry.getQueue().getQueueId(),
         entry.getQueue().getName(),
         Duration.ofMillis(settings.getLeaseMs()),
         settings.getMaxAttempts(),

@@ -1,0 +1,144 @@
+package dev.tiller.cli.contract;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.client.Delivery;
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.Message;
+import dev.tiller.client.StateChange;
+import dev.tiller.client.admin.ClusterStatus.Shard;
+import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.ProtocolVersion;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.RequestFrame;
+import dev.tiller.protocol.wire.ResponseFrame;
+import dev.tiller.protocol.wire.Send;
+import dev.tiller.protocol.wire.SessionId;
+import dev.tiller.verifier.cluster.Leaders;
+import dev.tiller.verifier.cluster.LocalBroker;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Requests beyond the limits. Raw frames reach the broker's checks, which the client's precede. */
+class InvalidRequestTest extends ContractFixture {
+  @AfterEach
+  void verifyThatNothingChangedAndTheBrokersServe() {
+    assertThat(cluster.getBrokers()).allMatch(LocalBroker::isAlive);
+    sendInputs("valid");
+    assertThat(drainQueue(inputQueue)).containsExactly("valid");
+  }
+
+  @Test
+  void refusesAMalformedOrOversizedFrame() throws IOException {
+    byte[] malformed = encodeFrame(new byte[] {-1, -1, -1});
+    byte[] oversizedHeader = ByteBuffer.allocate(Integer.BYTES).putInt(Integer.MAX_VALUE).array();
+
+    assertThat(exchangeBytes(cluster.getBroker(0), malformed))
+        .isEqualTo(FailureCode.INVALID_REQUEST);
+    assertThat(exchangeBytes(cluster.getBroker(0), oversizedHeader))
+        .isEqualTo(FailureCode.TOO_LARGE);
+  }
+
+  @Test
+  void refusesASendWithAnOversizedBodyOrAWrongRouteKey() {
+    long epoch = openProducer();
+    ByteString key = ByteString.copyFromUtf8(KEY);
+    int queueId = client.getAdminClient().getQueue(inputQueue).join().id();
+    OutgoingMessage valid =
+        OutgoingMessage.newBuilder().setRouteKey(RouteKeys.ofKey(queueId, key)).setKey(key).build();
+    ByteString oversizedBody = ByteString.copyFrom(new byte[Limits.MAX_BODY_BYTES + 1]);
+
+    assertSendRefused(epoch, valid.toBuilder().setBody(oversizedBody), FailureCode.TOO_LARGE);
+    assertSendRefused(
+        epoch, valid.toBuilder().setRouteKey(valid.getRouteKey() ^ 1), FailureCode.INVALID_REQUEST);
+  }
+
+  @Test
+  void keepsTheLeaseAfterARefusedCommitAndAcceptsOneAtTheLimits() {
+    Message largest = Message.of(inputQueue, KEY, new byte[Limits.MAX_BODY_BYTES]);
+    operations.send(producerName, openProducer(), 1, List.of(largest)).join();
+    Delivery delivery = receiveInput();
+    String lease = delivery.lease();
+    Message output = Message.of(outputQueue, KEY, new byte[1]);
+    StateChange largestState = StateChange.set(new byte[Limits.MAX_STATE_BYTES]);
+    StateChange oversizedState = StateChange.set(new byte[Limits.MAX_STATE_BYTES + 1]);
+    List<Message> tooManyOutputs = Collections.nCopies(Limits.MAX_OUTPUTS_PER_COMMIT + 1, output);
+
+    assertFailsWith(operations.commit(lease, oversizedState, List.of()), ErrorCode.TOO_LARGE);
+    assertFailsWith(operations.commit(lease, largestState, tooManyOutputs), ErrorCode.TOO_LARGE);
+    assertFailsWith(
+        operations.commit(lease, largestState, List.of(Message.of("absent", KEY, new byte[1]))),
+        ErrorCode.QUEUE_NOT_FOUND);
+    assertThat(readState()).isNull();
+
+    operations.commit(lease, largestState, tooManyOutputs.subList(1, tooManyOutputs.size())).join();
+    assertThat(delivery.body()).hasSize(Limits.MAX_BODY_BYTES);
+    assertThat(readState()).hasSize(Limits.MAX_STATE_BYTES);
+  }
+
+  /** Repeats the send, because the controller's view of the leader may be stale. */
+  private void assertSendRefused(
+      long epoch, OutgoingMessage.Builder message, FailureCode expected) {
+    long routeKey = RouteKeys.ofProducerName(producerName);
+    Send.Builder send =
+        Send.newBuilder()
+            .setSession(SessionId.newBuilder().setRouteKey(routeKey).setName(producerName))
+            .setEpoch(epoch)
+            .setFirstSequence(1)
+            .addMessages(message);
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> {
+              Shard shard = Leaders.awaitLedShard(client, routeKey);
+              String address =
+                  client.getAdminClient().getBrokerAddresses().join().get(shard.leaderId());
+              Request.Builder request =
+                  Request.newBuilder().setRequestId(1).setShardId(shard.shardId()).setSend(send);
+              byte[] frame =
+                  encodeFrame(RequestFrame.newBuilder().addRequests(request).build().toByteArray());
+              assertThat(exchangeBytes(cluster.getBrokerByAddress(address), frame))
+                  .isEqualTo(expected);
+            });
+  }
+
+  /** Writes a valid hello and then {@code bytes}, and returns the code of the first answer. */
+  private static FailureCode exchangeBytes(LocalBroker broker, byte[] bytes) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), broker.getPort())) {
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
+      socket
+          .getOutputStream()
+          .write(encodeFrame(ProtocolVersion.createHello("").build().toByteArray()));
+      socket.getOutputStream().write(bytes);
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      while (true) {
+        ResponseFrame frame = ResponseFrame.parseFrom(input.readNBytes(input.readInt()));
+        if (frame.hasConnectionFailure()) {
+          return frame.getConnectionFailure().getCode();
+        }
+        if (frame.getResponsesCount() > 0) {
+          return frame.getResponses(0).getFailure().getCode();
+        }
+      }
+    }
+  }
+
+  private static byte[] encodeFrame(byte[] content) {
+    return ByteBuffer.allocate(Integer.BYTES + content.length)
+        .putInt(content.length)
+        .put(content)
+        .array();
+  }
+}
