@@ -46,6 +46,22 @@ class ReplicationTest {
   }
 
   @Test
+  void entryOfAnEarlierTermCommitsOnlyWithAnEntryOfTheCurrentTerm() {
+    leader.proposeEntry("x");
+    leader.crash();
+    cluster.advanceTime(10);
+    cluster.dropFilter = Envelope::hasEntries;
+    cluster.resetConnections(1);
+    cluster.advanceTime(5 * TICK_MS);
+    assertThat(cluster.getNode(2).getRole()).isEqualTo(Role.LEADER);
+    assertThat(cluster.getReplica(2).getAppliedPayloads()).isEmpty();
+
+    cluster.healNetwork();
+
+    assertThat(cluster.waitForLeader().getAppliedPayloads()).containsExactly("x");
+  }
+
+  @Test
   void slowFollowerIsLimitedByInflightBytesAndCatchesUpFromTheWal() {
     cluster.getReplica(3).setDiskStalled(true);
     long lastIndex = leader.node.getLastIndex();

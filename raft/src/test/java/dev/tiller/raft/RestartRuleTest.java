@@ -150,6 +150,44 @@ class RestartRuleTest {
   }
 
   @Test
+  void enlargedQuorumDoesNotCommitAnEntryThatPrecedesTheBarriers() {
+    cluster.getReplica(2).restart();
+    cluster.getReplica(3).restart();
+    cluster.getReplica(1).proposeEntry("x");
+    long index = cluster.getNode(1).getLastIndex();
+    cluster.dropFilter = Envelope::hasEntries;
+    cluster.advanceTime(5 * TICK_MS);
+
+    assertThat(cluster.getNode(1).getStatus().followers())
+        .extracting(RaftStatus.FollowerStatus::matchIndex)
+        .containsExactly(index, index);
+    assertThat(cluster.getNode(1).getCommitIndex()).isLessThan(index);
+    cluster.healNetwork();
+    assertAllMembersHold("x");
+  }
+
+  @Test
+  void restartedReplicaDoesNotVoteAgainInItsRecoveredTerm() {
+    List<Envelope> messages = cluster.recordMessages();
+    RaftMessage.Builder request =
+        RaftMessage.newBuilder()
+            .setTerm(9)
+            .setVoteRequest(VoteRequest.newBuilder().setLastIndex(9).setLastTerm(8));
+    cluster.partitionNetwork(3);
+
+    for (int candidateId = 1; candidateId <= 2; candidateId++) {
+      cluster.getReplica(3).onMessage(request.setSenderId(candidateId).build());
+      cluster.advanceTime(10);
+      cluster.getReplica(3).restart();
+    }
+
+    assertThat(messages)
+        .filteredOn(Envelope::isVoteResponse)
+        .extracting(envelope -> envelope.message().getVoteResponse().getGranted())
+        .containsExactly(true, false);
+  }
+
+  @Test
   void rolledBackLeaderCannotWinItsTermAgain() {
     TestDisk backup = cluster.getReplica(2).disk.copy();
     cluster.dropFilter = Envelope::hasEntries;
