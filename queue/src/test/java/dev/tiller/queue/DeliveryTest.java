@@ -1,0 +1,118 @@
+package dev.tiller.queue;
+
+import static dev.tiller.queue.TestCluster.AUDIT;
+import static dev.tiller.queue.TestCluster.DISPATCH;
+import static dev.tiller.queue.TestCluster.createMessage;
+import static dev.tiller.queue.TestWorker.getBodies;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.protocol.wire.Deliveries;
+import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.protocol.wire.UpdateSubscription;
+import dev.tiller.testsupport.InMemoryRowStore;
+import dev.tiller.testsupport.RecordingCall;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class DeliveryTest {
+  private final TestCluster cluster = new TestCluster();
+
+  @Test
+  void grantSharesTheBatchOfTheSendThatMadeItReady() {
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
+    TestProducer producer = cluster.openProducer(DISPATCH);
+    InMemoryRowStore store = cluster.getShard(DISPATCH).store;
+    store.setInlineReads(true);
+    long batch = store.getOpenBatch();
+
+    producer.send(1, createMessage(DISPATCH, "k", "1"));
+
+    assertThat(worker.takeGrants()).hasSize(1);
+    assertThat(store.getCommittedBatch()).isEqualTo(batch);
+  }
+
+  @Test
+  void unkeyedMessagesAreSharedAmongWorkersUpToTheirCredit() {
+    TestWorker firstWorker = cluster.subscribeWorker(DISPATCH, 2);
+    TestWorker secondWorker = cluster.subscribeWorker(DISPATCH, 100);
+
+    cluster.sendMessages(DISPATCH, "", "1", "2", "3", "4", "5", "6");
+
+    assertThat(getBodies(firstWorker.takeGrants())).containsExactly("1", "3");
+    assertThat(getBodies(secondWorker.takeGrants())).containsExactly("2", "4", "5", "6");
+  }
+
+  @Test
+  void queuesOfOneWorkerTakeTurns() {
+    cluster.sendMessages(DISPATCH, "", "d1", "d2", "d3");
+    cluster.sendMessages(AUDIT, "", "a1", "a2");
+    TestWorker worker =
+        cluster.subscribeWorker(Subscribe.newBuilder().addQueueIds(DISPATCH).addQueueIds(AUDIT));
+
+    worker.addCredit(1);
+
+    assertThat(worker.drainMessages()).containsExactly("d1", "a1", "d2", "a2", "d3");
+  }
+
+  @Test
+  void hintsReachOneWorkerFirstAndAllIfNobodyReacts() {
+    List<TestWorker> workers =
+        Stream.generate(() -> cluster.subscribeWorker(DISPATCH, 0)).limit(50).toList();
+
+    cluster.sendMessages(DISPATCH, "k", "1");
+
+    assertThat(workers)
+        .filteredOn(worker -> worker.getLastDeliveries().getBacklog() > 0)
+        .hasSize(1);
+    cluster.loop.advanceMs(20);
+    assertThat(workers).allMatch(worker -> worker.getLastDeliveries().getBacklog() == 1);
+    assertThat(workers).allMatch(worker -> worker.getSubscription().getResponses().size() == 2);
+  }
+
+  @Test
+  void recallReturnsUnusedCreditAndHintsResume() {
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 3);
+    cluster.sendMessages(DISPATCH, "", "1");
+
+    worker.updateSubscription(UpdateSubscription.newBuilder().setRecalledCredit(5));
+
+    assertThat(worker.getLastDeliveries().getReturnedCredit()).isEqualTo(2);
+    cluster.sendMessages(DISPATCH, "", "2");
+    assertThat(getBodies(worker.takeGrants())).containsExactly("1");
+    assertThat(worker.getLastDeliveries().getBacklog()).isEqualTo(1);
+  }
+
+  @Test
+  void firstResponseOfANewLeaderHasTheKeysThatWereOnlyOnDisk() {
+    cluster.sendMessages(DISPATCH, "k", "1");
+    cluster.failOver(DISPATCH);
+
+    RecordingCall subscription = cluster.subscribeWorker(DISPATCH, 5).getSubscription();
+
+    assertThat(subscription.getResponses().get(0).getDeliveries().getGrantsCount()).isEqualTo(1);
+    assertThat(cluster.subscribeWorker(DISPATCH, 5).getLastDeliveries())
+        .isEqualTo(Deliveries.getDefaultInstance());
+  }
+
+  @Test
+  void grantWhoseConnectionClosedBeforeItsCommitGoesToAnotherWorker() {
+    cluster.sendMessages(DISPATCH, "k", "1");
+    cluster.getShard(DISPATCH).store.setCommitsPaused(true);
+    cluster.subscribeWorker(DISPATCH, 1).getSubscription().disconnect();
+    cluster.getShard(DISPATCH).store.setCommitsPaused(false);
+
+    assertThat(cluster.subscribeWorker(DISPATCH, 1).takeOnlyGrant().getAttempt()).isEqualTo(1);
+  }
+
+  @Test
+  void cancelledSubscriptionGetsNoMoreGrantsAndKeepsItsLeases() {
+    cluster.sendMessages(DISPATCH, "k", "1", "2");
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 5);
+
+    worker.updateSubscription(UpdateSubscription.newBuilder().setCancel(true));
+
+    assertThat(worker.getSubscription().isEnded()).isTrue();
+    assertThat(worker.drainMessages()).containsExactly("1");
+  }
+}

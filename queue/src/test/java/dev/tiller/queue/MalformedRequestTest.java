@@ -1,0 +1,109 @@
+package dev.tiller.queue;
+
+import static dev.tiller.queue.TestCluster.AUDIT;
+import static dev.tiller.queue.TestCluster.DISPATCH;
+import static dev.tiller.queue.TestCluster.TINY_SIZES;
+import static dev.tiller.queue.TestCluster.createMessage;
+import static dev.tiller.queue.TestCluster.getRouteKey;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.CloseSession;
+import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.protocol.wire.UpdateSubscription;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class MalformedRequestTest {
+  private static final long[] NUMBERS = {
+    0,
+    1,
+    2,
+    -1,
+    DISPATCH,
+    Integer.MAX_VALUE,
+    Integer.MIN_VALUE,
+    Long.MAX_VALUE,
+    Long.MIN_VALUE,
+    RouteKeys.getQueueStart(DISPATCH),
+    getRouteKey(DISPATCH, "k")
+  };
+  private static final List<String> TEXTS = List.of("", "k", "\0\n", "x".repeat(70_000));
+
+  private final TestCluster cluster = new TestCluster(TINY_SIZES, 16 << 20);
+  private final Random random = new Random(1);
+
+  @Test
+  void everyMutatedRequestIsAnsweredAndTheShardKeepsWorking() {
+    for (int round = 0; round < 300; round++) {
+      for (Request valid : createValidRequests(round)) {
+        Request.Builder request = valid.toBuilder();
+        for (FieldDescriptor body : valid.getAllFields().keySet()) {
+          mutateFields(request.getFieldBuilder(body));
+        }
+        assertThat(cluster.submitRequest(0, request).getResponses()).isNotEmpty();
+      }
+    }
+
+    cluster.sendMessages(AUDIT, "k", "1");
+    assertThat(cluster.subscribeWorker(AUDIT, 1).drainMessages()).containsExactly("1");
+  }
+
+  private List<Request> createValidRequests(int round) {
+    TestProducer producer = cluster.openProducer(DISPATCH);
+    cluster.sendMessages(AUDIT, "key" + round, "1");
+    TestWorker worker = cluster.subscribeWorker(AUDIT, 1);
+    Grant grant = worker.takeOnlyGrant();
+    Request.Builder admin = Request.newBuilder();
+    admin.getShardAdminBuilder().getCursorBuilder().setRouteKey(getRouteKey(DISPATCH, "k"));
+    return List.of(
+        producer.openCall.getRequest(),
+        producer.send(1, createMessage(DISPATCH, "k", "1")).getRequest(),
+        Request.newBuilder().setCloseSession(CloseSession.getDefaultInstance()).build(),
+        Request.newBuilder().setSubscribe(Subscribe.newBuilder().addQueueIds(DISPATCH)).build(),
+        Request.newBuilder().setUpdateSubscription(UpdateSubscription.getDefaultInstance()).build(),
+        worker.renew(grant).getRequest(),
+        worker.commit(grant, createMessage(DISPATCH, "k", "2")).getRequest(),
+        worker.nack(grant).getRequest(),
+        cluster.readState(DISPATCH, "k").getRequest(),
+        admin.build());
+  }
+
+  private void mutateFields(Message.Builder message) {
+    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      if (random.nextInt(4) != 0) {
+        continue;
+      }
+      if (field.isRepeated()) {
+        message.addRepeatedField(field, createValue(message, field));
+      } else if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE) {
+        mutateFields(message.getFieldBuilder(field));
+      } else {
+        message.setField(field, createValue(message, field));
+      }
+    }
+  }
+
+  private Object createValue(Message.Builder parent, FieldDescriptor field) {
+    long number = NUMBERS[random.nextInt(NUMBERS.length)];
+    String text = TEXTS.get(random.nextInt(TEXTS.size()));
+    return switch (field.getJavaType()) {
+      case INT -> (int) number;
+      case LONG -> number;
+      case BOOLEAN -> random.nextBoolean();
+      case STRING -> text;
+      case BYTE_STRING -> ByteString.copyFromUtf8(text);
+      default -> {
+        Message.Builder child = parent.newBuilderForField(field);
+        mutateFields(child);
+        yield child.build();
+      }
+    };
+  }
+}

@@ -1,0 +1,57 @@
+package dev.tiller.queue;
+
+import static dev.tiller.queue.TestCluster.AUDIT;
+import static dev.tiller.queue.TestCluster.DISPATCH;
+import static dev.tiller.queue.TestCluster.getFailureCode;
+import static dev.tiller.queue.TestCluster.getRouteKey;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.ShardQueueStats;
+import dev.tiller.protocol.wire.Subscribe;
+import org.junit.jupiter.api.Test;
+
+class SplitTest {
+  private final TestCluster cluster = new TestCluster();
+
+  @Test
+  void leaseAndCountsMoveToTheRightHalf() {
+    cluster.sendMessages(DISPATCH, "k", "1", "2", "3");
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
+    Grant grant = worker.takeOnlyGrant();
+
+    cluster.splitShard(getRouteKey(DISPATCH, "k"));
+
+    assertThat(getFailureCode(worker.getSubscription())).isEqualTo(FailureCode.WRONG_SHARD);
+    assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getReadyCount)).isEqualTo(2);
+    assertThat(worker.commit(grant).getFinalResponse().hasCommit()).isTrue();
+    assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getLeasedCount)).isZero();
+    worker.reconnect();
+    assertThat(worker.takeOnlyGrant().getLease().getFirstToken())
+        .isGreaterThan(grant.getLease().getFirstToken());
+  }
+
+  @Test
+  void subscriptionWithAStaleRangeIsRefused() {
+    Subscribe.Builder request =
+        Subscribe.newBuilder()
+            .addQueueIds(DISPATCH)
+            .setEndKey(cluster.getShard(DISPATCH).range.end());
+    cluster.splitShard(getRouteKey(DISPATCH, "k"));
+
+    assertThat(getFailureCode(cluster.submitRequest(0, Request.newBuilder().setSubscribe(request))))
+        .isEqualTo(FailureCode.WRONG_SHARD);
+  }
+
+  @Test
+  void splitKeyDividesTheLoadAndIsAbsentForOneHotKey() {
+    cluster.sendMessages(DISPATCH, "hot", "1", "2", "3");
+    assertThat(cluster.getShard(DISPATCH).service.chooseSplitKey()).isEmpty();
+
+    cluster.sendMessages(AUDIT, "other", "1", "2", "3");
+    assertThat(cluster.getShard(DISPATCH).service.chooseSplitKey())
+        .hasValue(getRouteKey(AUDIT, "other"));
+  }
+}

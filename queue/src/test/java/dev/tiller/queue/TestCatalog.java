@@ -1,0 +1,61 @@
+package dev.tiller.queue;
+
+import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.QueueSettings;
+import dev.tiller.shard.Catalog;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A catalog that a test edits. */
+final class TestCatalog implements Catalog {
+  static final int LEASE_MS = 5000;
+
+  private final Map<Integer, QueueDescriptor> queues = new HashMap<>();
+  private final Set<Integer> deletedIds = new HashSet<>();
+
+  void putQueue(int queueId, String name) {
+    QueueSettings.Builder settings =
+        QueueSettings.newBuilder()
+            .setLeaseMs(LEASE_MS)
+            .setRetryBackoffMs(100)
+            .setMaxRetryBackoffMs(1000)
+            .setMaxHoldMs(4 * LEASE_MS);
+    queues.put(
+        queueId,
+        QueueDescriptor.newBuilder()
+            .setQueueId(queueId)
+            .setName(name)
+            .setSettings(settings)
+            .build());
+  }
+
+  void editSettings(int queueId, Consumer<QueueSettings.Builder> editor) {
+    QueueDescriptor.Builder queue = queues.get(queueId).toBuilder();
+    editor.accept(queue.getSettingsBuilder());
+    queues.put(queueId, queue.build());
+  }
+
+  void deleteQueue(int queueId) {
+    queues.remove(queueId);
+    deletedIds.add(queueId);
+  }
+
+  @Override
+  public @Nullable QueueDescriptor findQueue(int queueId) {
+    return queues.get(queueId);
+  }
+
+  @Override
+  public boolean isDeleted(int queueId) {
+    return deletedIds.contains(queueId);
+  }
+
+  @Override
+  public long getDeletionCount() {
+    return deletedIds.size();
+  }
+}

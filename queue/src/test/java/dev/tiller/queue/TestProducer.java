@@ -1,0 +1,53 @@
+package dev.tiller.queue;
+
+import dev.tiller.protocol.wire.CloseSession;
+import dev.tiller.protocol.wire.OpenSession;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Send;
+import dev.tiller.protocol.wire.SessionId;
+import dev.tiller.protocol.wire.SessionOpened;
+import dev.tiller.shard.Principal;
+import dev.tiller.testsupport.RecordingCall;
+import dev.tiller.testsupport.TestPrincipal;
+import java.util.List;
+
+/** A producer session whose sequences the test chooses. */
+final class TestProducer {
+  final RecordingCall openCall;
+  private final TestCluster cluster;
+
+  TestProducer(TestCluster cluster, SessionId.Builder id) {
+    this.cluster = cluster;
+    openCall =
+        cluster.submitRequest(
+            id.getRouteKey(),
+            Request.newBuilder().setOpenSession(OpenSession.newBuilder().setSession(id)));
+  }
+
+  SessionOpened getOpened() {
+    return openCall.getFinalResponse().getSessionOpened();
+  }
+
+  RecordingCall send(long firstSequence, OutgoingMessage... messages) {
+    return sendAs(TestPrincipal.ADMIN, firstSequence, messages);
+  }
+
+  RecordingCall sendAs(Principal principal, long firstSequence, OutgoingMessage... messages) {
+    Send.Builder send =
+        Send.newBuilder()
+            .setSession(getOpened().getSession())
+            .setEpoch(getOpened().getEpoch())
+            .setFirstSequence(firstSequence)
+            .addAllMessages(List.of(messages));
+    return cluster.submitRequest(
+        send.getSession().getRouteKey(), Request.newBuilder().setSend(send), principal);
+  }
+
+  RecordingCall close() {
+    SessionId id = getOpened().getSession();
+    return cluster.submitRequest(
+        id.getRouteKey(),
+        Request.newBuilder().setCloseSession(CloseSession.newBuilder().setSession(id)));
+  }
+}
