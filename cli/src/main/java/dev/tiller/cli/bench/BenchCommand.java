@@ -1,5 +1,6 @@
 package dev.tiller.cli.bench;
 
+import dev.tiller.cli.common.ClientSecurityOptions;
 import dev.tiller.client.ClientBuilder;
 import dev.tiller.client.TillerClient;
 import dev.tiller.verifier.Json;
@@ -66,6 +67,8 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "HOST:PORT,...",
       description = "Use this cluster instead of starting one.")
   private @Nullable String bootstrap;
+
+  @Mixin private ClientSecurityOptions securityOptions;
 
   @Option(names = "--json", description = "Print the result as one line of JSON.")
   private boolean json;
@@ -145,7 +148,7 @@ public final class BenchCommand implements Callable<Integer> {
     if (bootstrap == null) {
       return runOnOwnCluster(plan);
     }
-    ClientBuilder clientBuilder = TillerClient.builder(bootstrap);
+    ClientBuilder clientBuilder = securityOptions.configureClient(TillerClient.builder(bootstrap));
     if (partOptions != null) {
       return runPart(plan, clientBuilder, partOptions);
     }

@@ -17,6 +17,7 @@ import dev.tiller.protocol.wire.Request;
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One receive: subscribes to all shards of a queue, collects what they have ready, and
@@ -92,8 +93,8 @@ final class ReceiveOperation implements SubscriptionListener {
   }
 
   @Override
-  public List<LeaseHandle> getHeldLeases() {
-    return grants.stream().map(Grant::getLease).toList();
+  public Stream<LeaseHandle> streamHeldLeases() {
+    return grants.stream().map(Grant::getLease);
   }
 
   private void onWaitElapsed() {

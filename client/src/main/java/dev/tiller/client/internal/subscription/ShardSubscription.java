@@ -30,6 +30,10 @@ final class ShardSubscription {
   private List<Integer> queueIds = List.of();
   private State state = State.IDLE;
   private @Nullable String address;
+
+  /** Kept between failed attempts, which add no grant, because listing them visits every lease. */
+  private @Nullable List<Long> heldTokens;
+
   private int failureCount;
   private boolean answered;
   private boolean backlogReported;
@@ -77,10 +81,14 @@ final class ShardSubscription {
       return;
     }
     state = State.SUBSCRIBED;
+    if (heldTokens == null) {
+      heldTokens = owner.listHeldTokens(shard);
+    }
     Subscribe.Builder request =
         owner
             .createSubscribe(shard, failureCount > 0)
             .addAllQueueIds(queueIds)
+            .addAllHeldTokens(heldTokens)
             .setCredit(allocator.activateAccount(account, owner.getShardCount()));
     address =
         context
@@ -118,6 +126,7 @@ final class ShardSubscription {
 
   private void onDeliveries(Deliveries deliveries) {
     failureCount = 0;
+    heldTokens = null;
     answered = state == State.SUBSCRIBED;
     backlogReported = deliveries.getBacklog() != 0;
     if (deliveries.getGrantsCount() > 0) {

@@ -3,7 +3,7 @@ package dev.tiller.client.internal.subscription;
 import dev.tiller.client.TillerException;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.LeaseHandle;
-import java.util.List;
+import java.util.stream.Stream;
 
 /** The consumer of a {@link SubscriptionSet}. Called on the loop. */
 public interface SubscriptionListener {
@@ -20,5 +20,5 @@ public interface SubscriptionListener {
   void onSubscriptionResponse();
 
   /** Returns the leases that a new subscription must not revoke. */
-  List<LeaseHandle> getHeldLeases();
+  Stream<LeaseHandle> streamHeldLeases();
 }

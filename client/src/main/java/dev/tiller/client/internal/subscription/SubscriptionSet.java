@@ -151,19 +151,23 @@ public final class SubscriptionSet {
   }
 
   Subscribe.Builder createSubscribe(ShardLocation shard, boolean afterFailure) {
-    Subscribe.Builder request =
-        Subscribe.newBuilder()
-            .setWorkerId(workerId)
-            .setLeaseMs(leaseMs)
-            .setMaxRunLength(runLength)
-            .setEndKey(shard.getEndKey())
-            .setReconnecting(afterFailure || everAssigned);
-    for (LeaseHandle lease : listener.getHeldLeases()) {
-      if (lease.getRouteKey() >= shard.getStartKey() && lease.getRouteKey() < shard.getEndKey()) {
-        request.addHeldTokens(lease.getFirstToken());
-      }
-    }
-    return request;
+    return Subscribe.newBuilder()
+        .setWorkerId(workerId)
+        .setLeaseMs(leaseMs)
+        .setMaxRunLength(runLength)
+        .setEndKey(shard.getEndKey())
+        .setReconnecting(afterFailure || everAssigned);
+  }
+
+  List<Long> listHeldTokens(ShardLocation shard) {
+    return listener
+        .streamHeldLeases()
+        .filter(
+            lease ->
+                lease.getRouteKey() >= shard.getStartKey()
+                    && lease.getRouteKey() < shard.getEndKey())
+        .map(LeaseHandle::getFirstToken)
+        .toList();
   }
 
   void onGrant(Grant grant, CreditAccount origin) {

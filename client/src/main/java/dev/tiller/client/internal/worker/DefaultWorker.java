@@ -12,11 +12,11 @@ import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.LeaseHandle;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 
 /**
  * Turns grants into runs and accounts for their handler slots. Owned by the loop, except for {@link
@@ -88,8 +88,8 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   }
 
   @Override
-  public List<LeaseHandle> getHeldLeases() {
-    return runs.stream().map(LeasedRun::getLease).toList();
+  public Stream<LeaseHandle> streamHeldLeases() {
+    return runs.stream().map(LeasedRun::getLease);
   }
 
   @Override

@@ -1,0 +1,208 @@
+package dev.tiller.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tiller.verifier.cluster.LocalCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the commands in this JVM against a broker process. Each test has queues of its own. */
+class EverydayCommandsTest {
+  private record Result(int exitCode, String output, String error) {}
+
+  private static LocalCluster cluster;
+  @TempDir private Path directory;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = LocalCluster.builder(1).start();
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void createsUpdatesListsAndDeletesQueue() throws IOException {
+    assertThat(runJson("queue create catalog --lease 2m").get("lease_ms").asInt())
+        .isEqualTo(120_000);
+    assertThat(runFailing("queue create catalog --lease 3m")).contains("CONFLICT");
+    runJson("queue update catalog --max-attempts 7");
+    assertThat(runCommand("queue show catalog").output()).contains("2m", "7, then park the key");
+    assertThat(runCommand("queue list --contains CATA --names").output())
+        .isEqualToIgnoringNewLines("catalog");
+
+    assertThat(runFailing("queue delete catalog")).contains("--yes");
+    runJson("queue delete catalog --yes");
+    assertThat(runFailing("queue show catalog")).contains("QUEUE_NOT_FOUND");
+  }
+
+  @Test
+  void commitsReceivedMessageWithStateAndOutputOnce() throws IOException {
+    runJson("queue create dispatch");
+    runJson("queue create billing");
+    runJson("send dispatch order --key container -H trace=1");
+    JsonNode delivery = runJson("receive dispatch");
+    assertThat(delivery.get("body").asText()).isEqualTo("order");
+    assertThat(delivery.at("/headers/trace").asText()).isEqualTo("1");
+
+    String lease = delivery.get("lease").asText();
+    assertThat(runJson("lease renew --lease 1m " + lease).get("remaining_ms").asInt()).isPositive();
+    String commit =
+        "lease commit --state booked --output {\"queue\":\"billing\",\"body\":\"bill\"} " + lease;
+    assertThat(runJson(commit).get("duplicate").asBoolean()).isFalse();
+    assertThat(runJson(commit).get("duplicate").asBoolean()).isTrue();
+
+    assertThat(runJson("state get dispatch container").get("state").asText()).isEqualTo("booked");
+    assertThat(runJson("queue show billing").get("ready").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void rerunOfNumberedBulkSendStoresNothingTwice() throws IOException {
+    runJson("queue create bulk");
+    Path file =
+        writeLines(
+            IntStream.range(0, 30)
+                .mapToObj(index -> "{\"key\":" + index % 10 + ",\"body\":" + index + "}")
+                .toList());
+    String send = "send bulk --producer importer --first-sequence 1 --jsonl " + file;
+    assertThat(runJson(send).get("duplicates").asInt()).isZero();
+    assertThat(runJson(send).get("duplicates").asInt()).isEqualTo(30);
+
+    assertThat(runCommand("receive bulk --max 100 --commit --json").output().lines()).hasSize(30);
+    assertThat(runJson("producer show importer").get("next_sequence").asInt()).isEqualTo(31);
+    assertThat(runJson("producer fence importer --yes").get("next_sequence").asInt()).isEqualTo(31);
+    assertThat(runCommand("producer list").output()).contains("importer");
+    runJson("producer delete importer --yes");
+    assertThat(runFailing("producer show importer")).contains("NOT_FOUND");
+  }
+
+  @Test
+  void fileWithInvalidLineSendsNothing() throws IOException {
+    runJson("queue create untouched");
+    Path file = writeLines(List.of("{\"body\":\"valid\"}", "{\"key\":\"\",\"body\":\"invalid\"}"));
+
+    assertThat(runFailing("send untouched --jsonl " + file))
+        .contains("line 2", "key must not be empty");
+    assertThat(runJson("queue show untouched").get("stored_total").asInt()).isZero();
+  }
+
+  @Test
+  void findsRetriesAndDiscardsPoisonMessage() throws IOException {
+    runJson("queue create parking --max-attempts 1");
+    runJson("send parking poison --key k");
+    runJson("send parking healthy --key k");
+    nackNextMessage("parking");
+
+    JsonNode key = runJson("queue keys parking --stuck").at("/keys/0");
+    assertThat(key.get("status").asText()).isEqualTo("PARKED");
+    assertThat(key.get("last_error").asText()).isEqualTo("unparseable");
+    assertThat(key.get("head_age_ms").isNumber()).isTrue();
+    assertThat(runCommand("queue list --parked --names").output())
+        .isEqualToIgnoringNewLines("parking");
+    assertThat(runJson("queue retry parking --all").get("retried").asInt()).isEqualTo(1);
+    nackNextMessage("parking");
+    runJson("queue discard parking --key k --yes");
+
+    assertThat(runJson("receive parking").get("body").asText()).isEqualTo("healthy");
+  }
+
+  @Test
+  void redriveReturnsDeadLetterWithItsOriginalHeaders() throws IOException {
+    runJson("queue create dead");
+    runJson("queue create source --max-attempts 1 --dead-letter-queue dead");
+    runJson("send source body --key k -H trace=1");
+    nackNextMessage("source");
+    await().until(() -> runJson("queue show dead").get("ready").asInt() == 1);
+
+    assertThat(runJson("queue redrive dead").get("moved").asInt()).isEqualTo(1);
+    assertThat(runJson("receive source").get("headers").toString()).isEqualTo("{\"trace\":\"1\"}");
+  }
+
+  @Test
+  void peekEscapesControlCharactersAndPurgeEmptiesQueue() throws IOException {
+    runJson("queue create hostile");
+    runJson("send hostile \u001b[2J\n\u009b --key \u0007");
+    runJson(
+        "send hostile --body-file " + Files.write(directory.resolve("binary"), new byte[] {-1}));
+
+    assertThat(runCommand("queue peek hostile").output())
+        .contains("\\u001b[2J\\n\\u009b", "\\u0007", "base64:/w==");
+    assertThat(runCommand("queue peek hostile --json").output().strip()).matches("[ -~]+");
+    assertThat(runJson("queue purge hostile --yes").get("purged").asInt()).isEqualTo(2);
+    assertThat(runCommand("receive hostile").output()).isEmpty();
+  }
+
+  @Test
+  void listsTokensWithoutTheirSecrets() throws IOException {
+    String secret = runJson("token create reader --consume billing.*").get("secret").asText();
+    assertThat(runCommand("token list").output())
+        .contains("reader", "billing.*")
+        .doesNotContain(secret);
+
+    runJson("token revoke reader --yes");
+    assertThat(runJson("token list").get("tokens")).isEmpty();
+  }
+
+  @Test
+  void reportsClusterAndRefusesToRemoveBrokerWithReplicas() throws IOException {
+    assertThat(runJson("cluster status").at("/brokers/0/up").asBoolean()).isTrue();
+    assertThat(runCommand("cluster status --shards").output()).contains(cluster.getBootstrap());
+    assertThat(runJson("broker vouch 1").get("shard_ids")).isEmpty();
+    assertThat(runFailing("broker remove 1 --yes")).contains("CONFLICT");
+  }
+
+  @Test
+  void invalidArgumentsNameTheirCause() {
+    assertThat(runFailing("send absent body")).contains("QUEUE_NOT_FOUND", "absent");
+    assertThat(runFailing("send absent")).contains("exactly one of");
+    assertThat(runFailing("send absent --body-file " + directory.resolve("none")))
+        .contains("none", "No such file");
+    assertThat(runFailing("send absent \uFFFD")).contains("locale");
+    assertThat(runFailing("receive absent --wait 5")).contains("such as 30s");
+  }
+
+  private void nackNextMessage(String queue) throws IOException {
+    runJson("lease nack --error unparseable " + runJson("receive " + queue).get("lease").asText());
+  }
+
+  private Path writeLines(List<String> lines) throws IOException {
+    return Files.write(directory.resolve("messages.jsonl"), lines);
+  }
+
+  private static JsonNode runJson(String arguments) throws IOException {
+    Result result = runCommand(arguments + " --json");
+    assertThat(result.exitCode()).as("%s: %s", arguments, result.error()).isZero();
+    return new ObjectMapper().readTree(result.output());
+  }
+
+  private static String runFailing(String arguments) {
+    Result result = runCommand(arguments);
+    assertThat(result.exitCode()).as(arguments).isNotZero();
+    return result.error();
+  }
+
+  private static Result runCommand(String arguments) {
+    StringWriter output = new StringWriter();
+    StringWriter error = new StringWriter();
+    int exitCode =
+        Tiller.createCommandLine()
+            .setOut(new PrintWriter(output))
+            .setErr(new PrintWriter(error))
+            .execute((arguments + " --bootstrap " + cluster.getBootstrap()).split(" "));
+    return new Result(exitCode, output.toString(), error.toString());
+  }
+}

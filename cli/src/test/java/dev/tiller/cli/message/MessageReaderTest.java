@@ -1,0 +1,74 @@
+package dev.tiller.cli.message;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tiller.client.Message;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MessageReaderTest {
+  @Test
+  void acceptsByteOrderMarkCarriageReturnsAndBlankLines() throws IOException {
+    List<Message> messages =
+        readMessages(
+            "\uFEFF{\"body\":\"é\",\"key\":null}\r\n\r\n {\"queue\":\"other\",\"key\":17,\"body_base64\":\"/w==\",\"delay_ms\":5}");
+
+    assertThat(messages).extracting(Message::queue).containsExactly("default", "other");
+    assertThat(messages).extracting(Message::key).containsExactly(null, "17");
+    assertThat(messages)
+        .extracting(Message::body)
+        .containsExactly("é".getBytes(UTF_8), new byte[] {-1});
+    assertThat(messages.get(1).delay()).hasMillis(5);
+  }
+
+  @Test
+  void jsonBodyKeepsItsNumbersAsWritten() throws IOException {
+    String body = "{\"price\":1.10,\"ids\":[12345678901234567890,1e400],\"note\":null}";
+    Message message = readMessages("{\"body\":" + body + ",\"key\":\"k\"}").get(0);
+
+    assertThat(new String(message.body(), UTF_8)).isEqualTo(body);
+    assertThat(message.key()).isEqualTo("k");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"body":"a","Key":"k"}              | unknown field "Key"
+          {"key":"k"}                         | exactly one of
+          {"body":"a","body_base64":"YQ=="}   | exactly one of
+          {"body":"a","body":"b"}             | Duplicate field
+          {"body":"a","key":1.5}              | "key" must be a string
+          {"body":"a","delay_ms":"5"}         | "delay_ms" must be an integer
+          {"body_base64":"!"}                 | base64
+          [{"body":"a"}]                      | one JSON object per line
+          {"body":"a"                         | invalid JSON
+          plain text                          | invalid JSON
+          """)
+  void invalidLineNamesItsNumberAndCause(String line, String cause) {
+    assertThatThrownBy(() -> readMessages("{\"body\":\"valid\"}\n\n" + line + "\n"))
+        .hasMessageContaining("input line 3: ")
+        .hasMessageContaining(cause);
+  }
+
+  private static List<Message> readMessages(String text) throws IOException {
+    List<Message> messages = new ArrayList<>();
+    try (MessageReader reader =
+        new MessageReader(new ByteArrayInputStream(text.getBytes(UTF_8)), "input", "default")) {
+      for (Message message = reader.readMessage();
+          message != null;
+          message = reader.readMessage()) {
+        messages.add(message);
+      }
+    }
+    return messages;
+  }
+}
