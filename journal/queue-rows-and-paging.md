@@ -1,0 +1,34 @@
+# Queue rows and paging
+
+## Problem
+
+A broker with 1 GiB of heap must hold 50 million waiting messages, 20 million states and 500,000 leases, and a new leader must
+serve within milliseconds. A split copies no rows, so every row has to start with its route key. That rules out the usual index
+of ready messages by arrival time.
+
+## Options
+
+These were compared by reasoning; only the last was built.
+
+| Option | Objection |
+|---|---|
+| An index of all messages in memory | At 40 bytes each, 50 million need 2 GB, and a new leader would have to scan them first. |
+| A durable ready list by arrival time | It cannot be split in place, and costs two more mutations per message on three replicas. |
+| Scanning a key's messages | Each scan needs a RocksDB iterator and steps over the tombstones of the key's committed messages. |
+| One row per non-empty key, and message rows by dense sequence | Order across keys is lost once a queue leaves memory. |
+
+The contract orders only within a key, so the last option costs nothing that is promised.
+
+## Details that mattered
+
+- **A send must not read.** A key that is not in memory might have a row. A scan cycle during which nothing was spilled proves
+  that it has none, so a queue that keeps up needs one scan per period of leadership.
+- **Scans race with writes.** A page may hold a row that was changed and evicted while the page was being read. The pager
+  remembers the keys evicted during each scan and ignores their rows.
+- **Sequences start at the shard's message counter,** not at 0. No message row key is then used twice, so a slow read can never
+  return another message.
+- **Leases have their own budget.** With one budget for all keys, 500,000 leases would push every ready key out of memory.
+- **Delayed messages need time order,** which the route key prefix forbids. They belong to the shard as a whole, stay in the
+  left half of a split, and take the outbox when due. Bucketing them by coarse route key would have constrained split keys.
+- **Counts are additive.** A split cannot count the messages of each half without a scan, so it divides by estimate. The error
+  would block a half at its depth limit for ever, so a shard learns its error whenever the queue is provably empty.
