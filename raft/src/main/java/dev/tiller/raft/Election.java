@@ -116,7 +116,7 @@ final class Election {
 
   void onVoteRequest(RaftMessage message, boolean hasActiveLeader) {
     VoteRequest request = message.getVoteRequest();
-    LogPosition position = new LogPosition(request.getLastTerm(), request.getLastIndex());
+    LogPosition position = LogPosition.of(request);
     boolean isEligible =
         message.getTerm() >= log.getCurrentTerm()
             && !position.isBefore(log.getAcknowledgedPosition());

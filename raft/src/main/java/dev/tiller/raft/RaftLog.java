@@ -35,8 +35,7 @@ final class RaftLog {
     this.host = host;
     metadata = recovered.getLogMetadata();
     metadata.alignWith(checkpoint);
-    Tombstone tombstone = recovered.getTombstone();
-    tombstonePosition = new LogPosition(tombstone.getLastTerm(), tombstone.getLastIndex());
+    tombstonePosition = LogPosition.of(recovered.getTombstone());
     currentTerm = Math.max(recovered.getTerm(), checkpoint.getTerm());
     commitIndex = checkpoint.getIndex();
     durableIndex = metadata.getLastIndex();

@@ -56,6 +56,18 @@ public final class RaftNode {
     }
   }
 
+  /**
+   * Returns whether a broker that holds no replica of the group must create a stateless one to
+   * handle {@code message}. A candidate that is ahead of the tombstone may need this broker's vote:
+   * the broker may have been added again and then rolled back.
+   *
+   * @param tombstone the default instance if the broker has none
+   */
+  public static boolean requiresReplica(RaftMessage message, Tombstone tombstone) {
+    return message.hasAppendRequest()
+        || LogPosition.of(tombstone).isBefore(LogPosition.of(message.getVoteRequest()));
+  }
+
   /** Advances time. Ticking all nodes together lets the host coalesce their heartbeats. */
   public void onTick() {
     log.onTick();
@@ -108,6 +120,17 @@ public final class RaftNode {
       applyElectionResult();
     }
     evictEntries();
+  }
+
+  /**
+   * Reports that another replica knows the entry with this index and term as committed. Entries of
+   * the current term are ignored: a leader verifies replicas only by commits that it counted
+   * itself.
+   */
+  public void onCommitReported(long index, long term) {
+    if (term < getTerm() && log.getMetadata().containsEntry(index, term)) {
+      log.advanceCommitIndex(index);
+    }
   }
 
   /** Reports a reset connection. If {@code replicaId} is the leader, a pre-vote starts at once. */
@@ -271,7 +294,7 @@ public final class RaftNode {
   /**
    * Returns the record that makes it safe to delete this replica. The host discards the node,
    * stores the tombstone before it deletes anything, and replays it into every later replica of the
-   * group on this broker. Only an append request may cause such a replica to be created.
+   * group on this broker.
    */
   public Tombstone createTombstone() {
     return log.createTombstone();

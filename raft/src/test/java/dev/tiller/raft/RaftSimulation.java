@@ -81,6 +81,7 @@ final class RaftSimulation {
     addAction(0, () -> runOnNode(replica -> replica.writeCheckpoint(random.nextInt(4))));
     addAction(0, () -> runOnNode(replica -> replica.node.startElection()));
     addAction(0, () -> runOnNode(this::deleteIfRemoved));
+    addAction(0, () -> runOnNode(this::reportCommit));
   }
 
   private void addProcessFaults() {
@@ -132,6 +133,11 @@ final class RaftSimulation {
       cluster.countEvent("deletion");
       replica.deleteReplica();
     }
+  }
+
+  private void reportCommit(TestReplica reporter) {
+    SnapshotMetadata applied = reporter.node.getAppliedMetadata();
+    runOnLeaders(leader -> leader.node.onCommitReported(applied.getIndex(), applied.getTerm()));
   }
 
   private void crashReplica(TestReplica replica) {

@@ -251,6 +251,20 @@ class RestartRuleTest {
   }
 
   @Test
+  void voterThatIsRolledBackToItsEarlierTombstoneStillCompletesTheEnlargedQuorum() {
+    cluster.removeMember(3);
+    cluster.getReplica(3).deleteReplica();
+    TestDisk backup = cluster.getReplica(3).disk.copy();
+    cluster.addVoter(3);
+    cluster.commitEntry("x");
+
+    cluster.getReplicas().forEach(TestReplica::restart);
+    cluster.getReplica(3).restartWithDisk(backup);
+
+    assertAllMembersHold("x");
+  }
+
+  @Test
   void childGroupIsVerifiedOnlyIfItsEntryFollowsTheVerificationOfTheParent() {
     cluster.commitEntry("first split");
     long firstSplitIndex = cluster.getNode(1).getLastIndex();

@@ -8,7 +8,7 @@ final class TestDisk {
   final List<Entry> wal = new ArrayList<>();
   long term;
   SnapshotMetadata checkpoint = SnapshotMetadata.getDefaultInstance();
-  Tombstone tombstone;
+  Tombstone tombstone = Tombstone.getDefaultInstance();
 
   TestDisk copy() {
     TestDisk copy = new TestDisk();
@@ -27,9 +27,9 @@ final class TestDisk {
     RecoveredState state = new RecoveredState();
     state.replayTerm(term);
     wal.forEach(entry -> state.replayEntry(entry.toBuilder().clearPayload().build()));
-    if (tombstone != null) {
-      state.replayTombstone(tombstone);
-    }
+
+    state.replayTombstone(tombstone);
+
     return state;
   }
 

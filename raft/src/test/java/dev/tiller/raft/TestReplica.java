@@ -123,9 +123,7 @@ final class TestReplica implements RaftHost {
   void onMessage(RaftMessage message) {
     runInput(
         () -> {
-          if (node == null
-              && (message.hasAppendRequest()
-                  || (message.hasVoteRequest() && disk.tombstone == null))) {
+          if (node == null && RaftNode.requiresReplica(message, disk.tombstone)) {
             createNode(Verification.EMPTY);
           }
           if (node != null) {
