@@ -4,6 +4,7 @@ import dev.tiller.raft.Membership;
 import dev.tiller.raft.Memberships;
 import dev.tiller.raft.RaftMessage;
 import dev.tiller.raft.RecoveredState;
+import dev.tiller.raft.SnapshotMetadata;
 import dev.tiller.raft.Verification;
 import dev.tiller.replication.format.PeerMessage;
 import dev.tiller.replication.format.ShardCheckpoint;
@@ -11,6 +12,7 @@ import dev.tiller.replication.log.ShardLog;
 import dev.tiller.replication.recovery.RecoveredShard;
 import dev.tiller.replication.rows.BufferStack;
 import dev.tiller.replication.store.MetadataKind;
+import dev.tiller.replication.store.Records;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import org.jspecify.annotations.Nullable;
@@ -109,10 +111,10 @@ final class LocalShard {
    * with {@code batch}. Until that is durable, a crash brings the replica back with its log,
    * because only a later flush lets the WAL be released.
    */
-  void discardReplica(Replica current, long minSnapshotIndex, CheckpointBatch batch) {
+  void discardReplica(Replica current, SnapshotMetadata minSnapshot, CheckpointBatch batch) {
     current.close();
     replica = null;
-    log.discardEntries(current.node.createTombstone(), minSnapshotIndex);
+    log.discardEntries(current.node.createTombstone(), Records.toCommittedEntry(minSnapshot));
     log.addHardState(batch);
     KeyRange range = current.rows.getRange();
     if (current.rows.isPresent()) {
@@ -141,7 +143,7 @@ final class LocalShard {
     snapshotReceiver.abortTransfer();
     if (current.rows.isPresent()) {
       log.setRemoved(true);
-      discardReplica(current, current.node.getAppliedIndex(), new CheckpointBatch());
+      discardReplica(current, current.node.getAppliedMetadata(), new CheckpointBatch());
       host.directory.releaseRange(current.rows.getRange());
     } else {
       current.close();
@@ -167,6 +169,7 @@ final class LocalShard {
           snapshotReceiver.onOffer(senderId, message.getSnapshotOffer(), receiver);
       case SNAPSHOT_CHUNK -> snapshotReceiver.onChunk(senderId, message.getSnapshotChunk());
       case SNAPSHOT_REPLY -> receiver.snapshotSenders.onReply(senderId, message.getSnapshotReply());
+      case COMMITTED_ENTRY -> receiver.onCommitReported(message.getCommittedEntry());
       case BODY_NOT_SET -> host.metrics.droppedMessages.increment();
     }
   }

@@ -10,12 +10,14 @@ import dev.tiller.raft.RecoveredState;
 import dev.tiller.raft.Role;
 import dev.tiller.raft.SnapshotMetadata;
 import dev.tiller.raft.Verification;
+import dev.tiller.replication.format.CommittedEntry;
 import dev.tiller.replication.format.PeerMessage;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.log.EntryPositions;
 import dev.tiller.replication.rows.BufferStack;
 import dev.tiller.replication.rows.MutationDecoder;
 import dev.tiller.replication.rows.Split;
+import dev.tiller.replication.store.Records;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +118,14 @@ final class Replica {
     }
     node.onMessage(message);
     advance();
+    if (message.hasAppendRequest() && message.getAppendRequest().getEntriesCount() == 0) {
+      reportNewerCommit(message.getSenderId(), message.getAppendRequest().getCommitIndex());
+    }
+  }
+
+  void onCommitReported(CommittedEntry entry) {
+    node.onCommitReported(entry.getIndex(), entry.getTerm());
+    advance();
   }
 
   void onPeerReset(int brokerId) {
@@ -195,6 +205,25 @@ final class Replica {
     }
   }
 
+  /**
+   * Tells a leader of a commit that it does not know, which prevents this deadlock:
+   *
+   * <ol>
+   *   <li>A new leader needs the enlarged quorum to commit, and so to apply, anything.
+   *   <li>One of the voters can acknowledge only after a snapshot.
+   *   <li>It refuses the leader's applied state, which is older than a split or an offer it knows.
+   * </ol>
+   */
+  private void reportNewerCommit(int leaderId, long leaderCommitIndex) {
+    CommittedEntry known =
+        rows.isPresent()
+            ? Records.toCommittedEntry(node.getAppliedMetadata())
+            : shard.log.getHardState().getMinSnapshot();
+    if (known.getIndex() > leaderCommitIndex) {
+      shard.sendMessage(leaderId, PeerMessage.newBuilder().setCommittedEntry(known));
+    }
+  }
+
   private void applyEntry(Entry entry) {
     if (entry.hasMembership()) {
       // The sole-copy marker follows the checkpointed membership.
@@ -214,6 +243,8 @@ final class Replica {
       Runnable onChildStarted = session == null ? () -> {} : session.takeSplitCallback(split);
       stopSession();
       rows.applySplit(split, onChildStarted);
+      // Followers create the child only when they learn the commit index.
+      node.sendHeartbeats();
       publishedMembership = null;
     }
   }

@@ -13,7 +13,6 @@ import dev.tiller.shard.replica.ReplicaManager;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.Frames;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,14 +83,6 @@ public final class ReplicaHost implements AutoCloseable {
   /** Returns whether the replicas run and each one is verified, has a leader and is caught up. */
   public boolean isReady() {
     return host.loops.stream().allMatch(ReplicaLoop::isReady);
-  }
-
-  /** Transfers every leadership. The future completes when that is done or has timed out. */
-  public CompletableFuture<Void> handOverLeadership() {
-    return CompletableFuture.allOf(
-        host.loops.stream()
-            .map(LeadershipHandOver::startHandOver)
-            .toArray(CompletableFuture<?>[]::new));
   }
 
   /** Handles a frame that an authenticated broker gave to its {@link PeerLink}. */

@@ -111,9 +111,10 @@ final class SnapshotReceiver {
 
   private boolean isNeeded(SnapshotOffer offer, Replica replica) {
     SnapshotMetadata snapshot = offer.getCheckpoint().getApplied();
-    return offer.getTerm() >= replica.node.getTerm()
+    return Records.isWellFormed(offer.getCheckpoint())
+        && offer.getTerm() >= replica.node.getTerm()
         && offer.getBaseIndex() > replica.node.getCommitIndex()
-        && snapshot.getIndex() >= shard.log.getHardState().getMinSnapshotIndex()
+        && snapshot.getIndex() >= shard.log.getHardState().getMinSnapshot().getIndex()
         && replica.node.needsSnapshot(snapshot)
         && (replica.rows.isPresent() || !host.disk.isReserveLow());
   }
@@ -139,7 +140,7 @@ final class SnapshotReceiver {
     CheckpointBatch batch = new CheckpointBatch();
     batch.put(getPartialSnapshotKey(), offered.getRange().toByteString());
     recordSkippedSplits(offered, replica.node, batch);
-    shard.discardReplica(replica, index, batch);
+    shard.discardReplica(replica, offered.getApplied(), batch);
     if (replica.rows.isPresent() && range.end() < oldRange.end()) {
       host.directory.splitRange(oldRange, range.end());
       host.directory.releaseRange(new KeyRange(range.end(), oldRange.end()));
@@ -155,7 +156,7 @@ final class SnapshotReceiver {
    */
   private void recordSkippedSplits(ShardCheckpoint offered, RaftNode node, CheckpointBatch batch) {
     long knownIndex =
-        Math.max(node.getAppliedIndex(), shard.log.getHardState().getMinSnapshotIndex());
+        Math.max(node.getAppliedIndex(), shard.log.getHardState().getMinSnapshot().getIndex());
     for (SplitRecord split : offered.getSplitsList()) {
       Verification verification = node.getVerificationAt(split.getIndex());
       if (split.getIndex() > knownIndex && verification != Verification.EMPTY) {
@@ -174,6 +175,7 @@ final class SnapshotReceiver {
     ShardCheckpoint offered = current.offer.getCheckpoint();
     ShardCheckpoint last = chunk.hasCheckpoint() ? chunk.getCheckpoint() : offered;
     return chunk.getSequence() == current.acknowledgedSequence + 1
+        && Records.isWellFormed(last)
         && last.getRange().equals(offered.getRange())
         && last.getApplied().getIndex() >= offered.getApplied().getIndex()
         && chunk.getRowsList().stream()

@@ -48,7 +48,7 @@ final class SnapshotSender {
         SnapshotOffer.newBuilder()
             .setTransferId(transferId)
             .setTerm(term)
-            .setBaseIndex(replica.node.getAppliedIndex())
+            .setBaseIndex(replica.node.getBaseIndex())
             .setCheckpoint(replica.rows.describeState());
     sendMessage(PeerMessage.newBuilder().setSnapshotOffer(offer));
   }

@@ -3,6 +3,7 @@ package dev.tiller.replication.log;
 import com.google.protobuf.ByteString;
 import dev.tiller.raft.Entry;
 import dev.tiller.raft.Tombstone;
+import dev.tiller.replication.format.CommittedEntry;
 import dev.tiller.replication.format.HardState;
 import dev.tiller.replication.format.WalRecord;
 import dev.tiller.replication.store.MetadataKind;
@@ -76,14 +77,14 @@ public final class ShardLog {
   }
 
   /** Discards every entry. The caller stores the hard state together with the row deletions. */
-  public void discardEntries(Tombstone tombstone, long minSnapshotIndex) {
+  public void discardEntries(Tombstone tombstone, CommittedEntry minSnapshot) {
     cancelRelocation();
     positions.truncateAfter(0);
     hardState =
         hardState.toBuilder()
             .setGeneration(hardState.getGeneration() + 1)
             .setTombstone(tombstone)
-            .setMinSnapshotIndex(Math.max(minSnapshotIndex, hardState.getMinSnapshotIndex()))
+            .setMinSnapshot(minSnapshot)
             .build();
   }
 

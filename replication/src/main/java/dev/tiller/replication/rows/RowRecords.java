@@ -51,6 +51,10 @@ final class RowRecords {
         arena.getChunk(address), offset, endOffset, key, keyOffset, keyOffset + keyLength);
   }
 
+  long getKeyPrefix(int address) {
+    return ByteArrays.getLong(arena.getChunk(address), Arena.getOffset(address) + HEADER_BYTES);
+  }
+
   int getTable(int address) {
     return arena.getChunk(address)[Arena.getOffset(address) + HEADER_BYTES];
   }

@@ -3,6 +3,7 @@ package dev.tiller.replication.rows;
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.transport.Frames;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -37,13 +38,23 @@ public final class WriteBuffer {
     this.hashSeed = hashSeed;
   }
 
-  /** Adds the rows and deletions to {@code batch}, which then shares this buffer's memory. */
+  /**
+   * Adds the rows and deletions to {@code batch}, which then shares this buffer's memory. They are
+   * ordered by their first eight bytes, because the store inserts neighbouring keys much faster.
+   */
   public void addToBatch(CheckpointBatch batch) {
+    long[] keyPrefixes = new long[rowCount];
+    long[] sortedSlots = new long[rowCount];
+    int count = 0;
     for (long slot : slots) {
-      int address = (int) slot;
-      if (slot == EMPTY_SLOT) {
-        continue;
+      if (slot != EMPTY_SLOT) {
+        keyPrefixes[count] = records.getKeyPrefix((int) slot);
+        sortedSlots[count++] = slot;
       }
+    }
+    LongArrays.radixSort(keyPrefixes, sortedSlots);
+    for (long slot : sortedSlots) {
+      int address = (int) slot;
       if (records.hasType(address, MutationType.DELETE)) {
         batch.delete(records.viewKey(address));
       } else {

@@ -6,6 +6,7 @@ import com.google.protobuf.Parser;
 import dev.tiller.raft.Entry;
 import dev.tiller.raft.Membership;
 import dev.tiller.raft.SnapshotMetadata;
+import dev.tiller.replication.format.CommittedEntry;
 import dev.tiller.replication.format.RouteRange;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.format.WalRecord;
@@ -47,6 +48,22 @@ public final class Records {
                 .setMembership(membership.toBuilder().clearIndex()))
         .setLeaderId(leaderId)
         .build();
+  }
+
+  public static CommittedEntry toCommittedEntry(SnapshotMetadata applied) {
+    return CommittedEntry.newBuilder()
+        .setIndex(applied.getIndex())
+        .setTerm(applied.getTerm())
+        .build();
+  }
+
+  /** Returns whether a replica can start from {@code checkpoint}. */
+  public static boolean isWellFormed(ShardCheckpoint checkpoint) {
+    SnapshotMetadata applied = checkpoint.getApplied();
+    return checkpoint.getRange().getStartKey() < checkpoint.getRange().getEndKey()
+        && applied.getIndex() >= Math.max(1, applied.getMembership().getIndex())
+        && applied.getTerm() >= 1
+        && applied.getMembership().getVotersCount() >= 1;
   }
 
   public static RouteRange toRouteRange(KeyRange range) {

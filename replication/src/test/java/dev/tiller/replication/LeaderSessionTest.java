@@ -1,0 +1,151 @@
+package dev.tiller.replication;
+
+import static dev.tiller.replication.fixture.TestCluster.KEY_COUNT;
+import static dev.tiller.replication.fixture.TestCluster.SETTINGS;
+import static dev.tiller.replication.fixture.TestCluster.SHARD_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.replication.fixture.CounterService;
+import dev.tiller.replication.fixture.TestBroker;
+import dev.tiller.replication.fixture.TestCluster;
+import dev.tiller.shard.Row;
+import dev.tiller.shard.RowKey;
+import dev.tiller.shard.RowStore;
+import dev.tiller.shard.ScanResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class LeaderSessionTest {
+  private static final RowKey KEY = RowKey.of(2, 5);
+  private static final ByteString VALUE = ByteString.copyFrom(new byte[200]);
+
+  private final TestCluster cluster = new TestCluster(1, 3, 3);
+  private final TestBroker leader = cluster.awaitLeader(SHARD_ID);
+  private final CounterService service = cluster.awaitService(SHARD_ID);
+  private final RowStore store = service.store;
+
+  @Test
+  void actionsRunInOrderOnlyAfterAMajorityHasFlushed() {
+    List<Integer> actions = new ArrayList<>();
+    cluster.getBroker(2).flushThread.pause();
+    cluster.getBroker(3).flushThread.pause();
+    long batch = store.getOpenBatch();
+    store.put(KEY, VALUE);
+    store.afterCommit(() -> actions.add(1));
+    store.afterCommit(() -> actions.add(2));
+    cluster.advanceMs(200);
+    assertThat(actions).isEmpty();
+    assertThat(readRow(KEY)).isNull();
+
+    cluster.getBroker(3).flushThread.resume();
+    cluster.waitUntil(() -> store.getCommittedBatch() == batch);
+
+    assertThat(actions).containsExactly(1, 2);
+    assertThat(readRow(KEY)).isEqualTo(VALUE);
+  }
+
+  @Test
+  void isolatedLeaderStopsWithoutRunningAnActionThatHasNoWrites() {
+    CompletableFuture<Void> action = new CompletableFuture<>();
+    leader.isIsolated = true;
+    store.afterCommit(() -> action.complete(null));
+
+    cluster.waitUntil(() -> service.isStopped);
+    leader.isIsolated = false;
+    cluster.assertStoresConverge();
+
+    assertThat(action).isNotDone();
+  }
+
+  @Test
+  void scanMergesBufferedRowsWithCheckpointedOnes() {
+    store.put(RowKey.of(2, 1), VALUE);
+    store.put(RowKey.of(2, 2), VALUE);
+    cluster.awaitCheckpoints();
+    store.delete(RowKey.of(2, 1));
+    store.insert(RowKey.of(2, 3), VALUE);
+    cluster.advanceMs(10);
+
+    CompletableFuture<ScanResult> page = new CompletableFuture<>();
+    store.scan(RowKey.of(2, -100), RowKey.of(2, 100), 10, 10_000, page::complete);
+
+    assertThat(cluster.await(page).rows())
+        .extracting(Row::key)
+        .containsExactly(RowKey.of(2, 2), RowKey.of(2, 3));
+  }
+
+  @Test
+  void writeOutsideTheRangeIsAnError() {
+    assertThatThrownBy(() -> store.put(RowKey.of(1, KEY_COUNT), VALUE))
+        .hasMessageContaining("outside");
+  }
+
+  @Test
+  void largeBatchIsSealedBeforeTheNextCall() {
+    long batch = store.getOpenBatch();
+    store.put(KEY, ByteString.copyFrom(new byte[SETTINGS.maxBatchBytes()]));
+
+    leader.findService(SHARD_ID);
+
+    assertThat(store.getOpenBatch()).isEqualTo(batch + 1);
+    cluster.waitUntil(() -> store.getCommittedBatch() == batch);
+  }
+
+  @Test
+  void stalledCheckpointsOnTheLeaderOverloadItUntilTheyResume() {
+    leader.checkpointThread.pause();
+
+    insertRowsUntilOverloaded();
+    assertThat(leader.getMetric("buffer.bytes"))
+        .isLessThan(SETTINGS.checkpoints().maxBufferBytes());
+
+    leader.checkpointThread.resume();
+    cluster.waitUntil(() -> !store.isOverloaded());
+  }
+
+  @Test
+  void stalledCheckpointsOnBothFollowersOverloadTheLeaderAndBoundTheirMemory() {
+    TestBroker follower = cluster.getBroker(2);
+    follower.checkpointThread.pause();
+    cluster.getBroker(3).checkpointThread.pause();
+
+    insertRowsUntilOverloaded();
+    cluster.advanceMs(5000);
+    assertThat(store.isOverloaded()).isTrue();
+    assertThat(follower.getMetric("buffer.bytes"))
+        .isLessThan(2 * SETTINGS.checkpoints().maxBufferBytes());
+
+    follower.checkpointThread.resume();
+    cluster.waitUntil(() -> !store.isOverloaded());
+  }
+
+  @Test
+  void fullDiskOfAFollowerIsReportedWhileWritesContinue() {
+    cluster.getBroker(3).disk.store().freeDiskBytes = 0;
+    cluster.waitUntil(store::isDiskFull);
+    cluster.incrementCounters(2);
+
+    cluster.getBroker(3).disk.store().freeDiskBytes = 1L << 40;
+    cluster.waitUntil(() -> !store.isDiskFull());
+    cluster.assertStoresConverge();
+  }
+
+  private void insertRowsUntilOverloaded() {
+    cluster.waitUntil(
+        () -> {
+          store.insert(new RowKey(2, 0, ByteString.copyFromUtf8("" + cluster.getTimeMs())), VALUE);
+          cluster.advanceMs(2);
+          return store.isOverloaded();
+        });
+  }
+
+  private ByteString readRow(RowKey key) {
+    CompletableFuture<ByteString> value = new CompletableFuture<>();
+    store.get(key, value::complete);
+    return cluster.await(value);
+  }
+}

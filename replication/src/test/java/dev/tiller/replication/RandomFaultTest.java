@@ -1,0 +1,117 @@
+package dev.tiller.replication;
+
+import dev.tiller.replication.fixture.TestBroker;
+import dev.tiller.replication.fixture.TestCluster;
+import dev.tiller.shard.replica.ReplicaStatus;
+import dev.tiller.shard.replica.SplitPoint;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Mixes writes, splits, moves and leadership transfers with crashes, partitions, stalled disks and
+ * lost frames. {@code -DfirstSeed} and {@code -DseedCount} select more seeds.
+ */
+class RandomFaultTest {
+  private static final int BROKER_COUNT = 4;
+  private static final int STEP_COUNT = 80;
+
+  private TestCluster cluster;
+  private Random random;
+  private int nextShardId = TestCluster.SHARD_ID + 1;
+
+  static LongStream listSeeds() {
+    long firstSeed = Long.getLong("firstSeed", 1);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", 20));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void acknowledgedWritesSurviveAndReplicasConverge(long seed) {
+    cluster = new TestCluster(seed, BROKER_COUNT, 3);
+    random = cluster.random;
+    cluster.lossProbability = random.nextInt(3) * 0.02;
+    cluster.duplicationProbability = random.nextInt(3) * 0.02;
+    for (int step = 0; step < STEP_COUNT; step++) {
+      TestBroker broker = cluster.getBroker(1 + random.nextInt(BROKER_COUNT));
+      healBroker(broker);
+      injectFault(broker);
+      for (int write = random.nextInt(40); write > 0; write--) {
+        cluster.startIncrement(random.nextInt(TestCluster.KEY_COUNT));
+        cluster.advanceMs(random.nextInt(30));
+      }
+      cluster.listRunningBrokers().forEach(this::sendCommand);
+      removeSurplusReplicas();
+    }
+    cluster.lossProbability = 0;
+    cluster.duplicationProbability = 0;
+    cluster.listBrokers().forEach(this::healBroker);
+    for (int step = 0; step < 20; step++) {
+      cluster.advanceMs(500);
+      removeSurplusReplicas();
+    }
+    cluster.assertStoresConverge();
+  }
+
+  private void healBroker(TestBroker broker) {
+    if (!broker.isRunning) {
+      broker.start();
+    }
+    broker.isIsolated = false;
+    broker.flushThread.resume();
+    broker.checkpointThread.resume();
+  }
+
+  private void injectFault(TestBroker broker) {
+    switch (random.nextInt(16)) {
+      case 0 -> broker.crash();
+      case 1 -> broker.restart();
+      case 2 -> broker.isIsolated = true;
+      case 3 -> broker.flushThread.pause();
+      case 4 -> broker.checkpointThread.pause();
+      default -> {}
+    }
+  }
+
+  private void sendCommand(TestBroker broker) {
+    for (ReplicaStatus status : listLedReplicas(broker)) {
+      List<Integer> brokerIds = new ArrayList<>(List.of(1, 2, 3, 4));
+      Collections.shuffle(brokerIds, random);
+      SplitPoint point = new SplitPoint.AtKey(random.nextInt(TestCluster.KEY_COUNT));
+      int shardId = status.shardId();
+      switch (random.nextInt(12)) {
+        case 0 -> broker.getManager().changeMembership(shardId, brokerIds.subList(0, 3));
+        case 1 -> broker.getManager().transferLeadership(shardId, brokerIds.get(0));
+        case 2 ->
+            broker.getManager().splitShard(shardId, status.range().end(), nextShardId++, point);
+        default -> {}
+      }
+    }
+  }
+
+  /** Does the controller's part of a move. */
+  private void removeSurplusReplicas() {
+    for (TestBroker leader : cluster.listRunningBrokers()) {
+      for (ReplicaStatus status : listLedReplicas(leader)) {
+        ReplicaStatus.Members members = status.membership();
+        for (TestBroker broker : cluster.listRunningBrokers()) {
+          if (members.committed()
+              && !members.voterIds().contains(broker.id)
+              && !members.learnerIds().contains(broker.id)) {
+            broker.getManager().removeReplica(status.shardId(), members.index());
+          }
+        }
+      }
+    }
+  }
+
+  private static List<ReplicaStatus> listLedReplicas(TestBroker broker) {
+    return broker.listReplicas().stream()
+        .filter(status -> status.role() == ReplicaStatus.Role.LEADER)
+        .toList();
+  }
+}

@@ -1,0 +1,131 @@
+package dev.tiller.replication;
+
+import static dev.tiller.replication.fixture.TestCluster.KEY_COUNT;
+import static dev.tiller.replication.fixture.TestCluster.SETTINGS;
+import static dev.tiller.replication.fixture.TestCluster.SHARD_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.replication.fixture.TestBroker;
+import dev.tiller.replication.fixture.TestCluster;
+import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.replica.ReplicaStatus;
+import dev.tiller.shard.replica.SplitPoint;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class SplitAndMoveTest {
+  private static final int CHILD_ID = 2;
+  private static final SplitPoint AT_KEY_10 = new SplitPoint.AtKey(10);
+
+  private final TestCluster cluster = new TestCluster(1, 6, 3);
+  private final TestBroker leader = cluster.awaitLeader(SHARD_ID);
+  private final TestBroker follower = cluster.getBroker(3);
+
+  @Test
+  void splitKeepsEveryRowAndBothHalvesAreLedWithoutATimeout() {
+    cluster.incrementCounters(2);
+    long startMs = cluster.getTimeMs();
+
+    assertThat(cluster.await(startSplit(AT_KEY_10))).isTrue();
+
+    assertThat(cluster.awaitLeader(CHILD_ID)).isSameAs(leader);
+    assertThat(cluster.getTimeMs() - startMs).isLessThan(SETTINGS.tickMs());
+    assertThat(leader.host.getLoop(CHILD_ID)).isNotSameAs(leader.host.getLoop(SHARD_ID));
+    assertHoldsBothHalves(follower);
+  }
+
+  @Test
+  void repeatedSplitIsRefused() {
+    cluster.await(startSplit(AT_KEY_10));
+
+    assertThat(cluster.await(startSplit(new SplitPoint.AtKey(5)))).isFalse();
+    assertHoldsBothHalves(leader);
+  }
+
+  @Test
+  void splitIsRefusedWithoutAKeyInsideTheRangeOrTheConsentOfTheService() {
+    assertThat(cluster.await(startSplit(new SplitPoint.AtKey(0)))).isFalse();
+    assertThat(cluster.await(startSplit(new SplitPoint.ByLoad()))).isFalse();
+    assertThat(cluster.await(startSplit(new SplitPoint.BySize()))).isFalse();
+    cluster.awaitService(SHARD_ID).acceptsSplits = false;
+    assertThat(cluster.await(startSplit(AT_KEY_10))).isFalse();
+
+    cluster.assertStoresConverge();
+  }
+
+  @Test
+  void splitBySizeHalvesTheBytes() {
+    cluster.assertStoresConverge();
+
+    assertThat(cluster.await(startSplit(new SplitPoint.BySize()))).isTrue();
+
+    assertThat(cluster.awaitService(CHILD_ID).context.range().start()).isEqualTo(KEY_COUNT / 2);
+  }
+
+  @Test
+  void splitIsAppliedAgainAfterACrashBeforeItsCheckpoint() {
+    cluster.incrementCounters(1);
+    cluster.listBrokers().forEach(broker -> broker.checkpointThread.pause());
+    startSplit(AT_KEY_10);
+    cluster.waitUntil(() -> follower.getMetric("splits.applied") == 1);
+    cluster.startIncrement(0);
+    cluster.advanceMs(20);
+
+    cluster.listBrokers().forEach(TestBroker::restart);
+
+    assertHoldsBothHalves(follower);
+    assertThat(follower.getMetric("splits.applied")).isEqualTo(2);
+  }
+
+  @Test
+  void replicaThatMissedTheSplitGetsBothHalvesBySnapshot() {
+    cluster.assertStoresConverge();
+    follower.crash();
+    cluster.await(startSplit(AT_KEY_10));
+    cluster.incrementCounters(4);
+    cluster.awaitCheckpoints();
+
+    follower.start();
+
+    assertHoldsBothHalves(follower);
+    assertThat(follower.getMetric("splits.skipped")).isEqualTo(1);
+    assertThat(follower.getMetric("snapshots.installed")).isEqualTo(2);
+  }
+
+  @Test
+  void shardMovesToDisjointBrokersAndARemovedReplicaLeavesNoRows() {
+    List<Integer> targetIds = List.of(4, 5, 6);
+    cluster.assertStoresConverge();
+    cluster.waitUntil(
+        () -> {
+          cluster.awaitLeader(SHARD_ID).getManager().changeMembership(SHARD_ID, targetIds);
+          cluster.incrementCounters(1);
+          return getMembers().voterIds().equals(targetIds) && getMembers().committed();
+        });
+
+    for (TestBroker broker : cluster.listBrokers()) {
+      assertThat(cluster.await(broker.getManager().removeReplica(SHARD_ID, getMembers().index())))
+          .isEqualTo(!targetIds.contains(broker.id));
+    }
+    follower.restart();
+
+    cluster.assertStoresConverge();
+    assertThat(follower.listReplicas()).isEmpty();
+  }
+
+  private CompletableFuture<Boolean> startSplit(SplitPoint point) {
+    return leader.getManager().splitShard(SHARD_ID, KEY_COUNT, CHILD_ID, point);
+  }
+
+  private ReplicaStatus.Members getMembers() {
+    return cluster.awaitLeader(SHARD_ID).listReplicas().get(0).membership();
+  }
+
+  private void assertHoldsBothHalves(TestBroker broker) {
+    cluster.assertStoresConverge();
+    assertThat(broker.listReplicas())
+        .extracting(ReplicaStatus::range)
+        .containsExactly(new KeyRange(0, 10), new KeyRange(10, KEY_COUNT));
+  }
+}
