@@ -5,7 +5,8 @@ package dev.tiller.controller;
  *
  * @param shardsPerBroker how many busy shards a broker should lead: one per event loop
  * @param repairDelayMs a broker that is down this long has its replicas replaced
- * @param loadWindowMs the time constant of the load average, and how long an imbalance must last
+ * @param loadWindowMs how long an imbalance must last; the time constants of load averages are
+ *     multiples of it
  * @param minSplitOperationsPerS a shard with less load is never split by load
  * @param maxShardBytes a larger shard is split
  * @param expectedSendsPerShard the part of a queue's expected rate that one shard is planned for
@@ -31,17 +32,19 @@ public record PlannerSettings(
   /** The highest {@link #shardsPerBroker}. */
   public static final int MAX_SHARDS_PER_BROKER = 64;
 
-  /** Checks the settings that an operator can choose. */
+  /** Checks the range of each setting. */
   public PlannerSettings {
     if (shardsPerBroker < 1 || shardsPerBroker > MAX_SHARDS_PER_BROKER) {
       throw new IllegalArgumentException(
           "shardsPerBroker is %d but must be from 1 to %d"
               .formatted(shardsPerBroker, MAX_SHARDS_PER_BROKER));
     }
-    if (repairDelayMs < 0) {
-      throw new IllegalArgumentException(
-          "repairDelayMs is " + repairDelayMs + " but must not be negative");
-    }
+    requireAtLeast("repairDelayMs", repairDelayMs, 0);
+    requireAtLeast("loadWindowMs", loadWindowMs, 2);
+    requireAtLeast("minSplitOperationsPerS", minSplitOperationsPerS, 1);
+    requireAtLeast("maxShardBytes", maxShardBytes, 1);
+    requireAtLeast("expectedSendsPerShard", expectedSendsPerShard, 1);
+    requireAtLeast("maxMovesPerBroker", maxMovesPerBroker, 1);
   }
 
   /** Returns a copy with another {@link #shardsPerBroker}. */
@@ -68,5 +71,12 @@ public record PlannerSettings(
         expectedSendsPerShard,
         maxMovesPerBroker,
         maxPeerCount);
+  }
+
+  private static void requireAtLeast(String parameter, long value, long min) {
+    if (value < min) {
+      throw new IllegalArgumentException(
+          "%s is %d but must be at least %d".formatted(parameter, value, min));
+    }
   }
 }

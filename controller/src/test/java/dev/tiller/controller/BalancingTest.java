@@ -64,6 +64,33 @@ class BalancingTest {
   }
 
   @Test
+  void burstsOfSingleShardsCauseNoOscillation() {
+    FakeCluster cluster = FakeCluster.startCluster(12, 3);
+    cluster.addZipfLoad(200, 40_000);
+    runBursts(cluster, 120);
+    double actionCount = cluster.countActions();
+    runBursts(cluster, 300);
+
+    assertThat(cluster.countActions() - actionCount).isLessThan(10);
+    assertThat(cluster.computePeakRatio(FakeBroker::getLeaderLoad)).isLessThan(1.25);
+  }
+
+  @Test
+  void pausesOfAllTrafficCauseNoAction() {
+    FakeCluster cluster = FakeCluster.startCluster(6, 3);
+    int queueId = cluster.createQueue("batch");
+    cluster.addQueueLoad(queueId, 30_000, 1000);
+    cluster.loop.advanceMs(120_000);
+    double actionCount = cluster.countActions();
+    for (int period = 0; period < 6; period++) {
+      cluster.addQueueLoad(queueId, 30_000 * (period % 2), 1000);
+      cluster.loop.advanceMs(60_000);
+    }
+
+    assertThat(cluster.countActions()).isEqualTo(actionCount);
+  }
+
+  @Test
   void givesShardsOfAnIdleClusterToNewBrokersWithoutSplitting() {
     FakeCluster cluster = FakeCluster.startCluster(3, 1);
     cluster.addBrokers(3);
@@ -138,5 +165,16 @@ class BalancingTest {
     double actionCount = cluster.countActions();
     cluster.loop.advanceMs(120_000);
     assertThat(cluster.countActions()).isEqualTo(actionCount);
+  }
+
+  /** Varies each shard's load between 40% and 160% of its mean, every 2 seconds. */
+  private static void runBursts(FakeCluster cluster, int durationS) {
+    for (int elapsedS = 0; elapsedS < durationS; elapsedS += 2) {
+      cluster
+          .shards
+          .values()
+          .forEach(shard -> shard.burstFactor = cluster.random.nextDouble(0.4, 1.6));
+      cluster.loop.advanceMs(2000);
+    }
   }
 }

@@ -22,6 +22,10 @@ final class FakeShard {
   long term;
   int leaderId;
   double operationsPerS;
+
+  /** Multiplies the load for a short time. */
+  double burstFactor = 1;
+
   long storedBytes;
   private double operationCount;
   private long countedAtMs;
@@ -38,7 +42,7 @@ final class FakeShard {
 
   /** Advances the counter by random arrivals, each of which counts as a send and a commit. */
   long countOperations(long nowMs, RandomGenerator random) {
-    double expectedCount = operationsPerS * (nowMs - countedAtMs) / 1000;
+    double expectedCount = burstFactor * operationsPerS * (nowMs - countedAtMs) / 1000;
     operationCount +=
         Math.max(0, expectedCount + random.nextGaussian() * Math.sqrt(2 * expectedCount));
     countedAtMs = nowMs;

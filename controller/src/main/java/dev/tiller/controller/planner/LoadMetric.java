@@ -16,9 +16,6 @@ import java.util.function.ToDoubleFunction;
 final class LoadMetric {
   private static final double MARGIN_FRACTION = 0.03;
 
-  /** The measured rate of random arrivals varies by about the square root of the rate. */
-  private static final double NOISE_DEVIATIONS = 3;
-
   /** A broker below this fraction of the mean may take load from any broker above the mean. */
   private static final double UNDERLOAD_FRACTION = 0.7;
 
@@ -44,7 +41,7 @@ final class LoadMetric {
             .toList();
     mean = brokersByLoad.stream().mapToDouble(loadFunction).average().orElseThrow();
     minLoad = loadFunction.applyAsDouble(brokersByLoad.get(0));
-    noise = NOISE_DEVIATIONS * Math.sqrt(projection.getMeanOperationsPerS());
+    noise = projection.getLoadNoise();
   }
 
   double getLoad(ProjectedBroker broker) {

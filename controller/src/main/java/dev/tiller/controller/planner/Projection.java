@@ -31,6 +31,7 @@ final class Projection {
 
   private final PlannerSettings settings;
   private final long nowMs;
+  private final double loadVariance;
   private final Map<Imbalance, Long> previousImbalanceStartsMs;
   private final Map<Imbalance, Long> imbalanceStartsMs = new HashMap<>();
   private final Map<Integer, ProjectedBroker> brokersById = new HashMap<>();
@@ -43,6 +44,7 @@ final class Projection {
   Projection(ClusterView view, Plan previousPlan, PlannerSettings settings) {
     this.settings = settings;
     nowMs = view.nowMs();
+    loadVariance = view.loadVariance();
     previousImbalanceStartsMs = previousPlan.imbalanceStartsMs();
     for (BrokerView brokerView : view.brokers()) {
       ProjectedBroker broker = new ProjectedBroker(brokerView);
@@ -82,6 +84,11 @@ final class Projection {
   /** Returns the measured load that each eligible broker would lead in perfect balance. */
   double getMeanOperationsPerS() {
     return totalOperationsPerS / eligibleBrokers.size();
+  }
+
+  /** Returns the standard deviation of a typical broker's load from one second to the next. */
+  double getLoadNoise() {
+    return Math.sqrt(loadVariance / eligibleBrokers.size());
   }
 
   double getMeanShardWeight() {

@@ -11,6 +11,8 @@ import java.util.List;
  * @param replicaCount the number of voters that it should have
  * @param laggingIds members that are silent, unverified or far behind
  * @param splittable no recent split failed
+ * @param operationsPerS its sustained load when the cluster is at its recent peak
+ * @param currentOperationsPerS its load in about the last second
  */
 public record ShardView(
     ShardRecord record,
@@ -19,6 +21,7 @@ public record ShardView(
     List<Integer> laggingIds,
     boolean splittable,
     double operationsPerS,
+    double currentOperationsPerS,
     long storedBytes) {
   /** Decides which actions a shard can take. */
   public enum State {

@@ -70,8 +70,9 @@ final class SplitPlanner {
         Math.max(
             settings.minSplitOperationsPerS(),
             MAX_SHARE_OF_LOOP * projection.getMeanOperationsPerS() / settings.shardsPerBroker());
+    double noisePerLoop = projection.getLoadNoise() / Math.sqrt(settings.shardsPerBroker());
     for (ProjectedShard shard : projection.getShards()) {
-      if (shard.view.operationsPerS() > maxOperationsPerS
+      if (shard.view.operationsPerS() > maxOperationsPerS + noisePerLoop
           && projection.trackImbalance(Imbalance.Kind.SHARD_LOAD, shard.getId())
               >= settings.loadWindowMs()
           && canSplitByLoad(shard)) {
@@ -92,7 +93,7 @@ final class SplitPlanner {
   }
 
   private boolean canSplitByLoad(ProjectedShard shard) {
-    return shard.view.operationsPerS() >= settings.minSplitOperationsPerS()
+    return shard.view.currentOperationsPerS() >= settings.minSplitOperationsPerS()
         && projection.getShards().size() <= MAX_LOAD_SPLIT_FACTOR * loopCount
         && canSplit(shard);
   }

@@ -9,6 +9,8 @@ import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.transport.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,7 @@ final class ClusterObserver {
   private final ClusterMetadata metadata;
   private final EventLoop loop;
   private final ControlSettings settings;
+  private final LoadEstimator estimator;
   private final Map<Integer, ReceivedHeartbeat> heartbeats = new HashMap<>();
   private final Map<Integer, LoadAverage> loads = new HashMap<>();
   private final Map<Integer, Long> changeTimesMs = new HashMap<>();
@@ -36,6 +39,8 @@ final class ClusterObserver {
     this.metadata = store.getMetadata();
     this.loop = loop;
     this.settings = settings;
+    estimator =
+        new LoadEstimator(settings.heartbeatIntervalMs(), settings.planner().loadWindowMs());
     initialHeartbeat =
         new ReceivedHeartbeat(Heartbeat.getDefaultInstance(), loop.getMonotonicMs(), Map.of());
   }
@@ -92,6 +97,14 @@ final class ClusterObserver {
     return getLoad(shardId).getOperationsPerS();
   }
 
+  /** Adds the current rates to the sustained loads. Call it once per planning round. */
+  LoadEstimator updateLoadEstimates() {
+    SortedMap<Integer, Double> rates = new TreeMap<>();
+    loads.forEach((shardId, load) -> rates.put(shardId, load.getOperationsPerS()));
+    estimator.addRates(rates);
+    return estimator;
+  }
+
   /** Returns how long this leader has seen the shard with its current range, members and leader. */
   long getUnchangedMs(int shardId) {
     return loop.getMonotonicMs()
@@ -103,7 +116,8 @@ final class ClusterObserver {
   }
 
   private LoadAverage getLoad(int shardId) {
-    return loads.computeIfAbsent(shardId, id -> new LoadAverage(settings.planner().loadWindowMs()));
+    return loads.computeIfAbsent(
+        shardId, id -> new LoadAverage(settings.planner().loadWindowMs() / 2));
   }
 
   private void recordReport(Heartbeat heartbeat, ReplicaReport report) {
@@ -158,6 +172,7 @@ final class ClusterObserver {
     double halfLoad = parentLoad.getOperationsPerS() / 2;
     parentLoad.resetToEstimate(halfLoad);
     getLoad(childRoute.getShardId()).resetToEstimate(halfLoad);
+    estimator.recordSplit(parent.getRoute().getShardId(), childRoute.getShardId());
     return child.build();
   }
 

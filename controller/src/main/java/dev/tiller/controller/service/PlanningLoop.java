@@ -59,11 +59,13 @@ final class PlanningLoop {
 
   private void runRound() {
     List.copyOf(metadata.getShards()).forEach(operations::retireOperations);
+    LoadEstimator loads = observer.updateLoadEstimates();
     ClusterView view =
         new ClusterView(
             loop.getMonotonicMs(),
             metadata.getBrokers().stream().map(this::createBrokerView).toList(),
-            metadata.getShards().stream().map(this::createShardView).toList(),
+            metadata.getShards().stream().map(shard -> createShardView(shard, loads)).toList(),
+            loads.getLoadVariance(),
             queues.getWideQueues().stream().map(this::createExpectedRate).toList(),
             metadata.getCluster().getBalancingEnabled());
     plan = Planner.createPlan(view, plan, settings.planner());
@@ -89,7 +91,7 @@ final class PlanningLoop {
         brokerId, broker.getZone(), state, broker.getDraining(), heartbeat.getFreeDiskBytes());
   }
 
-  private ShardView createShardView(ShardRecord shard) {
+  private ShardView createShardView(ShardRecord shard, LoadEstimator loads) {
     int shardId = shard.getRoute().getShardId();
     ReplicaReport leaderReport = observer.findLeaderReport(shard);
     ReplicaCommand pending = operations.getPendingCommand(shardId);
@@ -111,6 +113,7 @@ final class PlanningLoop {
         state,
         report.getLaggingFollowerIdsList(),
         !operations.isInSplitBackoff(shardId),
+        loads.getSustainedLoad(shardId),
         observer.getOperationsPerS(shardId),
         report.getStoredBytes());
   }

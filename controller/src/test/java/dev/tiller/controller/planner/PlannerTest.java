@@ -134,7 +134,7 @@ class PlannerTest {
       List<ShardView> shards = listRoutesByKey().stream().map(this::createView).toList();
       plan =
           Planner.createPlan(
-              new ClusterView(nowMs, brokers, shards, List.of(), true),
+              new ClusterView(nowMs, brokers, shards, 0, List.of(), true),
               plan,
               PlannerSettings.DEFAULT);
       plan.actions().forEach(this::applyAction);
@@ -144,13 +144,15 @@ class PlannerTest {
   }
 
   private ShardView createView(ShardRoute route) {
+    double load = loads.getOrDefault(route.getShardId(), 0.0);
     return new ShardView(
         ShardRecord.newBuilder().setRoute(route).build(),
         3,
         ShardView.State.STABLE,
         List.of(),
         true,
-        loads.getOrDefault(route.getShardId(), 0.0),
+        load,
+        load,
         shardBytes);
   }
 
