@@ -56,9 +56,8 @@ class LoadVerificationTest {
       LoadResult result = run.finishAndVerify();
 
       assertThat(result.passed()).isFalse();
-      assertThat(result.verdict())
-          .extracting("lost", "duplicated", "reordered", "stateMismatches")
-          .containsOnly(1L);
+      assertThat(result.verdict()).extracting("lost", "duplicated", "reordered").containsOnly(1L);
+      assertThat(result.verdict().stateMismatches()).isPositive();
     }
   }
 

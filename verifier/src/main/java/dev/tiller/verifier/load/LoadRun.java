@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -122,6 +123,16 @@ public final class LoadRun implements AutoCloseable {
     generator.sendBacklog();
   }
 
+  /**
+   * Adds {@code count} messages to the backlog and waits until they are saved. They and their
+   * outputs consist of the header alone and keep their key.
+   *
+   * @param keySelector maps the index of a message to the index of its key in the stage
+   */
+  public void sendMinimalMessages(int count, IntUnaryOperator keySelector) {
+    generator.sendMinimalMessages(count, keySelector);
+  }
+
   /** Waits for {@code startTime}, starts the workers and the scheduled sends, and returns. */
   public void start(Instant startTime) {
     context.clock().setStart(startTime);
@@ -129,11 +140,16 @@ public final class LoadRun implements AutoCloseable {
     if (context.part().index() == 0) {
       monitor.start();
     }
+    startWorkers();
+    sending = CompletableFuture.runAsync(generator::runSchedule, executor);
+  }
+
+  /** Starts the workers of every stage. */
+  public void startWorkers() {
     List<Stage> stages = context.getWorkload().stages();
     for (int index = 0; index < stages.size(); index++) {
       startWorkers(index, stages.get(index));
     }
-    sending = CompletableFuture.runAsync(generator::runSchedule, executor);
   }
 
   /**
@@ -187,6 +203,20 @@ public final class LoadRun implements AutoCloseable {
   /** Returns how often {@code event} has occurred in this part so far. Thread-safe. */
   public long countEvents(Event event) {
     return clients.stream().mapToLong(client -> client.recorder().countEvents(event)).sum();
+  }
+
+  /** Waits until this part has made {@code count} commits, and throws if they stop. */
+  public void awaitCommits(long count) {
+    while (true) {
+      long current = countEvents(Event.COMMIT);
+      if (current >= count) {
+        return;
+      }
+      Waiting.requireWithin(
+          "commit " + (current + 1) + " of " + count,
+          computeDrainTimeout(),
+          () -> countEvents(Event.COMMIT) > current);
+    }
   }
 
   /** Returns the address of the broker that carries the most load. Only part 0 knows it. */

@@ -29,7 +29,10 @@ final class MessageFactory {
   }
 
   IdentifiedMessage createMessage(long address, MessageHeader header, RandomGenerator random) {
-    byte[] payload = payloads.createPayload(random);
+    byte[] payload =
+        header.scheduledUs() == MessageHeader.MINIMAL
+            ? new byte[MessageHeader.BYTES]
+            : payloads.createPayload(random);
     header.writeTo(payload);
     @Nullable String key =
         Item.decodeKey(address) == TrafficModel.UNKEYED ? null : formatKey(address);

@@ -10,6 +10,7 @@ import dev.tiller.verifier.workload.Workload.Producers;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntUnaryOperator;
 
 /** Makes the sends of one part's producers, in open loop. One thread at a time runs it. */
 final class SendGenerator {
@@ -66,6 +67,15 @@ final class SendGenerator {
     for (long index = 0; index < count; index++) {
       awaitBacklogCapacity(MAX_UNRESOLVED_BACKLOG_BYTES);
       sendMessage(MessageHeader.BACKLOG);
+    }
+    awaitBacklogCapacity(0);
+  }
+
+  void sendMinimalMessages(int count, IntUnaryOperator keySelector) {
+    for (int index = 0; index < count; index++) {
+      awaitBacklogCapacity(MAX_UNRESOLVED_BACKLOG_BYTES);
+      int key = keySelector.applyAsInt(index);
+      sendMessage(MessageHeader.MINIMAL, context.traffic().findQueueOfKey(key), key);
     }
     awaitBacklogCapacity(0);
   }
@@ -134,7 +144,10 @@ final class SendGenerator {
 
   private void sendMessage(long scheduledUs) {
     int queue = context.traffic().findQueue(trafficStart + random.nextDouble() * trafficShare);
-    int key = context.traffic().drawKey(queue, random);
+    sendMessage(scheduledUs, queue, context.traffic().drawKey(queue, random));
+  }
+
+  private void sendMessage(long scheduledUs, int queue, int key) {
     int index = chooseProducer(queue, key);
     LoadSession session = sessions[index];
     MessageHeader header =

@@ -122,7 +122,7 @@ final class StageHandler implements AsyncHandler {
             Hashing.hashPair(context.getWorkload().seed() + stageIndex + 1, header.messageId()));
     int queue = Item.decodeQueue(inputAddress);
     int key = Item.decodeKey(inputAddress);
-    if (stage.rekey()) {
+    if (stage.rekey() && header.scheduledUs() != MessageHeader.MINIMAL) {
       queue = context.traffic().findQueue(outputRandom.nextDouble());
       key = context.traffic().drawKey(queue, outputRandom);
     }
@@ -190,7 +190,7 @@ final class StageHandler implements AsyncHandler {
       recorder.addEvents(Event.COMMITTED_OUTPUT, stage.outputs());
       recorder.recordCommit(nowUs);
       stalls.recordCommit(Item.decodeQueue(input.address()), committableUs, nowUs, recorder);
-      if (scheduledUs == MessageHeader.BACKLOG) {
+      if (scheduledUs < 0) {
         recorder.recordBacklogCommit(nowUs);
       } else if (stage.outputs() == 0) {
         recorder.recordLatency(scheduledUs, nowUs);

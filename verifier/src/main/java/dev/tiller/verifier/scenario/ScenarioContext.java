@@ -48,6 +48,12 @@ public record ScenarioContext(
     return LoadRun.connect(LoadPlan.create(workload.build()), cluster.getBootstrap());
   }
 
+  /** Runs the main job until the brokers' code is compiled, as it is in a running service. */
+  public void warmUp(LocalCluster cluster, ScenarioReport report) {
+    report.expectVerified(
+        runLoad(cluster, new WorkloadBuilder("warmup").setLoad(applyScale(10_000), 0, 15)));
+  }
+
   /** Runs {@code workload} to its end and verifies it. */
   public LoadResult runLoad(LocalCluster cluster, WorkloadBuilder workload) {
     try (LoadRun run = connectLoad(cluster, workload)) {

@@ -7,7 +7,16 @@ import dev.tiller.verifier.scenario.cluster.QueueSpreadScenario;
 import dev.tiller.verifier.scenario.cluster.RollingRestartScenario;
 import dev.tiller.verifier.scenario.cluster.WideQueueScenario;
 import dev.tiller.verifier.scenario.cluster.ZoneLossScenario;
+import dev.tiller.verifier.scenario.scale.DedupStateScenario;
+import dev.tiller.verifier.scenario.scale.DeepBacklogScenario;
+import dev.tiller.verifier.scenario.scale.DurableAckScenario;
+import dev.tiller.verifier.scenario.scale.ExpiryStormScenario;
+import dev.tiller.verifier.scenario.scale.FailoverStormScenario;
+import dev.tiller.verifier.scenario.scale.FullDiskScenario;
 import dev.tiller.verifier.scenario.scale.HotKeyScenario;
+import dev.tiller.verifier.scenario.scale.LargeStateScenario;
+import dev.tiller.verifier.scenario.scale.ManyQueuesScenario;
+import dev.tiller.verifier.scenario.scale.OverloadScenario;
 import java.util.List;
 
 /** The scenarios of {@code tiller scenario}. */
@@ -16,7 +25,19 @@ public final class Scenarios {
 
   public static List<Scenario> listAll() {
     return List.of(
+        new DedupStateScenario(),
+        new FailoverStormScenario(FailoverStormScenario.Fault.KILL),
+        new FailoverStormScenario(FailoverStormScenario.Fault.PAUSE),
+        new FailoverStormScenario(FailoverStormScenario.Fault.PARTITION),
+        new ExpiryStormScenario(),
+        new DurableAckScenario(),
+        new ManyQueuesScenario(),
+        new DeepBacklogScenario(DeepBacklogScenario.MessageSize.FULL),
+        new DeepBacklogScenario(DeepBacklogScenario.MessageSize.SMALL),
+        new LargeStateScenario(),
         new HotKeyScenario(),
+        new OverloadScenario(),
+        new FullDiskScenario(),
         new GrowAndShrinkScenario(),
         new QueueSpreadScenario(),
         new WideQueueScenario(),

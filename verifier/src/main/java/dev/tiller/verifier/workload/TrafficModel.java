@@ -45,8 +45,16 @@ public final class TrafficModel {
 
   /** Returns the queue that occupies {@code position}. */
   public int findQueue(double position) {
-    int index = Arrays.binarySearch(queueStarts, position);
-    return Math.min(keySamplers.length - 1, index >= 0 ? index : -index - 2);
+    return toQueue(Arrays.binarySearch(queueStarts, position));
+  }
+
+  /** Returns the queue of {@code key}. A key beyond the workload's belongs to the last queue. */
+  public int findQueueOfKey(int key) {
+    return toQueue(Arrays.binarySearch(firstKeys, key));
+  }
+
+  private int toQueue(int searchResult) {
+    return Math.min(keySamplers.length - 1, searchResult >= 0 ? searchResult : -searchResult - 2);
   }
 
   /** Returns the position at which {@code queue} starts and its predecessor ends. */

@@ -1,0 +1,105 @@
+package dev.tiller.verifier.scenario.scale;
+
+import dev.tiller.client.TillerClient;
+import dev.tiller.verifier.cluster.ChildProcess;
+import dev.tiller.verifier.cluster.Directories;
+import dev.tiller.verifier.cluster.LocalBroker;
+import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.verifier.measurement.MetricNames;
+import dev.tiller.verifier.scenario.ScenarioReport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.DoubleStream;
+
+/** Measures the resources that the running brokers of a local cluster use. Its methods block. */
+final class BrokerProbe implements AutoCloseable {
+  /** 1 GiB of heap and 1 GiB of native memory. */
+  private static final double MAX_RESIDENT_MIB = 2048;
+
+  private static final double BYTES_PER_MIB = 1 << 20;
+
+  private final LocalCluster cluster;
+  private final TillerClient client;
+
+  BrokerProbe(LocalCluster cluster) {
+    this.cluster = cluster;
+    client =
+        TillerClient.builder(cluster.getBootstrap()).requestTimeout(Duration.ofMinutes(1)).build();
+  }
+
+  TillerClient getClient() {
+    return client;
+  }
+
+  /** Returns the value of a metric on each running broker. */
+  DoubleStream readMetric(String name) {
+    return listRunningBrokers().stream()
+        .map(broker -> client.getAdminClient().getBrokerMetrics(broker.getAddress()).join())
+        .mapToDouble(metrics -> metrics.values().getOrDefault(name, Double.NaN));
+  }
+
+  /** Returns the most JVM memory that a broker uses after a full garbage collection. */
+  double measureLiveMemoryMib() {
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    for (LocalBroker broker : listRunningBrokers()) {
+      ChildProcess.runUtility(jcmd, Long.toString(broker.getProcess().getPid()), "GC.run");
+    }
+    return readMetric(MetricNames.JVM_MEMORY_BYTES).max().orElseThrow() / BYTES_PER_MIB;
+  }
+
+  /** Returns the size of the largest data directory. */
+  double measureDiskMib() {
+    return cluster.getBrokers().stream()
+        .mapToDouble(
+            broker -> Directories.computeSizeBytes(broker.getDataDirectory()) / BYTES_PER_MIB)
+        .max()
+        .orElseThrow();
+  }
+
+  /** Checks the highest resident memory that any running broker process has ever had. */
+  void checkResidentMemory(ScenarioReport report, String namePrefix) throws IOException {
+    double peakKib = 0;
+    for (LocalBroker broker : listRunningBrokers()) {
+      Path status = Path.of("/proc", Long.toString(broker.getProcess().getPid()), "status");
+      for (String line : Files.readAllLines(status)) {
+        if (line.startsWith("VmHWM:")) {
+          peakKib = Math.max(peakKib, Double.parseDouble(line.replaceAll("\\D", "")));
+        }
+      }
+    }
+    report.expectAtMost(namePrefix + ".peak_resident_mib", peakKib / 1024, MAX_RESIDENT_MIB);
+  }
+
+  /**
+   * Kills all brokers, runs {@code whileStopped} and starts them again.
+   *
+   * @return the seconds from the start of the processes until all were ready
+   */
+  double restartAllBrokers(Runnable whileStopped) {
+    cluster.getBrokers().forEach(broker -> broker.getProcess().kill());
+    whileStopped.run();
+    return measureSeconds(
+        () -> {
+          cluster.getBrokers().forEach(LocalBroker::start);
+          cluster.awaitReady();
+        });
+  }
+
+  static double measureSeconds(Runnable action) {
+    long startNs = System.nanoTime();
+    action.run();
+    return (System.nanoTime() - startNs) / 1e9;
+  }
+
+  @Override
+  public void close() {
+    client.close(Duration.ZERO);
+  }
+
+  private List<LocalBroker> listRunningBrokers() {
+    return cluster.getBrokers().stream().filter(LocalBroker::isAlive).toList();
+  }
+}

@@ -1,0 +1,123 @@
+package dev.tiller.verifier.scenario.scale;
+
+import dev.tiller.verifier.Waiting;
+import dev.tiller.verifier.cluster.Directories;
+import dev.tiller.verifier.cluster.Leaders;
+import dev.tiller.verifier.cluster.LocalBroker;
+import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.verifier.fault.FaultInjector;
+import dev.tiller.verifier.scenario.Scenario;
+import dev.tiller.verifier.scenario.ScenarioContext;
+import dev.tiller.verifier.scenario.ScenarioReport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Opens millions of producer sessions, and replays their requests after each kind of recovery. */
+public final class DedupStateScenario implements Scenario {
+  private static final int SESSIONS_OF_EACH_KIND = 1_000_000;
+  private static final int TRANSIENT_FACTOR = 10;
+  private static final Duration PARTITION_TIME = Duration.ofSeconds(35);
+  private static final Duration SHORT_RETENTION = Duration.ofSeconds(40);
+  private static final double MAX_MEMORY_GROWTH_MIB = 64;
+
+  @Override
+  public String getName() {
+    return "dedup-state";
+  }
+
+  @Override
+  public String getDescription() {
+    return "12 million producer sessions use bounded memory, and no replayed send is stored twice.";
+  }
+
+  @Override
+  public void run(ScenarioContext context, ScenarioReport report) throws IOException {
+    int kindCount = context.applyScale(SESSIONS_OF_EACH_KIND);
+    List<FaultInjector> injectors = new ArrayList<>();
+    try (LocalCluster cluster =
+            context.startCluster(3, broker -> injectors.add(FaultInjector.attach(broker)));
+        BrokerProbe probe = new BrokerProbe(cluster)) {
+      SessionLoad load = new SessionLoad(cluster.getBootstrap(), probe.getClient());
+      double seconds = BrokerProbe.measureSeconds(() -> load.openSessions(2 * kindCount, true));
+      report.expectAtLeast("sessions_per_s", 2 * kindCount / seconds, 10_000);
+
+      Phases phases = new Phases(context, report, cluster, probe, load);
+      phases.replayAfterPartition(injectors.get(0));
+      phases.replayAfterSnapshot();
+      probe.checkResidentMemory(report, "retained_sessions");
+      probe.restartAllBrokers(() -> {});
+      phases.checkReplay("restart");
+      phases.trimSessions(kindCount);
+      phases.checkReplay("trimming");
+      report.expectAtMost("lost_or_duplicated_messages", load.countViolations(), 0);
+      probe.checkResidentMemory(report, "transient_sessions");
+    }
+  }
+
+  private record Phases(
+      ScenarioContext context,
+      ScenarioReport report,
+      LocalCluster cluster,
+      BrokerProbe probe,
+      SessionLoad load) {
+
+    /** The isolated broker leads every shard before the partition, and again for the replay. */
+    void replayAfterPartition(FaultInjector firstBroker) {
+      Leaders.moveAllLeaders(probe.getClient(), cluster.getBroker(0));
+      firstBroker.dropAllTraffic();
+      load.openSessions(context.applyScale(20_000) * 2, true);
+      Waiting.sleep(PARTITION_TIME);
+      firstBroker.restoreTraffic();
+      cluster.awaitReady();
+      Leaders.moveAllLeaders(probe.getClient(), cluster.getBroker(0));
+      checkReplay("partition");
+    }
+
+    /** The replay is answered by a broker that has received all its data as snapshots. */
+    void replayAfterSnapshot() {
+      LocalBroker broker = cluster.getBroker(1);
+      broker.getProcess().kill();
+      Directories.deleteRecursively(broker.getDataDirectory());
+      broker.start();
+      cluster.awaitReady();
+      Leaders.moveAllLeaders(probe.getClient(), broker);
+      checkReplay("snapshot");
+      probe.getClient().getAdminClient().setBalancingEnabled(true).join();
+    }
+
+    void trimSessions(int kindCount) {
+      String retentionMs = Long.toString(SHORT_RETENTION.toMillis());
+      probe.restartAllBrokers(
+          () ->
+              cluster
+                  .getBrokers()
+                  .forEach(b -> b.putSetting("queue.timing.session-retention-ms", retentionMs)));
+      int earlyCount = 3 * kindCount;
+      load.openSessions(earlyCount, false);
+      double earlyMib = probe.measureLiveMemoryMib();
+      load.openSessions(TRANSIENT_FACTOR * kindCount - earlyCount, false);
+      report.addFigure("transient_sessions.early_live_memory_mib", earlyMib);
+      report.expectAtMost(
+          "transient_sessions.final_live_memory_mib",
+          probe.measureLiveMemoryMib(),
+          earlyMib + MAX_MEMORY_GROWTH_MIB);
+
+      try (QuietQueues steady = new QuietQueues(context, cluster, "steady_producer")) {
+        report.addFigure("mass_expiry.sessions", countUntrimmedSessions());
+        Waiting.waitUntil(() -> countUntrimmedSessions() <= 0, SHORT_RETENTION.multipliedBy(5));
+        steady.finishAndCheck(report);
+      }
+      report.expectAtMost("mass_expiry.remaining_sessions", countUntrimmedSessions(), 0);
+    }
+
+    void checkReplay(String event) {
+      report.expectAtMost("replay_after_" + event + ".stored_again", load.replaySample(), 0);
+    }
+
+    private double countUntrimmedSessions() {
+      return load.getAnonymousCount() - probe.readMetric("tiller.sessions.expired").sum();
+    }
+  }
+}
