@@ -4,6 +4,7 @@ import dev.tiller.cli.bench.BenchCommand;
 import dev.tiller.cli.bench.DevCommand;
 import dev.tiller.cli.bench.ScenarioCommand;
 import dev.tiller.cli.broker.BrokerCommand;
+import dev.tiller.cli.chaos.ChaosCommand;
 import dev.tiller.cli.cluster.ClusterCommand;
 import dev.tiller.cli.demo.DemoCommand;
 import dev.tiller.cli.message.LeaseCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
       DevCommand.class,
       BenchCommand.class,
       ScenarioCommand.class,
+      ChaosCommand.class,
       QueueCommand.class,
       SendCommand.class,
       ReceiveCommand.class,

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that select the disk and the client's CPUs for a measurement. */
-final class MachineOptions {
+public final class MachineOptions {
   @Option(
       names = "--data-dir",
       paramLabel = "DIR",
@@ -20,11 +20,11 @@ final class MachineOptions {
       description = "The CPUs of this process, such as 12-23.")
   private @Nullable String clientCpus;
 
-  Path getDataDirectory() {
+  public Path getDataDirectory() {
     return dataDirectory;
   }
 
-  void pinCurrentProcess() {
+  public void pinCurrentProcess() {
     if (clientCpus != null) {
       ChildProcess.pinCurrentProcess(clientCpus);
     }

@@ -4,12 +4,14 @@ import dev.tiller.verifier.load.LoadResult;
 import dev.tiller.verifier.measurement.StepResult;
 import dev.tiller.verifier.verification.Verdict;
 import java.io.PrintWriter;
+import java.util.List;
 
 /** Formats the result of a run for a terminal. */
-final class ResultPrinter {
+public final class ResultPrinter {
   private ResultPrinter() {}
 
-  static void printResult(LoadResult result, PrintWriter out) {
+  /** Prints a table with one row for each step. */
+  public static void printSteps(List<StepResult> steps, PrintWriter out) {
     out.printf(
         "%10s %10s %10s %9s %9s %9s %9s %9s %8s %8s %8s %9s %8s%n",
         "offered/s",
@@ -25,7 +27,11 @@ final class ResultPrinter {
         "net B",
         "fsync/1k",
         "leases");
-    result.steps().forEach(step -> printStep(step, out));
+    steps.forEach(step -> printStep(step, out));
+  }
+
+  static void printResult(LoadResult result, PrintWriter out) {
+    printSteps(result.steps(), out);
     out.printf(
         "%nCPU, disk and network are per commit, for all brokers together.%n"
             + "In all: %d sends (%d refused, %d skipped), %d commits, %d redeliveries, %d resends.%n",

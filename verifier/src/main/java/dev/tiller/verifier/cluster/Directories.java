@@ -35,7 +35,7 @@ public final class Directories {
         : Arrays.stream(children).mapToLong(child -> computeSizeBytes(child.toPath())).sum();
   }
 
-  static boolean isEmpty(Path directory) {
+  public static boolean isEmpty(Path directory) {
     String[] names = directory.toFile().list();
     return names == null || names.length == 0;
   }

@@ -1,5 +1,6 @@
 package dev.tiller.verifier.load;
 
+import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,13 +10,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Counts client errors by operation and code, and logs the first of each kind. Thread-safe. */
-final class ErrorLog {
+public final class ErrorLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(ErrorLog.class);
 
   private final Map<String, Long> counts = new ConcurrentHashMap<>();
 
+  /** Returns whether {@code failure} shows that its operation has not taken effect. */
+  public static boolean isRefusal(Throwable failure) {
+    return failure instanceof TillerException exception
+        && exception.getCode() != ErrorCode.OUTCOME_UNKNOWN;
+  }
+
   /** Records {@code error}, unless it is null. */
-  void recordError(String operation, @Nullable Throwable error) {
+  public void recordError(String operation, @Nullable Throwable error) {
     if (error == null) {
       return;
     }

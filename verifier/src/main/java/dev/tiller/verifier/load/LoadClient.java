@@ -1,8 +1,6 @@
 package dev.tiller.verifier.load;
 
-import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerClient;
-import dev.tiller.client.TillerException;
 import dev.tiller.protocol.Limits;
 import dev.tiller.verifier.measurement.Recorder;
 import dev.tiller.verifier.verification.EffectSummary;
@@ -38,12 +36,6 @@ record LoadClient(
         new LongArrayList(),
         new byte[Limits.MAX_BODY_BYTES],
         Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "handler-timer")));
-  }
-
-  /** Returns whether {@code failure} shows that its operation has not taken effect. */
-  static boolean isRefusal(Throwable failure) {
-    return failure instanceof TillerException exception
-        && exception.getCode() != ErrorCode.OUTCOME_UNKNOWN;
   }
 
   @Override

@@ -117,7 +117,7 @@ final class LoadSession {
   }
 
   private void onFailed(Item item, Throwable failure, int sizeBytes) {
-    boolean refused = opening.isCompletedExceptionally() || LoadClient.isRefusal(failure);
+    boolean refused = opening.isCompletedExceptionally() || ErrorLog.isRefusal(failure);
     context.errors().recordError("send", failure);
     client.recorder().addEvents(refused ? Event.REFUSED_SEND : Event.UNKNOWN_OUTCOME, 1);
     tracker.onFailed(item, refused);

@@ -9,14 +9,14 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between the addresses of items and the names of queues and keys. Immutable. */
-final class MessageFactory {
+public final class MessageFactory {
   private static final String KEY_PREFIX = "key-";
 
   private final String[][] queueNames;
   private final PayloadPool payloads;
 
   /** A message and its identity. */
-  record IdentifiedMessage(Message message, Item item) {}
+  public record IdentifiedMessage(Message message, Item item) {}
 
   MessageFactory(LoadPlan plan) {
     payloads = new PayloadPool(plan.workload(), MessageHeader.BYTES);
@@ -28,7 +28,8 @@ final class MessageFactory {
     }
   }
 
-  IdentifiedMessage createMessage(long address, MessageHeader header, RandomGenerator random) {
+  public IdentifiedMessage createMessage(
+      long address, MessageHeader header, RandomGenerator random) {
     byte[] payload =
         header.scheduledUs() == MessageHeader.MINIMAL
             ? new byte[MessageHeader.BYTES]
@@ -41,16 +42,16 @@ final class MessageFactory {
         Item.ofMessage(address, header.messageId(), payload, payload.length));
   }
 
-  String getQueueName(long address) {
+  public String getQueueName(long address) {
     return queueNames[Item.decodeStage(address)][Item.decodeQueue(address)];
   }
 
-  static String formatKey(long address) {
+  public static String formatKey(long address) {
     return KEY_PREFIX + Item.decodeKey(address);
   }
 
   /** Returns the address at which {@code message} was delivered, whatever its payload says. */
-  static long parseAddress(int stage, ReceivedMessage message) {
+  public static long parseAddress(int stage, ReceivedMessage message) {
     String key = message.key();
     return Item.encodeAddress(
         stage, parseSuffix(message.queue()), key == null ? TrafficModel.UNKEYED : parseSuffix(key));

@@ -11,14 +11,15 @@ import java.nio.ByteBuffer;
  * @param source identifies the producer session or the upstream key, which defines the order
  * @param sequence increases with each message of the source
  */
-record MessageHeader(long messageId, long scheduledUs, int createdMs, int source, int sequence) {
+public record MessageHeader(
+    long messageId, long scheduledUs, int createdMs, int source, int sequence) {
   static final int BYTES = 2 * Long.BYTES + 3 * Integer.BYTES;
-  static final long BACKLOG = -1;
+  public static final long BACKLOG = -1;
 
   /** A backlog message that, like its outputs, has only the header and is never rekeyed. */
   static final long MINIMAL = -2;
 
-  static MessageHeader readFrom(byte[] payload) {
+  public static MessageHeader readFrom(byte[] payload) {
     ByteBuffer buffer = ByteBuffer.wrap(payload);
     return new MessageHeader(
         buffer.getLong(), buffer.getLong(), buffer.getInt(), buffer.getInt(), buffer.getInt());

@@ -5,7 +5,7 @@ import dev.tiller.verifier.workload.TrafficModel;
 import dev.tiller.verifier.workload.Workload;
 
 /** What the producers and workers of one part share. All components are thread-safe. */
-record RunContext(
+public record RunContext(
     LoadPlan plan,
     Part part,
     RunClock clock,
@@ -13,7 +13,7 @@ record RunContext(
     MessageFactory messages,
     ErrorLog errors) {
 
-  static RunContext create(LoadPlan plan, Part part) {
+  public static RunContext create(LoadPlan plan, Part part) {
     return new RunContext(
         plan,
         part,
@@ -23,7 +23,7 @@ record RunContext(
         new ErrorLog());
   }
 
-  Workload getWorkload() {
+  public Workload getWorkload() {
     return plan.workload();
   }
 }

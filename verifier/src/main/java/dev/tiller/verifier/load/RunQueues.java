@@ -8,7 +8,7 @@ import java.time.Duration;
 import java.util.List;
 
 /** Creates and deletes the queues of a run. */
-final class RunQueues {
+public final class RunQueues {
   private static final int MAX_REQUESTS_IN_FLIGHT = 1000;
 
   private final AdminClient admin;
@@ -16,7 +16,7 @@ final class RunQueues {
   private final List<Stage> stages;
   private final long queueCount;
 
-  RunQueues(AdminClient admin, RunContext context) {
+  public RunQueues(AdminClient admin, RunContext context) {
     this.admin = admin;
     this.context = context;
     stages = context.getWorkload().stages();
@@ -24,7 +24,7 @@ final class RunQueues {
   }
 
   /** Creates this part's share of the queues. */
-  void createQueues() {
+  public void createQueues() {
     long first = context.part().computeRangeStart(queueCount);
     RequestPipeline.runAll(
         context.part().computeRangeEnd(queueCount) - first,

@@ -16,7 +16,6 @@ import dev.tiller.verifier.verification.Operation;
 import dev.tiller.verifier.workload.TrafficModel;
 import dev.tiller.verifier.workload.Workload.Stage;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The handler of one worker. It runs on its client's I/O thread. */
 final class StageHandler implements AsyncHandler {
-  private static final Duration NACK_DELAY = Duration.ofMillis(100);
   private static final CompletableFuture<?> COMPLETED = CompletableFuture.completedFuture(true);
 
   private final RunContext context;
@@ -55,16 +53,8 @@ final class StageHandler implements AsyncHandler {
   @SuppressWarnings("FutureReturnValueIgnored") // The timer task cannot fail.
   public CompletionStage<?> handle(ReceivedMessage message, Transaction transaction) {
     client.recorder().addEvents(Event.DELIVERY, 1);
-    long handlerUs =
-        stage.handlerTime().p50Ms() == 0
-            ? 0
-            : stage.handlerTime().computeDurationUs(random.nextGaussian());
-    double outcome = random.nextDouble();
-    if (outcome < stage.failFraction()) {
-      transaction.nack(NACK_DELAY);
-    } else if (outcome < stage.failFraction() + stage.abandonFraction()) {
-      transaction.abandon();
-    } else {
+    long handlerUs = StageBehavior.drawHandlerUs(stage, random);
+    if (!StageBehavior.applyRandomFailure(stage, transaction, random)) {
       prepareCommit(message, transaction, handlerUs);
     }
     if (handlerUs == 0) {
@@ -168,7 +158,7 @@ final class StageHandler implements AsyncHandler {
     public void onOutcome(ReceivedMessage message, @Nullable TillerException failure) {
       if (failure != null) {
         context.errors().recordError("commit", failure);
-        if (LoadClient.isRefusal(failure)) {
+        if (ErrorLog.isRefusal(failure)) {
           client.recorder().addEvents(Event.REJECTED_COMMIT, 1);
           return;
         }

@@ -47,7 +47,7 @@ public record Item(long address, long number, long checksum) {
     return (address & STATE_FLAG) != 0;
   }
 
-  String formatDescription() {
+  public String formatDescription() {
     int key = decodeKey(address);
     return "%s %d (stage %d, queue %d, %s, checksum %08x)"
         .formatted(

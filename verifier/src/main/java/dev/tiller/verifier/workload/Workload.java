@@ -17,6 +17,22 @@ public record Workload(
     long backlogMessages,
     List<Stage> stages) {
 
+  public Workload withSeed(long newSeed) {
+    return new Workload(
+        name,
+        newSeed,
+        warmupSeconds,
+        durationSeconds,
+        sendsPerSecond,
+        bursts,
+        queues,
+        keys,
+        payloadBytes,
+        producers,
+        backlogMessages,
+        stages);
+  }
+
   /** An interval, counted from the end of the warm-up, in which the rate is multiplied. */
   public record Burst(double startSeconds, double durationSeconds, double multiplier) {}
 

@@ -1,0 +1,125 @@
+package dev.tiller.verifier.recording;
+
+import dev.tiller.client.AsyncHandler;
+import dev.tiller.client.ReceivedMessage;
+import dev.tiller.client.Transaction;
+import dev.tiller.verifier.load.MessageFactory;
+import dev.tiller.verifier.load.MessageFactory.IdentifiedMessage;
+import dev.tiller.verifier.load.MessageHeader;
+import dev.tiller.verifier.load.StageBehavior;
+import dev.tiller.verifier.recording.RecordedEvent.Answer;
+import dev.tiller.verifier.recording.RecordedEvent.CommitCompleted;
+import dev.tiller.verifier.recording.RecordedEvent.CommitInvoked;
+import dev.tiller.verifier.recording.RecordedEvent.Delivered;
+import dev.tiller.verifier.verification.Item;
+import dev.tiller.verifier.workload.Workload.Stage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+
+/** One worker's handler, which records each delivery and commit. It runs on the I/O thread. */
+final class RecordingHandler implements AsyncHandler {
+  private final ProcessContext context;
+  private final int stageIndex;
+  private final Stage stage;
+  private final SplittableRandom random;
+
+  private RecordingHandler(ProcessContext context, int stageIndex, SplittableRandom random) {
+    this.context = context;
+    this.stageIndex = stageIndex;
+    this.stage = context.run().getWorkload().stages().get(stageIndex);
+    this.random = random;
+  }
+
+  /**
+   * Starts this process's share of the workers. They serve all queues, so that the workers of a
+   * paused process race against replacements when it resumes.
+   */
+  static void startWorkers(ProcessContext context, SplittableRandom random) {
+    RecordingPlan plan = context.plan();
+    List<Stage> stages = plan.getLoad().workload().stages();
+    for (int index = 0; index < stages.size(); index++) {
+      int stageIndex = index;
+      Stage stage = stages.get(stageIndex);
+      int workerCount =
+          (stage.workers() + plan.options().processCount() - 1) / plan.options().processCount();
+      for (int worker = 0; worker < workerCount; worker++) {
+        List<String> queueNames =
+            context
+                .run()
+                .traffic()
+                .listAssignedQueues(worker, workerCount)
+                .mapToObj(queue -> plan.getLoad().formatQueueName(stageIndex, queue))
+                .toList();
+        context
+            .client()
+            .newWorker(queueNames)
+            .concurrency(stage.concurrency())
+            .leaseDuration(plan.computeLeaseDuration(stage))
+            .autoRenew(false)
+            .onError(error -> context.run().errors().recordError("worker", error))
+            .startAsync(new RecordingHandler(context, stageIndex, random.split()));
+      }
+    }
+  }
+
+  @Override
+  public CompletionStage<?> handle(ReceivedMessage message, Transaction transaction) {
+    long handlerUs = StageBehavior.drawHandlerUs(stage, random);
+    Delivered delivery = describeDelivery(message, transaction, handlerUs);
+    context.history().appendEvent(delivery);
+    if (!StageBehavior.applyRandomFailure(stage, transaction, random)) {
+      prepareCommit(delivery, message.key() != null, transaction);
+    }
+    return handlerUs == 0
+        ? CompletableFuture.completedFuture(true)
+        : new CompletableFuture<>().completeOnTimeout(true, handlerUs, TimeUnit.MICROSECONDS);
+  }
+
+  private Delivered describeDelivery(
+      ReceivedMessage message, Transaction transaction, long handlerUs) {
+    byte[] body = message.body();
+    MessageHeader header = MessageHeader.readFrom(body);
+    long address = MessageFactory.parseAddress(stageIndex, message);
+    long deliverableUs =
+        message.attempt() == 1 ? header.createdMs() * 1000L : context.plan().computeElapsedUs();
+    return new Delivered(
+        context.allocateId(),
+        Item.ofMessage(address, header.messageId(), body, body.length),
+        message.fencingToken(),
+        StateBytes.decodeStateId(transaction.getState(), stage.stateBytes()),
+        header.scheduledUs(),
+        Math.max(0, deliverableUs) + handlerUs);
+  }
+
+  private void prepareCommit(Delivered delivery, boolean keyed, Transaction transaction) {
+    long deliveryId = delivery.deliveryId();
+    if (keyed) {
+      transaction.setState(StateBytes.encodeState(deliveryId, stage.stateBytes()));
+    }
+    List<Item> outputs = new ArrayList<>(stage.outputs());
+    for (int index = 0; index < stage.outputs(); index++) {
+      IdentifiedMessage output =
+          context.createMessage(
+              drawOutputAddress(delivery.message().address()), delivery.scheduledUs(), random);
+      transaction.send(output.message());
+      outputs.add(output.item());
+    }
+    context.history().appendEvent(new CommitInvoked(deliveryId, outputs));
+    transaction.onCommit(
+        (message, failure) ->
+            context
+                .history()
+                .appendEvent(new CommitCompleted(deliveryId, Answer.fromFailure(failure))));
+  }
+
+  private long drawOutputAddress(long inputAddress) {
+    return stage.rekey()
+        ? context.drawAddress(stageIndex + 1, random.nextDouble(), random)
+        : Item.encodeAddress(
+            stageIndex + 1, Item.decodeQueue(inputAddress), Item.decodeKey(inputAddress));
+  }
+}
