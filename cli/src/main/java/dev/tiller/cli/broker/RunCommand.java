@@ -3,7 +3,10 @@ package dev.tiller.cli.broker;
 import dev.tiller.broker.BrokerSettings;
 import dev.tiller.broker.config.SettingOverrides;
 import dev.tiller.broker.server.BrokerServer;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import dev.tiller.gateway.BrokerProbes;
+import dev.tiller.gateway.Gateway;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -99,19 +102,27 @@ final class RunCommand implements Callable<Integer> {
   public Integer call() {
     RunConfiguration configuration = RunConfiguration.parse(collectValues());
     Logger log = LoggerFactory.getLogger(RunCommand.class);
+    PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     BrokerServer server =
         new BrokerServer(
             configuration.broker(),
-            new SimpleMeterRegistry(),
+            registry,
             error -> Runtime.getRuntime().halt(FATAL_ERROR_EXIT_CODE));
+    Gateway gateway =
+        new Gateway(
+            configuration.gateway(), new BrokerProbes(registry::scrape, server::checkReadiness));
     Runnable shutDown =
         () -> {
           log.info("Handing over leadership and stopping");
           server.handOverLeadership();
+          gateway.close();
           server.close();
         };
     Runtime.getRuntime().addShutdownHook(new Thread(shutDown, "shutdown"));
-    log.info("Listening on {}", configuration.broker().identity().listenAddress());
+    log.info(
+        "Listening on {}, and for HTTP on {}",
+        configuration.broker().identity().listenAddress(),
+        configuration.gateway().listenAddress());
     server.awaitRemoval();
     return 0;
   }

@@ -6,6 +6,7 @@ import dev.tiller.broker.config.SettingOverrides;
 import dev.tiller.broker.security.ClusterCredential;
 import dev.tiller.broker.server.BrokerServer;
 import dev.tiller.cli.security.SecurityDirectory;
+import dev.tiller.gateway.GatewayConfiguration;
 import dev.tiller.transport.Addresses;
 import dev.tiller.transport.netty.TlsContexts;
 import java.net.InetAddress;
@@ -16,15 +17,8 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The validated configuration of {@code tiller broker run}.
- *
- * @param security null if the broker runs without TLS and authentication
- */
-record RunConfiguration(
-    BrokerServer.Configuration broker,
-    String httpListenAddress,
-    @Nullable SecurityDirectory security) {
+/** The validated configuration of {@code tiller broker run}. */
+record RunConfiguration(BrokerServer.Configuration broker, GatewayConfiguration gateway) {
   static final String DEFAULT_LISTEN_ADDRESS = "127.0.0.1:7400";
 
   private static final int MIN_CREDENTIAL_LENGTH = 32;
@@ -58,11 +52,15 @@ record RunConfiguration(
             ? TlsContexts.DISABLED
             : TlsContexts.forBroker(
                 security.getCaFile(), security.getCertificateFile(), security.getKeyFile());
+    GatewayConfiguration.TlsFiles tlsFiles =
+        security == null
+            ? null
+            : new GatewayConfiguration.TlsFiles(
+                security.getCaFile(), security.getCertificateFile(), security.getKeyFile());
     return new RunConfiguration(
         new BrokerServer.Configuration(
             Path.of(dataDirectory), identity, parseSettings(values), tls),
-        httpListenAddress,
-        security);
+        new GatewayConfiguration(httpListenAddress, identity.advertisedAddress(), tlsFiles));
   }
 
   private static BrokerIdentity parseIdentity(

@@ -1,6 +1,7 @@
 package dev.tiller.cli.common;
 
 import dev.tiller.client.TillerClient;
+import dev.tiller.gateway.json.JsonOutput;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;

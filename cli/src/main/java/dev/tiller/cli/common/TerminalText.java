@@ -1,13 +1,9 @@
 package dev.tiller.cli.common;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
+import dev.tiller.gateway.json.Utf8;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Makes users' text and bytes safe to print. */
 public final class TerminalText {
@@ -24,18 +20,9 @@ public final class TerminalText {
         .replaceAll(match -> Matcher.quoteReplacement(escapeCharacter(match.group().charAt(0))));
   }
 
-  /** Returns {@code bytes} as text, or null if they are not valid UTF-8. */
-  public static @Nullable String decodeUtf8(byte[] bytes) {
-    try {
-      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-    } catch (CharacterCodingException exception) {
-      return null;
-    }
-  }
-
   /** Returns {@code bytes} as text, or in base64 with a prefix if they are not valid UTF-8. */
   public static String describeBytes(byte[] bytes) {
-    String text = decodeUtf8(bytes);
+    String text = Utf8.decodeStrictly(bytes);
     return text != null ? text : "base64:" + Base64.getEncoder().encodeToString(bytes);
   }
 

@@ -1,9 +1,7 @@
 package dev.tiller.cli.message;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tiller.cli.common.ClientCommand;
 import dev.tiller.cli.common.Durations;
-import dev.tiller.cli.common.JsonOutput;
 import dev.tiller.cli.common.Table;
 import dev.tiller.cli.common.TerminalText;
 import dev.tiller.client.Delivery;
@@ -11,6 +9,7 @@ import dev.tiller.client.LowLevelClient;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.StateChange;
 import dev.tiller.client.TillerClient;
+import dev.tiller.gateway.json.JsonOutput;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -100,16 +99,7 @@ public final class ReceiveCommand extends ClientCommand {
   }
 
   private void printAsJson(Delivery delivery) {
-    ObjectNode object =
-        JsonOutput.createObject()
-            .put("lease", delivery.lease())
-            .put("fencing_token", delivery.fencingToken())
-            .put("message_id", delivery.messageId())
-            .put("attempt", delivery.attempt())
-            .put("key", delivery.key())
-            .putPOJO("headers", delivery.headers());
-    JsonOutput.putBytes(object, "state", delivery.state());
-    printJson(JsonOutput.putBytes(object, "body", delivery.body()));
+    printJson(JsonOutput.toJson(delivery));
   }
 
   private void printAsText(Delivery delivery) {

@@ -1,9 +1,9 @@
 package dev.tiller.cli.message;
 
 import dev.tiller.cli.common.ClientCommand;
-import dev.tiller.cli.common.JsonOutput;
 import dev.tiller.cli.common.TerminalText;
 import dev.tiller.client.TillerClient;
+import dev.tiller.gateway.json.JsonOutput;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;

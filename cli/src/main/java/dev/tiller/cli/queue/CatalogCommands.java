@@ -7,6 +7,7 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.QueueInfo;
 import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.gateway.json.JsonOutput;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
@@ -31,7 +32,7 @@ final class CatalogCommands {
       QueueInfo queue = writeQueue(client.getAdminClient(), name, settings.toQueueOptions()).join();
       Table heading = new Table().addRow("Queue:", name + (queue.created() ? " (created)" : ""));
       printResult(
-          QueueFormats.toJson(queue).put("created", queue.created()),
+          JsonOutput.toJson(queue).put("created", queue.created()),
           QueueFormats.addSettings(heading, queue));
     }
   }

@@ -3,7 +3,6 @@ package dev.tiller.cli.queue;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tiller.cli.common.ClientCommand;
 import dev.tiller.cli.common.Durations;
-import dev.tiller.cli.common.JsonOutput;
 import dev.tiller.cli.common.Table;
 import dev.tiller.cli.common.TerminalText;
 import dev.tiller.client.TillerClient;
@@ -12,6 +11,7 @@ import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueInfo;
 import dev.tiller.client.admin.QueueStats;
 import dev.tiller.client.admin.StoredMessage;
+import dev.tiller.gateway.json.JsonOutput;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +54,7 @@ final class InspectionCommands {
                   "%d stored, %d committed, %d failed attempts"
                       .formatted(
                           stats.storedTotal(), stats.committedTotal(), stats.failedAttemptTotal()));
-      ObjectNode object = QueueFormats.toJson(info).setAll(JsonOutput.toObject(stats));
+      ObjectNode object = JsonOutput.toJson(info).setAll(JsonOutput.toObject(stats));
       printResult(object, QueueFormats.addSettings(table, info));
       if (stats.parkedKeys() > 0 && !isJson()) {
         printNotice("To list the parked keys, run: tiller queue keys " + queue + " --stuck");
@@ -91,13 +91,7 @@ final class InspectionCommands {
             message.key(),
             message.headers().isEmpty() ? null : message.headers(),
             TerminalText.describeBytes(message.body()));
-        ObjectNode object =
-            JsonOutput.createObject()
-                .put("message_id", message.messageId())
-                .put("stored_at", message.storedAt().toString())
-                .put("key", message.key())
-                .putPOJO("headers", message.headers());
-        objects.add(JsonOutput.putBytes(object, "body", message.body()));
+        objects.add(JsonOutput.toJson(message));
       }
       printResult(Map.of("messages", objects), table);
     }

@@ -3,7 +3,6 @@ package dev.tiller.cli.queue;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tiller.cli.common.ClientCommand;
 import dev.tiller.cli.common.Durations;
-import dev.tiller.cli.common.JsonOutput;
 import dev.tiller.cli.common.Table;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.AdminClient;
@@ -12,6 +11,7 @@ import dev.tiller.client.admin.QueueInfo;
 import dev.tiller.client.admin.QueuePage;
 import dev.tiller.client.admin.QueueQuery;
 import dev.tiller.client.admin.QueueStats;
+import dev.tiller.gateway.json.JsonOutput;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -60,7 +60,7 @@ final class ListCommand extends ClientCommand {
     if (includeCounts || parkedOnly) {
       printCounts(readCounts(client.getAdminClient().getMessageAdmin(), queues));
     } else if (isJson()) {
-      printJson(Map.of("queues", queues.stream().map(QueueFormats::toJson).toList()));
+      printJson(Map.of("queues", queues.stream().map(JsonOutput::toJson).toList()));
     } else if (namesOnly) {
       queues.forEach(queue -> printLine(queue.name()));
     } else {
@@ -109,7 +109,7 @@ final class ListCommand extends ClientCommand {
     List<ObjectNode> objects = new ArrayList<>();
     for (CountedQueue queue : queues) {
       QueueStats stats = queue.stats();
-      objects.add(QueueFormats.toJson(queue.info()).setAll(JsonOutput.toObject(stats)));
+      objects.add(JsonOutput.toJson(queue.info()).setAll(JsonOutput.toObject(stats)));
       table.addRow(
           queue.info().name(),
           stats.ready(),

@@ -45,6 +45,19 @@ public record ClientSettings(
     public static final Tuning DEFAULT = new Tuning(128 << 10, 64, 20, 20, 1000, 200);
   }
 
+  /** Returns a copy with another token. */
+  public ClientSettings withToken(String newToken) {
+    return new ClientSettings(
+        bootstrapAddresses,
+        newToken,
+        requestTimeoutMs,
+        sendTimeoutMs,
+        sendBufferBytes,
+        maxSendBlockMs,
+        router,
+        tuning);
+  }
+
   /** Returns the defaults for a cluster without security. */
   public static ClientSettings createDefault(List<String> bootstrapAddresses) {
     return new ClientSettings(

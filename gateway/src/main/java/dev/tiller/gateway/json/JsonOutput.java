@@ -1,4 +1,4 @@
-package dev.tiller.cli.common;
+package dev.tiller.gateway.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -12,8 +12,12 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
+import dev.tiller.client.Delivery;
+import dev.tiller.client.admin.QueueInfo;
+import dev.tiller.client.admin.StoredMessage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -50,16 +54,62 @@ public final class JsonOutput {
     if (bytes == null) {
       return object.putNull(name);
     }
-    String text = TerminalText.decodeUtf8(bytes);
+    String text = Utf8.decodeStrictly(bytes);
     return text != null ? object.put(name, text) : object.put(name + "_base64", bytes);
   }
 
-  static String formatLine(Object value) {
+  /** Converts a queue's settings. */
+  public static ObjectNode toJson(QueueInfo queue) {
+    return createObject()
+        .put("name", queue.name())
+        .put("lease_ms", queue.leaseDuration().toMillis())
+        .put("max_attempts", queue.maxAttempts())
+        .put("retry_backoff_ms", queue.retryBackoff().toMillis())
+        .put("max_retry_backoff_ms", queue.maxRetryBackoff().toMillis())
+        .put("max_hold_ms", queue.maxHoldTime().toMillis())
+        .put("max_depth", queue.maxDepth())
+        .put("dead_letter_queue", queue.deadLetterQueue())
+        .put("expected_sends_per_s", queue.expectedRate())
+        .put("shard_count", queue.shardCount())
+        .put("created_at", queue.createdAt().toString());
+  }
+
+  /** Converts a leased message. */
+  public static ObjectNode toJson(Delivery delivery) {
+    ObjectNode object =
+        createObject()
+            .put("lease", delivery.lease())
+            .put("fencing_token", delivery.fencingToken())
+            .put("message_id", delivery.messageId())
+            .put("attempt", delivery.attempt())
+            .put("key", delivery.key())
+            .putPOJO("headers", delivery.headers());
+    return putBytes(putBytes(object, "state", delivery.state()), "body", delivery.body());
+  }
+
+  /** Converts a waiting message. */
+  public static ObjectNode toJson(StoredMessage message) {
+    ObjectNode object =
+        createObject()
+            .put("message_id", message.messageId())
+            .put("stored_at", message.storedAt().toString())
+            .put("key", message.key())
+            .putPOJO("headers", message.headers());
+    return putBytes(object, "body", message.body());
+  }
+
+  /** Encodes a value as one line of bytes. */
+  public static byte[] encodeValue(Object value) {
     try {
-      return MAPPER.writeValueAsString(value);
+      return MAPPER.writeValueAsBytes(value);
     } catch (JsonProcessingException exception) {
       throw new UncheckedIOException(exception);
     }
+  }
+
+  /** Encodes a value as one line of text. */
+  public static String formatLine(Object value) {
+    return new String(encodeValue(value), StandardCharsets.US_ASCII);
   }
 
   private static final class UnitSuffixNaming extends PropertyNamingStrategies.SnakeCaseStrategy {

@@ -1,0 +1,145 @@
+package dev.tiller.gateway;
+
+import dev.tiller.gateway.api.AdminApi;
+import dev.tiller.gateway.api.MessageApi;
+import dev.tiller.gateway.http.ApiRouter;
+import dev.tiller.gateway.http.ClientCache;
+import dev.tiller.gateway.http.OriginGuard;
+import dev.tiller.gateway.http.Problems;
+import dev.tiller.transport.Addresses;
+import dev.tiller.transport.netty.TlsContexts;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpServer;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.SocketAddress;
+import io.vertx.ext.web.Router;
+import io.vertx.ext.web.RoutingContext;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The HTTP server of one broker: API, probes, metrics and console. It reaches the cluster as an
+ * ordinary client with the caller's token, so it adds no guarantee or right of its own.
+ */
+public final class Gateway implements AutoCloseable {
+  private static final int THREAD_COUNT = 2;
+  private static final int MAX_REQUEST_LINE_BYTES = 8192;
+  private static final int IDLE_TIMEOUT_S = 120;
+  private static final int SHUTDOWN_TIMEOUT_S = 1;
+
+  private final Vertx vertx;
+  private final ClientCache clients;
+  private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
+
+  /**
+   * Starts to listen.
+   *
+   * @throws IllegalStateException if the address cannot be bound
+   */
+  public Gateway(GatewayConfiguration configuration, BrokerProbes probes) {
+    GatewayConfiguration.TlsFiles tls = configuration.tls();
+    InetSocketAddress address = Addresses.resolve(configuration.listenAddress());
+    clients =
+        new ClientCache(
+            configuration.brokerAddress(),
+            tls == null ? TlsContexts.DISABLED : TlsContexts.forClient(tls.caFile()));
+    vertx =
+        Vertx.vertx(
+            new VertxOptions()
+                .setEventLoopPoolSize(THREAD_COUNT)
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    Router router = createRouter(probes, tls != null, address.getAddress().isLoopbackAddress());
+    try {
+      awaitResult(
+          vertx.deployVerticle(
+              () -> context -> startServer(configuration, router),
+              new DeploymentOptions().setInstances(THREAD_COUNT)));
+    } catch (CompletionException exception) {
+      close();
+      throw new IllegalStateException(
+          "cannot listen on " + configuration.listenAddress() + ": " + exception.getCause(),
+          exception);
+    }
+  }
+
+  /** Lets running requests finish briefly, then stops. */
+  @Override
+  public void close() {
+    awaitResult(
+        Future.join(
+            servers.stream()
+                .map(server -> server.shutdown(SHUTDOWN_TIMEOUT_S, TimeUnit.SECONDS))
+                .toList()));
+    clients.close();
+    awaitResult(vertx.close());
+  }
+
+  private Future<?> startServer(GatewayConfiguration configuration, Router router) {
+    HttpServer server = vertx.createHttpServer(createOptions(configuration));
+    servers.add(server);
+    return server
+        .requestHandler(router)
+        .listen(SocketAddress.inetSocketAddress(Addresses.resolve(configuration.listenAddress())));
+  }
+
+  private Router createRouter(BrokerProbes probes, boolean secured, boolean loopback) {
+    Router router = Router.router(vertx);
+    router.route().handler(new OriginGuard(loopback && !secured));
+    ApiRouter api = new ApiRouter(router, clients, secured);
+    MessageApi.addRoutes(api);
+    AdminApi.addRoutes(api);
+    router.get("/healthz").handler(context -> sendText(context, 200, "ok\n"));
+    router.get("/readyz").handler(context -> sendReadiness(context, probes));
+    router
+        .get("/metrics")
+        .blockingHandler(context -> sendText(context, 200, probes.metrics().get()));
+    StaticResources.addRoutes(router);
+    Problems.addErrorHandlers(router);
+    return router;
+  }
+
+  private void sendReadiness(RoutingContext context, BrokerProbes probes) {
+    Future.fromCompletionStage(probes.readiness().get(), vertx.getOrCreateContext())
+        .onSuccess(
+            ready -> sendText(context, ready ? 200 : 503, ready ? "ready\n" : "not ready\n"));
+  }
+
+  private static void sendText(RoutingContext context, int status, String text) {
+    context
+        .response()
+        .setStatusCode(status)
+        .putHeader("Content-Type", "text/plain; charset=utf-8")
+        .end(text);
+  }
+
+  private static HttpServerOptions createOptions(GatewayConfiguration configuration) {
+    HttpServerOptions options =
+        new HttpServerOptions()
+            .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+            .setHandle100ContinueAutomatically(true)
+            .setHttp2ClearTextEnabled(false)
+            .setIdleTimeout(IDLE_TIMEOUT_S);
+    GatewayConfiguration.TlsFiles tls = configuration.tls();
+    if (tls != null) {
+      options
+          .setSsl(true)
+          .setKeyCertOptions(
+              new PemKeyCertOptions()
+                  .setCertPath(tls.certificateFile().toString())
+                  .setKeyPath(tls.keyFile().toString()));
+    }
+    return options;
+  }
+
+  private static void awaitResult(Future<?> future) {
+    future.toCompletionStage().toCompletableFuture().join();
+  }
+}

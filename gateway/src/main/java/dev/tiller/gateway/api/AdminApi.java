@@ -1,0 +1,115 @@
+package dev.tiller.gateway.api;
+
+import static io.vertx.core.http.HttpMethod.DELETE;
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
+import static io.vertx.core.http.HttpMethod.PUT;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.MessageAdmin;
+import dev.tiller.client.admin.QueuePage;
+import dev.tiller.client.admin.QueueQuery;
+import dev.tiller.gateway.http.ApiRequest;
+import dev.tiller.gateway.http.ApiRouter;
+import dev.tiller.gateway.json.JsonOutput;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The routes that administer and inspect queues and the cluster. */
+public final class AdminApi {
+  private static final int DEFAULT_LIMIT = 100;
+
+  private AdminApi() {}
+
+  public static void addRoutes(ApiRouter api) {
+    api.addRoute(GET, "/v1/queues", AdminApi::listQueues);
+    api.addRoute(PUT, "/v1/queues/:queue", AdminApi::putQueue);
+    api.addRoute(GET, "/v1/queues/:queue", AdminApi::describeQueue);
+    api.addRoute(
+        DELETE, "/v1/queues/:queue", request -> getAdmin(request).deleteQueue(getQueue(request)));
+    api.addRoute(GET, "/v1/queues/:queue/messages", AdminApi::peekMessages);
+    api.addRoute(GET, "/v1/queues/:queue/keys", AdminApi::listKeys);
+    api.addRoute(
+        GET,
+        "/v1/queues/:queue/keys/:key",
+        request ->
+            getMessageAdmin(request)
+                .describeKey(getQueue(request), request.getPathParameter("key")));
+    api.addRoute(
+        POST,
+        "/v1/heads/:head/retry",
+        request -> getMessageAdmin(request).retryHead(request.getPathParameter("head")));
+    api.addRoute(
+        POST,
+        "/v1/heads/:head/discard",
+        request -> getMessageAdmin(request).discardHead(request.getPathParameter("head")));
+    api.addRoute(
+        GET,
+        "/v1/cluster",
+        request -> getAdmin(request).getClusterStatus(request.getBooleanParameter("all_shards")));
+  }
+
+  private static CompletableFuture<?> listQueues(ApiRequest request) {
+    QueueQuery query =
+        new QueueQuery(
+            requireNonNullElse(request.findQueryParameter("prefix"), ""),
+            requireNonNullElse(request.findQueryParameter("search"), ""),
+            requireNonNullElse(request.findQueryParameter("after"), ""),
+            request.getIntParameter("limit", DEFAULT_LIMIT));
+    return getAdmin(request).listQueues(query).thenApply(AdminApi::formatPage);
+  }
+
+  private static Object formatPage(QueuePage page) {
+    return JsonOutput.createObject()
+        .putPOJO("queues", page.queues().stream().map(JsonOutput::toJson).toList())
+        .put("match_count", page.matchCount())
+        .put("next_after", page.nextPageAfter());
+  }
+
+  private static CompletableFuture<?> putQueue(ApiRequest request) throws IOException {
+    return getAdmin(request)
+        .putQueue(getQueue(request), request.parseBody(RequestBodies::parseQueueOptions))
+        .thenApply(JsonOutput::toJson);
+  }
+
+  private static CompletableFuture<?> describeQueue(ApiRequest request) {
+    return getAdmin(request)
+        .getQueue(getQueue(request))
+        .thenCombine(
+            getMessageAdmin(request).getQueueStats(getQueue(request)),
+            (queue, stats) -> JsonOutput.toJson(queue).setAll(JsonOutput.toObject(stats)));
+  }
+
+  private static CompletableFuture<?> peekMessages(ApiRequest request) {
+    return getMessageAdmin(request)
+        .peekMessages(
+            getQueue(request),
+            request.findQueryParameter("key"),
+            request.getIntParameter("limit", DEFAULT_LIMIT))
+        .thenApply(
+            messages -> Map.of("messages", messages.stream().map(JsonOutput::toJson).toList()));
+  }
+
+  private static CompletableFuture<?> listKeys(ApiRequest request) {
+    return getMessageAdmin(request)
+        .listKeys(
+            getQueue(request),
+            request.getBooleanParameter("stuck"),
+            request.getIntParameter("limit", DEFAULT_LIMIT))
+        .thenApply(keys -> Map.of("keys", keys));
+  }
+
+  private static String getQueue(ApiRequest request) {
+    return request.getPathParameter("queue");
+  }
+
+  private static AdminClient getAdmin(ApiRequest request) {
+    return request.getClient().getAdminClient();
+  }
+
+  private static MessageAdmin getMessageAdmin(ApiRequest request) {
+    return getAdmin(request).getMessageAdmin();
+  }
+}

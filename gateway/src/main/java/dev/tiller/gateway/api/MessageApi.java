@@ -1,0 +1,89 @@
+package dev.tiller.gateway.api;
+
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
+
+import dev.tiller.client.Delivery;
+import dev.tiller.client.LowLevelClient;
+import dev.tiller.client.SendReceipt;
+import dev.tiller.gateway.http.ApiRequest;
+import dev.tiller.gateway.http.ApiRouter;
+import dev.tiller.gateway.json.JsonOutput;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The routes of producers and workers. */
+public final class MessageApi {
+  private MessageApi() {}
+
+  public static void addRoutes(ApiRouter api) {
+    api.addRoute(POST, "/v1/leases/:lease/commit", MessageApi::commitLease);
+    api.addRoute(POST, "/v1/producers/:id/send", MessageApi::sendMessages);
+    api.addRoute(POST, "/v1/queues/:queue/receive", MessageApi::receiveMessages);
+    api.addRoute(POST, "/v1/leases/:lease/renew", MessageApi::renewLease);
+    api.addRoute(POST, "/v1/leases/:lease/nack", MessageApi::nackLease);
+    api.addRoute(POST, "/v1/producers/:id/open", MessageApi::openProducer);
+    api.addRoute(GET, "/v1/queues/:queue/keys/:key/state", MessageApi::readState);
+  }
+
+  private static CompletableFuture<?> openProducer(ApiRequest request) {
+    return getOperations(request).openProducer(request.getPathParameter("id"));
+  }
+
+  private static CompletableFuture<?> sendMessages(ApiRequest request) throws IOException {
+    RequestBodies.Send send = request.parseBody(RequestBodies::parseSend);
+    return getOperations(request)
+        .send(request.getPathParameter("id"), send.epoch(), send.firstSequence(), send.messages())
+        .thenApply(
+            receipts ->
+                Map.of("results", receipts.stream().map(MessageApi::formatReceipt).toList()));
+  }
+
+  private static Object formatReceipt(SendReceipt receipt) {
+    return JsonOutput.createObject()
+        .put("sequence", receipt.sequence())
+        .put("duplicate", receipt.duplicate());
+  }
+
+  private static CompletableFuture<?> receiveMessages(ApiRequest request) throws IOException {
+    CompletableFuture<List<Delivery>> receive =
+        getOperations(request)
+            .receive(
+                request.getPathParameter("queue"), request.parseBody(RequestBodies::parseReceive));
+    // Otherwise the long poll of a dead worker would lease the next message to nobody.
+    request.setDisconnectHandler(() -> receive.cancel(false));
+    return receive.thenApply(
+        deliveries -> Map.of("deliveries", deliveries.stream().map(JsonOutput::toJson).toList()));
+  }
+
+  private static CompletableFuture<?> commitLease(ApiRequest request) throws IOException {
+    RequestBodies.Commit commit = request.parseBody(RequestBodies::parseCommit);
+    return getOperations(request)
+        .commit(request.getPathParameter("lease"), commit.stateChange(), commit.outputs());
+  }
+
+  private static CompletableFuture<?> renewLease(ApiRequest request) throws IOException {
+    return getOperations(request)
+        .renew(request.getPathParameter("lease"), request.parseBody(RequestBodies::parseRenew))
+        .thenApply(remaining -> Map.of());
+  }
+
+  private static CompletableFuture<?> nackLease(ApiRequest request) throws IOException {
+    RequestBodies.Nack nack = request.parseBody(RequestBodies::parseNack);
+    return getOperations(request)
+        .nack(request.getPathParameter("lease"), nack.delay(), nack.error());
+  }
+
+  private static CompletableFuture<?> readState(ApiRequest request) {
+    return getOperations(request)
+        .readState(request.getPathParameter("queue"), request.getPathParameter("key"))
+        .thenApply(
+            state -> JsonOutput.putBytes(JsonOutput.createObject(), "state", state.orElse(null)));
+  }
+
+  private static LowLevelClient getOperations(ApiRequest request) {
+    return request.getClient().getLowLevelClient();
+  }
+}

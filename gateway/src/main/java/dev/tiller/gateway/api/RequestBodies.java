@@ -1,0 +1,142 @@
+package dev.tiller.gateway.api;
+
+import dev.tiller.client.Message;
+import dev.tiller.client.ReceiveOptions;
+import dev.tiller.client.StateChange;
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.gateway.json.JsonInput;
+import dev.tiller.protocol.Limits;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the body of each request. An unknown field is an error, since it may be a misspelling. */
+final class RequestBodies {
+  record Send(long epoch, long firstSequence, List<Message> messages) {}
+
+  record Commit(StateChange stateChange, List<Message> outputs) {}
+
+  record Nack(@Nullable Duration delay, String error) {}
+
+  private static final long MAX_WAIT_MS = 60_000;
+
+  private RequestBodies() {}
+
+  static Send parseSend(JsonInput input) throws IOException {
+    Long epoch = null;
+    Long firstSequence = null;
+    List<Message> messages = null;
+    for (String field = input.readNonNullFieldName();
+        field != null;
+        field = input.readNonNullFieldName()) {
+      switch (field) {
+        case "epoch" -> epoch = input.readLong();
+        case "first_sequence" -> firstSequence = input.readLong();
+        case "messages" -> messages = input.readMessages(Limits.MAX_MESSAGES_PER_SEND);
+        default -> throw input.createUnknownFieldError("epoch, first_sequence, messages");
+      }
+    }
+    if (epoch == null || firstSequence == null || messages == null) {
+      throw input.createError("\"epoch\", \"first_sequence\" and \"messages\" are required");
+    }
+    return new Send(epoch, firstSequence, messages);
+  }
+
+  static ReceiveOptions parseReceive(JsonInput input) throws IOException {
+    ReceiveOptions options = ReceiveOptions.DEFAULT;
+    for (String field = input.readNonNullFieldName();
+        field != null;
+        field = input.readNonNullFieldName()) {
+      options =
+          switch (field) {
+            case "max_messages" -> options.withMaxMessages(input.readInt());
+            case "max_messages_per_key" -> options.withMaxMessagesPerKey(input.readInt());
+            case "wait_ms" -> options.withWaitTime(input.readMilliseconds());
+            case "lease_ms" -> options.withLeaseDuration(input.readMilliseconds());
+            default ->
+                throw input.createUnknownFieldError(
+                    "max_messages, max_messages_per_key, wait_ms, lease_ms");
+          };
+    }
+    long waitMs = options.waitTime().toMillis();
+    if (waitMs < 0 || waitMs > MAX_WAIT_MS) {
+      throw input.createError("wait_ms is " + waitMs + " but must be from 0 to " + MAX_WAIT_MS);
+    }
+    return options;
+  }
+
+  static Commit parseCommit(JsonInput input) throws IOException {
+    List<StateChange> changes = new ArrayList<>(1);
+    List<Message> outputs = List.of();
+    for (String field = input.readFieldName(); field != null; field = input.readFieldName()) {
+      switch (field) {
+        case "state" ->
+            changes.add(input.isNull() ? StateChange.DELETE : StateChange.set(input.readContent()));
+        case "state_base64" ->
+            changes.add(input.isNull() ? StateChange.DELETE : StateChange.set(input.readBase64()));
+        case "outputs" ->
+            outputs =
+                input.isNull() ? List.of() : input.readMessages(Limits.MAX_OUTPUTS_PER_COMMIT);
+        default -> throw input.createUnknownFieldError("state, state_base64, outputs");
+      }
+    }
+    if (changes.size() > 1) {
+      throw input.createError("expected at most one of \"state\" and \"state_base64\"");
+    }
+    return new Commit(changes.isEmpty() ? StateChange.KEEP : changes.get(0), outputs);
+  }
+
+  static Duration parseRenew(JsonInput input) throws IOException {
+    Duration leaseDuration = Duration.ZERO;
+    for (String field = input.readNonNullFieldName();
+        field != null;
+        field = input.readNonNullFieldName()) {
+      if (!field.equals("lease_ms")) {
+        throw input.createUnknownFieldError("lease_ms");
+      }
+      leaseDuration = input.readMilliseconds();
+    }
+    return leaseDuration;
+  }
+
+  static Nack parseNack(JsonInput input) throws IOException {
+    Duration delay = null;
+    String error = "";
+    for (String field = input.readNonNullFieldName();
+        field != null;
+        field = input.readNonNullFieldName()) {
+      switch (field) {
+        case "delay_ms" -> delay = input.readMilliseconds();
+        case "error" -> error = input.readText();
+        default -> throw input.createUnknownFieldError("delay_ms, error");
+      }
+    }
+    return new Nack(delay, error);
+  }
+
+  static QueueOptions parseQueueOptions(JsonInput input) throws IOException {
+    QueueOptions options = QueueOptions.DEFAULT;
+    for (String field = input.readNonNullFieldName();
+        field != null;
+        field = input.readNonNullFieldName()) {
+      options =
+          switch (field) {
+            case "lease_ms" -> options.withLeaseDuration(input.readMilliseconds());
+            case "max_attempts" -> options.withMaxAttempts(input.readInt());
+            case "retry_backoff_ms" -> options.withRetryBackoff(input.readMilliseconds());
+            case "max_retry_backoff_ms" -> options.withMaxRetryBackoff(input.readMilliseconds());
+            case "max_hold_ms" -> options.withMaxHoldTime(input.readMilliseconds());
+            case "max_depth" -> options.withMaxDepth(input.readLong());
+            case "dead_letter_queue" -> options.withDeadLetterQueue(input.readText());
+            case "expected_sends_per_s" -> options.withExpectedRate(input.readInt());
+            default ->
+                throw input.createUnknownFieldError(
+                    "lease_ms, max_attempts, retry_backoff_ms, max_retry_backoff_ms, max_hold_ms,"
+                        + " max_depth, dead_letter_queue, expected_sends_per_s");
+          };
+    }
+    return options;
+  }
+}

@@ -1,0 +1,87 @@
+package dev.tiller.gateway.http;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.TillerException;
+import dev.tiller.gateway.json.JsonInput;
+import io.vertx.ext.web.RoutingContext;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** One API request, with the client that acts for its caller. */
+public final class ApiRequest {
+  /** Reads the fields of a request's JSON object. */
+  public interface BodyParser<T> {
+    /** Consumes every field. */
+    T parseFields(JsonInput input) throws IOException;
+  }
+
+  private final RoutingContext context;
+  private final TillerClient client;
+  private final JsonParser parser;
+
+  ApiRequest(RoutingContext context, TillerClient client, JsonParser parser) {
+    this.context = context;
+    this.client = client;
+    this.parser = parser;
+  }
+
+  public TillerClient getClient() {
+    return client;
+  }
+
+  public String getPathParameter(String name) {
+    return context.pathParam(name);
+  }
+
+  public @Nullable String findQueryParameter(String name) {
+    return context.queryParams().get(name);
+  }
+
+  /** Returns a query parameter that must be an integer. */
+  public int getIntParameter(String name, int defaultValue) {
+    String value = findMatchingParameter(name, "[0-9]{1,9}", "an integer");
+    return value == null ? defaultValue : Integer.parseInt(value);
+  }
+
+  /** Returns a query parameter that must be {@code true} or, by default, {@code false}. */
+  public boolean getBooleanParameter(String name) {
+    return Boolean.parseBoolean(findMatchingParameter(name, "(?i)true|false", "true or false"));
+  }
+
+  /** Sets the action to run if the caller closes its connection before the reply. */
+  public void setDisconnectHandler(Runnable handler) {
+    context.addEndHandler(
+        result -> {
+          if (result.failed()) {
+            handler.run();
+          }
+        });
+  }
+
+  /** Parses the body, which must be one JSON object. An empty body counts as an empty object. */
+  public <T> T parseBody(BodyParser<T> bodyParser) throws IOException {
+    JsonInput input = new JsonInput(parser, TillerException::new);
+    JsonToken firstToken = parser.nextToken();
+    if (firstToken != null && firstToken != JsonToken.START_OBJECT) {
+      throw input.createError("the request body must be a JSON object");
+    }
+    T result = bodyParser.parseFields(input);
+    if (parser.nextToken() != null) {
+      throw input.createError("the request body has text after its JSON object");
+    }
+    return result;
+  }
+
+  private @Nullable String findMatchingParameter(String name, String pattern, String description) {
+    String value = findQueryParameter(name);
+    if (value != null && !value.matches(pattern)) {
+      throw new TillerException(
+          ErrorCode.INVALID_REQUEST,
+          "%s is \"%s\" but must be %s".formatted(name, value, description));
+    }
+    return value;
+  }
+}

@@ -1,0 +1,195 @@
+package dev.tiller.gateway.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.Message;
+import dev.tiller.protocol.Limits;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads typed values from a streaming parser. Each {@code read} method takes the value at which the
+ * parser stands, and its errors name that value's field.
+ */
+public final class JsonInput {
+  /** Creates parsers that refuse repeated fields and unreasonably long strings. */
+  public static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxStringLength(2 * Limits.MAX_BODY_BYTES).build())
+          .build();
+
+  private final JsonParser parser;
+  private final BiFunction<ErrorCode, String, RuntimeException> errorFactory;
+
+  public JsonInput(
+      JsonParser parser, BiFunction<ErrorCode, String, RuntimeException> errorFactory) {
+    this.parser = parser;
+    this.errorFactory = errorFactory;
+  }
+
+  /** Advances to the next field's value and returns its name, or null at the end of the object. */
+  public @Nullable String readFieldName() throws IOException {
+    String name = parser.nextFieldName();
+    if (name != null) {
+      parser.nextToken();
+    }
+    return name;
+  }
+
+  /** Like {@link #readFieldName}, but skips fields whose value is null. */
+  public @Nullable String readNonNullFieldName() throws IOException {
+    String name = readFieldName();
+    while (name != null && isNull()) {
+      name = readFieldName();
+    }
+    return name;
+  }
+
+  public boolean isNull() {
+    return parser.hasToken(JsonToken.VALUE_NULL);
+  }
+
+  /** Reads a string, or an integer as its digits. */
+  public String readText() throws IOException {
+    if (!parser.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+      requireToken(JsonToken.VALUE_STRING, "a string");
+    }
+    return parser.getText();
+  }
+
+  public long readLong() throws IOException {
+    requireToken(JsonToken.VALUE_NUMBER_INT, "an integer");
+    return parser.getLongValue();
+  }
+
+  public int readInt() throws IOException {
+    requireToken(JsonToken.VALUE_NUMBER_INT, "an integer");
+    return parser.getIntValue();
+  }
+
+  public Duration readMilliseconds() throws IOException {
+    return Duration.ofMillis(readLong());
+  }
+
+  public byte[] readBase64() throws IOException {
+    requireToken(JsonToken.VALUE_STRING, "a Base64 string");
+    return parser.getBinaryValue();
+  }
+
+  /** Returns a string's text, or any other value as compact JSON with its numbers as written. */
+  public byte[] readContent() throws IOException {
+    if (parser.hasToken(JsonToken.VALUE_STRING)) {
+      return parser.getText().getBytes(UTF_8);
+    }
+    String field = parser.currentName();
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    try (JsonGenerator generator = FACTORY.createGenerator(content)) {
+      do {
+        if (parser.currentToken().isNumeric()) {
+          generator.writeNumber(parser.getText());
+        } else {
+          generator.copyCurrentEvent(parser);
+        }
+        if (content.size() > Limits.MAX_BODY_BYTES) {
+          throw errorFactory.apply(
+              ErrorCode.TOO_LARGE,
+              "\"" + field + "\" is larger than the limit of " + Limits.MAX_BODY_BYTES + " bytes");
+        }
+      } while (!generator.getOutputContext().inRoot() && parser.nextToken() != null);
+    }
+    return content.toByteArray();
+  }
+
+  /** Reads an array of at most {@code maxCount} messages. */
+  public List<Message> readMessages(int maxCount) throws IOException {
+    requireToken(JsonToken.START_ARRAY, "an array");
+    String field = parser.currentName();
+    List<Message> messages = new ArrayList<>();
+    while (parser.nextToken() == JsonToken.START_OBJECT) {
+      if (messages.size() == maxCount) {
+        throw errorFactory.apply(
+            ErrorCode.TOO_LARGE, "\"" + field + "\" has more than " + maxCount + " messages");
+      }
+      messages.add(readMessage(null));
+    }
+    if (!parser.hasToken(JsonToken.END_ARRAY)) {
+      throw createError("each element of \"" + field + "\" must be an object");
+    }
+    return messages;
+  }
+
+  /** Reads the rest of a message's object, which without a queue goes to {@code defaultQueue}. */
+  public Message readMessage(@Nullable String defaultQueue) throws IOException {
+    String queue = defaultQueue;
+    String key = null;
+    List<byte[]> bodies = new ArrayList<>(1);
+    Map<String, String> headers = Map.of();
+    Duration delay = Duration.ZERO;
+    for (String field = readNonNullFieldName(); field != null; field = readNonNullFieldName()) {
+      switch (field) {
+        case "queue" -> queue = readText();
+        case "key" -> key = readText();
+        case "body" -> bodies.add(readContent());
+        case "body_base64" -> bodies.add(readBase64());
+        case "headers" -> headers = readHeaders();
+        case "delay_ms" -> delay = readMilliseconds();
+        default ->
+            throw createUnknownFieldError("queue, key, body, body_base64, headers, delay_ms");
+      }
+    }
+    if (queue == null) {
+      throw createError("a message has no \"queue\" field");
+    }
+    if (bodies.size() != 1) {
+      throw createError("expected exactly one of \"body\" and \"body_base64\"");
+    }
+    return Message.of(queue, key, bodies.get(0)).withHeaders(headers).withDelay(delay);
+  }
+
+  /** Creates the error for a current field that is not among {@code knownFields}. */
+  public RuntimeException createUnknownFieldError(String knownFields) throws IOException {
+    return createError(
+        "unknown field \"%s\"; the fields are %s".formatted(parser.currentName(), knownFields));
+  }
+
+  /** Creates the error for invalid input. */
+  public RuntimeException createError(String cause) {
+    return errorFactory.apply(ErrorCode.INVALID_REQUEST, cause);
+  }
+
+  private Map<String, String> readHeaders() throws IOException {
+    requireToken(JsonToken.START_OBJECT, "an object");
+    Map<String, String> headers = new LinkedHashMap<>();
+    for (String name = readFieldName(); name != null; name = readFieldName()) {
+      if (headers.size() == Limits.MAX_HEADER_COUNT) {
+        throw errorFactory.apply(
+            ErrorCode.TOO_LARGE,
+            "\"headers\" has more than " + Limits.MAX_HEADER_COUNT + " entries");
+      }
+      headers.put(name, readText());
+    }
+    return headers;
+  }
+
+  private void requireToken(JsonToken expected, String description) throws IOException {
+    if (!parser.hasToken(expected)) {
+      throw createError("\"" + parser.currentName() + "\" must be " + description);
+    }
+  }
+}
