@@ -6,6 +6,7 @@ import dev.tiller.cli.bench.ScenarioCommand;
 import dev.tiller.cli.broker.BrokerCommand;
 import dev.tiller.cli.chaos.ChaosCommand;
 import dev.tiller.cli.cluster.ClusterCommand;
+import dev.tiller.cli.common.TerminalText;
 import dev.tiller.cli.demo.DemoCommand;
 import dev.tiller.cli.message.LeaseCommand;
 import dev.tiller.cli.message.ReceiveCommand;
@@ -69,8 +70,8 @@ public final class Tiller {
   }
 
   private static int reportFailure(Exception exception, PrintWriter error) {
-    error.println(
-        "error: " + Objects.requireNonNullElse(exception.getMessage(), exception.toString()));
+    String message = Objects.requireNonNullElse(exception.getMessage(), exception.toString());
+    ("error: " + message).lines().map(TerminalText::escapeText).forEach(error::println);
     if (System.getenv("TILLER_DEBUG") != null) {
       exception.printStackTrace(error);
     }

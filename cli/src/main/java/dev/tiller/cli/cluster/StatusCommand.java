@@ -10,6 +10,7 @@ import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.BrokerDescription;
 import dev.tiller.client.admin.ClusterStatus;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +59,10 @@ final class StatusCommand extends ClientCommand {
     } else {
       printSummary(status);
       printBrokers(status.brokers());
-      printShards(status.shards());
+      printShards(
+          status.shards().stream()
+              .sorted(Comparator.comparingInt(ClusterStatus.Shard::shardId))
+              .toList());
     }
   }
 

@@ -46,7 +46,12 @@ final class HeadSelection {
 
   private List<KeyInfo> findKeys(MessageAdmin admin, String queue) {
     if (key != null) {
-      return List.of(admin.describeKey(queue, key).join());
+      KeyInfo info = admin.describeKey(queue, key).join();
+      if (info.status() != KeyInfo.Status.PARKED && info.status() != KeyInfo.Status.BACKOFF) {
+        throw new TillerException(
+            ErrorCode.CONFLICT, "key " + key + " is " + info.status() + ", not PARKED or BACKOFF");
+      }
+      return List.of(info);
     }
     List<KeyInfo> keys =
         admin.listKeys(queue, true, MessageAdmin.MAX_RESULT_COUNT).join().stream()
