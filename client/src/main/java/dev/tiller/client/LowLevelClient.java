@@ -26,7 +26,10 @@ public interface LowLevelClient {
   CompletableFuture<List<SendReceipt>> send(
       String producerId, long epoch, long firstSequence, List<Message> messages);
 
-  /** Leases ready messages. The list is empty if none became ready within the wait time. */
+  /**
+   * Leases ready messages. The list is empty if none became ready within the wait time. Cancelling
+   * the future ends the wait, and returns leased messages without counting an attempt.
+   */
   CompletableFuture<List<Delivery>> receive(String queue, ReceiveOptions options);
 
   /**

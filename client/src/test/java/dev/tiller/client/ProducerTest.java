@@ -4,6 +4,7 @@ import static dev.tiller.protocol.wire.Request.BodyCase.SEND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.client.internal.ClientSettings;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Response;
@@ -80,6 +81,21 @@ class ProducerTest {
     Call retry = cluster.takeCall(SEND);
     assertThat(getBodies(retry)).containsExactly("1", "2");
     assertThat(getSend(retry).getFirstSequence()).isEqualTo(1);
+  }
+
+  @Test
+  void overloadHalvesThePipeline() {
+    cluster.refuseCall(sendAndTake("a", "1"), FailureCode.OVERLOADED);
+    cluster.skipBackoff();
+    cluster.acceptCall(cluster.takeCall(SEND));
+
+    int maxBatchCount = ClientSettings.Tuning.DEFAULT.maxBatchesInFlight();
+    for (int count = 0; count < maxBatchCount; count++) {
+      sendText("a", "next");
+      cluster.loop.runUntilIdle();
+    }
+
+    assertThat(cluster.takeCalls(SEND)).hasSize(maxBatchCount / 2);
   }
 
   @Test

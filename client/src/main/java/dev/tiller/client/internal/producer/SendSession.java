@@ -38,6 +38,7 @@ final class SendSession {
   private final SendTracker tracker;
   private final long homeKey;
   private final boolean named;
+  private final SendWindow window;
   private final Deque<PendingSend> waitingSends = new ArrayDeque<>(2);
   private final Deque<SendBatch> batches = new ArrayDeque<>(2);
   private final List<Barrier> barriers = new ArrayList<>();
@@ -54,7 +55,6 @@ final class SendSession {
   private @Nullable Failure lastFailure;
   private long nextSequence;
   private int inFlightCount;
-  private int failureCount;
 
   /** An attempt has failed, and the session is waiting for other responses or for its backoff. */
   private boolean recovering;
@@ -78,6 +78,7 @@ final class SendSession {
     this.tracker = tracker;
     this.homeKey = homeKey;
     this.named = named;
+    window = new SendWindow(context.getTuning().maxBatchesInFlight());
   }
 
   @Nullable Failure getLastFailure() {
@@ -142,16 +143,14 @@ final class SendSession {
   }
 
   private void transmitBatches(SessionOpened current) {
-    // Until an attempt succeeds, one batch probes the shard, so that retries add little load.
-    int window = failureCount > 0 ? 1 : context.getTuning().maxBatchesInFlight();
     if (inFlightCount < batches.size()) {
       for (SendBatch batch : batches) {
-        if (batch.failure != null && inFlightCount < window) {
+        if (batch.failure != null && inFlightCount < window.getSize()) {
           attemptBatch(current, batch);
         }
       }
     }
-    while (batches.size() < window && peekWaitingSend() != null) {
+    while (batches.size() < window.getSize() && peekWaitingSend() != null) {
       attemptBatch(current, createBatch());
     }
   }
@@ -203,7 +202,7 @@ final class SendSession {
       batch.mayBeStored |= response.getFailure().getCode() == FailureCode.OUTCOME_UNKNOWN;
       recovering = true;
     } else {
-      failureCount = 0;
+      window.recordSuccess();
       lastFailure = null;
       batches.remove(batch);
       resolveStoredBatch(current.getEpoch(), batch, response.getSend());
@@ -247,7 +246,7 @@ final class SendSession {
       return;
     }
     recovering = false;
-    failureCount = 1;
+    window.recordFailure(code);
     boolean identityLost = code == FailureCode.SESSION_EXPIRED || code == FailureCode.FENCED_EPOCH;
     // Giving the refused sequences to other messages could complete an unanswered batch's prefix.
     boolean sequencesLost =
@@ -315,7 +314,8 @@ final class SendSession {
   private void startBackoff(Failure failure) {
     lastFailure = failure;
     recovering = true;
-    long delayMs = context.getRouter().getSettings().getRetryDelayMs(++failureCount);
+    long delayMs =
+        context.getRouter().getSettings().getRetryDelayMs(window.recordFailure(failure.getCode()));
     context.getLoop().schedule(delayMs, this::endBackoff);
   }
 
@@ -362,7 +362,7 @@ final class SendSession {
     identity = opened;
     producerId = ProducerIds.formatId(opened.getSession());
     nextSequence = opened.getNextSequence();
-    failureCount = 0;
+    window.recordSuccess();
   }
 
   private static Request.Builder createClose(SessionId session) {
