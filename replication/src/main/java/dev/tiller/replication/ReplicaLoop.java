@@ -99,6 +99,10 @@ final class ReplicaLoop {
   }
 
   void onPeerMessages(int senderId, List<PeerMessage> messages, boolean isSenderDiskFull) {
+    if (brokerId == 0) {
+      // A frame can be read on this loop between the host's start and this loop's start task.
+      return;
+    }
     if (isSenderDiskFull) {
       diskFullExpiryTicks.put(senderId, tickCount + host.settings.raft().electionTicks());
     }
