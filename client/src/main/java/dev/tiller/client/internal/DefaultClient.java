@@ -17,6 +17,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Wires the parts of a client together. It is deterministic given its environment. */
 public final class DefaultClient extends ClosingResource implements TillerClient {
+  /** The mean time between routing refreshes, in connect timeouts: 30 s by default. */
+  private static final int REFRESH_INTERVAL_FACTOR = 6;
+
   private final SendBuffer sendBuffer;
   private final DefaultLowLevelClient lowLevelClient;
   private final AdminClient adminClient;
@@ -28,7 +31,7 @@ public final class DefaultClient extends ClosingResource implements TillerClient
     sendBuffer = new SendBuffer(context);
     lowLevelClient = new DefaultLowLevelClient(context);
     adminClient = new DefaultAdminClient(context, lowLevelClient);
-    environment.loop().execute(context.getRouter()::refreshRouting);
+    environment.loop().execute(this::refreshRouting);
   }
 
   @Override
@@ -81,6 +84,18 @@ public final class DefaultClient extends ClosingResource implements TillerClient
   @Override
   public void abortWork() {
     context.getResources().abortAll();
+  }
+
+  /** Without it, an idle client would be cut off once every broker that it knows is replaced. */
+  private void refreshRouting() {
+    if (!closing) {
+      context.getRouter().refreshRouting();
+      long meanMs =
+          (long) REFRESH_INTERVAL_FACTOR * context.getSettings().router().connectTimeoutMs();
+      context
+          .getLoop()
+          .schedule(meanMs / 2 + context.getRandom().nextLong(meanMs), this::refreshRouting);
+    }
   }
 
   private void closeConnections() {
