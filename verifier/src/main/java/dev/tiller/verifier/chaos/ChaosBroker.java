@@ -23,6 +23,7 @@ final class ChaosBroker {
   /** Must be called before the first start of {@code broker}. */
   ChaosBroker(LocalBroker broker, Set<FaultKind> faults) {
     this.broker = broker;
+    broker.disableCrashReports();
     injector =
         faults.stream().anyMatch(FaultKind::needsFaultInjector)
             ? FaultInjector.attach(broker)

@@ -41,6 +41,7 @@ public final class LocalBroker {
   private final List<String> arguments = new ArrayList<>();
   private final Map<String, String> settings = new LinkedHashMap<>();
   private final Map<String, String> environment = new LinkedHashMap<>();
+  private volatile boolean reportsCrashes = true;
   private String address;
   private volatile boolean crashed;
   private volatile @Nullable ChildProcess process;
@@ -96,6 +97,11 @@ public final class LocalBroker {
   public LocalBroker putEnvironment(Map<String, String> variables) {
     environment.putAll(variables);
     return this;
+  }
+
+  /** Leaves it to the caller, which injects faults that halt the broker, to judge its exits. */
+  public void disableCrashReports() {
+    reportsCrashes = false;
   }
 
   public int getIndex() {
@@ -182,7 +188,7 @@ public final class LocalBroker {
   }
 
   private void onUnrequestedExit(int exitCode) {
-    if (!EXTERNAL_STOP_EXIT_CODES.contains(exitCode)) {
+    if (reportsCrashes && !EXTERNAL_STOP_EXIT_CODES.contains(exitCode)) {
       crashed = true;
       LOGGER.warn("{} exited with code {}. Its log ends with:", this, exitCode);
       readLogTail().lines().forEach(line -> LOGGER.warn("  {}", line.strip()));
