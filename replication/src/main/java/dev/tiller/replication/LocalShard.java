@@ -3,6 +3,7 @@ package dev.tiller.replication;
 import dev.tiller.raft.Membership;
 import dev.tiller.raft.Memberships;
 import dev.tiller.raft.RaftMessage;
+import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.RecoveredState;
 import dev.tiller.raft.SnapshotMetadata;
 import dev.tiller.raft.Verification;
@@ -197,7 +198,7 @@ final class LocalShard {
       return replica;
     }
     RaftMessage request = message.getRaft();
-    if (request.hasAppendRequest()
+    if (RaftNode.requiresReplica(request, log.getHardState().getTombstone())
         || (request.hasVoteRequest() && !log.getHardState().getRemoved())) {
       log.setRemoved(false);
       return startReplica(ShardCheckpoint.getDefaultInstance(), statelessVerification);
