@@ -123,7 +123,10 @@ final class SessionLoad {
   private CompletableFuture<?> replaySession(int number, AtomicInteger savedCount) {
     SendReceipt original = Objects.requireNonNull(sampledReceipts.get(number));
     boolean named = original.producerId().equals(formatName(number));
-    ErrorCode permittedRefusal = named ? ErrorCode.FENCED_EPOCH : ErrorCode.SESSION_EXPIRED;
+    // A refusal after an unanswered attempt is reported as an unknown outcome.
+    List<ErrorCode> permittedCodes =
+        List.of(
+            named ? ErrorCode.FENCED_EPOCH : ErrorCode.SESSION_EXPIRED, ErrorCode.OUTCOME_UNKNOWN);
     LowLevelClient operations = client.getLowLevelClient();
     CompletableFuture<?> resend =
         operations
@@ -136,7 +139,7 @@ final class SessionLoad {
             .exceptionallyCompose(
                 failure ->
                     failure.getCause() instanceof TillerException refusal
-                            && refusal.getCode() == permittedRefusal
+                            && permittedCodes.contains(refusal.getCode())
                         ? CompletableFuture.allOf()
                         : CompletableFuture.failedFuture(failure));
     return named
