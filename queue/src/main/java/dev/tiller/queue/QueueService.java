@@ -3,8 +3,11 @@ package dev.tiller.queue;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.queue.ordering.LoadSampler;
+import dev.tiller.queue.producer.SendScheduler;
 import dev.tiller.queue.runtime.QueueDependencies;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -28,6 +31,7 @@ public final class QueueService implements ShardService {
   private static final int CALL_OVERHEAD_BYTES = 400;
 
   private final ShardRuntime runtime;
+  private final SendScheduler sendScheduler;
   private final LoadSampler loadSampler = new LoadSampler();
   private final ArrayDeque<Call> waitingCalls = new ArrayDeque<>();
 
@@ -40,16 +44,19 @@ public final class QueueService implements ShardService {
   /** Creates the service and starts its recovery. */
   public QueueService(ShardContext context, QueueDependencies dependencies) {
     runtime = new ShardRuntime(context, dependencies);
+    sendScheduler =
+        new SendScheduler(
+            runtime, (call, onReleased) -> requireNonNull(shard).handleSend(call, onReleased));
     context.store().get(ShardMetadata.getRowKey(context.range().start()), this::onShardRowRead);
   }
 
   @Override
   public void onCall(Call call) {
-    // Two shards that split at once drain into each other, so a split lets transfers pass.
-    if (recovered && (!splitting || call.getRequest().hasTransfer())) {
+    if (call.getRequest().hasSend()) {
+      sendScheduler.onSend(call);
+    } else if (recovered && (!splitting || call.getRequest().hasTransfer())) {
+      // Two shards that split at once drain into each other, so a split lets transfers pass.
       requireNonNull(shard).handleCall(call);
-    } else if (call.getRequest().hasSend() && runtime.sendMemory.isExhausted()) {
-      call.fail(FailureCode.OVERLOADED, "shard " + runtime.shardId + " has too many waiting sends");
     } else {
       runtime.sendMemory.addBytes(getHeapBytes(call));
       waitingCalls.add(call);
@@ -59,15 +66,16 @@ public final class QueueService implements ShardService {
   @Override
   public void beforeSeal() {
     requireNonNull(shard).beforeSeal();
+    sendScheduler.beforeSeal();
   }
 
   @Override
   public void stop() {
-    drainWaitingCalls(
-        call ->
-            call.fail(
-                FailureCode.NOT_LEADER,
-                "shard " + runtime.shardId + " split or changed its leader"));
+    Failure failure =
+        Failures.create(
+            FailureCode.NOT_LEADER, "shard " + runtime.shardId + " split or changed its leader");
+    sendScheduler.failWaitingSends(failure);
+    drainWaitingCalls(call -> call.fail(failure));
     runtime.stop();
   }
 
@@ -93,6 +101,7 @@ public final class QueueService implements ShardService {
       return;
     }
     splitting = true;
+    sendScheduler.setPaused(true);
     pollSplit(splitKey, runtime.loop.getMonotonicMs() + timeoutMs, onPrepared);
   }
 
@@ -106,7 +115,7 @@ public final class QueueService implements ShardService {
     } else {
       splitting = false;
       onPrepared.accept(false);
-      drainWaitingCalls(recoveredShard::handleCall);
+      resumeCalls();
     }
   }
 
@@ -116,8 +125,13 @@ public final class QueueService implements ShardService {
     newShard.recoverState(
         () -> {
           recovered = true;
-          drainWaitingCalls(newShard::handleCall);
+          resumeCalls();
         });
+  }
+
+  private void resumeCalls() {
+    sendScheduler.setPaused(false);
+    drainWaitingCalls(requireNonNull(shard)::handleCall);
   }
 
   private void drainWaitingCalls(Consumer<Call> handler) {

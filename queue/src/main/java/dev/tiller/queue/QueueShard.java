@@ -113,10 +113,14 @@ final class QueueShard implements KeyListener {
         });
   }
 
+  void handleSend(Call call, Runnable onReleased) {
+    producers.sendHandler.onSend(call, onReleased);
+  }
+
+  /** Handles any call but a send. */
   void handleCall(Call call) {
     Request.BodyCase bodyCase = call.getRequest().getBodyCase();
     switch (bodyCase) {
-      case SEND -> producers.sendHandler.onSend(call);
       case COMMIT -> commitHandler.onCommit(call);
       case UPDATE_SUBSCRIPTION -> subscriptions.onUpdateSubscription(call);
       case TRANSFER -> transferReceiver.onTransfer(call);
@@ -135,7 +139,6 @@ final class QueueShard implements KeyListener {
     subscriptions.beforeSeal();
     keys.writeDirtyRows();
     outbox.beforeSeal();
-    admission.beforeSeal();
     metadata.writeRow();
   }
 

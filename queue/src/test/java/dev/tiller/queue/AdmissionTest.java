@@ -1,6 +1,5 @@
 package dev.tiller.queue;
 
-import static dev.tiller.queue.TestCluster.AUDIT;
 import static dev.tiller.queue.TestCluster.BILLING;
 import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.TINY_SIZES;
@@ -10,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.OutgoingMessage;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,15 +33,35 @@ class AdmissionTest {
   }
 
   @Test
-  void overloadRefusesTheFloodedQueueButNotAQuietOne() {
-    cluster.sendMessages(DISPATCH, "k", "1", "2", "3", "4");
+  void overloadRefusesALargeSendButNotASmallOne() {
     cluster.getShard(DISPATCH).store.setOverloaded(true);
     TestProducer producer = cluster.openProducer(DISPATCH);
+    OutgoingMessage message = createMessage(DISPATCH, "k", "x");
 
-    assertThat(getFailureCode(producer.send(1, createMessage(DISPATCH, "k", "5"))))
+    assertThat(getFailureCode(producer.send(1, message, message)))
         .isEqualTo(FailureCode.OVERLOADED);
-    assertThat(producer.send(1, createMessage(AUDIT, "k", "1")).getFinalResponse().hasSend())
-        .isTrue();
+    assertThat(producer.send(1, message).getFinalResponse().hasSend()).isTrue();
+  }
+
+  @Test
+  void floodingSessionKeepsItsOrderIsOvertakenByAnotherAndIsRefusedBeyondMemory() {
+    TestProducer floodingProducer = cluster.openProducer(DISPATCH);
+    TestProducer otherProducer = cluster.openProducer(DISPATCH);
+    cluster.getShard(DISPATCH).store.setCommitsPaused(true);
+    List<String> acceptedBodies = new ArrayList<>();
+    for (int sequence = 1; sequence <= 100; sequence++) {
+      String body = Integer.toString(sequence);
+      if (!floodingProducer.send(sequence, createMessage(DISPATCH, "k", body)).isEnded()) {
+        acceptedBodies.add(body);
+      }
+    }
+    otherProducer.send(1, createMessage(DISPATCH, "k", "other"));
+    cluster.getShard(DISPATCH).store.setCommitsPaused(false);
+
+    List<String> bodies = cluster.subscribeWorker(DISPATCH, 1).drainMessages();
+    assertThat(acceptedBodies).hasSizeBetween(20, 99);
+    assertThat(bodies.subList(0, 10)).contains("other");
+    assertThat(bodies).filteredOn(body -> !body.equals("other")).isEqualTo(acceptedBodies);
   }
 
   @ParameterizedTest

@@ -56,7 +56,7 @@ final class TestCluster {
 
   /** Sizes at which a few messages need paging and several transfers. */
   static final QueueServiceSettings.Sizes TINY_SIZES =
-      new QueueServiceSettings.Sizes(2, 4096, 3, 4096, 1, 256, 4, 2);
+      new QueueServiceSettings.Sizes(2, 4096, 3, 4096, 1, 256, 1300, 2);
 
   private static final String ADDRESS = "broker:1";
 

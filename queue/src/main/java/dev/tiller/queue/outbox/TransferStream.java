@@ -60,7 +60,7 @@ final class TransferStream {
   }
 
   boolean isRefusingSends(int queueId) {
-    return unsentBytes >= runtime.sizes.transferWindowBytes() || refusingQueueIds.contains(queueId);
+    return unsentBytes >= runtime.sizes.maxWindowBytes() || refusingQueueIds.contains(queueId);
   }
 
   boolean hasStaleRange() {
@@ -76,7 +76,7 @@ final class TransferStream {
 
   void sendTransfers() {
     // A destination that has failed is probed with one transfer at a time.
-    long windowBytes = failureCount == 0 ? runtime.sizes.transferWindowBytes() : 1;
+    long windowBytes = failureCount == 0 ? runtime.sizes.maxWindowBytes() : 1;
     while (!paused && !unsentRecords.isEmpty() && sentBytes < windowBytes) {
       startTransfer();
     }

@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * until the messages forwarded up to then are stored.
  */
 public final class SendHandler {
-  /** The heap that an uncommitted message needs beyond its encoded size. */
-  private static final int MESSAGE_OVERHEAD_BYTES = 600;
 
   private final ShardRuntime runtime;
   private final SessionTable sessions;
@@ -46,17 +44,15 @@ public final class SendHandler {
     this.admission = admission;
   }
 
-  /** Handles a {@link Send}. */
-  public void onSend(Call call) {
+  /** Handles a {@link Send}, and runs {@code onReleased} once its messages have left memory. */
+  public void onSend(Call call, Runnable onReleased) {
     Send send = call.getRequest().getSend();
     Failure failure = checkRequest(call, send);
     if (failure != null) {
       call.fail(failure);
+      onReleased.run();
       return;
     }
-    long heapBytes =
-        send.getSerializedSize() + (long) MESSAGE_OVERHEAD_BYTES * send.getMessagesCount();
-    runtime.sendMemory.addBytes(heapBytes);
     Operation operation = new Operation();
     MessageWriter.Batch batch = writer.prepareBatch(send.getMessagesList(), operation);
     sessions.runOperation(
@@ -65,7 +61,7 @@ public final class SendHandler {
         session -> {
           Response.Builder response = executeSend(call, session, batch);
           batch.close();
-          runtime.store.afterCommit(() -> runtime.sendMemory.releaseBytes(heapBytes));
+          runtime.store.afterCommit(onReleased);
           outbox.runWhenCommittedAndStored(session.rowKey, () -> call.respond(response));
         });
   }
@@ -81,9 +77,6 @@ public final class SendHandler {
       if (failure != null && failure.getCode() == FailureCode.QUEUE_NOT_FOUND) {
         failure = null;
       }
-    }
-    if (failure == null && runtime.sendMemory.isExhausted()) {
-      return createOverloaded("too many sends are waiting for the disk");
     }
     return failure;
   }
@@ -147,15 +140,12 @@ public final class SendHandler {
       QueueDescriptor queue =
           reason == null ? null : runtime.catalog.findQueue(getQueueId(send, index));
       if (queue != null) {
-        return createOverloaded("queue \"" + queue.getName() + "\" refuses sends: " + reason);
+        runtime.metrics.overloadedSends.increment();
+        return Failures.create(
+            FailureCode.OVERLOADED, "queue \"" + queue.getName() + "\" refuses sends: " + reason);
       }
     }
     return null;
-  }
-
-  private Failure createOverloaded(String detail) {
-    runtime.metrics.overloadedSends.increment();
-    return Failures.create(FailureCode.OVERLOADED, detail);
   }
 
   private static int getQueueId(Send send, int index) {

@@ -19,6 +19,7 @@ public final class QueueMetrics {
   public final Counter rejectedCommits;
   public final Counter duplicateCommits;
   public final Counter overloadedSends;
+  public final Counter throttledSends;
   public final Counter parkedKeys;
   public final Counter heldKeys;
   public final Counter spilledKeys;
@@ -41,6 +42,7 @@ public final class QueueMetrics {
     rejectedCommits = registry.counter("tiller.commits.rejected");
     duplicateCommits = registry.counter("tiller.commits.duplicate");
     overloadedSends = registry.counter("tiller.sends.overloaded");
+    throttledSends = registry.counter("tiller.sends.throttled");
     parkedKeys = registry.counter("tiller.keys.parked");
     heldKeys = registry.counter("tiller.keys.held");
     spilledKeys = registry.counter("tiller.keys.spilled");

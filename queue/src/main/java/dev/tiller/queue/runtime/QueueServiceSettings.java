@@ -4,8 +4,8 @@ package dev.tiller.queue.runtime;
 public record QueueServiceSettings(Timing timing, Sizes sizes) {
   public static final QueueServiceSettings DEFAULT =
       new QueueServiceSettings(
-          new Timing(500, 500, 600_000, 3_600_000, 250, 25),
-          new Sizes(256, 1 << 20, 100_000, 1 << 20, 1 << 20, 8 << 20, 256, 2_000_000));
+          new Timing(500, 500, 600_000, 3_600_000, 250, 15),
+          new Sizes(256, 1 << 20, 100_000, 1 << 20, 1 << 20, 8 << 20, 16 << 10, 2_000_000));
 
   /**
    * Intervals.
@@ -16,7 +16,8 @@ public record QueueServiceSettings(Timing timing, Sizes sizes) {
    * @param revocationRetentionMs how long a retried commit gets a definite answer, at least
    * @param sessionRetentionMs how long an idle anonymous session is kept, at least
    * @param splitTimeoutMs how long a split may pause requests while the outbox drains
-   * @param congestionLatencyMs the batch commit latency above which a shard counts as congested
+   * @param targetQueueingDelayMs the commit latency above its recent minimum at which sends are
+   *     throttled
    */
   public record Timing(
       long reconnectGraceMs,
@@ -24,7 +25,7 @@ public record QueueServiceSettings(Timing timing, Sizes sizes) {
       long revocationRetentionMs,
       long sessionRetentionMs,
       long splitTimeoutMs,
-      long congestionLatencyMs) {}
+      long targetQueueingDelayMs) {}
 
   /**
    * Counts and sizes.
@@ -34,8 +35,10 @@ public record QueueServiceSettings(Timing timing, Sizes sizes) {
    * @param maxReadyKeys the ready keys of one queue that a shard keeps in memory
    * @param maxRunBytes the size of a run of more than one message
    * @param maxTransferBytes the size at which a transfer takes no more records
-   * @param transferWindowBytes the unacknowledged bytes for one destination
-   * @param congestedBacklog the waiting messages from which a congested shard's queue refuses sends
+   * @param maxWindowBytes the unacknowledged transfers to one destination, and the uncommitted
+   *     sends of one shard
+   * @param smallSendBytes the size up to which a send may overtake the throttled sends of other
+   *     sessions
    * @param maxNamedProducers the producer names of one shard
    */
   public record Sizes(
@@ -44,8 +47,8 @@ public record QueueServiceSettings(Timing timing, Sizes sizes) {
       int maxReadyKeys,
       int maxRunBytes,
       int maxTransferBytes,
-      int transferWindowBytes,
-      int congestedBacklog,
+      int maxWindowBytes,
+      int smallSendBytes,
       int maxNamedProducers) {}
 
   /** Returns a copy with another retention time for idle anonymous sessions. */
@@ -57,7 +60,7 @@ public record QueueServiceSettings(Timing timing, Sizes sizes) {
             timing.revocationRetentionMs(),
             sessionRetentionMs,
             timing.splitTimeoutMs(),
-            timing.congestionLatencyMs()),
+            timing.targetQueueingDelayMs()),
         sizes);
   }
 }
