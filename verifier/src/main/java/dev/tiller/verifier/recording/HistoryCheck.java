@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Following these links from a key's final state yields exactly the commits that took effect, in
  * their order, including those whose client never got an answer.
  */
-final class HistoryCheck {
+public final class HistoryCheck {
   private static final int MAX_DESCRIPTIONS_PER_KIND = 10;
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -104,7 +104,7 @@ final class HistoryCheck {
   private final Map<Kind, Long> counts = new EnumMap<>(Kind.class);
   private final List<String> descriptions = new ArrayList<>();
 
-  void addEvent(RecordedEvent event, long timeNanos) {
+  public void addEvent(RecordedEvent event, long timeNanos) {
     if (event instanceof SendInvoked send) {
       messages.put(
           send.message().number(), new Message(send.message(), timeNanos, send.sessionId(), null));
@@ -139,7 +139,7 @@ final class HistoryCheck {
     }
   }
 
-  Verdict computeVerdict() {
+  public Verdict computeVerdict() {
     finalStates.forEach(state -> checkOrder(traceCommits(state)));
     attempts.values().forEach(this::checkAttempt);
     messages.values().forEach(this::checkMessage);

@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a client sent or got back. An operation without a completion has an unknown outcome. */
-sealed interface RecordedEvent {
+public sealed interface RecordedEvent {
   /** The state ID of a key without state. Any other state is identified by its commit's ID. */
   long NO_STATE = 0;
 
@@ -19,7 +19,7 @@ sealed interface RecordedEvent {
     REFUSED,
     UNKNOWN;
 
-    static Answer fromFailure(@Nullable Throwable failure) {
+    public static Answer fromFailure(@Nullable Throwable failure) {
       if (failure == null) {
         return SUCCEEDED;
       }
