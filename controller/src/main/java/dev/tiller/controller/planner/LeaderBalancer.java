@@ -55,7 +55,8 @@ final class LeaderBalancer {
     List<Option> chains = new ArrayList<>();
     for (Transfer first : listTransfers(source)) {
       double weight = first.shard().weight;
-      if (metric.isShiftWorthwhile(first.shard(), source, first.target(), TRANSFER_TOLERANCE)) {
+      if (canAbsorbLoad(first.target())
+          && metric.isShiftWorthwhile(first.shard(), source, first.target(), TRANSFER_TOLERANCE)) {
         singles.add(
             new Option(
                 List.of(first),
@@ -87,9 +88,15 @@ final class LeaderBalancer {
     double peakLoad = Math.max(sourceLoad, Math.max(middleLoad, lastLoad));
     ProjectedBroker receiver = swap ? first.target() : second.target();
     if (peakLoad < metric.getCeiling(source)
+        && canAbsorbLoad(receiver)
         && metric.isImbalanced(source, receiver, TRANSFER_TOLERANCE)) {
       chains.add(new Option(List.of(first, second), peakLoad));
     }
+  }
+
+  /** An overloaded broker, such as an old one while new ones fill, would soon pass the load on. */
+  private boolean canAbsorbLoad(ProjectedBroker broker) {
+    return !metric.isOverloaded(broker, TRANSFER_TOLERANCE);
   }
 
   private List<Transfer> listTransfers(ProjectedBroker source) {

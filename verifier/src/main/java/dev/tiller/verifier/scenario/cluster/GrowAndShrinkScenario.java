@@ -11,10 +11,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 
-/** Adds nine brokers, and then removes six that include all the first ones and the controller. */
+/** Adds nine brokers, and then removes six that include the controller's leader. */
 public final class GrowAndShrinkScenario implements Scenario {
   private static final double MAX_LOAD_RATIO = 1.25;
   private static final int MAX_STALL_MS = 1000;
+
+  /** Two of each zone. One bootstrap address remains for clients that have been idle throughout. */
+  private static final List<Integer> REMOVED_INDEXES = List.of(0, 1, 3, 4, 5, 8);
 
   @Override
   public String getName() {
@@ -37,7 +40,8 @@ public final class GrowAndShrinkScenario implements Scenario {
               () -> {
                 operator.addBrokers(9);
                 expectBalance(operator, report, "grow");
-                removeBrokers(operator, report, cluster.getBrokers().subList(0, 6));
+                removeBrokers(
+                    operator, report, REMOVED_INDEXES.stream().map(cluster::getBroker).toList());
                 expectBalance(operator, report, "shrink");
               });
     }
