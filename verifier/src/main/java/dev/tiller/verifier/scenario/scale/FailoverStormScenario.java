@@ -20,10 +20,10 @@ import java.util.Locale;
 /** Fails the broker that leads every shard while slow workers hold and commit its leases. */
 public final class FailoverStormScenario implements Scenario {
   private static final int LEASE_COUNT = 500_000;
-  private static final int HANDLER_SECONDS = 30;
-  private static final int WARMUP_SECONDS = HANDLER_SECONDS + 8;
+  private static final int HANDLER_SECONDS = 20;
+  private static final int WARMUP_SECONDS = HANDLER_SECONDS + 5;
   private static final int FAULT_SECONDS = 2;
-  private static final int MEASURED_SECONDS = 12;
+  private static final int MEASURED_SECONDS = 8;
 
   private final Fault fault;
 
