@@ -1,5 +1,6 @@
 package dev.tiller.verifier.cluster;
 
+import dev.tiller.client.ClientBuilder;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.BrokerMetrics;
 import dev.tiller.client.admin.ClusterOptions;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,11 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns the addresses of the first brokers, for {@link TillerClient#connect}. */
   public String getBootstrap() {
     return String.join(",", seeds);
+  }
+
+  /** Returns a builder with this cluster's addresses, and its TLS and token if it has them. */
+  public ClientBuilder createClientBuilder() {
+    return options.clientCustomizer.apply(TillerClient.builder(getBootstrap()));
   }
 
   public Path getDirectory() {
@@ -129,7 +136,7 @@ public final class LocalCluster implements AutoCloseable {
     brokers.forEach(LocalBroker::start);
     if (isNew) {
       awaitBrokers(brokers, metrics -> true);
-      try (TillerClient client = TillerClient.connect(getBootstrap())) {
+      try (TillerClient client = createClientBuilder().build()) {
         client.getAdminClient().initCluster(List.copyOf(seeds), options.clusterOptions).join();
       }
     }
@@ -151,8 +158,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private void awaitBrokers(List<LocalBroker> awaited, Predicate<BrokerMetrics> condition) {
-    try (TillerClient client =
-        TillerClient.builder(getBootstrap()).requestTimeout(PROBE_TIMEOUT).build()) {
+    try (TillerClient client = createClientBuilder().requestTimeout(PROBE_TIMEOUT).build()) {
       for (LocalBroker broker : awaited) {
         boolean satisfied =
             Waiting.waitUntil(
@@ -190,6 +196,7 @@ public final class LocalCluster implements AutoCloseable {
     private @Nullable Path directory;
     private Path temporaryParent = Path.of(System.getProperty("java.io.tmpdir"));
     private int basePort;
+    private UnaryOperator<ClientBuilder> clientCustomizer = UnaryOperator.identity();
     private ClusterOptions clusterOptions = ClusterOptions.DEFAULT;
     private boolean gracefulShutdown;
 
@@ -233,6 +240,12 @@ public final class LocalCluster implements AutoCloseable {
     /** Adds a function that configures each broker, added ones too, before its first start. */
     public Builder configureBrokers(Consumer<LocalBroker> customizer) {
       customizers.add(customizer);
+      return this;
+    }
+
+    /** Sets the function that gives the cluster's own clients their TLS and token. */
+    public Builder configureClients(UnaryOperator<ClientBuilder> customizer) {
+      clientCustomizer = customizer;
       return this;
     }
 
