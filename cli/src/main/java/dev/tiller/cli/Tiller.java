@@ -15,6 +15,7 @@ import dev.tiller.cli.message.StateCommand;
 import dev.tiller.cli.producer.ProducerCommand;
 import dev.tiller.cli.queue.QueueCommand;
 import dev.tiller.cli.security.SecurityCommand;
+import dev.tiller.cli.simulate.SimulateCommand;
 import dev.tiller.cli.token.TokenCommand;
 import java.io.PrintWriter;
 import java.util.Objects;
@@ -47,6 +48,7 @@ import picocli.CommandLine.ScopeType;
       ProducerCommand.class,
       ClusterCommand.class,
       TokenCommand.class,
+      SimulateCommand.class,
       CommandLine.HelpCommand.class,
       AutoComplete.GenerateCompletion.class,
     })

@@ -1,0 +1,75 @@
+package dev.tiller.simulator;
+
+import dev.tiller.simulator.cluster.ReplicaInspector;
+import dev.tiller.simulator.cluster.SimulatedCluster;
+import dev.tiller.simulator.fault.FaultInjector;
+import dev.tiller.simulator.runtime.Scheduler;
+import dev.tiller.simulator.workload.History;
+import dev.tiller.simulator.workload.Workload;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one seed: traffic under faults, then progress, the history and equal replicas are checked.
+ */
+public final class Simulation {
+  /**
+   * The outcome of a seed.
+   *
+   * @param failure null if every check passed
+   * @param counts how often each fault, answer and rare path occurred
+   */
+  public record Result(long seed, @Nullable Throwable failure, Map<String, Long> counts) {}
+
+  private static final int FAULT_PHASE_MS = 6000;
+
+  private Simulation() {}
+
+  /** Runs a seed. The same seed gives the same run, with or without a trace. */
+  public static Result runSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    Scheduler scheduler = new Scheduler(seed, traceOutput);
+    MeterRegistry meters = new SimpleMeterRegistry();
+    Throwable failure = null;
+    try {
+      runAndCheck(new SimulatedCluster(scheduler, meters));
+    } catch (RuntimeException | AssertionError | StackOverflowError error) {
+      failure = error;
+    }
+    scheduler.addCount("simulation.events", scheduler.getEventCount());
+    scheduler.addCount("simulation.virtual-ms", scheduler.getNowMs());
+    for (Meter meter : meters.getMeters()) {
+      if (meter instanceof Counter counter) {
+        String labels =
+            meter.getId().getTags().stream()
+                .map(tag -> "." + tag.getValue())
+                .collect(Collectors.joining());
+        scheduler.addCount(meter.getId().getName() + labels, (long) counter.count());
+      }
+    }
+    return new Result(seed, failure, scheduler.getCounts());
+  }
+
+  private static void runAndCheck(SimulatedCluster cluster) {
+    History history = new History(cluster.getScheduler());
+    Workload workload = new Workload(cluster, history);
+    ReplicaInspector inspector = new ReplicaInspector(cluster);
+    new FaultInjector(cluster, workload).injectFaults(FAULT_PHASE_MS);
+    try {
+      workload.drainQueues();
+      List<String> violations = history.findViolations();
+      if (!violations.isEmpty()) {
+        throw new AssertionError(String.join("; ", violations));
+      }
+      inspector.awaitEqualReplicas();
+    } finally {
+      cluster.getScheduler().writeTrace(inspector::describeReplicas);
+    }
+  }
+}

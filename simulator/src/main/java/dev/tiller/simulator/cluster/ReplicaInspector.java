@@ -1,0 +1,122 @@
+package dev.tiller.simulator.cluster;
+
+import dev.tiller.broker.Broker;
+import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.replication.rows.RowKeys;
+import dev.tiller.shard.RowKey;
+import dev.tiller.shard.replica.ReplicaStatus;
+import dev.tiller.simulator.runtime.Scheduler;
+import dev.tiller.storage.checkpoint.KeyValue;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Looks inside the brokers, for what no client can see. */
+public final class ReplicaInspector {
+  private static final int POLL_INTERVAL_MS = 300;
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+
+  public ReplicaInspector(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    this.scheduler = cluster.getScheduler();
+  }
+
+  /** Returns whether every broker runs, and every voter that any replica knows of is verified. */
+  public boolean areAllVotersVerified() {
+    Set<List<Integer>> voters = new HashSet<>();
+    Set<List<Integer>> verifiedReplicas = new HashSet<>();
+    for (SimulatedBroker machine : cluster.listBrokers()) {
+      Broker broker = machine.findBroker();
+      List<ReplicaStatus> replicas = findReplicas(machine);
+      if (broker == null || replicas == null) {
+        return false;
+      }
+      for (ReplicaStatus replica : replicas) {
+        replica
+            .membership()
+            .voterIds()
+            .forEach(voterId -> voters.add(List.of(replica.shardId(), voterId)));
+        if (replica.verified()) {
+          verifiedReplicas.add(List.of(replica.shardId(), broker.getControlAgent().getBrokerId()));
+        } else if (replica.range() != null) {
+          return false;
+        }
+      }
+    }
+    return verifiedReplicas.containsAll(voters);
+  }
+
+  /** Runs an idle cluster until every shard is healthy and its replicas have stored equal rows. */
+  public void awaitEqualReplicas() {
+    long deadlineMs = scheduler.getNowMs() + SimulatedCluster.PROGRESS_TIMEOUT_MS;
+    for (String problem = findDifference(); problem != null; problem = findDifference()) {
+      if (scheduler.getNowMs() > deadlineMs) {
+        throw new AssertionError(problem);
+      }
+      scheduler.runForMs(POLL_INTERVAL_MS);
+    }
+  }
+
+  /** Describes every replica, to explain a failure. */
+  public String describeReplicas() {
+    return cluster.listBrokers().stream()
+        .map(machine -> machine + ": " + findReplicas(machine))
+        .collect(Collectors.joining("\n"))
+        .replace("ReplicaStatus", "\n  ");
+  }
+
+  private @Nullable List<ReplicaStatus> findReplicas(SimulatedBroker machine) {
+    Broker broker = machine.findBroker();
+    if (broker == null || broker.getControlAgent().getBrokerId() == 0) {
+      return null;
+    }
+    CompletableFuture<List<ReplicaStatus>> replicas =
+        broker.getReplicaHost().getReplicaManager().listReplicas();
+    scheduler.runForMs(1);
+    return replicas.getNow(null);
+  }
+
+  private @Nullable String findDifference() {
+    ClusterStatus status = cluster.awaitResult(cluster.getAdmin().getClusterStatus(true));
+    for (ClusterStatus.Shard shard : status.shards()) {
+      if (shard.health() != ClusterStatus.Health.HEALTHY) {
+        return "no progress: " + shard;
+      }
+      List<List<KeyValue>> copies = new ArrayList<>();
+      for (SimulatedBroker machine : cluster.listBrokers()) {
+        Broker broker = machine.findBroker();
+        if (broker != null && shard.replicaIds().contains(broker.getControlAgent().getBrokerId())) {
+          copies.add(readRows(machine, shard));
+        }
+      }
+      if (copies.size() != shard.replicaIds().size()
+          || !copies.stream().allMatch(copies.get(0)::equals)) {
+        return "the replicas differ in " + shard;
+      }
+    }
+    return null;
+  }
+
+  private static List<KeyValue> readRows(SimulatedBroker machine, ClusterStatus.Shard shard) {
+    List<KeyValue> rows = new ArrayList<>();
+    for (int table = 1; table <= RowKey.MAX_TABLE; table++) {
+      rows.addAll(
+          machine
+              .getDisk()
+              .getStore()
+              .scan(
+                  RowKeys.encodeBound(table, shard.startKey()),
+                  RowKeys.encodeBound(table, shard.endKey()),
+                  Integer.MAX_VALUE,
+                  Long.MAX_VALUE)
+              .rows());
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,179 @@
+package dev.tiller.simulator.cluster;
+
+import dev.tiller.broker.Broker;
+import dev.tiller.broker.BrokerEnvironment;
+import dev.tiller.broker.BrokerIdentity;
+import dev.tiller.broker.BrokerSettings;
+import dev.tiller.replication.store.HostStorage;
+import dev.tiller.simulator.disk.SimulatedDisk;
+import dev.tiller.simulator.network.SimulatedNetwork;
+import dev.tiller.simulator.runtime.Scheduler;
+import dev.tiller.simulator.runtime.SimulatedProcess;
+import dev.tiller.simulator.runtime.SimulatedThread;
+import dev.tiller.storage.StorageException;
+import dev.tiller.storage.checkpoint.CheckpointStore;
+import dev.tiller.storage.file.FileSystem;
+import dev.tiller.storage.wal.FlushPacer;
+import dev.tiller.storage.wal.RecordHandler;
+import dev.tiller.storage.wal.WalEnvironment;
+import dev.tiller.storage.wal.WriteAheadLog;
+import dev.tiller.transport.EventLoop;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One machine: a disk, and the production broker that currently runs on it, if any. */
+public final class SimulatedBroker {
+  /** What the brokers of one simulation share. */
+  record SharedEnvironment(
+      Scheduler scheduler,
+      SimulatedNetwork network,
+      BrokerSettings settings,
+      MeterRegistry meters) {}
+
+  private static final int LOOP_WAKEUP_NANOS = 100_000;
+  private static final int RESTART_AFTER_HALT_MS = 700;
+
+  private final SharedEnvironment shared;
+  private final Scheduler scheduler;
+  private final BrokerIdentity identity;
+  private final SimulatedDisk disk;
+  private final List<SimulatedThread> diskThreads = new ArrayList<>();
+  private SimulatedProcess process;
+  private @Nullable Broker broker;
+  private boolean removed;
+
+  SimulatedBroker(SharedEnvironment shared, String host, BrokerIdentity identity) {
+    this.shared = shared;
+    this.scheduler = shared.scheduler();
+    this.identity = identity;
+    disk = new SimulatedDisk(scheduler);
+    process = new SimulatedProcess(scheduler, host);
+    process.kill();
+  }
+
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  /** Returns whether the broker has learned that it was removed from the cluster. */
+  public boolean isRemoved() {
+    return removed;
+  }
+
+  /** Returns the running broker, or null. */
+  public @Nullable Broker findBroker() {
+    return process.isAlive() ? broker : null;
+  }
+
+  /** Starts a process unless one is running. */
+  public void startProcess() {
+    if (process.isAlive() || removed) {
+      return;
+    }
+    scheduler.writeTrace(() -> "start " + this);
+    process = new SimulatedProcess(scheduler, process.getHost());
+    diskThreads.clear();
+    List<EventLoop> loops = new ArrayList<>();
+    while (loops.size() < shared.settings().loopCount()) {
+      loops.add(process.createThread(LOOP_WAKEUP_NANOS));
+    }
+    BrokerEnvironment environment =
+        new BrokerEnvironment(
+            loops,
+            loops.get(0),
+            shared.network(),
+            createDiskThread(),
+            createDiskThread(),
+            new Storage(),
+            scheduler.getRandom().split(),
+            shared.meters(),
+            this::onFatalError,
+            this::onRemoved);
+    try {
+      broker = Broker.start(identity, shared.settings(), environment);
+    } catch (StorageException exception) {
+      onFatalError(exception);
+    }
+  }
+
+  /** Kills the process, if one is running. */
+  public void crashProcess(boolean powerLost) {
+    scheduler.writeTrace(() -> (powerLost ? "power loss " : "crash ") + this);
+    process.kill();
+    shared.network().disconnectProcess(process, powerLost);
+    disk.applyCrash(powerLost);
+  }
+
+  /** Blocks one of the threads that use the disk. */
+  public void stallDisk(long durationMs) {
+    scheduler.drawElement(diskThreads).stallForMs(durationMs);
+  }
+
+  @Override
+  public String toString() {
+    return process.getHost();
+  }
+
+  private SimulatedThread createDiskThread() {
+    SimulatedThread thread =
+        process.createThread(scheduler.drawValue(300_000, 2_000_000, 8_000_000));
+    diskThreads.add(thread);
+    return thread;
+  }
+
+  private void onFatalError(Throwable error) {
+    if (!disk.explainsError(error)) {
+      scheduler.reportFailure(error);
+    }
+    scheduler.addCount("broker.halt", 1);
+    crashProcess(true);
+    scheduler.scheduleAfterMs(RESTART_AFTER_HALT_MS, this::startProcess);
+  }
+
+  private void onRemoved() {
+    removed = true;
+    scheduler.addCount("broker.removal", 1);
+    scheduler.scheduleAfterMs(1, () -> crashProcess(false));
+  }
+
+  private final class Storage implements HostStorage {
+    @Override
+    public FileSystem openWalFileSystem() {
+      return disk.getFileSystem();
+    }
+
+    @Override
+    public WriteAheadLog openWal(FileSystem fileSystem, RecordHandler replayHandler) {
+      WalEnvironment environment =
+          new WalEnvironment(
+              fileSystem,
+              createDiskThread(),
+              createDiskThread(),
+              FlushPacer.NONE,
+              shared.meters(),
+              SimulatedBroker.this::onFatalError);
+      return WriteAheadLog.open(shared.settings().wal(), environment, replayHandler);
+    }
+
+    @Override
+    public CheckpointStore openCheckpointStore() {
+      return disk.getStore();
+    }
+
+    @Override
+    public void quarantine() {
+      if (!disk.hadBitFlipped()) {
+        scheduler.reportViolation(
+            process.getHost() + " quarantined a disk that was never corrupted");
+      }
+      scheduler.addCount("broker.quarantine", 1);
+      disk.eraseData();
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package dev.tiller.simulator.cluster;
+
+import dev.tiller.broker.BrokerIdentity;
+import dev.tiller.broker.security.ClusterCredential;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.ClusterOptions;
+import dev.tiller.client.internal.ClientEnvironment;
+import dev.tiller.client.internal.ClientSettings;
+import dev.tiller.client.internal.DefaultClient;
+import dev.tiller.protocol.routing.RouterSettings;
+import dev.tiller.simulator.network.SimulatedNetwork;
+import dev.tiller.simulator.runtime.Scheduler;
+import dev.tiller.simulator.runtime.SimulatedProcess;
+import dev.tiller.simulator.runtime.SimulatedThread;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** The brokers of one simulation, and an operator's client that no fault reaches. */
+public final class SimulatedCluster {
+  /** How long anything may take once the faults have stopped. */
+  public static final int PROGRESS_TIMEOUT_MS = 120_000;
+
+  static final int MAX_CHECKPOINT_INTERVAL_MS = 1500;
+  private static final int CLIENT_WAKEUP_NANOS = 100_000;
+
+  private final Scheduler scheduler;
+  private final SimulatedBroker.SharedEnvironment shared;
+  private final List<String> seedAddresses;
+  private final List<SimulatedBroker> brokers = new ArrayList<>();
+  private final int replicaCount;
+  private final TillerClient operatorClient;
+
+  /** Starts and initializes a cluster whose size and settings the scheduler draws. */
+  public SimulatedCluster(Scheduler scheduler, MeterRegistry meters) {
+    this.scheduler = scheduler;
+    shared =
+        new SimulatedBroker.SharedEnvironment(
+            scheduler,
+            new SimulatedNetwork(scheduler),
+            new RandomSettings(scheduler).drawSettings(),
+            meters);
+    int brokerCount = scheduler.drawValue(1, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 6);
+    replicaCount = brokerCount >= 5 ? scheduler.drawValue(3, 5) : Math.min(brokerCount, 3);
+    scheduler.writeTrace(() -> brokerCount + " brokers, " + replicaCount + " replicas");
+    seedAddresses =
+        IntStream.rangeClosed(1, brokerCount).mapToObj(number -> "broker" + number + ":1").toList();
+    while (brokers.size() < brokerCount) {
+      addBroker();
+    }
+    operatorClient =
+        createClient(createClientThread("operator"), ClientSettings.createDefault(seedAddresses));
+    awaitResult(
+        getAdmin()
+            .initCluster(seedAddresses, ClusterOptions.DEFAULT.withReplicaCount(replicaCount)));
+  }
+
+  /** Starts a broker with an empty disk, which joins if the cluster exists. */
+  public void addBroker() {
+    String host = "broker" + (brokers.size() + 1);
+    BrokerIdentity identity =
+        new BrokerIdentity(host + ":1", host + ":1", "", seedAddresses, ClusterCredential.NONE);
+    SimulatedBroker broker = new SimulatedBroker(shared, host, identity);
+    brokers.add(broker);
+    broker.startProcess();
+  }
+
+  /** Returns the brokers that have not been removed. */
+  public List<SimulatedBroker> listBrokers() {
+    return brokers.stream().filter(broker -> !broker.isRemoved()).toList();
+  }
+
+  public int getReplicaCount() {
+    return replicaCount;
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return shared.network();
+  }
+
+  public TillerClient getOperatorClient() {
+    return operatorClient;
+  }
+
+  public AdminClient getAdmin() {
+    return operatorClient.getAdminClient();
+  }
+
+  /** Starts a client process and returns its only thread. */
+  public SimulatedThread createClientThread(String host) {
+    return new SimulatedProcess(scheduler, host).createThread(CLIENT_WAKEUP_NANOS);
+  }
+
+  /** Creates a production client with randomly small buffers and timeouts. */
+  public TillerClient createRandomClient(SimulatedThread thread) {
+    ClientSettings.Tuning defaults = ClientSettings.Tuning.DEFAULT;
+    ClientSettings.Tuning tuning =
+        new ClientSettings.Tuning(
+            scheduler.drawValue(1, 200, 65_536),
+            scheduler.drawValue(1, 5, 64),
+            defaults.targetRunMs(),
+            defaults.recallDelayMs(),
+            defaults.errorRetryMs(),
+            defaults.receiveLingerMs());
+    return createClient(
+        thread,
+        new ClientSettings(
+            seedAddresses,
+            "",
+            scheduler.drawValue(1000, 8000),
+            scheduler.drawValue(1500, 60_000, 60_000),
+            scheduler.drawValue(4096, 1 << 20),
+            0,
+            RouterSettings.DEFAULT,
+            tuning));
+  }
+
+  /** Runs the simulation until {@code future} succeeds. */
+  public <T> T awaitResult(CompletableFuture<T> future) {
+    scheduler.runUntil(future::isDone, PROGRESS_TIMEOUT_MS, () -> "a request never completed");
+    return future.join();
+  }
+
+  private TillerClient createClient(SimulatedThread thread, ClientSettings settings) {
+    return new DefaultClient(
+        new ClientEnvironment(
+            thread, shared.network(), scheduler.getRandom().split(), thread, () -> true, () -> {}),
+        settings);
+  }
+}

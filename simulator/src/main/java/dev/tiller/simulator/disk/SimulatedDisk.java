@@ -1,0 +1,113 @@
+package dev.tiller.simulator.disk;
+
+import dev.tiller.simulator.runtime.Scheduler;
+import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.checkpoint.CheckpointStore;
+import dev.tiller.storage.file.FileSystem;
+import java.io.IOException;
+
+/** One broker's data, which outlives its processes, and the faults of its disk. */
+public final class SimulatedDisk {
+  /** The unit that a power loss keeps or loses whole. */
+  public static final int SECTOR_BYTES = 32;
+
+  /** The free space of a disk that is not filling up. */
+  public static final long AMPLE_FREE_BYTES = 1L << 40;
+
+  /** A failure that a fault caused, after which the broker is right to halt. */
+  private static final class InjectedException extends IOException {
+    InjectedException(String message) {
+      super(message);
+    }
+  }
+
+  private final Scheduler scheduler;
+  private SimulatedFileSystem files = new SimulatedFileSystem(this);
+  private SimulatedStore store = new SimulatedStore(this);
+  private SimulatedFileSystem backupFiles = new SimulatedFileSystem(this);
+  private SimulatedStore backupStore = new SimulatedStore(this);
+  private long freeBytes = AMPLE_FREE_BYTES;
+  private boolean syncFailing;
+  private boolean bitFlipped;
+
+  public SimulatedDisk(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  public FileSystem getFileSystem() {
+    return files;
+  }
+
+  public CheckpointStore getStore() {
+    return store;
+  }
+
+  /** Loses what was only in the process's memory, and with the power also unsynced writes. */
+  public void applyCrash(boolean powerLost) {
+    store = store.copyAfterCrash(scheduler.getRandom());
+    if (powerLost) {
+      scheduler.addCount("fault.torn-write", files.losePower(scheduler.getRandom()));
+    }
+  }
+
+  public void eraseData() {
+    files = new SimulatedFileSystem(this);
+    store = new SimulatedStore(this);
+  }
+
+  public void takeBackup() {
+    if (!bitFlipped) {
+      backupFiles = files.copyDurableContent();
+      backupStore = store.copyDurableContent();
+    }
+  }
+
+  public void restoreBackup() {
+    files = backupFiles.copyDurableContent();
+    store = backupStore.copyDurableContent();
+  }
+
+  public void flipBit() {
+    bitFlipped = true;
+    if (scheduler.drawChance(0.2)) {
+      store.markCorrupt();
+    } else {
+      files.flipBit(scheduler.getRandom());
+    }
+  }
+
+  public boolean hadBitFlipped() {
+    return bitFlipped;
+  }
+
+  public void setSyncFailing(boolean failing) {
+    syncFailing = failing;
+  }
+
+  public void setFreeBytes(long byteCount) {
+    freeBytes = byteCount;
+  }
+
+  /** Returns whether an injected fault explains a broker's fatal error. */
+  public boolean explainsError(Throwable error) {
+    return error instanceof InjectedException
+        || (error instanceof CorruptionException && bitFlipped)
+        || (error.getCause() != null && explainsError(error.getCause()));
+  }
+
+  long getFreeBytes() {
+    return freeBytes;
+  }
+
+  void checkSync() throws IOException {
+    if (syncFailing) {
+      throw new InjectedException("input/output error");
+    }
+  }
+
+  void checkFreeSpace() throws IOException {
+    if (freeBytes == 0) {
+      throw new InjectedException("no space left on device");
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package dev.tiller.simulator.disk;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.StorageException;
+import dev.tiller.storage.checkpoint.CheckpointBatch;
+import dev.tiller.storage.checkpoint.CheckpointSnapshot;
+import dev.tiller.storage.checkpoint.CheckpointStore;
+import dev.tiller.storage.checkpoint.KeyValue;
+import dev.tiller.storage.checkpoint.ScanResult;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A checkpoint store of which a crash leaves a prefix of the unflushed batches. */
+final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
+  private final SimulatedDisk disk;
+  private final NavigableMap<ByteString, ByteString> rows =
+      new TreeMap<>(ByteString.unsignedLexicographicalComparator());
+  private final NavigableMap<ByteString, ByteString> durableRows = new TreeMap<>(rows);
+  private final List<CheckpointBatch> unflushedBatches = new ArrayList<>();
+  private boolean corrupt;
+
+  SimulatedStore(SimulatedDisk disk) {
+    this.disk = disk;
+  }
+
+  SimulatedStore copyDurableContent() {
+    SimulatedStore copy = new SimulatedStore(disk);
+    copy.rows.putAll(durableRows);
+    copy.durableRows.putAll(durableRows);
+    copy.corrupt = corrupt;
+    return copy;
+  }
+
+  /** Returns the store that the next process finds. */
+  SimulatedStore copyAfterCrash(RandomGenerator random) {
+    persistBatches(random.nextInt(unflushedBatches.size() + 1));
+    return copyDurableContent();
+  }
+
+  /** Makes every later read fail its checksum. */
+  void markCorrupt() {
+    corrupt = true;
+  }
+
+  @Override
+  public List<@Nullable ByteString> multiGet(List<ByteString> keys) {
+    verifyChecksums();
+    return keys.stream().map(rows::get).toList();
+  }
+
+  @Override
+  public ScanResult scan(ByteString startKey, ByteString endKey, int maxRows, long maxBytes) {
+    verifyChecksums();
+    List<KeyValue> page = new ArrayList<>();
+    long remainingBytes = maxBytes;
+    for (Map.Entry<ByteString, ByteString> row : rows.subMap(startKey, endKey).entrySet()) {
+      page.add(new KeyValue(row.getKey(), row.getValue()));
+      remainingBytes -= row.getKey().size() + (long) row.getValue().size();
+      if (page.size() == maxRows || remainingBytes <= 0) {
+        return new ScanResult(page, true);
+      }
+    }
+    return new ScanResult(page, false);
+  }
+
+  @Override
+  public void write(CheckpointBatch batch) {
+    applyBatch(batch, rows);
+    unflushedBatches.add(batch);
+  }
+
+  @Override
+  public void flush() {
+    try {
+      disk.checkFreeSpace();
+      disk.checkSync();
+    } catch (IOException exception) {
+      throw new StorageException("cannot flush the checkpoint store", exception);
+    }
+    persistBatches(unflushedBatches.size());
+  }
+
+  @Override
+  public CheckpointSnapshot openSnapshot() {
+    verifyChecksums();
+    SimulatedStore snapshot = new SimulatedStore(disk);
+    snapshot.rows.putAll(rows);
+    return snapshot;
+  }
+
+  @Override
+  public long estimateRangeBytes(ByteString startKey, ByteString endKey) {
+    return rows.subMap(startKey, endKey).values().stream().mapToLong(ByteString::size).sum();
+  }
+
+  @Override
+  public void reclaimSpace(ByteString startKey, ByteString endKey) {}
+
+  @Override
+  public long getFreeDiskBytes() {
+    return disk.getFreeBytes();
+  }
+
+  @Override
+  public void close() {}
+
+  private void verifyChecksums() {
+    if (corrupt) {
+      throw new CorruptionException("checksum mismatch in the checkpoint store");
+    }
+  }
+
+  private void persistBatches(int batchCount) {
+    unflushedBatches.subList(0, batchCount).forEach(batch -> applyBatch(batch, durableRows));
+    unflushedBatches.clear();
+  }
+
+  private static void applyBatch(
+      CheckpointBatch batch, NavigableMap<ByteString, ByteString> target) {
+    for (CheckpointBatch.Operation operation : batch.getOperations()) {
+      if (operation instanceof CheckpointBatch.Put put) {
+        target.put(put.key(), put.value());
+      } else if (operation instanceof CheckpointBatch.Delete delete) {
+        target.remove(delete.key());
+      } else if (operation instanceof CheckpointBatch.DeleteRange range) {
+        target.subMap(range.startKey(), range.endKey()).clear();
+      }
+    }
+  }
+}

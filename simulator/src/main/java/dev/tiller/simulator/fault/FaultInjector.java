@@ -1,0 +1,206 @@
+package dev.tiller.simulator.fault;
+
+import dev.tiller.broker.Broker;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.simulator.cluster.ReplicaInspector;
+import dev.tiller.simulator.cluster.SimulatedBroker;
+import dev.tiller.simulator.cluster.SimulatedCluster;
+import dev.tiller.simulator.disk.SimulatedDisk;
+import dev.tiller.simulator.network.SimulatedNetwork;
+import dev.tiller.simulator.runtime.Scheduler;
+import dev.tiller.simulator.runtime.SimulatedProcess;
+import dev.tiller.simulator.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/**
+ * Injects overlapping faults from a random subset of the kinds. Any number of brokers may fail at
+ * once, but only one disk is damaged until every replica is verified again.
+ */
+public final class FaultInjector {
+  private static final int MAX_FAULT_MS = 4000;
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final SimulatedNetwork network;
+  private final Workload workload;
+  private final ClusterOperator operator;
+  private final List<Fault> enabledFaults;
+  private boolean diskDamaged;
+  private boolean bitFlipped;
+  private long lastRepairMs;
+
+  public FaultInjector(SimulatedCluster cluster, Workload workload) {
+    this.cluster = cluster;
+    this.scheduler = cluster.getScheduler();
+    this.network = cluster.getNetwork();
+    this.workload = workload;
+    operator = new ClusterOperator(cluster, workload);
+    enabledFaults =
+        Stream.generate(() -> scheduler.drawElement(List.of(Fault.values())))
+            .limit(scheduler.drawValue(3, 6, 12, 48))
+            .toList();
+  }
+
+  /** Injects faults for {@code durationMs}, then runs until the last one has ended. */
+  public void injectFaults(int durationMs) {
+    long endMs = scheduler.getNowMs() + durationMs;
+    int maxGapMs = scheduler.drawValue(400, 1200, 2500);
+    cluster.listBrokers().forEach(broker -> broker.getDisk().takeBackup());
+    while (scheduler.getNowMs() < endMs) {
+      scheduler.runForMs(
+          scheduler.getRandom().nextInt(scheduler.drawValue(30, maxGapMs, maxGapMs)));
+      scheduler.drawElement(cluster.listBrokers()).getDisk().takeBackup();
+      Fault fault = scheduler.drawElement(enabledFaults);
+      if (isAllowed(fault)) {
+        SimulatedBroker broker = scheduler.drawElement(cluster.listBrokers());
+        int faultMs =
+            1 + scheduler.getRandom().nextInt(scheduler.drawValue(100, 1000, MAX_FAULT_MS));
+        scheduler.writeTrace(() -> "fault " + fault + " " + broker + " " + faultMs + " ms");
+        scheduler.addCount("fault." + fault.name().toLowerCase(Locale.ROOT).replace('_', '-'), 1);
+        lastRepairMs = Math.max(lastRepairMs, scheduler.getNowMs() + faultMs);
+        injectFault(fault, broker, faultMs);
+      }
+    }
+    scheduler.runForMs(Math.max(0, lastRepairMs - scheduler.getNowMs()));
+  }
+
+  private boolean isAllowed(Fault fault) {
+    if (fault != Fault.EMPTY_DISK && fault != Fault.ROLLED_BACK_DISK && fault != Fault.BIT_FLIP) {
+      return true;
+    }
+    // A flipped bit may be read at any later time, so its disk stays damaged.
+    boolean allowed =
+        cluster.getReplicaCount() > 1
+            && !bitFlipped
+            && (!diskDamaged || new ReplicaInspector(cluster).areAllVotersVerified());
+    diskDamaged |= allowed;
+    bitFlipped |= allowed && fault == Fault.BIT_FLIP;
+    return allowed;
+  }
+
+  private void injectFault(Fault fault, SimulatedBroker broker, int durationMs) {
+    SimulatedDisk disk = broker.getDisk();
+    switch (fault) {
+      case CRASH, POWER_LOSS -> restartBroker(broker, fault == Fault.POWER_LOSS, durationMs);
+      case POWER_LOSS_EVERYWHERE -> cutAllPower(durationMs);
+      case GRACEFUL_RESTART -> restartGracefully(broker, durationMs);
+      case CONTROLLER_CRASH -> crashController(durationMs);
+      case PAUSE -> scheduler.drawElement(listProcesses()).pauseForMs(durationMs);
+      case PARTITION, ONE_WAY_PARTITION ->
+          partitionNetwork(broker, fault == Fault.PARTITION, durationMs);
+      case LINK_FAILURE ->
+          blockPath(
+              scheduler.drawElement(listProcesses()),
+              scheduler.drawElement(listProcesses()),
+              durationMs);
+      case CONNECTION_RESET -> resetConnections(durationMs);
+      case UNRELIABLE_FRAMES -> {
+        network.setFrameFaultProbability(scheduler.drawValue(2, 10, 40) / 100.0);
+        scheduler.scheduleAfterMs(durationMs, () -> network.setFrameFaultProbability(0));
+      }
+      case DISK_STALL -> broker.stallDisk(durationMs);
+      case FAILED_FSYNC -> {
+        disk.setSyncFailing(true);
+        scheduler.scheduleAfterMs(durationMs, () -> disk.setSyncFailing(false));
+      }
+      case FULL_DISK -> {
+        disk.setFreeBytes(scheduler.drawValue(0, 1000));
+        scheduler.scheduleAfterMs(
+            durationMs, () -> disk.setFreeBytes(SimulatedDisk.AMPLE_FREE_BYTES));
+      }
+      case EMPTY_DISK -> damageDisk(broker, disk::eraseData, durationMs);
+      case ROLLED_BACK_DISK -> damageDisk(broker, disk::restoreBackup, durationMs);
+      case BIT_FLIP -> damageDisk(broker, disk::flipBit, durationMs);
+      case CLOCK_JUMP ->
+          scheduler
+              .drawElement(listProcesses())
+              .shiftClocks(scheduler.drawValue(-3_600_000, -700, 700, 20_000));
+      case CLIENT_CRASH -> workload.restartClient(scheduler.drawElement(workload.listProcesses()));
+      case SPLIT -> operator.splitShard();
+      case MOVE -> operator.moveReplica();
+      case LEADER_TRANSFER -> operator.transferLeadership();
+      case JOIN -> operator.addBroker();
+      case DRAIN -> operator.drainOrRemoveBroker();
+    }
+  }
+
+  private void restartBroker(SimulatedBroker broker, boolean powerLost, int downtimeMs) {
+    broker.crashProcess(powerLost);
+    scheduler.scheduleAfterMs(downtimeMs, broker::startProcess);
+  }
+
+  private void cutAllPower(int maxDowntimeMs) {
+    for (SimulatedBroker broker : cluster.listBrokers()) {
+      restartBroker(broker, true, scheduler.getRandom().nextInt(maxDowntimeMs));
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Scheduling cannot fail.
+  private void restartGracefully(SimulatedBroker machine, int downtimeMs) {
+    Broker broker = machine.findBroker();
+    if (broker != null) {
+      broker
+          .getControlAgent()
+          .handOverLeadership()
+          .thenRun(
+              () -> scheduler.scheduleAfterMs(0, () -> restartBroker(machine, false, downtimeMs)));
+    }
+  }
+
+  private void crashController(int downtimeMs) {
+    for (SimulatedBroker machine : cluster.listBrokers()) {
+      Broker broker = machine.findBroker();
+      if (broker != null
+          && broker.getReplicaHost().getLeaderHint(RouteKeys.CONTROLLER_SHARD_ID)
+              == broker.getControlAgent().getBrokerId()) {
+        restartBroker(machine, false, downtimeMs);
+      }
+    }
+  }
+
+  private void damageDisk(SimulatedBroker broker, Runnable damage, int downtimeMs) {
+    if (scheduler.drawChance(0.2)) {
+      cutAllPower(downtimeMs);
+    }
+    restartBroker(broker, scheduler.drawChance(0.5), downtimeMs);
+    damage.run();
+  }
+
+  private void resetConnections(int durationMs) {
+    for (int delayMs = 0; delayMs < durationMs; delayMs += 50) {
+      scheduler.scheduleAfterMs(delayMs, network::resetRandomConnection);
+    }
+  }
+
+  private void partitionNetwork(SimulatedBroker broker, boolean bothWays, int durationMs) {
+    List<SimulatedProcess> outside = new ArrayList<>();
+    List<SimulatedProcess> inside = new ArrayList<>();
+    for (SimulatedProcess process : listProcesses()) {
+      (process == broker.getProcess() || scheduler.drawChance(0.2) ? inside : outside).add(process);
+    }
+    boolean outbound = scheduler.drawChance(0.5);
+    for (SimulatedProcess first : outbound ? inside : outside) {
+      for (SimulatedProcess second : outbound ? outside : inside) {
+        blockPath(first, second, durationMs);
+        if (bothWays) {
+          blockPath(second, first, durationMs);
+        }
+      }
+    }
+  }
+
+  private void blockPath(SimulatedProcess source, SimulatedProcess target, int durationMs) {
+    scheduler.writeTrace(() -> "block " + source.getHost() + " > " + target.getHost());
+    network.blockPath(source.getHost(), target.getHost(), durationMs);
+  }
+
+  private List<SimulatedProcess> listProcesses() {
+    return Stream.concat(
+            cluster.listBrokers().stream().map(SimulatedBroker::getProcess),
+            workload.listProcesses().stream())
+        .toList();
+  }
+}

@@ -1,0 +1,133 @@
+package dev.tiller.simulator.network;
+
+import dev.tiller.simulator.runtime.Scheduler;
+import dev.tiller.simulator.runtime.SimulatedProcess;
+import dev.tiller.simulator.runtime.SimulatedThread;
+import dev.tiller.transport.Connection;
+import dev.tiller.transport.ConnectionHandler;
+import dev.tiller.transport.EventLoop;
+import dev.tiller.transport.Network;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * TCP between simulated hosts. A partition holds frames back, so they arrive late unless their
+ * connection is reset first.
+ */
+public final class SimulatedNetwork implements Network {
+  private record Binding(List<EventLoop> loops, Function<Connection, ConnectionHandler> acceptor) {}
+
+  /** One direction between two hosts. */
+  static final class Path {
+    private long blockedUntilNanos;
+  }
+
+  private final Scheduler scheduler;
+  private final long maxLatencyNanos;
+  private final Map<String, Binding> bindings = new HashMap<>();
+  private final Map<List<String>, Path> paths = new HashMap<>();
+  private final Set<Endpoint> openEndpoints = new LinkedHashSet<>();
+  private double frameFaultProbability;
+
+  public SimulatedNetwork(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    maxLatencyNanos = scheduler.drawValue(200_000, 2_000_000, 8_000_000);
+  }
+
+  @Override
+  public Connection connect(EventLoop loop, String address, ConnectionHandler handler) {
+    SimulatedThread thread = (SimulatedThread) loop;
+    String host = address.substring(0, address.indexOf(':'));
+    Endpoint client = openEndpoint(thread, host, unused -> handler);
+    client.transmit(() -> acceptConnection(client, address));
+    return client;
+  }
+
+  @Override
+  public Listener listen(
+      String address, List<EventLoop> loops, Function<Connection, ConnectionHandler> acceptor) {
+    bindings.put(address, new Binding(loops, acceptor));
+    return () -> bindings.remove(address);
+  }
+
+  /** Holds back what {@code sourceHost} sends to {@code targetHost}. */
+  public void blockPath(String sourceHost, String targetHost, long durationMs) {
+    getPath(sourceHost, targetHost).blockedUntilNanos =
+        scheduler.getNowNanos() + durationMs * Scheduler.NANOS_PER_MS;
+  }
+
+  /** Sets how often a frame is dropped, repeated or delayed, where its protocol must allow that. */
+  public void setFrameFaultProbability(double probability) {
+    frameFaultProbability = probability;
+  }
+
+  /** Resets one connection, which loses its frames in flight. */
+  public void resetRandomConnection() {
+    if (!openEndpoints.isEmpty()) {
+      scheduler.drawElement(List.copyOf(openEndpoints)).resetConnection();
+    }
+  }
+
+  /** Ends a dead process's connections. After a power loss, a peer learns of it only by sending. */
+  public void disconnectProcess(SimulatedProcess process, boolean powerLost) {
+    for (Endpoint endpoint : List.copyOf(openEndpoints)) {
+      if (endpoint.getLoop().getProcess() != process) {
+        continue;
+      }
+      if (powerLost) {
+        endpoint.markClosed();
+      } else {
+        endpoint.close();
+      }
+    }
+  }
+
+  Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  boolean drawFrameFault() {
+    return frameFaultProbability > 0 && scheduler.drawChance(frameFaultProbability);
+  }
+
+  long drawArrivalNanos(Path path) {
+    return Math.max(scheduler.getNowNanos(), path.blockedUntilNanos)
+        + scheduler.getRandom().nextLong(maxLatencyNanos);
+  }
+
+  void removeEndpoint(Endpoint endpoint) {
+    openEndpoints.remove(endpoint);
+  }
+
+  private void acceptConnection(Endpoint client, String address) {
+    Binding binding = bindings.get(address);
+    if (binding != null) {
+      SimulatedThread thread = (SimulatedThread) scheduler.drawElement(binding.loops());
+      if (thread.getProcess().isAlive()) {
+        client.attachPeer(
+            openEndpoint(thread, client.getLoop().getProcess().getHost(), binding.acceptor()));
+        return;
+      }
+    }
+    client.markClosed();
+  }
+
+  private Endpoint openEndpoint(
+      SimulatedThread thread,
+      String peerHost,
+      Function<Connection, ConnectionHandler> handlerFactory) {
+    Endpoint endpoint =
+        new Endpoint(
+            this, thread, getPath(thread.getProcess().getHost(), peerHost), handlerFactory);
+    openEndpoints.add(endpoint);
+    return endpoint;
+  }
+
+  private Path getPath(String sourceHost, String targetHost) {
+    return paths.computeIfAbsent(List.of(sourceHost, targetHost), unused -> new Path());
+  }
+}

@@ -1,0 +1,60 @@
+package dev.tiller.simulator.runtime;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** One run of a broker or client: its threads and clocks, which a fault can pause or kill. */
+public final class SimulatedProcess {
+  private static final long WALL_CLOCK_ORIGIN_MS = 1_800_000_000_000L;
+
+  private final Scheduler scheduler;
+  private final String host;
+  private final List<SimulatedThread> threads = new ArrayList<>();
+  private long monotonicOffsetNanos;
+  private long wallClockOffsetMs = WALL_CLOCK_ORIGIN_MS;
+  private boolean alive = true;
+
+  public SimulatedProcess(Scheduler scheduler, String host) {
+    this.scheduler = scheduler;
+    this.host = host;
+    monotonicOffsetNanos = scheduler.getRandom().nextLong(1L << 50);
+  }
+
+  /** Creates a thread that takes up to {@code maxWakeupNanos} to start on queued tasks. */
+  public SimulatedThread createThread(long maxWakeupNanos) {
+    SimulatedThread thread = new SimulatedThread(scheduler, this, maxWakeupNanos);
+    threads.add(thread);
+    return thread;
+  }
+
+  public String getHost() {
+    return host;
+  }
+
+  public boolean isAlive() {
+    return alive;
+  }
+
+  /** Stops every thread for good. */
+  public void kill() {
+    alive = false;
+  }
+
+  public void pauseForMs(long durationMs) {
+    threads.forEach(thread -> thread.stallForMs(durationMs));
+  }
+
+  /** Moves the wall clock either way, and the monotonic clock only forward. */
+  public void shiftClocks(long deltaMs) {
+    wallClockOffsetMs += deltaMs;
+    monotonicOffsetNanos += Math.max(0, deltaMs) * Scheduler.NANOS_PER_MS;
+  }
+
+  long getMonotonicNanos() {
+    return scheduler.getNowNanos() + monotonicOffsetNanos;
+  }
+
+  long getWallClockMs() {
+    return scheduler.getNowMs() + wallClockOffsetMs;
+  }
+}

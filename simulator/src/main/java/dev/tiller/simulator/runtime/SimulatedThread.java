@@ -1,0 +1,102 @@
+package dev.tiller.simulator.runtime;
+
+import dev.tiller.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** An event loop or executor whose tasks run in order, after random delays. */
+public final class SimulatedThread implements EventLoop {
+  private final Scheduler scheduler;
+  private final SimulatedProcess process;
+  private final long maxWakeupNanos;
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private boolean wakeupScheduled;
+  private long stalledUntilNanos;
+
+  SimulatedThread(Scheduler scheduler, SimulatedProcess process, long maxWakeupNanos) {
+    this.scheduler = scheduler;
+    this.process = process;
+    this.maxWakeupNanos = maxWakeupNanos;
+  }
+
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  public void stallForMs(long durationMs) {
+    stalledUntilNanos =
+        Math.max(stalledUntilNanos, scheduler.getNowNanos() + durationMs * Scheduler.NANOS_PER_MS);
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (process.isAlive()) {
+      tasks.add(task);
+      scheduleWakeup();
+    }
+  }
+
+  @Override
+  public Timer scheduleNanos(long delayNanos, Runnable task) {
+    ScheduledTask scheduled = new ScheduledTask(task);
+    scheduler.scheduleAt(scheduler.getNowNanos() + delayNanos, scheduled::onDue);
+    return scheduled;
+  }
+
+  @Override
+  public long getMonotonicNanos() {
+    return process.getMonotonicNanos();
+  }
+
+  @Override
+  public long getWallClockMs() {
+    return process.getWallClockMs();
+  }
+
+  private void scheduleWakeup() {
+    if (!wakeupScheduled) {
+      wakeupScheduled = true;
+      long startNanos = Math.max(scheduler.getNowNanos(), stalledUntilNanos);
+      scheduler.scheduleAt(
+          startNanos + 1 + scheduler.getRandom().nextLong(maxWakeupNanos), this::runQueuedTasks);
+    }
+  }
+
+  /** Tasks that these tasks queue wait for the next wakeup, so other input can come between. */
+  private void runQueuedTasks() {
+    int taskCount = scheduler.getNowNanos() < stalledUntilNanos ? 0 : tasks.size();
+    for (int index = 0; index < taskCount && process.isAlive(); index++) {
+      tasks.remove().run();
+    }
+    wakeupScheduled = false;
+    if (process.isAlive() && !tasks.isEmpty()) {
+      scheduleWakeup();
+    }
+  }
+
+  private final class ScheduledTask implements Timer {
+    private @Nullable Runnable task;
+
+    ScheduledTask(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void cancel() {
+      task = null;
+    }
+
+    void onDue() {
+      if (task != null) {
+        execute(this::runUnlessCancelled);
+      }
+    }
+
+    private void runUnlessCancelled() {
+      if (task != null) {
+        task.run();
+      }
+    }
+  }
+}

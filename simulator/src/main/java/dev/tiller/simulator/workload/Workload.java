@@ -1,0 +1,130 @@
+package dev.tiller.simulator.workload;
+
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.QueueStats;
+import dev.tiller.simulator.cluster.SimulatedCluster;
+import dev.tiller.simulator.runtime.Scheduler;
+import dev.tiller.simulator.runtime.SimulatedProcess;
+import dev.tiller.simulator.runtime.SimulatedThread;
+import dev.tiller.verifier.recording.RecordedEvent;
+import dev.tiller.verifier.verification.Item;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** The client processes of one simulation, from creating the queues to reading the final state. */
+public final class Workload {
+  private static final int CLIENT_COUNT = 2;
+  private static final int POLL_INTERVAL_MS = 400;
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final History history;
+  private final Traffic traffic;
+  private final QueueOperator operator;
+  private final Map<String, SimulatedProcess> processes = new TreeMap<>();
+
+  /** Creates the queues and starts the clients. */
+  public Workload(SimulatedCluster cluster, History history) {
+    this.cluster = cluster;
+    this.scheduler = cluster.getScheduler();
+    this.history = history;
+    traffic = new Traffic(scheduler, history);
+    operator = new QueueOperator(cluster, traffic);
+    operator.createQueues();
+    operator.runStep();
+    for (int number = 1; number <= CLIENT_COUNT; number++) {
+      startClient("client" + number);
+    }
+  }
+
+  public List<SimulatedProcess> listProcesses() {
+    return List.copyOf(processes.values());
+  }
+
+  /** Kills a client process and starts another on its host. */
+  public void restartClient(SimulatedProcess process) {
+    process.kill();
+    cluster.getNetwork().disconnectProcess(process, scheduler.drawChance(0.3));
+    startClient(process.getHost());
+  }
+
+  /** Counts the outcome of an operator's request, which is allowed to fail. */
+  public void countOutcome(String name, CompletableFuture<?> operation) {
+    traffic.countOutcome(name, operation);
+  }
+
+  /** Stops sending, runs until every queue is empty, and records each key's final state. */
+  public void drainQueues() {
+    traffic.stopTraffic();
+    long deadlineMs = scheduler.getNowMs() + SimulatedCluster.PROGRESS_TIMEOUT_MS;
+    String problem;
+    do {
+      long eventCount = history.getEventCount();
+      scheduler.runForMs(POLL_INTERVAL_MS);
+      try {
+        problem = tryRecordFinalStates(eventCount);
+      } catch (CompletionException exception) {
+        problem = exception.toString();
+      }
+    } while (problem != null && scheduler.getNowMs() < deadlineMs);
+    if (problem != null) {
+      throw new AssertionError("no progress: " + problem);
+    }
+    operator.stopSteps();
+  }
+
+  private void startClient(String host) {
+    SimulatedThread thread = cluster.createClientThread(host);
+    processes.put(host, thread.getProcess());
+    thread.execute(
+        () -> {
+          TillerClient client = cluster.createRandomClient(thread);
+          new WorkerActor(traffic, thread).startWorker(client);
+          new ProducerActor(traffic, client, thread).openProducer();
+          new LowLevelActor(traffic, client.getLowLevelClient(), thread).runStep();
+        });
+  }
+
+  /** Returns why the run is not over, or else null after checking the completed history. */
+  private @Nullable String tryRecordFinalStates(long eventCount) {
+    List<String> queues = new ArrayList<>(Traffic.QUEUE_NAMES);
+    queues.add(QueueOperator.DEAD_LETTER_QUEUE);
+    // A redrive in progress can make either queue look empty, but not twice in a row.
+    queues.addAll(
+        List.of(History.formatQueueName(Traffic.REDRIVEN_QUEUE), QueueOperator.DEAD_LETTER_QUEUE));
+    for (String queue : queues) {
+      QueueStats stats =
+          cluster.awaitResult(cluster.getAdmin().getMessageAdmin().getQueueStats(queue));
+      if (stats.ready() != 0
+          || stats.leased() != 0
+          || stats.delayed() != 0
+          || stats.parkedKeys() != 0
+          || !stats.outboxLag().isZero()) {
+        return queue + " has " + stats;
+      }
+    }
+    Map<Long, CompletableFuture<Long>> reads = new TreeMap<>();
+    for (int queue = 0; queue < Traffic.ORDERED_QUEUE_COUNT; queue++) {
+      for (int key = 0; key < traffic.getKeyCount(); key++) {
+        long address = Item.encodeAddress(0, queue, key);
+        reads.put(
+            address,
+            LowLevelActor.readState(
+                traffic, cluster.getOperatorClient().getLowLevelClient(), address));
+      }
+    }
+    reads.values().forEach(cluster::awaitResult);
+    scheduler.runForMs(POLL_INTERVAL_MS);
+    if (history.getEventCount() != eventCount) {
+      return "clients are still active";
+    }
+    reads.forEach(
+        (address, read) -> history.recordEvent(new RecordedEvent.FinalState(address, read.join())));
+    return null;
+  }
+}

@@ -1,0 +1,56 @@
+package dev.tiller.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SimulationTest {
+  @Test
+  void aFixedSampleOfSeedsPassesAndReachesTheRarePaths() {
+    Campaign.Report report =
+        new Campaign(1, 100, result -> {})
+            .runSeeds(Runtime.getRuntime().availableProcessors(), null);
+
+    assertThat(report.failures()).isEmpty();
+    assertThat(report.counts())
+        .extractingByKeys(
+            "fault.torn-write",
+            "fault.rolled-back-disk",
+            "fault.repeated-transfer",
+            "broker.quarantine",
+            "client.commit.LEASE_EXPIRED",
+            "client.resend.SESSION_EXPIRED",
+            "client.send.FENCED_EPOCH",
+            "tiller.keys.held",
+            "tiller.keys.spilled",
+            "tiller.controller.moves",
+            "tiller.replication.snapshots.installed",
+            "tiller.replication.splits.applied")
+        .allSatisfy(count -> assertThat(count).isPositive());
+  }
+
+  @ParameterizedTest
+  @CsvFileSource(resources = "failed-seeds.csv")
+  void aSeedThatOnceFailedPasses(long seed) {
+    assertThat(Simulation.runSeed(seed, null).failure()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void aSeedReplaysExactly(long seed) {
+    assertThat(Simulation.runSeed(seed, null)).isEqualTo(Simulation.runSeed(seed, null));
+  }
+
+  @Test
+  void tracingDoesNotChangeARun() {
+    List<String> trace = new ArrayList<>();
+
+    assertThat(Simulation.runSeed(1, trace::add)).isEqualTo(Simulation.runSeed(1, null));
+    assertThat(trace).anyMatch(line -> line.contains("fault"));
+  }
+}
