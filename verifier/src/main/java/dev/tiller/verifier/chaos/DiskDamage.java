@@ -17,6 +17,7 @@ final class DiskDamage {
   private static final Duration SYSTEM_CALL_COMPLETION_TIME = Duration.ofMillis(200);
 
   private static final Duration ROLLED_BACK_TIME = Duration.ofSeconds(5);
+  private static final int MIN_DATA_FILE_BYTES = 64 << 10;
   private static final int MAX_FLIPPED_BIT_COUNT = 8;
 
   private final BrokerSelector selector;
@@ -47,16 +48,25 @@ final class DiskDamage {
     return ActiveFault.withoutUndo(broker.toString());
   }
 
-  /** Flips bits in one file, or truncates or deletes it. */
-  ActiveFault corruptFile() throws IOException {
+  /** Flips bits in one file or all, or truncates or deletes one. */
+  ActiveFault corruptFiles() throws IOException {
     ChaosBroker broker = selector.drawDiskTarget();
     Path directory = killBroker(broker);
-    Path file =
-        selector.drawElement(
-            listPaths(directory).stream()
-                .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
-                .toList());
     broker.setCorrupted(true);
+    List<Path> files =
+        listPaths(directory).stream()
+            .filter(path -> Files.isRegularFile(path) && path.toFile().length() > 0)
+            .toList();
+    // Most log segments are spare, so damage to one file rarely hits a live record.
+    if (selector.random().nextInt(4) == 0) {
+      for (Path file : files) {
+        if (file.toFile().length() >= MIN_DATA_FILE_BYTES) {
+          flipBits(file, selector.random());
+        }
+      }
+      return ActiveFault.withoutUndo(broker + ", every large file has flipped bits");
+    }
+    Path file = selector.drawElement(files);
     String damage = damageFile(file, selector.random());
     return ActiveFault.withoutUndo(broker + ", " + directory.relativize(file) + " " + damage);
   }
@@ -74,20 +84,25 @@ final class DiskDamage {
       Files.delete(path);
       return "deleted";
     }
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-      if (choice == 1) {
+    if (choice == 1) {
+      try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
         file.setLength(random.nextLong(file.length()));
         return "truncated to " + file.length() + " bytes";
       }
-      int bitCount = 1 + random.nextInt(MAX_FLIPPED_BIT_COUNT);
-      for (int index = 0; index < bitCount; index++) {
+    }
+    flipBits(path, random);
+    return "has flipped bits";
+  }
+
+  private static void flipBits(Path path, Random random) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+      for (int count = random.nextInt(MAX_FLIPPED_BIT_COUNT); count >= 0; count--) {
         long offset = random.nextLong(file.length());
         file.seek(offset);
         int value = file.read();
         file.seek(offset);
         file.write(value ^ (1 << random.nextInt(Byte.SIZE)));
       }
-      return "has " + bitCount + " flipped bits";
     }
   }
 

@@ -57,7 +57,7 @@ final class FaultScheduler {
       case SYNC_FAILURE -> new BrokerFaults(selector).failSyncs();
       case WIPE -> new DiskDamage(selector).wipeDisk();
       case ROLLBACK -> new DiskDamage(selector).rollBackDisk();
-      case CORRUPT -> new DiskDamage(selector).corruptFile();
+      case CORRUPT -> new DiskDamage(selector).corruptFiles();
       case SPLIT -> new TopologyFaults(selector, admin).splitShard();
       case MOVE -> new TopologyFaults(selector, admin).moveShard();
       case CONTROLLER_FAILOVER -> new TopologyFaults(selector, admin).killControllerLeader();
