@@ -8,9 +8,6 @@ import dev.tiller.transport.netty.TlsContexts;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -38,14 +35,7 @@ public record ClientEnvironment(
     NettyTransport transport =
         new NettyTransport(
             "tiller-client", 1, tls, error -> LOGGER.error("Client task failed", error));
-    AtomicInteger threadCount = new AtomicInteger();
-    ExecutorService handlerPool =
-        Executors.newCachedThreadPool(
-            task -> {
-              Thread thread = new Thread(task, "tiller-handler-" + threadCount.incrementAndGet());
-              thread.setDaemon(true);
-              return thread;
-            });
+    HandlerPool handlerPool = new HandlerPool();
     return new ClientEnvironment(
         transport.getLoops().get(0),
         transport,
@@ -54,7 +44,7 @@ public record ClientEnvironment(
         transport::isLoopThread,
         () -> {
           // Interrupts the handlers that outlasted the close timeout.
-          handlerPool.shutdownNow();
+          handlerPool.shutDown();
           transport.close();
         });
   }
