@@ -19,8 +19,6 @@ public final class Campaign {
   public record Report(
       boolean passed, long seedCount, Map<Long, String> failures, Map<String, Long> counts) {}
 
-  private static final int MAX_FAILURE_COUNT = 100;
-
   private final AtomicLong nextSeed;
   private final long lastSeed;
   private final Consumer<Simulation.Result> resultListener;
@@ -35,14 +33,15 @@ public final class Campaign {
     this.resultListener = resultListener;
   }
 
-  /** Runs the seeds, stopping early once 100 have failed. */
-  public Report runSeeds(int threadCount, @Nullable Consumer<String> traceOutput) {
+  /** Runs the seeds, stopping early once {@code maxFailureCount} have failed. */
+  public Report runSeeds(
+      int threadCount, int maxFailureCount, @Nullable Consumer<String> traceOutput) {
     Runnable worker =
         () -> {
           for (long seed = nextSeed.getAndIncrement();
               seed <= lastSeed;
               seed = nextSeed.getAndIncrement()) {
-            addResult(Simulation.runSeed(seed, traceOutput));
+            addResult(Simulation.runSeed(seed, traceOutput), maxFailureCount);
           }
         };
     Stream.generate(
@@ -54,14 +53,14 @@ public final class Campaign {
     return new Report(failures.isEmpty(), seedCount, failures, counts);
   }
 
-  private synchronized void addResult(Simulation.Result result) {
+  private synchronized void addResult(Simulation.Result result, int maxFailureCount) {
     seedCount++;
     result.counts().forEach((name, count) -> counts.merge(name, count, Long::sum));
     Throwable failure = result.failure();
     if (failure != null) {
       failures.put(result.seed(), failure.toString());
     }
-    if (failures.size() >= MAX_FAILURE_COUNT) {
+    if (failures.size() >= maxFailureCount) {
       nextSeed.set(lastSeed + 1);
     }
     resultListener.accept(result);

@@ -14,7 +14,7 @@ class SimulationTest {
   void aFixedSampleOfSeedsPassesAndReachesTheRarePaths() {
     Campaign.Report report =
         new Campaign(1, 100, result -> {})
-            .runSeeds(Runtime.getRuntime().availableProcessors(), null);
+            .runSeeds(Runtime.getRuntime().availableProcessors(), 10, null);
 
     assertThat(report.failures()).isEmpty();
     assertThat(report.counts())

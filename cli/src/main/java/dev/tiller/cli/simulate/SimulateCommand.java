@@ -45,6 +45,12 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print JSON.")
   private boolean json;
 
+  @Option(
+      names = "--max-failures",
+      paramLabel = "N",
+      description = "Stop after this many failed seeds. Default: 100.")
+  private int maxFailureCount = 100;
+
   private long finishedCount;
 
   @Override
@@ -56,15 +62,16 @@ public final class SimulateCommand implements Callable<Integer> {
     }
     long firstSeed = Long.parseLong(range.group(1));
     long lastSeed = range.group(2) == null ? firstSeed : Long.parseLong(range.group(2));
-    if (lastSeed < firstSeed || threadCount < 1) {
-      throw new IllegalArgumentException("--seeds must be ascending and --threads at least 1");
+    if (lastSeed < firstSeed || threadCount < 1 || maxFailureCount < 1) {
+      throw new IllegalArgumentException(
+          "--seeds must be ascending, and --threads and --max-failures at least 1");
     }
     if (!trace) {
       ((Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME)).setLevel(Level.OFF);
     }
     Campaign.Report report =
         new Campaign(firstSeed, lastSeed, this::printProgress)
-            .runSeeds(trace ? 1 : threadCount, trace ? System.err::println : null);
+            .runSeeds(trace ? 1 : threadCount, maxFailureCount, trace ? System.err::println : null);
     if (json) {
       System.out.println(JsonOutput.formatLine(report));
     } else {

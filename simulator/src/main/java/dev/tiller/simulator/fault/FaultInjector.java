@@ -117,7 +117,7 @@ public final class FaultInjector {
       case CLOCK_JUMP ->
           scheduler
               .drawElement(listProcesses())
-              .shiftClocks(scheduler.drawValue(-3_600_000, -700, 700, 20_000));
+              .shiftClocks(scheduler.drawValue(-3_600_000, -700, 700, 20_000), durationMs);
       case CLIENT_CRASH -> workload.restartClient(scheduler.drawElement(workload.listProcesses()));
       case SPLIT -> operator.splitShard();
       case MOVE -> operator.moveReplica();

@@ -44,9 +44,12 @@ public final class SimulatedProcess {
     threads.forEach(thread -> thread.stallForMs(durationMs));
   }
 
-  /** Moves the wall clock either way, and the monotonic clock only forward. */
-  public void shiftClocks(long deltaMs) {
+  /**
+   * Moves the wall clock either way for {@code durationMs}, and the monotonic clock only forward.
+   */
+  public void shiftClocks(long deltaMs, long durationMs) {
     wallClockOffsetMs += deltaMs;
+    scheduler.scheduleAfterMs(durationMs, () -> wallClockOffsetMs -= deltaMs);
     monotonicOffsetNanos += Math.max(0, deltaMs) * Scheduler.NANOS_PER_MS;
   }
 
