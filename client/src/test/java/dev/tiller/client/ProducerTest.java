@@ -218,6 +218,23 @@ class ProducerTest {
   }
 
   @Test
+  void blockedProducerLeavesBufferSpaceForOthers() {
+    CompletableFuture<SendReceipt> lastSend;
+    do {
+      lastSend = sendText("a", "1");
+    } while (!lastSend.isDone());
+    assertThat(cluster.getErrorCode(lastSend)).isEqualTo(ErrorCode.OVERLOADED);
+
+    producer = cluster.client.openProducer();
+    var otherSend = sendText("c", "2");
+    cluster.takeCalls(SEND).stream()
+        .filter(call -> call.getRequest().getShardId() == 2)
+        .forEach(cluster::acceptCall);
+
+    assertThat(otherSend).isCompleted();
+  }
+
+  @Test
   void clientCloseMeetsItsTimeoutAndResolvesEverySend() {
     var unanswered = sendText("a", "1");
     cluster.stopBroker();

@@ -43,7 +43,7 @@ import java.util.stream.Collectors;
 final class ScriptedCluster {
   static final int SEND_TIMEOUT_MS = 10_000;
   static final int REQUEST_TIMEOUT_MS = 4000;
-  static final int SEND_BUFFER_BYTES = 64 << 10;
+  static final int SEND_BUFFER_BYTES = 1 << 20;
   static final int LEASE_MS = 3000;
 
   /** Queues a and b share shard 1, and queue c is on shard 2. */

@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public abstract class AbstractProducer extends ClosingResource implements Producer {
   final SendTracker tracker;
   private final SendBuffer buffer;
+  private final Semaphore reserveQuota;
 
   /** The first one waits for its queue's ID or its shard's location, and the others behind it. */
   private final Deque<PendingSend> unroutedSends = new ArrayDeque<>(2);
@@ -35,7 +37,8 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
   AbstractProducer(ClientContext context, SendBuffer buffer) {
     super(context);
     this.buffer = buffer;
-    tracker = new SendTracker(context, buffer, this::dropExpiredSends);
+    reserveQuota = buffer.createReserveQuota();
+    tracker = new SendTracker(context, this::dropExpiredSends);
   }
 
   /** Returns the session for a send that has its route key, or null if its shard is not known. */
@@ -59,12 +62,14 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
     PendingSend send;
     try {
       StagedMessage staged = StagedMessage.copyOf(message);
-      send = new PendingSend(staged, sequence, buffer.reserveBytes(staged.getEncodedBytes()));
+      send =
+          new PendingSend(
+              staged, sequence, buffer.allocateBytes(staged.getEncodedBytes(), reserveQuota));
     } catch (TillerException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
     if (!context.tryExecute(() -> acceptSend(send))) {
-      buffer.releaseBytes(send.reservedBytes);
+      send.allocation.releaseBytes();
       return CompletableFuture.failedFuture(Errors.createClosed("producer"));
     }
     return send.future;

@@ -20,7 +20,7 @@ final class PendingSend {
   final CompletableFuture<SendReceipt> future = new CompletableFuture<>();
   final StagedMessage staged;
   final long suppliedSequence;
-  final int reservedBytes;
+  final SendBuffer.Allocation allocation;
 
   /** The position among the producer's sends. */
   long ordinal;
@@ -42,10 +42,10 @@ final class PendingSend {
    */
   boolean isolated;
 
-  PendingSend(StagedMessage staged, long suppliedSequence, int reservedBytes) {
+  PendingSend(StagedMessage staged, long suppliedSequence, SendBuffer.Allocation allocation) {
     this.staged = staged;
     this.suppliedSequence = suppliedSequence;
-    this.reservedBytes = reservedBytes;
+    this.allocation = allocation;
   }
 
   boolean hasSuppliedSequence() {

@@ -21,7 +21,6 @@ final class SendTracker {
   private record Flush(long endOrdinal, Runnable listener) {}
 
   private final ClientContext context;
-  private final SendBuffer buffer;
   private final Runnable timeoutListener;
 
   /** In the order of the calls, which is also that of the deadlines. */
@@ -32,9 +31,8 @@ final class SendTracker {
   private EventLoop.@Nullable Timer timeoutTimer;
 
   /** Creates a tracker that runs {@code timeoutListener} after it has failed overdue sends. */
-  SendTracker(ClientContext context, SendBuffer buffer, Runnable timeoutListener) {
+  SendTracker(ClientContext context, Runnable timeoutListener) {
     this.context = context;
-    this.buffer = buffer;
     this.timeoutListener = timeoutListener;
   }
 
@@ -71,7 +69,7 @@ final class SendTracker {
 
   /** Resolves a send that is already reported. */
   void releaseSend(PendingSend send) {
-    buffer.releaseBytes(send.reservedBytes);
+    send.allocation.releaseBytes();
   }
 
   /** Reports every unreported send as failed or unknown, and stops the timer. */
