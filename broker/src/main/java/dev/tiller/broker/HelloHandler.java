@@ -67,6 +67,7 @@ record HelloHandler(
     connection.completeHandshake(
         new ReplicationReceiver(connection.getConnection(), hello.getSourceBrokerId(), host),
         Connection.MAX_FRAME_BYTES);
+    connection.getConnection().moveToLoop(host.getReceivingLoop(hello.getSourceLoopIndex()));
   }
 
   private void serveRequests(AcceptedConnection connection, Principal principal) {

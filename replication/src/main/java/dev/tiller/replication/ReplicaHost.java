@@ -58,6 +58,11 @@ public final class ReplicaHost implements AutoCloseable {
     return getReplicaLoop(shardId).eventLoop;
   }
 
+  /** Returns the loop that most messages from a peer's loop are for. */
+  public EventLoop getReceivingLoop(int sourceLoopIndex) {
+    return host.loops.get(Math.floorMod(sourceLoopIndex, host.loops.size())).eventLoop;
+  }
+
   /**
    * Returns the service that takes a shard's next call, or null unless it runs on {@code
    * currentLoop}. Use it once per call and never from inside a service, because it may seal the

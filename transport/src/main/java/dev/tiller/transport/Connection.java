@@ -22,6 +22,12 @@ public interface Connection {
   /** Sets the size above which an incoming frame closes the connection. */
   void setMaxIncomingFrameBytes(int maxBytes);
 
+  /**
+   * Asks that {@code targetLoop}, a loop of the same network, own this connection after the current
+   * task. It is only an optimization, which an implementation may ignore.
+   */
+  default void moveToLoop(EventLoop targetLoop) {}
+
   /** Closes after the frames already written. The handler's {@code onClosed} runs later. */
   void close();
 }

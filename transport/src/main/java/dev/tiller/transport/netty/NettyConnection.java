@@ -27,11 +27,11 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
 
   private static final int MAX_WRITABLE_EARLY_FRAMES = 16;
 
-  private final NettyEventLoop loop;
   private final TrafficCounters counters;
   private final FrameDecoder decoder;
   private final List<MessageLite> earlyFrames = new ArrayList<>();
   private final ConnectionHandler handler;
+  private volatile NettyEventLoop loop;
   private @Nullable Channel channel;
   private boolean closed;
 
@@ -85,6 +85,23 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   @Override
   public void setMaxIncomingFrameBytes(int maxBytes) {
     decoder.setMaxFrameBytes(maxBytes);
+  }
+
+  @Override
+  public void moveToLoop(EventLoop targetLoop) {
+    Channel movingChannel = channel;
+    if (closed || movingChannel == null || targetLoop.equals(loop)) {
+      return;
+    }
+    movingChannel
+        .deregister()
+        .addListener(
+            unused -> {
+              if (movingChannel.isOpen()) {
+                loop = (NettyEventLoop) targetLoop;
+                loop.getDelegate().register(movingChannel);
+              }
+            });
   }
 
   @Override
