@@ -2,8 +2,10 @@ package dev.tiller.replication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.replication.store.CheckpointWriter;
 import dev.tiller.replication.store.MetadataKind;
+import dev.tiller.shard.KeyRange;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.wal.WriteAheadLog;
 import dev.tiller.transport.EventLoop;
@@ -74,7 +76,7 @@ final class CheckpointScheduler {
       requestCheckpoint();
     }
     if (needsSpace) {
-      host.disk.startReclaiming();
+      host.disk.reclaimRange(new KeyRange(RouteKeys.CONTROLLER_KEY, RouteKeys.END_KEY));
     }
     checkBufferSize();
     recentPositions.enqueue(durablePosition);
@@ -141,7 +143,7 @@ final class CheckpointScheduler {
     }
     long maxRetainedBytes =
         host.disk.isFull()
-            ? 0
+            ? wal.getUsage().allocatedBytes() / 2
             : host.disk.scaleToCapacity(host.settings.disk().maxRetainedWalBytes());
     retainedPosition = Math.max(retainedPosition, wal.getAppendPosition() - maxRetainedBytes);
     long position = Math.min(releasablePosition, retainedPosition);

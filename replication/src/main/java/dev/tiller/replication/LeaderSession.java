@@ -26,6 +26,14 @@ import org.jspecify.annotations.Nullable;
  * ends with the term or with a split. Owned by the shard's loop.
  */
 final class LeaderSession implements RowStore {
+  /**
+   * While this many batches are uncommitted, a small open batch waits for the next commit. More
+   * entries would cost frames and system calls, and still share the followers' next flush.
+   */
+  private static final int PIPELINE_DEPTH = 2;
+
+  private static final int EFFICIENT_BATCH_BYTES = 128 << 10;
+
   private record SealedBatch(ByteString payload, List<Runnable> actions) {}
 
   private record ProposedBatch(long index, int sizeBytes, List<Runnable> actions) {}
@@ -170,7 +178,7 @@ final class LeaderSession implements RowStore {
   }
 
   void onIterationEnd() {
-    if (encoder.getSizeBytes() > 0 || !openActions.isEmpty()) {
+    if (shouldSeal()) {
       sealBatch(null);
     }
     isSealScheduled = false;
@@ -214,6 +222,9 @@ final class LeaderSession implements RowStore {
     committedBatch++;
     for (int actionIndex = 0; actionIndex < batch.actions().size(); actionIndex++) {
       batch.actions().get(actionIndex).run();
+    }
+    if (shouldSeal()) {
+      scheduleSeal();
     }
   }
 
@@ -274,6 +285,13 @@ final class LeaderSession implements RowStore {
       throw new IllegalArgumentException(
           "route key " + key.routeKey() + " of table " + key.table() + " is outside " + range);
     }
+  }
+
+  private boolean shouldSeal() {
+    boolean isEmpty = encoder.getSizeBytes() == 0 && openActions.isEmpty();
+    long uncommittedCount = openBatch - 1 - committedBatch;
+    return (!isEmpty && uncommittedCount < PIPELINE_DEPTH)
+        || encoder.getSizeBytes() >= EFFICIENT_BATCH_BYTES;
   }
 
   private void scheduleSeal() {

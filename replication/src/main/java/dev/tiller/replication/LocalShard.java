@@ -124,6 +124,9 @@ final class LocalShard {
       batch.delete(MetadataKind.SKIPPED_SPLIT.createKey(shardId));
     }
     host.storage.getWriter().writeBatch(batch);
+    if (current.rows.isPresent()) {
+      host.storage.getWriter().submitTask(() -> host.disk.reclaimRange(range));
+    }
   }
 
   /** Deletes the replica unless it knows better than a membership that excludes this broker. */
@@ -135,7 +138,7 @@ final class LocalShard {
     if (current == null) {
       return true;
     }
-    Membership membership = current.node.getMembership();
+    Membership membership = current.getReliableMembership();
     if (membership.getIndex() > membershipIndex
         || (membership.getIndex() == membershipIndex
             && Memberships.isMember(membership, loop.getBrokerId()))) {

@@ -10,6 +10,6 @@ public interface PeerLink {
   /** Sends a frame, or drops it if the broker is unknown or unreachable. */
   void send(int loopIndex, int brokerId, MessageLite frame);
 
-  /** Returns false while so much is buffered for the broker that frames should be dropped. */
+  /** Returns false while so much is buffered for the broker that no frame should be sent. */
   boolean isWritable(int loopIndex, int brokerId);
 }

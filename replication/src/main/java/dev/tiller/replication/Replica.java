@@ -49,6 +49,7 @@ final class Replica {
   final ReplicaRows rows;
   final SnapshotSenders snapshotSenders;
   final MembershipDriver membershipDriver;
+  private final DeferredAppends deferredAppends;
   private final ReplicaLoop loop;
   private final HostContext host;
   private final EntryPositions positions;
@@ -76,6 +77,7 @@ final class Replica {
     positions.truncateAfter(node.getLastIndex());
     rows = new ReplicaRows(shard, node, state.checkpoint(), state.buffers());
     snapshotSenders = new SnapshotSenders(this);
+    deferredAppends = new DeferredAppends(this);
     membershipDriver = new MembershipDriver(node, loop.getBrokerId());
   }
 
@@ -101,6 +103,16 @@ final class Replica {
 
   long getOperationCount() {
     return pastOperationCount + (session == null ? 0 : session.getOperationCount());
+  }
+
+  /**
+   * Returns the newest membership, or the applied one if there is no leader. An uncommitted entry
+   * that added this broker may have been overwritten, and must not prevent the replica's removal.
+   */
+  Membership getReliableMembership() {
+    return node.getLeaderId() == RaftNode.NO_REPLICA
+        ? node.getAppliedMetadata().getMembership()
+        : node.getMembership();
   }
 
   boolean isCaughtUp() {
@@ -129,6 +141,7 @@ final class Replica {
   }
 
   void onPeerReset(int brokerId) {
+    deferredAppends.stopDeferring();
     node.onConnectionReset(brokerId);
     advance();
   }
@@ -142,6 +155,7 @@ final class Replica {
       node.compactLog(releasedIndex);
     }
     node.onTick();
+    deferredAppends.onTick();
     rows.onTick();
     snapshotSenders.onTick();
     membershipDriver.onTick(session != null && !session.isSplitting());
@@ -172,6 +186,9 @@ final class Replica {
         entry != null;
         entry = node.pollCommittedEntry()) {
       applyEntry(entry);
+    }
+    if (node.isTransferringLeadership()) {
+      deferredAppends.stopDeferring();
     }
     long servingTerm = node.getServingTerm();
     if (session != null && session.getTerm() != servingTerm) {
@@ -242,6 +259,7 @@ final class Replica {
     if (split != null) {
       Runnable onChildStarted = session == null ? () -> {} : session.takeSplitCallback(split);
       stopSession();
+      deferredAppends.stopDeferring();
       rows.applySplit(split, onChildStarted);
       // Followers create the child only when they learn the commit index.
       node.sendHeartbeats();
@@ -283,7 +301,7 @@ final class Replica {
   private final class NodeHost implements RaftHost {
     @Override
     public void sendMessage(int receiverId, RaftMessage message) {
-      shard.sendMessage(receiverId, PeerMessage.newBuilder().setRaft(message));
+      deferredAppends.sendMessage(receiverId, message);
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.tiller.replication;
 
+import com.google.protobuf.ByteString;
+import dev.tiller.raft.Entry;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.Verification;
 import dev.tiller.replication.format.ShardCheckpoint;
@@ -74,6 +76,13 @@ final class ReplicaRows {
 
   void close() {
     buffers.releaseBuffer(buffers.freezeBuffer());
+  }
+
+  /** Returns an entry's payload without the values of rows that are known to be deleted. */
+  ByteString compactPayload(Entry entry) {
+    boolean isInActiveBuffer =
+        entry.getIndex() > checkpointIndex && entry.getIndex() <= node.getAppliedIndex();
+    return isInActiveBuffer ? buffers.compactPayload(entry.getPayload()) : entry.getPayload();
   }
 
   /** Describes the applied state. */

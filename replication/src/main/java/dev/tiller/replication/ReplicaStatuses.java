@@ -15,7 +15,7 @@ final class ReplicaStatuses {
   /** Describes {@code replica}. Call it on the shard's loop. */
   static ReplicaStatus describeReplica(Replica replica) {
     RaftStatus status = replica.node.getStatus();
-    Membership membership = status.membership();
+    Membership membership = replica.getReliableMembership();
     Role role =
         switch (status.role()) {
           case FOLLOWER -> Role.FOLLOWER;

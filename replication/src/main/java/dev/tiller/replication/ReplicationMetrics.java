@@ -11,6 +11,7 @@ final class ReplicationMetrics {
 
   final Counter proposedEntries;
   final Counter proposedBytes;
+  final Counter omittedBytes;
   final Counter serviceStarts;
   final Counter sentFrames;
   final Counter droppedMessages;
@@ -29,6 +30,7 @@ final class ReplicationMetrics {
       MeterRegistry registry, BufferMemory memory, DiskMonitor disk, ShardDirectory directory) {
     proposedEntries = registry.counter(PREFIX + "proposed.entries");
     proposedBytes = registry.counter(PREFIX + "proposed.bytes");
+    omittedBytes = registry.counter(PREFIX + "omitted.bytes");
     serviceStarts = registry.counter(PREFIX + "service.starts");
     sentFrames = registry.counter(PREFIX + "frames.sent");
     droppedMessages = registry.counter(PREFIX + "messages.dropped");

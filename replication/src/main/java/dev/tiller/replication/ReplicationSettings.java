@@ -9,12 +9,15 @@ import dev.tiller.raft.RaftSettings;
  * @param maxBatchBytes the size at which an open batch or a peer frame takes no more
  * @param maxUncommittedBytes one shard's proposed bytes at which its leader proposes no more; sends
  *     are refused once this much is written and uncommitted
+ * @param deferralBytesPerSecond the growth of one shard's log from which the voters outside a
+ *     majority receive entries only once per tick
  */
 public record ReplicationSettings(
     int tickMs,
     RaftSettings raft,
     int maxBatchBytes,
     long maxUncommittedBytes,
+    long deferralBytesPerSecond,
     Checkpoints checkpoints,
     Disk disk,
     Snapshots snapshots) {
@@ -24,15 +27,17 @@ public record ReplicationSettings(
   public static final ReplicationSettings DEFAULTS =
       new ReplicationSettings(
           100,
-          new RaftSettings(10, MIB, 4L * MIB, 8L * MIB),
+          new RaftSettings(10, MIB, 16L * MIB, 8L * MIB),
           4 * MIB,
           16L * MIB,
+          MIB,
           new Checkpoints(64L * MIB, 256L * MIB, 1024L * MIB, 30_000),
           new Disk(5_000, 3072L * MIB, 1024L * MIB),
           new Snapshots(MIB, 128L * MIB, 4));
 
   public ReplicationSettings {
     requireAtLeast("tickMs", tickMs, 1);
+    requireAtLeast("deferralBytesPerSecond", deferralBytesPerSecond, 1);
     requireAtLeast("maxBatchBytes", maxBatchBytes, 1);
     requireAtLeast("maxUncommittedBytes", maxUncommittedBytes, 1);
   }

@@ -41,6 +41,8 @@ class RandomFaultTest {
       healBroker(broker);
       injectFault(broker);
       for (int write = random.nextInt(40); write > 0; write--) {
+        // The hot key's rows are deleted soon enough for deferred entries to omit them.
+        cluster.startIncrement(step % TestCluster.KEY_COUNT);
         cluster.startIncrement(random.nextInt(TestCluster.KEY_COUNT));
         cluster.advanceMs(random.nextInt(30));
       }

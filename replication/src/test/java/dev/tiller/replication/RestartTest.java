@@ -33,13 +33,14 @@ class RestartTest {
 
   @Test
   void recoveryAppliesTheLogWithoutALeader() {
-    follower.checkpointThread.pause();
+    TestBroker leader = cluster.awaitLeader(SHARD_ID);
+    leader.checkpointThread.pause();
     cluster.incrementCounters(1);
     cluster.listBrokers().forEach(TestBroker::crash);
 
-    follower.start();
+    leader.start();
 
-    assertThat(follower.listReplicas().get(0).appliedIndex()).isGreaterThanOrEqualTo(KEY_COUNT);
+    assertThat(leader.listReplicas().get(0).appliedIndex()).isGreaterThanOrEqualTo(KEY_COUNT);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.tiller.replication.rows;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.shard.RowKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,11 @@ public final class BufferStack {
       }
     }
     return null;
+  }
+
+  /** Returns a payload that the active buffer has applied, without the values of deleted rows. */
+  public ByteString compactPayload(ByteString payload) {
+    return PayloadCompactor.compactPayload(payload, buffers.get(0));
   }
 
   /** Starts a scan of a non-empty range of one table by copying the buffered part of its page. */

@@ -69,6 +69,10 @@ public final class MutationDecoder {
     return array;
   }
 
+  int getEndOffset() {
+    return endOffset;
+  }
+
   int getKeyOffset() {
     return keyOffset;
   }

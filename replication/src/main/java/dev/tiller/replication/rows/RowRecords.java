@@ -5,7 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
 
 /**
- * The rows of one {@link WriteBuffer}, each in an {@link Arena} block with the layout {@code
+ * The rows of one {@link TableBuffer}, each in an {@link Arena} block with the layout {@code
  * valueLength:4 keyLength:2 type:1 key value}. Not thread-safe.
  */
 final class RowRecords {
@@ -53,10 +53,6 @@ final class RowRecords {
 
   long getKeyPrefix(int address) {
     return ByteArrays.getLong(arena.getChunk(address), Arena.getOffset(address) + HEADER_BYTES);
-  }
-
-  int getTable(int address) {
-    return arena.getChunk(address)[Arena.getOffset(address) + HEADER_BYTES];
   }
 
   /** Returns a view of the key that is valid until the record is removed. */

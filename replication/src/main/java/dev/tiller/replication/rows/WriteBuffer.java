@@ -1,209 +1,71 @@
 package dev.tiller.replication.rows;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.shard.RowKey;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
-import dev.tiller.transport.Frames;
-import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The net effect of a run of one shard's mutations: a linear-probing hash table over copies of the
- * rows, so it retains no frame. A row that is inserted and then deleted leaves nothing.
+ * The net effect of a run of one shard's mutations. Each table has its own part, so that a table of
+ * short-lived rows stays small and in the CPU cache beside one that grows until the checkpoint.
  *
  * <p>One loop owns a buffer. Once mutations have ended, another thread may call {@link #addToBatch}
  * while that loop reads.
  */
 public final class WriteBuffer {
-  private static final int INITIAL_SLOT_COUNT = 8;
-  private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
-  private static final long EMPTY_SLOT = 0;
-
   private final long hashSeed;
-  private final RowRecords records = new RowRecords();
-
-  /** The keys of the tables in {@link #orderedTableMask}. Only scans pay for ordering. */
-  private final NavigableSet<ByteString> orderedKeys = new TreeSet<>(RowKeys.ORDER);
-
-  private int orderedTableMask;
-
-  /** Each slot holds a key's hash above its record's address. At most half are in use. */
-  private long[] slots = new long[INITIAL_SLOT_COUNT];
-
-  private int rowCount;
+  private final @Nullable TableBuffer[] tables = new TableBuffer[RowKey.MAX_TABLE + 1];
+  private long sizeBytes;
 
   /** Creates an empty buffer. Clients choose keys, so they must not know {@code hashSeed}. */
   WriteBuffer(long hashSeed) {
     this.hashSeed = hashSeed;
   }
 
-  /**
-   * Adds the rows and deletions to {@code batch}, which then shares this buffer's memory. They are
-   * ordered by their first eight bytes, because the store inserts neighbouring keys much faster.
-   */
+  /** Adds the rows and deletions to {@code batch}, which then shares this buffer's memory. */
   public void addToBatch(CheckpointBatch batch) {
-    long[] keyPrefixes = new long[rowCount];
-    long[] sortedSlots = new long[rowCount];
-    int count = 0;
-    for (long slot : slots) {
-      if (slot != EMPTY_SLOT) {
-        keyPrefixes[count] = records.getKeyPrefix((int) slot);
-        sortedSlots[count++] = slot;
-      }
-    }
-    LongArrays.radixSort(keyPrefixes, sortedSlots);
-    for (long slot : sortedSlots) {
-      int address = (int) slot;
-      if (records.hasType(address, MutationType.DELETE)) {
-        batch.delete(records.viewKey(address));
-      } else {
-        batch.put(records.viewKey(address), records.viewValue(address));
+    for (TableBuffer table : tables) {
+      if (table != null) {
+        table.addToBatch(batch);
       }
     }
   }
 
   /** Returns the memory that mutations have made this buffer allocate. It never decreases. */
   long getSizeBytes() {
-    return records.getSizeBytes() + (long) (slots.length - INITIAL_SLOT_COUNT) * Long.BYTES;
+    return sizeBytes;
   }
 
   void applyMutations(MutationDecoder decoder) {
     while (decoder.readMutation()) {
-      applyMutation(decoder);
+      int tableNumber = decoder.getArray()[decoder.getKeyOffset()];
+      TableBuffer table = tables[tableNumber];
+      if (table == null) {
+        table = new TableBuffer(hashSeed);
+        tables[tableNumber] = table;
+      }
+      sizeBytes -= table.getSizeBytes();
+      table.applyMutation(decoder);
+      sizeBytes += table.getSizeBytes();
     }
   }
 
   /** Returns a copy of a row, or null if this buffer does not determine it. */
   @Nullable BufferedRow findRow(byte[] key) {
-    long slot = slots[findSlotIndex(computeHash(key, 0, key.length), key, 0, key.length)];
-    if (slot == EMPTY_SLOT) {
-      return null;
-    }
-    int address = (int) slot;
-    boolean isDeleted = records.hasType(address, MutationType.DELETE);
-    return new BufferedRow(isDeleted ? null : Frames.copySlice(records.viewValue(address)));
+    TableBuffer table = tables[key[0]];
+    return table == null ? null : table.findRow(key);
+  }
+
+  /** Returns whether this buffer holds a value for the key of the decoder's current mutation. */
+  boolean containsRow(MutationDecoder mutation) {
+    TableBuffer table = tables[mutation.getArray()[mutation.getKeyOffset()]];
+    return table != null && table.containsRow(mutation);
   }
 
   /** Returns the keys of rows and deletions in a range of {@code fromKey}'s table, in order. */
   Iterable<ByteString> listKeys(ByteString fromKey, ByteString toKey) {
-    int table = fromKey.byteAt(0);
-    if (!isOrdered(table)) {
-      orderedTableMask |= 1 << table;
-      for (long slot : slots) {
-        if (slot != EMPTY_SLOT && records.getTable((int) slot) == table) {
-          orderedKeys.add(Frames.copySlice(records.viewKey((int) slot)));
-        }
-      }
-    }
-    return orderedKeys.subSet(fromKey, toKey);
-  }
-
-  /** A record keeps the type INSERT for as long as no older version of its row exists anywhere. */
-  private void applyMutation(MutationDecoder mutation) {
-    byte[] array = mutation.getArray();
-    int hash = computeHash(array, mutation.getKeyOffset(), mutation.getKeyLength());
-    int slotIndex = findSlotIndex(hash, array, mutation.getKeyOffset(), mutation.getKeyLength());
-    if (slots[slotIndex] == EMPTY_SLOT) {
-      addRow(slotIndex, hash, mutation);
-      return;
-    }
-    int address = (int) slots[slotIndex];
-    boolean wasInserted = records.hasType(address, MutationType.INSERT);
-    boolean isDeletion = mutation.getType() == MutationType.DELETE;
-    if (wasInserted && isDeletion) {
-      removeRow(slotIndex);
-      return;
-    }
-    MutationType writeType = wasInserted ? MutationType.INSERT : MutationType.PUT;
-    records.removeRecord(address);
-    address = records.addRecord(isDeletion ? MutationType.DELETE : writeType, mutation);
-    slots[slotIndex] = createSlot(hash, address);
-  }
-
-  private void addRow(int slotIndex, int hash, MutationDecoder mutation) {
-    int address = records.addRecord(mutation.getType(), mutation);
-    slots[slotIndex] = createSlot(hash, address);
-    if (isOrdered(records.getTable(address))) {
-      orderedKeys.add(Frames.copySlice(records.viewKey(address)));
-    }
-    if (++rowCount > slots.length / 2) {
-      growSlots();
-    }
-  }
-
-  /** Shifts later slots of the probe sequence back, so that the table needs no tombstones. */
-  private void removeRow(int slotIndex) {
-    int address = (int) slots[slotIndex];
-    if (isOrdered(records.getTable(address))) {
-      orderedKeys.remove(records.viewKey(address));
-    }
-    records.removeRecord(address);
-    rowCount--;
-    int mask = slots.length - 1;
-    int gapIndex = slotIndex;
-    for (int index = (gapIndex + 1) & mask;
-        slots[index] != EMPTY_SLOT;
-        index = (index + 1) & mask) {
-      int probeDistance = (index - getHash(slots[index])) & mask;
-      if (probeDistance >= ((index - gapIndex) & mask)) {
-        slots[gapIndex] = slots[index];
-        gapIndex = index;
-      }
-    }
-    slots[gapIndex] = EMPTY_SLOT;
-  }
-
-  /** Returns the index of the key's slot, or of the empty slot at which the key belongs. */
-  private int findSlotIndex(int hash, byte[] key, int keyOffset, int keyLength) {
-    int mask = slots.length - 1;
-    for (int index = hash & mask; ; index = (index + 1) & mask) {
-      long slot = slots[index];
-      if (slot == EMPTY_SLOT
-          || (getHash(slot) == hash && records.hasKey((int) slot, key, keyOffset, keyLength))) {
-        return index;
-      }
-    }
-  }
-
-  private void growSlots() {
-    long[] grown = new long[2 * slots.length];
-    int mask = grown.length - 1;
-    for (long slot : slots) {
-      if (slot != EMPTY_SLOT) {
-        int index = getHash(slot) & mask;
-        while (grown[index] != EMPTY_SLOT) {
-          index = (index + 1) & mask;
-        }
-        grown[index] = slot;
-      }
-    }
-    slots = grown;
-  }
-
-  private boolean isOrdered(int table) {
-    return (orderedTableMask & (1 << table)) != 0;
-  }
-
-  /** Every key is longer than eight bytes, so its last word can overlap the previous one. */
-  private int computeHash(byte[] key, int keyOffset, int keyLength) {
-    int lastWordOffset = keyOffset + keyLength - Long.BYTES;
-    long hash = hashSeed + keyLength;
-    for (int offset = keyOffset; offset < lastWordOffset; offset += Long.BYTES) {
-      hash = mixBits(hash ^ ByteArrays.getLong(key, offset));
-    }
-    return Long.hashCode(mixBits(hash ^ ByteArrays.getLong(key, lastWordOffset)));
-  }
-
-  private static long mixBits(long value) {
-    return (value * HASH_MULTIPLIER) ^ Math.multiplyHigh(value, HASH_MULTIPLIER);
-  }
-
-  private static long createSlot(int hash, int address) {
-    return ((long) hash << Integer.SIZE) | address;
-  }
-
-  private static int getHash(long slot) {
-    return (int) (slot >>> Integer.SIZE);
+    TableBuffer table = tables[fromKey.byteAt(0)];
+    return table == null ? List.of() : table.listKeys(fromKey, toKey);
   }
 }

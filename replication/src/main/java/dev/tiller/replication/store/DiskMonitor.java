@@ -2,13 +2,15 @@ package dev.tiller.replication.store;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.replication.rows.RowKeys;
+import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
 import dev.tiller.storage.wal.WalUsage;
+import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Measures the data volume's space off the event loops. Thread-safe. */
+/** Measures and reclaims the data volume's space off the event loops. Thread-safe. */
 public final class DiskMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
   private static final ByteString FIRST_ROW_KEY = RowKeys.encodeBound(1, Long.MIN_VALUE);
@@ -21,7 +23,10 @@ public final class DiskMonitor {
   private final OpenStorage storage;
   private final long reserveBytes;
   private final AtomicBoolean isMeasuring = new AtomicBoolean();
-  private final AtomicBoolean isReclaiming = new AtomicBoolean();
+
+  /** The first range is being reclaimed. Guarded by this object's monitor. */
+  private final ArrayDeque<KeyRange> reclaimedRanges = new ArrayDeque<>();
+
   private volatile long freeBytes;
   private volatile long capacityBytes;
   private volatile boolean isFull;
@@ -54,21 +59,37 @@ public final class DiskMonitor {
 
   /** Starts a measurement unless one is running. */
   public void startMeasurement() {
-    runExclusively(isMeasuring, this::measureSpace);
-  }
-
-  /** Starts to free the space of deleted rows unless that is already in progress. */
-  public void startReclaiming() {
-    runExclusively(isReclaiming, () -> storage.getStore().reclaimSpace(FIRST_ROW_KEY, END_ROW_KEY));
-  }
-
-  private void runExclusively(AtomicBoolean isRunning, Runnable task) {
-    if (isRunning.compareAndSet(false, true)) {
+    if (isMeasuring.compareAndSet(false, true)) {
       storage.submitTask(
           () -> {
-            task.run();
-            isRunning.set(false);
+            measureSpace();
+            isMeasuring.set(false);
           });
+    }
+  }
+
+  /** Frees the space of the deleted rows in {@code range}, after the ranges requested earlier. */
+  public synchronized void reclaimRange(KeyRange range) {
+    if (reclaimedRanges.isEmpty()) {
+      submitReclamation(range);
+    }
+    if (!reclaimedRanges.contains(range)) {
+      reclaimedRanges.add(range);
+    }
+  }
+
+  private void submitReclamation(KeyRange range) {
+    storage.submitTask(
+        () -> {
+          StoredRanges.reclaimSpace(storage.getStore(), range);
+          onRangeReclaimed();
+        });
+  }
+
+  private synchronized void onRangeReclaimed() {
+    reclaimedRanges.removeFirst();
+    if (!reclaimedRanges.isEmpty()) {
+      submitReclamation(reclaimedRanges.getFirst());
     }
   }
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param range null for a replica without state, which waits for a snapshot
  * @param leaderId 0 if unknown
- * @param membership the newest one in the log
+ * @param membership the newest one in the log, or the applied one if no leader is known
  * @param laggingFollowerIds on a leader: members that are silent, unverified or far behind
  * @param awaitedBrokers without a leader: the voters that keep the shard from forming a quorum
  * @param operationCount the sum over every service that this replica has run since it started

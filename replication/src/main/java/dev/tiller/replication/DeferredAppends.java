@@ -1,0 +1,118 @@
+package dev.tiller.replication;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.raft.AppendRequest;
+import dev.tiller.raft.Entry;
+import dev.tiller.raft.RaftMessage;
+import dev.tiller.raft.RaftNode;
+import dev.tiller.raft.RaftStatus.FollowerStatus;
+import dev.tiller.replication.format.PeerMessage;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Holds a busy leader's append requests to the voters outside a majority until the next tick. By
+ * then most of their messages have been processed and deleted, so the bodies need to be neither
+ * sent nor written a third time. To Raft this is a slow network. If a member of the majority stops,
+ * commits wait for the next tick. See {@code journal/deferred-replication.md}. Owned by the shard's
+ * loop.
+ */
+final class DeferredAppends {
+  private record DeferredMessage(int receiverId, RaftMessage message) {}
+
+  private final Replica replica;
+  private final RaftNode node;
+  private final HostContext host;
+  private final IntList deferredVoterIds = new IntArrayList();
+  private final List<DeferredMessage> messages = new ArrayList<>();
+  private long heldBytes;
+  private long lastIndexAtPreviousTick;
+
+  DeferredAppends(Replica replica) {
+    this.replica = replica;
+    node = replica.node;
+    host = replica.shard.loop.host;
+  }
+
+  /** Sends {@code message} now or at the next tick, in order with the receiver's other requests. */
+  void sendMessage(int receiverId, RaftMessage message) {
+    if (!message.hasAppendRequest() || !deferredVoterIds.contains(receiverId)) {
+      replica.shard.sendMessage(receiverId, PeerMessage.newBuilder().setRaft(message));
+      return;
+    }
+    messages.add(new DeferredMessage(receiverId, message));
+    heldBytes += message.getSerializedSize();
+    if (heldBytes >= deferredVoterIds.size() * host.settings.raft().maxInflightBytes() / 2) {
+      sendHeldMessages();
+    }
+  }
+
+  /** Sends what is held, including the node's heartbeat, and decides anew whether to defer. */
+  void onTick() {
+    stopDeferring();
+    if (replica.getSession() != null && isBusy()) {
+      selectDeferredVoters();
+      if (!isMajorityKeepingUp()) {
+        deferredVoterIds.clear();
+      }
+    }
+    lastIndexAtPreviousTick = node.getLastIndex();
+  }
+
+  /** Sends what is held, and holds nothing more before the next tick. */
+  void stopDeferring() {
+    sendHeldMessages();
+    deferredVoterIds.clear();
+  }
+
+  private boolean isBusy() {
+    long tickBytes = replica.shard.log.getPositions().getBytesAfter(lastIndexAtPreviousTick);
+    return tickBytes * 1000 / host.settings.tickMs() >= host.settings.deferralBytesPerSecond();
+  }
+
+  /** Takes the voters that precede the leader, so that even leadership gives even disk load. */
+  private void selectDeferredVoters() {
+    List<Integer> voterIds = node.getMembership().getVotersList();
+    int leaderIndex = voterIds.indexOf(replica.shard.loop.getBrokerId());
+    for (int distance = 1; distance <= (voterIds.size() - 1) / 2; distance++) {
+      int voterId = voterIds.get(Math.floorMod(leaderIndex - distance, voterIds.size()));
+      deferredVoterIds.add(voterId);
+    }
+  }
+
+  private boolean isMajorityKeepingUp() {
+    for (FollowerStatus follower : node.getStatus().followers()) {
+      boolean isBehind =
+          follower.matchIndex() < lastIndexAtPreviousTick
+              && !deferredVoterIds.contains(follower.replicaId());
+      if (isBehind || !follower.verified()) {
+        return false;
+      }
+    }
+    return node.getDurableIndex() >= lastIndexAtPreviousTick && !node.isTransferringLeadership();
+  }
+
+  private void sendHeldMessages() {
+    for (DeferredMessage deferred : messages) {
+      AppendRequest.Builder request = deferred.message().getAppendRequest().toBuilder();
+      for (int index = 0; index < request.getEntriesCount(); index++) {
+        request.setEntries(index, compactEntry(request.getEntries(index)));
+      }
+      RaftMessage.Builder message = deferred.message().toBuilder().setAppendRequest(request);
+      replica.shard.sendMessage(deferred.receiverId(), PeerMessage.newBuilder().setRaft(message));
+    }
+    messages.clear();
+    heldBytes = 0;
+  }
+
+  private Entry compactEntry(Entry entry) {
+    if (!entry.hasPayload()) {
+      return entry;
+    }
+    ByteString payload = replica.rows.compactPayload(entry);
+    host.metrics.omittedBytes.increment(entry.getPayload().size() - payload.size());
+    return entry.toBuilder().setPayload(payload).build();
+  }
+}

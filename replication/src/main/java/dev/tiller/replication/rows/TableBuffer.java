@@ -1,0 +1,196 @@
+package dev.tiller.replication.rows;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.storage.checkpoint.CheckpointBatch;
+import dev.tiller.transport.Frames;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One table's part of a {@link WriteBuffer}: a linear-probing hash table over copies of the rows,
+ * so it retains no frame. A row that is inserted and then deleted leaves nothing.
+ */
+final class TableBuffer {
+  private static final int INITIAL_SLOT_COUNT = 8;
+  private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
+  private static final long EMPTY_SLOT = 0;
+
+  private final long hashSeed;
+  private final RowRecords records = new RowRecords();
+
+  /** Built by the first scan, so that only scanned tables pay for ordering. */
+  private @Nullable NavigableSet<ByteString> orderedKeys;
+
+  /** Each slot holds a key's hash above its record's address. At most half are in use. */
+  private long[] slots = new long[INITIAL_SLOT_COUNT];
+
+  private int rowCount;
+
+  TableBuffer(long hashSeed) {
+    this.hashSeed = hashSeed;
+  }
+
+  /**
+   * Adds the rows and deletions to {@code batch}, which then shares this buffer's memory. They are
+   * ordered by their first eight bytes, because the store inserts neighbouring keys much faster.
+   */
+  void addToBatch(CheckpointBatch batch) {
+    long[] keyPrefixes = new long[rowCount];
+    long[] sortedSlots = new long[rowCount];
+    int count = 0;
+    for (long slot : slots) {
+      if (slot != EMPTY_SLOT) {
+        keyPrefixes[count] = records.getKeyPrefix((int) slot);
+        sortedSlots[count++] = slot;
+      }
+    }
+    LongArrays.radixSort(keyPrefixes, sortedSlots);
+    for (long slot : sortedSlots) {
+      int address = (int) slot;
+      if (records.hasType(address, MutationType.DELETE)) {
+        batch.delete(records.viewKey(address));
+      } else {
+        batch.put(records.viewKey(address), records.viewValue(address));
+      }
+    }
+  }
+
+  long getSizeBytes() {
+    return records.getSizeBytes() + (long) (slots.length - INITIAL_SLOT_COUNT) * Long.BYTES;
+  }
+
+  @Nullable BufferedRow findRow(byte[] key) {
+    long slot = slots[findSlotIndex(computeHash(key, 0, key.length), key, 0, key.length)];
+    if (slot == EMPTY_SLOT) {
+      return null;
+    }
+    int address = (int) slot;
+    boolean isDeleted = records.hasType(address, MutationType.DELETE);
+    return new BufferedRow(isDeleted ? null : Frames.copySlice(records.viewValue(address)));
+  }
+
+  boolean containsRow(MutationDecoder mutation) {
+    byte[] array = mutation.getArray();
+    int hash = computeHash(array, mutation.getKeyOffset(), mutation.getKeyLength());
+    long slot = slots[findSlotIndex(hash, array, mutation.getKeyOffset(), mutation.getKeyLength())];
+    return slot != EMPTY_SLOT && !records.hasType((int) slot, MutationType.DELETE);
+  }
+
+  Iterable<ByteString> listKeys(ByteString fromKey, ByteString toKey) {
+    if (orderedKeys == null) {
+      orderedKeys = new TreeSet<>(RowKeys.ORDER);
+      for (long slot : slots) {
+        if (slot != EMPTY_SLOT) {
+          orderedKeys.add(Frames.copySlice(records.viewKey((int) slot)));
+        }
+      }
+    }
+    return orderedKeys.subSet(fromKey, toKey);
+  }
+
+  /** A record keeps the type INSERT for as long as no older version of its row exists anywhere. */
+  void applyMutation(MutationDecoder mutation) {
+    byte[] array = mutation.getArray();
+    int hash = computeHash(array, mutation.getKeyOffset(), mutation.getKeyLength());
+    int slotIndex = findSlotIndex(hash, array, mutation.getKeyOffset(), mutation.getKeyLength());
+    if (slots[slotIndex] == EMPTY_SLOT) {
+      addRow(slotIndex, hash, mutation);
+      return;
+    }
+    int address = (int) slots[slotIndex];
+    boolean wasInserted = records.hasType(address, MutationType.INSERT);
+    boolean isDeletion = mutation.getType() == MutationType.DELETE;
+    if (wasInserted && isDeletion) {
+      removeRow(slotIndex);
+      return;
+    }
+    MutationType writeType = wasInserted ? MutationType.INSERT : MutationType.PUT;
+    records.removeRecord(address);
+    address = records.addRecord(isDeletion ? MutationType.DELETE : writeType, mutation);
+    slots[slotIndex] = createSlot(hash, address);
+  }
+
+  private void addRow(int slotIndex, int hash, MutationDecoder mutation) {
+    int address = records.addRecord(mutation.getType(), mutation);
+    slots[slotIndex] = createSlot(hash, address);
+    if (orderedKeys != null) {
+      orderedKeys.add(Frames.copySlice(records.viewKey(address)));
+    }
+    if (++rowCount > slots.length / 2) {
+      growSlots();
+    }
+  }
+
+  /** Shifts later slots of the probe sequence back, so that the table needs no tombstones. */
+  private void removeRow(int slotIndex) {
+    int address = (int) slots[slotIndex];
+    if (orderedKeys != null) {
+      orderedKeys.remove(records.viewKey(address));
+    }
+    records.removeRecord(address);
+    rowCount--;
+    int mask = slots.length - 1;
+    int gapIndex = slotIndex;
+    for (int index = (gapIndex + 1) & mask;
+        slots[index] != EMPTY_SLOT;
+        index = (index + 1) & mask) {
+      int probeDistance = (index - getHash(slots[index])) & mask;
+      if (probeDistance >= ((index - gapIndex) & mask)) {
+        slots[gapIndex] = slots[index];
+        gapIndex = index;
+      }
+    }
+    slots[gapIndex] = EMPTY_SLOT;
+  }
+
+  /** Returns the index of the key's slot, or of the empty slot at which the key belongs. */
+  private int findSlotIndex(int hash, byte[] key, int keyOffset, int keyLength) {
+    int mask = slots.length - 1;
+    for (int index = hash & mask; ; index = (index + 1) & mask) {
+      long slot = slots[index];
+      if (slot == EMPTY_SLOT
+          || (getHash(slot) == hash && records.hasKey((int) slot, key, keyOffset, keyLength))) {
+        return index;
+      }
+    }
+  }
+
+  private void growSlots() {
+    long[] grown = new long[2 * slots.length];
+    int mask = grown.length - 1;
+    for (long slot : slots) {
+      if (slot != EMPTY_SLOT) {
+        int index = getHash(slot) & mask;
+        while (grown[index] != EMPTY_SLOT) {
+          index = (index + 1) & mask;
+        }
+        grown[index] = slot;
+      }
+    }
+    slots = grown;
+  }
+
+  /** Every key is longer than eight bytes, so its last word can overlap the previous one. */
+  private int computeHash(byte[] key, int keyOffset, int keyLength) {
+    int lastWordOffset = keyOffset + keyLength - Long.BYTES;
+    long hash = hashSeed + keyLength;
+    for (int offset = keyOffset; offset < lastWordOffset; offset += Long.BYTES) {
+      hash = mixBits(hash ^ ByteArrays.getLong(key, offset));
+    }
+    return Long.hashCode(mixBits(hash ^ ByteArrays.getLong(key, lastWordOffset)));
+  }
+
+  private static long mixBits(long value) {
+    return (value * HASH_MULTIPLIER) ^ Math.multiplyHigh(value, HASH_MULTIPLIER);
+  }
+
+  private static long createSlot(int hash, int address) {
+    return ((long) hash << Integer.SIZE) | address;
+  }
+
+  private static int getHash(long slot) {
+    return (int) (slot >>> Integer.SIZE);
+  }
+}

@@ -1,0 +1,75 @@
+package dev.tiller.replication;
+
+import static dev.tiller.replication.fixture.TestCluster.SETTINGS;
+import static dev.tiller.replication.fixture.TestCluster.SHARD_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.replication.fixture.TestBroker;
+import dev.tiller.replication.fixture.TestCluster;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Broker 1 leads, so broker 3 is the deferred voter. The durations are simulated time. */
+class DeferredAppendsTest {
+  private final TestCluster cluster = new TestCluster(1, 3, 3);
+  private final TestBroker leader = cluster.getBroker(1);
+
+  @BeforeEach
+  void writeUntilValuesAreOmitted() {
+    cluster.waitUntil(
+        () -> {
+          incrementCounter();
+          return leader.getMetric("omitted.bytes") > 2000;
+        });
+    incrementCounter();
+  }
+
+  @Test
+  void deferredVoterEndsWithTheSameRows() {
+    cluster.assertStoresConverge();
+
+    assertThat(cluster.getBroker(3).getMetric("snapshots.installed")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void powerLossWithOneEmptiedDiskLosesNothing(int emptiedBrokerId) {
+    cluster.listBrokers().forEach(TestBroker::crash);
+    cluster.getBroker(emptiedBrokerId).disk = TestBroker.Disk.createEmpty();
+    cluster.listBrokers().forEach(TestBroker::start);
+
+    cluster.assertStoresConverge();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void stalledDiskInTheMajorityDelaysCommitsForAtMostThreeTicks(int stalledBrokerId) {
+    cluster.getBroker(stalledBrokerId).flushThread.pause();
+    long startMs = cluster.getTimeMs();
+
+    for (int count = 0; count < 10; count++) {
+      incrementCounter();
+    }
+
+    assertThat(cluster.getTimeMs() - startMs).isLessThan(3L * SETTINGS.tickMs());
+  }
+
+  @Test
+  void transferToTheDeferredVoterDoesNotWaitForATick() {
+    long startMs = cluster.getTimeMs();
+
+    assertThat(cluster.await(leader.getManager().transferLeadership(SHARD_ID, 3))).isTrue();
+    cluster.waitUntil(() -> cluster.getBroker(3).findService(SHARD_ID) != null);
+
+    assertThat(cluster.getTimeMs() - startMs).isLessThan(SETTINGS.tickMs() / 4);
+  }
+
+  private void incrementCounter() {
+    CompletableFuture<Integer> count = new CompletableFuture<>();
+    leader.findService(SHARD_ID).incrementCounter(0, count::complete);
+    cluster.await(count);
+  }
+}
