@@ -54,6 +54,7 @@ final class RandomSettings {
     drawSetting("replication.raft.max-cached-bytes", 256, 65_536);
     drawSetting("replication.max-batch-bytes", 512, 8192);
     drawSetting("replication.max-uncommitted-bytes", 2048, 65_536);
+    drawSetting("replication.deferral-bytes-per-second", 16, 65_536);
     drawSetting("replication.checkpoints.buffer-bytes", 4096, 16_384);
     drawSetting("replication.checkpoints.max-buffer-bytes", 65_536, 1 << 20);
     drawSetting("replication.checkpoints.wal-bytes", 4096, 32_768);
