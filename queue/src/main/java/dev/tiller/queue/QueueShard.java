@@ -38,6 +38,8 @@ import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.staging.BodyStager;
+import dev.tiller.queue.staging.StagedBodyReceiver;
 import dev.tiller.shard.Call;
 
 /** Connects the parts of a queue service whose shard row has been read. */
@@ -49,6 +51,8 @@ final class QueueShard implements KeyListener {
   private final TransferSources sources;
   private final MessageWriter writer;
   private final SendAdmission admission;
+  private final BodyStager stager;
+  private final StagedBodyReceiver stagedBodies;
   private final TransferReceiver transferReceiver;
   private final Producers producers;
   private final LeaseTable leases;
@@ -73,12 +77,15 @@ final class QueueShard implements KeyListener {
     HoldTracker holds = new HoldTracker(runtime, outbox, sources);
     writer = new MessageWriter(runtime, metadata, keys, editor, outbox);
     admission = new SendAdmission(runtime, keys.getQueues(), outbox);
-    transferReceiver = new TransferReceiver(runtime, sources, outbox, writer, admission);
+    stager = new BodyStager(runtime, outbox);
+    stagedBodies = new StagedBodyReceiver(runtime, metadata);
+    transferReceiver =
+        new TransferReceiver(runtime, sources, outbox, writer, admission, stager, stagedBodies);
     producers = new Producers(runtime, metadata, outbox, writer, admission);
 
     leases = new LeaseTable(runtime, metadata, keys, editor);
     leaseHandler = new LeaseHandler(runtime, keys, leases);
-    commitHandler = new CommitHandler(runtime, keys, states, leases, writer, outbox);
+    commitHandler = new CommitHandler(runtime, keys, states, leases, writer, outbox, stager);
     stateReader = new StateReader(runtime, outbox);
     deadLetterMover = new DeadLetterMover(runtime, keys, editor, writer);
     RunLoader loader = new RunLoader(runtime, keys, states, outbox, holds);
@@ -193,6 +200,8 @@ final class QueueShard implements KeyListener {
     }
     leases.onTick();
     producers.trimmer.onTick();
+    stager.onTick();
+    stagedBodies.onTick();
     cleaner.onTick();
     tickTimer.scheduleWithin(runtime.timing.tickMs());
   }

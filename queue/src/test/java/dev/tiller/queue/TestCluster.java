@@ -54,6 +54,9 @@ final class TestCluster {
   static final QueueServiceSettings.Timing TIMING =
       new QueueServiceSettings.Timing(500, 500, 60_000, 120_000, 250, 25);
 
+  static final QueueServiceSettings.Staging STAGING =
+      new QueueServiceSettings.Staging(200, 0, 2000, 500);
+
   /** Sizes at which a few messages need paging and several transfers. */
   static final QueueServiceSettings.Sizes TINY_SIZES =
       new QueueServiceSettings.Sizes(2, 4096, 3, 4096, 1, 256, 1300, 2);
@@ -79,7 +82,7 @@ final class TestCluster {
         new QueueDependencies(
             catalog,
             new ShardRouter(pool, List.of(ADDRESS)),
-            new QueueServiceSettings(TIMING, sizes),
+            new QueueServiceSettings(TIMING, sizes, STAGING),
             new SplittableRandom(1),
             metrics,
             QueueMemory.createForLoops(memoryBytes, 1).get(0));

@@ -50,7 +50,7 @@ public final class KeyResolver {
       call.fail(FailureCode.CONFLICT, "the key is neither parked nor in backoff");
     } else {
       if (request.getDiscard()) {
-        editor.discardMessages(entry, 1);
+        editor.discardMessages(entry, messages);
       } else {
         editor.clearFailures(entry);
       }

@@ -201,8 +201,7 @@ final class Dispatcher {
     Grant.Builder grant =
         Grant.newBuilder()
             .setLease(
-                leases.grantLease(
-                    entry, run.messages.size(), subscription.workerId, principal, leaseMs))
+                leases.grantLease(entry, run.messages, subscription.workerId, principal, leaseMs))
             .setLeaseMs(leaseMs)
             .setAttempt(entry.getFailedAttempts() + 1);
     if (run.state != null) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.tiller.protocol.wire.Hold;
 import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.StagedBody;
 import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
@@ -12,6 +13,7 @@ import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.staging.StagedOutputs;
 import dev.tiller.shard.RowKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,29 +76,37 @@ public final class MessageWriter {
     }
 
     /** Stores all messages so that none is delivered before each has its position. */
-    public void storeOutputs(RowKey owner) {
+    public void storeOutputs(RowKey owner, @Nullable StagedOutputs staged) {
       Hold hold = hasRemoteMessages && entries.length > 1 ? outbox.createNextHold() : null;
       for (int index = 0; index < entries.length; index++) {
+        StagedBody stagedBody = staged == null ? null : staged.findBody(index);
         // Whether a remote output needs a hold depends on the transfer that carries it.
-        storeMessage(index, entries[index] == null ? null : hold, 0);
+        storeMessage(
+            entries[index], messages.get(index), entries[index] == null ? null : hold, stagedBody);
       }
       forwardRemoteMessages(owner, true);
     }
 
     /** Stores one message of a send. {@link #forwardMessages} must follow. */
     public void storeMessage(int index) {
-      storeMessage(index, null, 0);
+      storeMessage(entries[index], messages.get(index), null, null);
     }
 
-    private void storeMessage(int index, @Nullable Hold hold, long delayedNumber) {
-      OutgoingMessage message = messages.get(index);
-      KeyEntry entry = entries[index];
+    private void storeMessage(
+        @Nullable KeyEntry entry,
+        OutgoingMessage message,
+        @Nullable Hold hold,
+        @Nullable StagedBody stagedBody) {
       if (entry == null) {
-        remoteRecords.add(createRecord(message, hold).setDelayedNumber(delayedNumber));
+        TransferRecord.Builder record = createRecord(message, hold);
+        if (stagedBody != null) {
+          record.setStagedBody(stagedBody).setMessage(message.toBuilder().clearBody());
+        }
+        remoteRecords.add(record);
       } else if (message.getDelayMs() > 0) {
         delayedMessages.addMessage(entry.queue, createRecord(message, hold));
-      } else if (delayedNumber == 0 || delayedMessages.admitMessage(entry.queue, delayedNumber)) {
-        editor.appendMessage(entry, message, hold);
+      } else {
+        editor.appendMessage(entry, message, hold, stagedBody);
       }
     }
 
@@ -115,9 +125,19 @@ public final class MessageWriter {
       }
     }
 
-    /** Stores one message with the attributes of its record. */
+    /** Stores a record whose message has the same key as the message with {@code index}. */
     void storeRecord(int index, TransferRecord record) {
-      storeMessage(index, record.hasHold() ? record.getHold() : null, record.getDelayedNumber());
+      KeyEntry entry = entries[index];
+      long delayedNumber = record.getDelayedNumber();
+      if (entry == null) {
+        remoteRecords.add(record.toBuilder());
+      } else if (delayedNumber == 0 || delayedMessages.admitMessage(entry.queue, delayedNumber)) {
+        storeMessage(
+            entry,
+            record.getMessage(),
+            record.hasHold() ? record.getHold() : null,
+            record.hasStagedBody() ? record.getStagedBody() : null);
+      }
     }
 
     private void forwardRemoteMessages(@Nullable RowKey owner, boolean atomic) {

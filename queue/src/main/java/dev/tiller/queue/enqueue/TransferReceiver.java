@@ -11,7 +11,11 @@ import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.outbox.TransferSources;
 import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.queue.staging.BodyStager;
+import dev.tiller.queue.staging.StagedBodyReceiver;
 import dev.tiller.shard.Call;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +27,8 @@ public final class TransferReceiver {
   private final Outbox outbox;
   private final MessageWriter writer;
   private final SendAdmission admission;
+  private final BodyStager stager;
+  private final StagedBodyReceiver stagedBodies;
 
   /** Creates a receiver. */
   public TransferReceiver(
@@ -30,12 +36,16 @@ public final class TransferReceiver {
       TransferSources sources,
       Outbox outbox,
       MessageWriter writer,
-      SendAdmission admission) {
+      SendAdmission admission,
+      BodyStager stager,
+      StagedBodyReceiver stagedBodies) {
     this.runtime = runtime;
     this.sources = sources;
     this.outbox = outbox;
     this.writer = writer;
     this.admission = admission;
+    this.stager = stager;
+    this.stagedBodies = stagedBodies;
   }
 
   /** Handles a {@link TransferRequest}. */
@@ -49,6 +59,8 @@ public final class TransferReceiver {
       case STORE_RECORDS -> onStoreRecords(call, request.getStoreRecords());
       case AWAIT_COMPLETION -> outbox.onAwaitCompletion(call, request.getAwaitCompletion());
       case CHECK_QUEUE_ID -> onCheckQueue(call, request.getCheckQueueId());
+      case STAGE_BODIES -> stagedBodies.onStageBodies(call, request.getStageBodies());
+      case FENCE_STAGING -> stager.onFenceStaging(call);
       case BODY_NOT_SET -> call.fail(FailureCode.INVALID_REQUEST, "the transfer has no body");
     }
   }
@@ -62,21 +74,23 @@ public final class TransferReceiver {
   }
 
   private void onStoreRecords(Call call, StoreRecords transfer) {
-    List<OutgoingMessage> messages = new ArrayList<>(transfer.getRecordsCount());
     for (TransferRecord record : transfer.getRecordsList()) {
-      OutgoingMessage message = record.getMessage();
       if (transfer.getEndKey() != runtime.range.end()
-          || !runtime.range.contains(message.getRouteKey())) {
+          || !runtime.range.contains(record.getMessage().getRouteKey())) {
         call.fail(runtime.createWrongShard());
         return;
       }
-      boolean deleted = runtime.catalog.isDeleted(RouteKeys.getQueueId(message.getRouteKey()));
-      messages.add(deleted ? DeadLetterMessages.createForDeletedQueue(message) : message);
     }
     TransferSources.Source source = sources.getSource(transfer.getSourceStartKey());
     source.advanceCompletion(transfer.getCompletedBelow());
     Operation operation = new Operation();
     source.appendOperation(operation);
+    List<TransferRecord> records = new ArrayList<>(transfer.getRecordsList());
+    List<OutgoingMessage> messages = new ArrayList<>(records.size());
+    for (int index = 0; index < records.size(); index++) {
+      redirectIfQueueDeleted(records, index, operation);
+      messages.add(records.get(index).getMessage());
+    }
     MessageWriter.Batch batch = writer.prepareBatch(messages, operation);
     operation.start(
         () -> {
@@ -86,18 +100,50 @@ public final class TransferReceiver {
                 "after_position %d is above the watermark %d"
                     .formatted(transfer.getAfterPosition(), source.getWatermark()));
           } else {
-            runtime.respondAfterCommit(call, storeRecords(transfer, source, batch));
+            runtime.respondAfterCommit(call, storeRecords(transfer, records, source, batch));
           }
           batch.close();
         });
   }
 
+  /** Replaces a record for a deleted queue by one for the system's dead-letter queue. */
+  private void redirectIfQueueDeleted(
+      List<TransferRecord> records, int index, Operation operation) {
+    TransferRecord record = records.get(index);
+    long routeKey = record.getMessage().getRouteKey();
+    if (!runtime.catalog.isDeleted(RouteKeys.getQueueId(routeKey))) {
+      return;
+    }
+    TransferRecord redirected =
+        record.toBuilder()
+            .setMessage(DeadLetterMessages.createForDeletedQueue(record.getMessage()))
+            .clearDelayedNumber()
+            .clearStagedBody()
+            .build();
+    records.set(index, redirected);
+    if (record.hasStagedBody()) {
+      // The body row becomes an orphan. It is missing only if the record is a duplicate.
+      operation.addDependency();
+      runtime.store.get(
+          Tables.createKey(Tables.BODY, routeKey, record.getStagedBody().getNumber()),
+          body -> {
+            if (body != null) {
+              records.set(index, RowCodec.replaceBody(redirected, body));
+            }
+            operation.resolveDependency();
+          });
+    }
+  }
+
   private Response.Builder storeRecords(
-      StoreRecords transfer, TransferSources.Source source, MessageWriter.Batch batch) {
+      StoreRecords transfer,
+      List<TransferRecord> records,
+      TransferSources.Source source,
+      MessageWriter.Batch batch) {
     TransferResponse.Builder response = TransferResponse.newBuilder();
     long watermark = source.getWatermark();
-    for (int index = 0; index < transfer.getRecordsCount(); index++) {
-      TransferRecord record = transfer.getRecords(index);
+    for (int index = 0; index < records.size(); index++) {
+      TransferRecord record = records.get(index);
       if (record.getPosition() > watermark) {
         watermark = record.getPosition();
         batch.storeRecord(index, record);

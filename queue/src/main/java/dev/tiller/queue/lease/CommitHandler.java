@@ -17,6 +17,8 @@ import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.staging.BodyStager;
+import dev.tiller.queue.staging.StagedOutputs;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
 import dev.tiller.shard.RowKey;
@@ -36,6 +38,7 @@ public final class CommitHandler {
   private final LeaseTable leases;
   private final MessageWriter writer;
   private final Outbox outbox;
+  private final BodyStager stager;
   private long commitCount;
 
   /** Creates a handler. */
@@ -45,13 +48,15 @@ public final class CommitHandler {
       KeyStates states,
       LeaseTable leases,
       MessageWriter writer,
-      Outbox outbox) {
+      Outbox outbox,
+      BodyStager stager) {
     this.runtime = runtime;
     this.keys = keys;
     this.states = states;
     this.leases = leases;
     this.writer = writer;
     this.outbox = outbox;
+    this.stager = stager;
   }
 
   /** Handles a {@link Commit}. */
@@ -70,12 +75,24 @@ public final class CommitHandler {
     }
     entry.appendOperation(operation);
     MessageWriter.Batch outputs = writer.prepareBatch(commit.getOutputsList(), operation);
+    StagedOutputs staged =
+        canStageOutputs(call, entry)
+            ? stager.stageBodies(commit.getOutputsList(), operation)
+            : null;
     operation.start(
         () -> {
-          executeCommit(call, entry, outputs);
+          executeCommit(call, entry, outputs, staged);
           outputs.close();
           keys.releaseKey(entry);
         });
+  }
+
+  /** Returns whether the commit is likely to be accepted even after a staging timeout. */
+  private boolean canStageOutputs(Call call, KeyEntry entry) {
+    Commit commit = call.getRequest().getCommit();
+    return commit.getOutputsCount() > 0
+        && leases.getRemainingMs(entry, commit.getLease()) > runtime.staging.timeoutMs()
+        && checkOutputQueues(call.getPrincipal(), commit) == null;
   }
 
   /** An output of a later part of a run would reveal an earlier part that is still incomplete. */
@@ -99,7 +116,8 @@ public final class CommitHandler {
     return failure != null ? failure : Validation.checkCommit(commit);
   }
 
-  private void executeCommit(Call call, KeyEntry entry, MessageWriter.Batch outputs) {
+  private void executeCommit(
+      Call call, KeyEntry entry, MessageWriter.Batch outputs, @Nullable StagedOutputs staged) {
     Commit commit = call.getRequest().getCommit();
     int endIndex = commit.getFirstIndex() + commit.getMessageCount();
     Lease lease = leases.findLiveLease(entry, commit.getLease());
@@ -122,7 +140,7 @@ public final class CommitHandler {
     } else if (commit.getDeleteState() && !entry.isUnkeyed()) {
       states.writeState(entry, null);
     }
-    outputs.storeOutputs(entry.rowKey);
+    outputs.storeOutputs(entry.rowKey, staged);
     outbox.runWhenCommittedAndStored(entry.rowKey, createReply(call));
   }
 
@@ -133,6 +151,10 @@ public final class CommitHandler {
           "first_index is %d but the run's first uncommitted message has index %d"
               .formatted(commit.getFirstIndex(), lease.getCommittedCount()));
     }
+    return checkOutputQueues(principal, commit);
+  }
+
+  private @Nullable Failure checkOutputQueues(Principal principal, Commit commit) {
     Failure failure = null;
     for (int index = 0; failure == null && index < commit.getOutputsCount(); index++) {
       int queueId = RouteKeys.getQueueId(commit.getOutputs(index).getRouteKey());

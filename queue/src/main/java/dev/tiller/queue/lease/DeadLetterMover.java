@@ -85,8 +85,8 @@ public final class DeadLetterMover {
     operation.start(
         () -> {
           if (entry.isParked() && entry.getHeadSequence() == headSequence) {
-            editor.discardMessages(entry, 1);
-            batch.storeOutputs(entry.rowKey);
+            editor.discardMessages(entry, messages);
+            batch.storeOutputs(entry.rowKey, null);
             runtime.metrics.deadLetteredMessages.increment();
           }
           batch.close();

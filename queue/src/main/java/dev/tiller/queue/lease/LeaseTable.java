@@ -14,11 +14,13 @@ import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.Lease;
+import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Principal;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -53,13 +55,18 @@ public final class LeaseTable {
     runtime.addStopAction(() -> countLeasedMessages(-leasedMessageCount));
   }
 
-  /** Leases a key's first {@code count} messages to a worker, and returns the signed handle. */
+  /** Leases a key's first {@code messages} to a worker, and returns the signed handle. */
   public LeaseHandle grantLease(
-      KeyEntry entry, int count, long workerId, Principal principal, int leaseMs) {
+      KeyEntry entry,
+      List<StoredMessage> messages,
+      long workerId,
+      Principal principal,
+      int leaseMs) {
+    int count = messages.size();
     long nowMs = metadata.getClockMs();
     Lease lease =
         new Lease(metadata.allocateTokens(count), count, workerId, nowMs, nowMs + leaseMs);
-    editor.startLease(entry, lease);
+    editor.startLease(entry, lease, messages);
     indexLease(entry);
     LeaseHandle.Builder handle =
         LeaseHandle.newBuilder()
@@ -153,6 +160,16 @@ public final class LeaseTable {
     }
     Lease lease = entry.getLease();
     return lease != null && lease.firstToken == handle.getFirstToken() ? lease : null;
+  }
+
+  /**
+   * Returns the time until the lease that {@code handle} names ends, or 0 if it is not in memory.
+   */
+  long getRemainingMs(KeyEntry entry, LeaseHandle handle) {
+    Lease lease = entry.getLease();
+    return lease != null && lease.firstToken == handle.getFirstToken()
+        ? lease.getDeadlineMs() - metadata.getClockMs()
+        : 0;
   }
 
   void commitMessages(KeyEntry entry, Lease lease, int count) {

@@ -6,11 +6,15 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.wire.Hold;
 import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.StagedBody;
 import dev.tiller.queue.rows.MessageRow;
 import dev.tiller.queue.rows.QueueRow;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.Tables;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +37,11 @@ public final class KeyEditor {
   }
 
   /** Gives a message its ID and the last position in its key's order. */
-  public void appendMessage(KeyEntry entry, OutgoingMessage message, @Nullable Hold hold) {
+  public void appendMessage(
+      KeyEntry entry,
+      OutgoingMessage message,
+      @Nullable Hold hold,
+      @Nullable StagedBody stagedBody) {
     long number = metadata.allocateNumber();
     MessageRow.Builder header =
         MessageRow.newBuilder()
@@ -51,13 +59,21 @@ public final class KeyEditor {
       entry.headSequence = number;
       entry.headStoredAtMs = header.getStoredAtMs();
       entry.maxMessageBytes = 0;
+      entry.hasBodyRows = false;
+    }
+    if (stagedBody != null) {
+      header.setBodyNumber(stagedBody.getNumber());
+      entry.hasBodyRows = true;
+      runtime.store.delete(
+          Tables.createKey(Tables.BODY_MARKER, entry.rowKey.routeKey(), stagedBody.getNumber()));
     }
     StoredMessage stored = new StoredMessage(header.build(), message.getBody());
     ByteString value = RowCodec.encodeRow(stored.header(), stored.body());
     runtime.store.insert(MessageReader.getRowKey(entry, entry.messageCount), value);
     keys.markDirty(entry).addMessage(stored);
     entry.messageCount++;
-    entry.maxMessageBytes = Math.max(entry.maxMessageBytes, value.size());
+    int sizeBytes = value.size() + (stagedBody == null ? 0 : stagedBody.getSizeBytes());
+    entry.maxMessageBytes = Math.max(entry.maxMessageBytes, sizeBytes);
     QueueRow.Builder counts = editCounts(entry);
     counts.setMessageCount(counts.getMessageCount() + 1);
     counts.setStoredTotal(counts.getStoredTotal() + 1);
@@ -66,9 +82,13 @@ public final class KeyEditor {
   }
 
   /** Leases the key's first messages. */
-  public void startLease(KeyEntry entry, Lease lease) {
+  public void startLease(KeyEntry entry, Lease lease, List<StoredMessage> messages) {
     checkState(entry.lease == null, "the key already has a live lease");
     checkState(lease.tokenCount <= entry.messageCount, "the run exceeds the key's messages");
+    if (entry.hasBodyRows) {
+      lease.bodyNumbers = new long[messages.size()];
+      Arrays.setAll(lease.bodyNumbers, index -> messages.get(index).header().getBodyNumber());
+    }
     entry.lease = lease;
     addLeasedCount(entry, lease.tokenCount);
   }
@@ -83,6 +103,9 @@ public final class KeyEditor {
   public void commitMessages(KeyEntry entry, int count) {
     Lease lease = requireNonNull(entry.lease);
     checkState(count <= lease.getUncommittedCount(), "the commit exceeds its run");
+    for (int index = 0; lease.bodyNumbers != null && index < count; index++) {
+      deleteBodyRow(entry, lease.bodyNumbers[lease.committedCount + index]);
+    }
     lease.committedCount += count;
     if (lease.getUncommittedCount() == 0) {
       entry.lease = null;
@@ -135,10 +158,23 @@ public final class KeyEditor {
     entry.setLastError("");
   }
 
-  /** Removes the first {@code count} messages of a key without a lease. */
+  /** Removes the first {@code count} messages of a key without a lease and without body rows. */
   public void discardMessages(KeyEntry entry, int count) {
-    checkState(entry.lease == null, "the key has a live lease");
+    checkState(entry.lease == null && !entry.hasBodyRows, "the key has a live lease or body rows");
     deleteMessages(entry, count);
+  }
+
+  /** Removes {@code messages}, which are the first ones of a key without a lease. */
+  public void discardMessages(KeyEntry entry, List<StoredMessage> messages) {
+    checkState(entry.lease == null, "the key has a live lease");
+    messages.forEach(message -> deleteBodyRow(entry, message.header().getBodyNumber()));
+    deleteMessages(entry, messages.size());
+  }
+
+  private void deleteBodyRow(KeyEntry entry, long bodyNumber) {
+    if (bodyNumber != 0) {
+      runtime.store.delete(Tables.createKey(Tables.BODY, entry.rowKey.routeKey(), bodyNumber));
+    }
   }
 
   private void deleteMessages(KeyEntry entry, int count) {

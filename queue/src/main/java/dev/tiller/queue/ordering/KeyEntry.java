@@ -31,6 +31,7 @@ public final class KeyEntry {
   String lastError = "";
   long retryAtMs;
   boolean parked;
+  boolean hasBodyRows;
 
   /** Non-null until the row has been read. */
   @Nullable List<Operation> loadWaiters;
@@ -95,6 +96,11 @@ public final class KeyEntry {
     return suspended;
   }
 
+  /** Returns whether the messages must be read before they can be discarded. */
+  public boolean hasBodyRows() {
+    return hasBodyRows;
+  }
+
   public boolean isParked() {
     return parked;
   }
@@ -144,6 +150,7 @@ public final class KeyEntry {
     setLastError(row.getLastError());
     retryAtMs = row.getRetryAtMs();
     parked = row.getParked();
+    hasBodyRows = row.getHasBodyRows();
   }
 
   ByteString encodeRow() {
@@ -157,6 +164,7 @@ public final class KeyEntry {
             .setFailedAttempts(failedAttempts)
             .setLastError(lastError)
             .setRetryAtMs(retryAtMs)
+            .setHasBodyRows(hasBodyRows)
             .setParked(parked);
     if (lease != null) {
       row.setLease(lease.toRow());

@@ -122,13 +122,15 @@ public final class KeyTable {
     reindexKey(entry);
   }
 
-  /** Removes the acquired keys whose messages were purged from the ready list of {@code queue}. */
-  public void removeEmptyKeys(QueueState queue) {
-    queue.readyKeys.removeIf(
-        entry -> {
-          entry.inReadyList = entry.messageCount > 0;
-          return !entry.inReadyList;
-        });
+  /** Releases keys of one queue whose messages may have been deleted while they were ready. */
+  public void releasePurgedKeys(List<KeyEntry> purgedEntries) {
+    if (purgedEntries.stream().anyMatch(entry -> entry.inReadyList)) {
+      purgedEntries.get(0).queue.readyKeys.removeIf(entry -> entry.messageCount == 0);
+    }
+    for (KeyEntry entry : purgedEntries) {
+      entry.inReadyList &= entry.messageCount > 0;
+      releaseKey(entry);
+    }
   }
 
   /** Brings the key's timer, ready list entry and residency in line with its state. */

@@ -1,6 +1,8 @@
 package dev.tiller.queue.ordering;
 
+import com.google.common.primitives.Longs;
 import dev.tiller.queue.rows.LeaseRow;
+import org.jspecify.annotations.Nullable;
 
 /** A live grant of a run of one key's first messages. Times are on the shard clock. */
 public final class Lease {
@@ -10,6 +12,9 @@ public final class Lease {
   public final long grantedAtMs;
   int committedCount;
   long deadlineMs;
+
+  /** Lets a commit delete body rows without a read. Null if the key has none. */
+  long @Nullable [] bodyNumbers;
 
   /** Creates a lease with no committed message. */
   public Lease(long firstToken, int tokenCount, long workerId, long grantedAtMs, long deadlineMs) {
@@ -28,6 +33,7 @@ public final class Lease {
         row.getGrantedAtMs(),
         row.getDeadlineMs());
     committedCount = row.getCommittedCount();
+    bodyNumbers = row.getBodyNumbersCount() == 0 ? null : Longs.toArray(row.getBodyNumbersList());
   }
 
   public int getCommittedCount() {
@@ -44,8 +50,13 @@ public final class Lease {
   }
 
   LeaseRow toRow() {
-    return LeaseRow.newBuilder()
-        .setFirstToken(firstToken)
+    LeaseRow.Builder row = LeaseRow.newBuilder();
+    if (bodyNumbers != null) {
+      for (long bodyNumber : bodyNumbers) {
+        row.addBodyNumbers(bodyNumber);
+      }
+    }
+    return row.setFirstToken(firstToken)
         .setTokenCount(tokenCount)
         .setCommittedCount(committedCount)
         .setWorkerId(workerId)

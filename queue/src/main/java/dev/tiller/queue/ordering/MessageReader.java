@@ -2,6 +2,7 @@ package dev.tiller.queue.ordering;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
@@ -25,35 +26,19 @@ public final class MessageReader {
    */
   public void readMessages(
       KeyEntry entry, long firstIndex, int count, Consumer<List<StoredMessage>> callback) {
-    long headSequence = entry.headSequence;
-    StoredMessage[] messages = new StoredMessage[count];
-    Operation operation = new Operation();
+    Read read = new Read(entry, count);
     UncommittedWrites writes = entry.uncommittedWrites;
     for (int offset = 0; offset < count; offset++) {
       long index = firstIndex + offset;
       StoredMessage message =
           writes == null ? null : writes.findMessage(entry.messageCount - 1 - index);
       if (message == null) {
-        readRow(getRowKey(entry, index), messages, offset, operation);
+        read.readMessageRow(getRowKey(entry, index), offset);
       } else {
-        messages[offset] = message;
+        read.completeMessage(message, offset);
       }
     }
-    operation.start(
-        () -> {
-          if (entry.headSequence != headSequence) {
-            callback.accept(List.of());
-            return;
-          }
-          for (StoredMessage message : messages) {
-            checkState(
-                message != null, "a message row of queue %s is missing", entry.queue.queueId);
-          }
-          if (firstIndex == 0 && count > 0) {
-            entry.headStoredAtMs = messages[0].header().getStoredAtMs();
-          }
-          callback.accept(Arrays.asList(messages));
-        });
+    read.operation.start(() -> callback.accept(read.getResult(firstIndex)));
   }
 
   /** Returns the row key of the key's message with {@code index}, where 0 is the first. */
@@ -63,15 +48,57 @@ public final class MessageReader {
         Tables.MESSAGE, key.routeKey(), key.suffix(), entry.headSequence + index);
   }
 
-  private void readRow(RowKey key, StoredMessage[] messages, int offset, Operation operation) {
-    operation.addDependency();
-    store.get(
-        key,
-        value -> {
-          if (value != null) {
-            messages[offset] = StoredMessage.parseRow(value);
-          }
-          operation.resolveDependency();
-        });
+  /** One call of {@link #readMessages}. */
+  private final class Read {
+    private final KeyEntry entry;
+    private final long headSequence;
+    private final StoredMessage[] messages;
+    private final Operation operation = new Operation();
+
+    Read(KeyEntry entry, int count) {
+      this.entry = entry;
+      headSequence = entry.headSequence;
+      messages = new StoredMessage[count];
+    }
+
+    void readMessageRow(RowKey key, int offset) {
+      readRow(key, value -> completeMessage(StoredMessage.parseRow(value), offset));
+    }
+
+    void completeMessage(StoredMessage message, int offset) {
+      long bodyNumber = message.header().getBodyNumber();
+      if (bodyNumber == 0) {
+        messages[offset] = message;
+      } else {
+        readRow(
+            Tables.createKey(Tables.BODY, entry.rowKey.routeKey(), bodyNumber),
+            body -> messages[offset] = new StoredMessage(message.header(), body));
+      }
+    }
+
+    List<StoredMessage> getResult(long firstIndex) {
+      if (entry.headSequence != headSequence) {
+        return List.of();
+      }
+      for (StoredMessage message : messages) {
+        checkState(message != null, "a message row of queue %s is missing", entry.queue.queueId);
+      }
+      if (firstIndex == 0 && messages.length > 0) {
+        entry.headStoredAtMs = messages[0].header().getStoredAtMs();
+      }
+      return Arrays.asList(messages);
+    }
+
+    private void readRow(RowKey key, Consumer<ByteString> valueHandler) {
+      operation.addDependency();
+      store.get(
+          key,
+          value -> {
+            if (value != null) {
+              valueHandler.accept(value);
+            }
+            operation.resolveDependency();
+          });
+    }
   }
 }

@@ -9,6 +9,7 @@ import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.rows.OutboxRow;
 import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.runtime.CoalescingTimer;
+import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -109,6 +110,16 @@ public final class Outbox {
   /** Runs {@code action} once the present records of {@code owner} are stored, which may be now. */
   public void runWhenStored(RowKey owner, Runnable action) {
     runWhenComplete(lastGroupsByOwner.get(owner), action);
+  }
+
+  /** Runs {@code action} once all present records are stored, which may be now. */
+  public void runWhenAllStored(Runnable action) {
+    Operation operation = new Operation();
+    for (OutputGroup group : incompleteGroups.values()) {
+      operation.addDependency();
+      group.runWhenComplete(operation::resolveDependency);
+    }
+    operation.start(action);
   }
 
   /** Like {@link #runWhenStored}, but also waits for the open batch to commit. */

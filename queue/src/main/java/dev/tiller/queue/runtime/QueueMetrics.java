@@ -1,6 +1,7 @@
 package dev.tiller.queue.runtime;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -27,8 +28,11 @@ public final class QueueMetrics {
   public final Counter transferRetries;
   public final Counter openedSessions;
   public final Counter expiredSessions;
+  public final Counter stagedBodies;
+  public final Counter orphanedBodies;
   public final Timer commitLatency;
   public final LongAdder activeLeases = new LongAdder();
+  public final LongAdder remoteOutputBytes = new LongAdder();
   public final LongAdder outboxRecords = new LongAdder();
 
   /** Registers the meters. */
@@ -50,6 +54,10 @@ public final class QueueMetrics {
     transferRetries = registry.counter("tiller.transfer.retries");
     openedSessions = registry.counter("tiller.sessions.opened");
     expiredSessions = registry.counter("tiller.sessions.expired");
+    stagedBodies = registry.counter("tiller.bodies.staged");
+    orphanedBodies = registry.counter("tiller.bodies.orphaned");
+    FunctionCounter.builder("tiller.outputs.remote.bytes", remoteOutputBytes, LongAdder::sum)
+        .register(registry);
     commitLatency =
         Timer.builder("tiller.commit.latency")
             .description("From the arrival of a commit to its reply, for a sample of commits")

@@ -1,11 +1,12 @@
 package dev.tiller.queue.runtime;
 
 /** The intervals and sizes of the queue service. */
-public record QueueServiceSettings(Timing timing, Sizes sizes) {
+public record QueueServiceSettings(Timing timing, Sizes sizes, Staging staging) {
   public static final QueueServiceSettings DEFAULT =
       new QueueServiceSettings(
           new Timing(500, 500, 600_000, 3_600_000, 250, 15),
-          new Sizes(256, 1 << 20, 100_000, 1 << 20, 1 << 20, 8 << 20, 16 << 10, 2_000_000));
+          new Sizes(256, 1 << 20, 100_000, 1 << 20, 1 << 20, 8 << 20, 16 << 10, 2_000_000),
+          new Staging(768, 24 << 20, 500, 60_000));
 
   /**
    * Intervals.
@@ -51,16 +52,15 @@ public record QueueServiceSettings(Timing timing, Sizes sizes) {
       int smallSendBytes,
       int maxNamedProducers) {}
 
-  /** Returns a copy with another retention time for idle anonymous sessions. */
-  public QueueServiceSettings withSessionRetentionMs(long sessionRetentionMs) {
-    return new QueueServiceSettings(
-        new Timing(
-            timing.reconnectGraceMs(),
-            timing.tickMs(),
-            timing.revocationRetentionMs(),
-            sessionRetentionMs,
-            timing.splitTimeoutMs(),
-            timing.targetQueueingDelayMs()),
-        sizes);
-  }
+  /**
+   * When the bodies of remote outputs are written only at their destination. See
+   * journal/staged-outputs.md.
+   *
+   * @param minBodyBytes the size from which a body is staged
+   * @param minBytesPerS the broker's rate of remote output bytes at which staging starts
+   * @param timeoutMs how long a commit waits for a destination before it keeps its bodies
+   * @param orphanScanIntervalMs how often a shard looks for staged bodies without a message
+   */
+  public record Staging(
+      int minBodyBytes, long minBytesPerS, long timeoutMs, long orphanScanIntervalMs) {}
 }

@@ -35,6 +35,7 @@ public final class ShardRuntime {
   public final ShardRouter router;
   public final QueueServiceSettings.Timing timing;
   public final QueueServiceSettings.Sizes sizes;
+  public final QueueServiceSettings.Staging staging;
   public final RandomGenerator random;
   public final QueueMetrics metrics;
   public final StateCache stateCache;
@@ -56,6 +57,7 @@ public final class ShardRuntime {
     router = dependencies.router();
     timing = dependencies.settings().timing();
     sizes = dependencies.settings().sizes();
+    staging = dependencies.settings().staging();
     random = dependencies.random();
     metrics = dependencies.metrics();
     QueueMemory memory = dependencies.memory();

@@ -40,6 +40,14 @@ public final class Tables {
   /** Under the start of the shard's range, by due time and number. */
   public static final int DELAYED = 11;
 
+  /** Staged bodies, by route key and number. */
+  public static final int BODY = 12;
+
+  /**
+   * Under the key of each staged body that no message refers to: the start of its source's range.
+   */
+  public static final int BODY_MARKER = 13;
+
   private Tables() {}
 
   /** Returns a key whose suffix is a number. */
