@@ -4,8 +4,10 @@ import static dev.tiller.queue.TestCluster.AUDIT;
 import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.getFailureCode;
 import static dev.tiller.queue.TestCluster.getRouteKey;
+import static dev.tiller.queue.TestWorker.createCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Request;
@@ -31,6 +33,18 @@ class SplitTest {
     worker.reconnect();
     assertThat(worker.takeOnlyGrant().getLease().getFirstToken())
         .isGreaterThan(grant.getLease().getFirstToken());
+  }
+
+  @Test
+  void stateMovesToTheRightHalf() {
+    cluster.sendMessages(DISPATCH, "k", "1", "2");
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
+    worker.commit(createCommit(worker.takeOnlyGrant()).setState(ByteString.copyFromUtf8("s")));
+
+    cluster.splitShard(getRouteKey(DISPATCH, "k"));
+
+    worker.reconnect();
+    assertThat(worker.takeOnlyGrant().getState().toStringUtf8()).isEqualTo("s");
   }
 
   @Test

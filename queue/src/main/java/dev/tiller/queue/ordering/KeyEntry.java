@@ -46,8 +46,9 @@ public final class KeyEntry {
   /** Excluded from delivery and eviction while it is being granted, blocked or dead-lettered. */
   boolean suspended;
 
-  /** The time under which {@link KeyTimers} holds the entry, or 0. */
-  long timerMs;
+  KeyTimers.@Nullable Bucket timerBucket;
+  @Nullable KeyEntry previousInBucket;
+  @Nullable KeyEntry nextInBucket;
 
   MemoryBudget.@Nullable Account chargedAccount;
   @Nullable Operation lastOperation;

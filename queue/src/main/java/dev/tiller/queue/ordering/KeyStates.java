@@ -26,7 +26,7 @@ public final class KeyStates {
    */
   public void readState(KeyEntry entry, RowStore.ReadCallback callback) {
     UncommittedWrites writes = entry.uncommittedWrites;
-    if (entry.unkeyed) {
+    if (entry.unkeyed || !entry.queue.counts.getHasStates()) {
       callback.onRead(null);
     } else if (writes != null && writes.stateWritten) {
       callback.onRead(writes.state);
@@ -47,6 +47,7 @@ public final class KeyStates {
       runtime.store.delete(getRowKey(entry));
     } else {
       runtime.store.put(getRowKey(entry), state);
+      keys.getQueues().editCounts(entry.queue).setHasStates(true);
     }
     UncommittedWrites writes = keys.markDirty(entry);
     writes.stateWritten = true;

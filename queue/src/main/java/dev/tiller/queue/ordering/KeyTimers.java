@@ -1,18 +1,37 @@
 package dev.tiller.queue.ordering;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** The lease deadlines and backoff ends of the keys in memory, on the shard clock. */
+/**
+ * The lease deadlines and backoff ends of the keys in memory, on the shard clock. The keys of one
+ * millisecond form a linked list, so most changes do not touch the sorted map.
+ */
 final class KeyTimers {
+  /** The keys that are due at one time, in the order of their insertion. */
+  static final class Bucket {
+    private final long dueMs;
+    private @Nullable KeyEntry first;
+    private @Nullable KeyEntry last;
+
+    private Bucket(long dueMs) {
+      this.dueMs = dueMs;
+    }
+  }
+
   private final ShardRuntime runtime;
   private final ShardMetadata metadata;
   private final Consumer<KeyEntry> dueHandler;
   private final CoalescingTimer timer;
-  private final TreeSet<KeyEntry> entries = new TreeSet<>(KeyTimers::compareEntries);
+  private final NavigableMap<Long, Bucket> buckets = new TreeMap<>();
+  private Bucket recentBucket = new Bucket(0);
   private long scheduledMs = Long.MAX_VALUE;
 
   KeyTimers(ShardRuntime runtime, ShardMetadata metadata, Consumer<KeyEntry> dueHandler) {
@@ -23,21 +42,60 @@ final class KeyTimers {
   }
 
   boolean isEmpty() {
-    return entries.isEmpty();
+    return buckets.isEmpty();
   }
 
   /** Replaces the timer of {@code entry}. A {@code dueMs} of 0 cancels it. */
   void setTimer(KeyEntry entry, long dueMs) {
-    if (entry.timerMs == dueMs) {
-      return;
+    Bucket bucket = entry.timerBucket;
+    if (bucket != null) {
+      if (bucket.dueMs == dueMs) {
+        return;
+      }
+      unlinkEntry(entry, bucket);
     }
-    if (entry.timerMs != 0) {
-      entries.remove(entry);
-    }
-    entry.timerMs = dueMs;
     if (dueMs != 0) {
-      entries.add(entry);
+      linkEntry(entry, getBucket(dueMs));
       scheduleTimer(dueMs);
+    }
+  }
+
+  private Bucket getBucket(long dueMs) {
+    if (recentBucket.dueMs != dueMs || recentBucket.first == null) {
+      recentBucket = buckets.computeIfAbsent(dueMs, Bucket::new);
+    }
+    return recentBucket;
+  }
+
+  private static void linkEntry(KeyEntry entry, Bucket bucket) {
+    entry.timerBucket = bucket;
+    entry.previousInBucket = bucket.last;
+    if (bucket.last == null) {
+      bucket.first = entry;
+    } else {
+      bucket.last.nextInBucket = entry;
+    }
+    bucket.last = entry;
+  }
+
+  private void unlinkEntry(KeyEntry entry, Bucket bucket) {
+    KeyEntry previous = entry.previousInBucket;
+    KeyEntry next = entry.nextInBucket;
+    if (previous == null) {
+      bucket.first = next;
+    } else {
+      previous.nextInBucket = next;
+    }
+    if (next == null) {
+      bucket.last = previous;
+    } else {
+      next.previousInBucket = previous;
+    }
+    entry.timerBucket = null;
+    entry.previousInBucket = null;
+    entry.nextInBucket = null;
+    if (bucket.first == null) {
+      buckets.remove(bucket.dueMs);
     }
   }
 
@@ -51,24 +109,18 @@ final class KeyTimers {
   /** Handles one page of keys per commit, so that a mass expiry leaves room for other work. */
   private void fireDueTimers() {
     long nowMs = metadata.getClockMs();
-    for (int count = 0; !entries.isEmpty() && entries.first().timerMs <= nowMs; count++) {
+    for (int count = 0; !buckets.isEmpty() && buckets.firstKey() <= nowMs; count++) {
       if (count == runtime.sizes.pageRows()) {
         runtime.store.afterCommit(() -> timer.scheduleWithin(0));
         return;
       }
-      KeyEntry entry = entries.first();
+      KeyEntry entry = requireNonNull(buckets.firstEntry().getValue().first);
       setTimer(entry, 0);
       dueHandler.accept(entry);
     }
     scheduledMs = Long.MAX_VALUE;
-    if (!entries.isEmpty()) {
-      scheduleTimer(entries.first().timerMs);
+    if (!buckets.isEmpty()) {
+      scheduleTimer(buckets.firstKey());
     }
-  }
-
-  private static int compareEntries(KeyEntry first, KeyEntry second) {
-    return first.timerMs != second.timerMs
-        ? Long.compare(first.timerMs, second.timerMs)
-        : first.rowKey.compareTo(second.rowKey);
   }
 }

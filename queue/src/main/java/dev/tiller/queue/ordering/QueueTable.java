@@ -68,6 +68,7 @@ public final class QueueTable {
         QueueRow.newBuilder()
             .setMessageCount(Math.round(counts.getMessageCount() * fraction))
             .setLeasedCount(Math.round(counts.getLeasedCount() * fraction))
+            .setHasStates(counts.getHasStates())
             .setPurgeNumber(counts.getPurgeNumber())
             .build();
     counts.setMessageCount(counts.getMessageCount() - child.getMessageCount());
