@@ -28,6 +28,10 @@ final class RandomSettings {
 
   private void drawQueueSettings() {
     drawSetting("queue-memory-bytes", 20_000, 60_000, 1_000_000);
+    drawSetting("queue.staging.min-body-bytes", 0, 40);
+    drawSetting("queue.staging.min-bytes-per-s", 0, 0, 200, Integer.MAX_VALUE);
+    drawSetting("queue.staging.timeout-ms", 10, 90, 500);
+    drawSetting("queue.staging.orphan-scan-interval-ms", 1, 1000);
     drawSetting("queue.timing.revocation-retention-ms", 1000, 600_000);
     drawSetting("queue.timing.session-retention-ms", 500, 2000, 600_000);
     drawSetting("queue.sizes.max-window-bytes", 2000, 1 << 20);
