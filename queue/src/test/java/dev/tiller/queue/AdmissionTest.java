@@ -33,6 +33,27 @@ class AdmissionTest {
   }
 
   @Test
+  void twoFullShardsReleaseEachOthersHeldOutputs() {
+    cluster.sendMessages(DISPATCH, "k", "input");
+    cluster.sendMessages(BILLING, "k", "input");
+    cluster.shards.forEach(shard -> shard.store.setDiskFull(true));
+    List<TestWorker> workers =
+        List.of(cluster.subscribeWorker(DISPATCH, 2), cluster.subscribeWorker(BILLING, 2));
+    cluster.shards.forEach(shard -> shard.setReachable(false));
+    for (TestWorker worker : workers) {
+      worker.commit(
+          worker.takeOnlyGrant(),
+          createMessage(DISPATCH, "o", "x"),
+          createMessage(BILLING, "o", "x"));
+    }
+
+    cluster.shards.forEach(shard -> shard.setReachable(true));
+    cluster.loop.advanceMs(500);
+
+    assertThat(workers).allMatch(worker -> worker.drainMessages().equals(List.of("x", "x")));
+  }
+
+  @Test
   void overloadRefusesALargeSendButNotASmallOne() {
     cluster.getShard(DISPATCH).store.setOverloaded(true);
     TestProducer producer = cluster.openProducer(DISPATCH);

@@ -179,6 +179,19 @@ class OutboxTest {
     assertThat(cluster.splitShard(getRouteKey(DISPATCH, "k"))).isTrue();
   }
 
+  @Test
+  void bothHalvesOfASplitSourceTransferEachOutputOnce() {
+    commitOutputs("x", createMessage(BILLING, "b", "parent"));
+    cluster.splitShard(Math.max(getRouteKey(DISPATCH, "x"), getRouteKey(DISPATCH, "y")));
+    worker.reconnect();
+
+    commitOutputs("x", createMessage(BILLING, "b", "x"));
+    commitOutputs("y", createMessage(BILLING, "b", "y"));
+
+    assertThat(cluster.subscribeWorker(BILLING, 1).drainMessages())
+        .containsExactly("parent", "x", "y");
+  }
+
   private RecordingCall commitOutputs(String key, OutgoingMessage... outputs) {
     cluster.sendMessages(DISPATCH, key, "input");
     return worker.commit(worker.takeOnlyGrant(), outputs);
