@@ -3,6 +3,7 @@ package dev.tiller.cli.broker;
 import dev.tiller.broker.BrokerSettings;
 import dev.tiller.broker.config.SettingOverrides;
 import dev.tiller.broker.server.BrokerServer;
+import dev.tiller.broker.warmup.LeaderWarmup;
 import dev.tiller.gateway.BrokerProbes;
 import dev.tiller.gateway.Gateway;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -102,6 +103,8 @@ final class RunCommand implements Callable<Integer> {
   public Integer call() {
     RunConfiguration configuration = RunConfiguration.parse(collectValues());
     Logger log = LoggerFactory.getLogger(RunCommand.class);
+    // It overlaps with recovery, and logs its own outcome.
+    LeaderWarmup.startWarmup();
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     BrokerServer server =
         new BrokerServer(
