@@ -9,6 +9,7 @@ import dev.tiller.controller.agent.AgentEnvironment;
 import dev.tiller.controller.agent.ControlAgent;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.protocol.wire.AgentRequest;
+import dev.tiller.protocol.wire.BrokerReport;
 import dev.tiller.protocol.wire.ClusterReport;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
@@ -173,6 +174,25 @@ class BootstrapTest {
     assertThat(cluster.brokers.get(3).agent.getBrokerId()).isEqualTo(4);
     assertThat(cluster.brokers)
         .allMatch(broker -> "broker4:7400".equals(broker.agent.findBrokerAddress(4)));
+  }
+
+  @Test
+  void brokersFindAControllerThatMovedAfterTheirCachesWereSaved() {
+    cluster.addBrokers(4);
+    cluster.brokers.subList(1, 3).forEach(FakeBroker::killProcess);
+    cluster.initialize(cluster.brokers.subList(0, 1), 1);
+    cluster.loop.advanceMs(1500);
+    cluster.executeRequest(FakeCluster.createDrainRequest(1));
+    cluster.loop.advanceMs(2500);
+    assertThat(cluster.shards.get(0).voterIds).containsExactly(2);
+
+    List<FakeBroker> members = List.of(cluster.getBroker(1), cluster.getBroker(2));
+    members.forEach(FakeBroker::killProcess);
+    cluster.getBroker(1).replicas.remove(0);
+    members.forEach(FakeBroker::startProcess);
+    cluster.loop.advanceMs(10_000);
+
+    assertThat(cluster.getStatus().getBrokersList()).hasSize(2).allMatch(BrokerReport::getUp);
   }
 
   @Test

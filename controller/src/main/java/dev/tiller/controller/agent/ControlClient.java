@@ -55,7 +55,7 @@ final class ControlClient {
             maxRetryDelayMs);
     pool =
         new ConnectionPool(environment.loop(), environment.network(), this::createHello, settings);
-    locator = new ControllerLocator(metadata, pool);
+    locator = new ControllerLocator(metadata, pool, configuration.address());
   }
 
   /** Returns the controller's leader. Requests to it are retried until the broker timeout. */

@@ -9,6 +9,7 @@ import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.ResponseHandler;
 import dev.tiller.protocol.wire.Request;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Sends requests to the controller's probable leader, which it finds from the metadata cache and
@@ -18,10 +19,12 @@ import java.util.List;
 final class ControllerLocator {
   private final ClusterMetadata metadata;
   private final ConnectionPool pool;
+  private final String ownAddress;
   private int targetId;
   private int rotationCount;
 
-  ControllerLocator(ClusterMetadata metadata, ConnectionPool pool) {
+  ControllerLocator(ClusterMetadata metadata, ConnectionPool pool, String ownAddress) {
+    this.ownAddress = ownAddress;
     this.metadata = metadata;
     this.pool = pool;
   }
@@ -49,7 +52,10 @@ final class ControllerLocator {
 
   private void chooseNextTarget(int hintedLeaderId) {
     targetId = hintedLeaderId;
-    List<Integer> memberIds = List.copyOf(ClusterMetadata.listMembers(getControllerShard()));
+    Set<Integer> candidateIds = ClusterMetadata.listMembers(getControllerShard());
+    // After a restart, this broker may hold a replica that its saved cache does not list.
+    candidateIds.add(metadata.findBrokerId(ownAddress));
+    List<Integer> memberIds = List.copyOf(candidateIds);
     for (int count = 0; count < memberIds.size() && !isReachable(targetId); count++) {
       targetId = memberIds.get(Math.floorMod(rotationCount++, memberIds.size()));
     }

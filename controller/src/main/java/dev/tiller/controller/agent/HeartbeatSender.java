@@ -121,6 +121,7 @@ final class HeartbeatSender {
       }
       context.membership().applyUpdate(update);
     }
+    reply.getDownBrokerIdsList().forEach(synchronizer::offerMetadata);
     if (!stopping) {
       for (ReplicaCommand command : reply.getCommandsList()) {
         context.environment().runWhenComplete(executeCommand(command), accepted -> reportChanges());

@@ -1,6 +1,7 @@
 package dev.tiller.controller.agent;
 
 import dev.tiller.controller.RequestChecks;
+import dev.tiller.controller.wire.BrokerRecord;
 import dev.tiller.controller.wire.FetchMetadata;
 import dev.tiller.controller.wire.MetadataPage;
 import dev.tiller.protocol.Failures;
@@ -79,6 +80,17 @@ final class MetadataSynchronizer {
     // The offset keeps all brokers from asking the same peer at once.
     int index = Math.floorMod(context.membership().getBrokerId() + peerIndex++, addresses.size());
     fetchUpdate(context.client().getAgent(List.copyOf(addresses).get(index)), callback);
+  }
+
+  /**
+   * Makes a broker fetch from this one if its cache is older. It may be running, but with a cache
+   * that lists none of the controller's current replicas.
+   */
+  void offerMetadata(int brokerId) {
+    BrokerRecord broker = context.metadata().findBroker(brokerId);
+    if (broker != null) {
+      fetchUpdate(context.client().getAgent(broker.getAddress()), failure -> {});
+    }
   }
 
   /**

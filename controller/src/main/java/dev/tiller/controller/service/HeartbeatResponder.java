@@ -7,6 +7,7 @@ import dev.tiller.controller.wire.BrokerRecord;
 import dev.tiller.controller.wire.Heartbeat;
 import dev.tiller.controller.wire.HeartbeatReply;
 import dev.tiller.controller.wire.InternalResponse;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.ControllerResponse;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.shard.Call;
@@ -85,6 +86,12 @@ final class HeartbeatResponder {
     if (heartbeat.getMetadataVersion() < metadata.getVersion()) {
       reply.setMetadataPage(
           metadata.createPage(heartbeat.getMetadataVersion(), settings.metadataPageSize()));
+    }
+    if (brokerId == metadata.getShardAt(RouteKeys.CONTROLLER_KEY).getRoute().getLeaderId()) {
+      metadata.getBrokers().stream()
+          .map(BrokerRecord::getBrokerId)
+          .filter(observer::isDown)
+          .forEach(reply::addDownBrokerIds);
     }
     store.runWhenDurable(() -> sendReply(held.call(), reply));
   }
