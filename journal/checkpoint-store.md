@@ -31,8 +31,23 @@ The policy is evaluated at each explicit flush, and the benchmark flushes only a
 during the drain too, so by reasoning it copies up to half of the backlog once more. Loading was slower in the second run
 (66,000 against 96,000 rows/s); the disk was shared, and we did not isolate the cause.
 
+The two-thirds rule alone left the full-disk scenario stuck. Blob files mix all shards, so deleting one shard's range freed
+nothing and its snapshot never fitted. Collection now also starts when the garbage exceeds half of the free space, and works
+through the oldest files in passes that fit.
+
 20 million rows of 100 B loaded at 3.2 µs and drained at 4.3 µs per row. Compaction triggered by tombstones freed all 2.3 GB
 without a manual compaction.
+
+## Options that gained nothing
+
+10 million keys with 64-byte values, on tmpfs, four runs side by side on a busy machine:
+
+| | CPU per rewritten row | CPU per point read |
+|---|---|---|
+| As chosen | 1.97 µs | 13.1 µs |
+| Universal compaction | 2.28 µs | 14.4 µs |
+| `multiGetAsList` of 50 keys | | 14.1 µs |
+| Memory-mapped reads | 1.86 µs | 284 µs (cause not investigated) |
 
 ## Reads do not use `multiGetAsList`
 

@@ -218,6 +218,10 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
         "compaction",
         () -> {
           try (CompactRangeOptions compaction = new CompactRangeOptions()) {
+            if (blobCollectionPolicy.isCollectionEnabled()) {
+              compaction.setBottommostLevelCompaction(
+                  CompactRangeOptions.BottommostLevelCompaction.kForceOptimized);
+            }
             database.compactRange(
                 database.getDefaultColumnFamily(),
                 startKey.toByteArray(),

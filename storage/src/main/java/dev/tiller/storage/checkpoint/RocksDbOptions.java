@@ -68,7 +68,6 @@ final class RocksDbOptions implements AutoCloseable {
         .setEnableBlobFiles(true)
         .setMinBlobSize(settings.minBlobBytes())
         .setBlobFileSize(settings.memtableBytes())
-        .setBlobGarbageCollectionAgeCutoff(1)
         .setBlobGarbageCollectionForceThreshold(BLOB_GARBAGE_FRACTION)
         .setTableFormatConfig(
             new BlockBasedTableConfig()
