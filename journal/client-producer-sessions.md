@@ -19,7 +19,11 @@ The options in this table were compared by reasoning. Only the chosen ones were 
 | Draining after a split | The new shard's session waits until the parent's session has resolved everything submitted earlier. | Tracking single keys: a map update per send, for a rare event. |
 | A refused batch with several queues | Batch its messages again by queue, so that only the forbidden queue fails. | Always one queue per batch: a producer that alternates queues would not batch. |
 
-## A wrong guess
+## Wrong guesses
+
+At first a shard skipped a message whose queue was deleted and consumed its sequence, to keep the pipeline moving. Reading
+that code showed a way to lose a message: the queue is created again, the application resends the refused sequence, and the
+answer is "duplicate" for a message that was never stored. The shard now refuses the batch and consumes nothing.
 
 After a failure, one batch probes the shard. I assumed that one success could then reopen all 64 batches. Under overload,
 most bytes were then sent and refused again. `OVERLOADED` now halves the window, which grows by one per window of successes.

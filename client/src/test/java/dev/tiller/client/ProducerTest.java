@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.internal.ClientSettings;
 import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Send;
@@ -176,6 +177,18 @@ class ProducerTest {
 
     assertThat(cluster.getErrorCode(forbidden)).isEqualTo(ErrorCode.PERMISSION_DENIED);
     assertThat(allowed.getNow(null).sequence()).isEqualTo(1);
+  }
+
+  @Test
+  void resolvesRecreatedQueueAfterItsOldIdIsRefused() {
+    var stale = sendText("a", "1");
+    cluster.refuseCall(cluster.takeCall(SEND), FailureCode.QUEUE_NOT_FOUND);
+    assertThat(cluster.getErrorCode(stale)).isEqualTo(ErrorCode.QUEUE_NOT_FOUND);
+    cluster.queueIds.put("a", 11);
+
+    Send resend = getSend(sendAndTake("a", "1"));
+    assertThat(resend.getFirstSequence()).isEqualTo(1);
+    assertThat(RouteKeys.getQueueId(resend.getMessages(0).getRouteKey())).isEqualTo(11);
   }
 
   @Test

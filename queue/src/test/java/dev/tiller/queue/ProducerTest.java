@@ -139,14 +139,15 @@ class ProducerTest {
   }
 
   @Test
-  void messageForADeletedQueueConsumesItsSequence() {
+  void sendToADeletedQueueConsumesNoSequence() {
     TestProducer producer = cluster.openProducer(DISPATCH);
     cluster.catalog.deleteQueue(AUDIT);
 
     RecordingCall call = producer.send(1, createMessage(AUDIT, "k", "x"), FIRST);
 
-    assertThat(call.getFinalResponse().getSend().getDeletedQueueIndexesList()).containsExactly(0);
-    assertThat(getDuplicateCount(producer.send(3, SECOND))).isZero();
+    assertThat(call.getFinalResponse().getFailure().getCode())
+        .isEqualTo(FailureCode.QUEUE_NOT_FOUND);
+    assertThat(getDuplicateCount(producer.send(1, SECOND))).isZero();
   }
 
   private static int getDuplicateCount(RecordingCall call) {

@@ -113,8 +113,8 @@ public final class Operation<T> implements Resource {
   }
 
   /**
-   * Passes a queue's ID to {@code nextStep}, or ends the operation. It bypasses the cache, because
-   * a send to the ID of a deleted and recreated queue would consume its sequence.
+   * Passes a queue's ID to {@code nextStep}, or ends the operation. It bypasses the cache, so that
+   * a queue that another client has deleted and created again is found at once.
    */
   public void resolveQueue(String name, IntConsumer nextStep) {
     context

@@ -98,12 +98,8 @@ public final class SendHandler {
       return Response.newBuilder().setFailure(failure);
     }
     SendResult.Builder result = SendResult.newBuilder().setDuplicateCount(duplicateCount);
-    for (int index = 0; index < send.getMessagesCount(); index++) {
-      if (runtime.catalog.isDeleted(getQueueId(send, index))) {
-        result.addDeletedQueueIndexes(index);
-      } else if (index >= duplicateCount) {
-        batch.storeMessage(index);
-      }
+    for (int index = duplicateCount; index < send.getMessagesCount(); index++) {
+      batch.storeMessage(index);
     }
     batch.forwardMessages(session.rowKey);
     sessions.writeRow(
@@ -136,6 +132,12 @@ public final class SendHandler {
 
   private @Nullable Failure checkAdmission(Send send, int firstIndex) {
     for (int index = firstIndex; index < send.getMessagesCount(); index++) {
+      if (runtime.catalog.isDeleted(getQueueId(send, index))) {
+        // Skipping the message would consume its sequence, and its resend would be a "duplicate".
+        return Failures.create(
+            FailureCode.QUEUE_NOT_FOUND,
+            "the queue of sequence " + (send.getFirstSequence() + index) + " was deleted");
+      }
       String reason = admission.findRefusalReason(send.getMessages(index).getRouteKey());
       QueueDescriptor queue =
           reason == null ? null : runtime.catalog.findQueue(getQueueId(send, index));

@@ -225,8 +225,6 @@ public final class DefaultLowLevelClient implements LowLevelClient {
 
   private static void onSendResult(
       Operation<List<SendReceipt>> operation, String producerId, Send send, SendResult result) {
-    // Each queue existed when this call resolved it. A message that the shard dropped because its
-    // queue was deleted since is indistinguishable from one stored just before the deletion.
     operation.complete(
         IntStream.range(0, send.getMessagesCount())
             .mapToObj(

@@ -1,6 +1,7 @@
 package dev.tiller.client.internal.producer;
 
 import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Send;
@@ -69,6 +70,7 @@ final class SendBatch {
   }
 
   private static boolean hasSameQueue(PendingSend first, PendingSend second) {
-    return first.staged.queue().equals(second.staged.queue());
+    return RouteKeys.getQueueId(first.message.getRouteKey())
+        == RouteKeys.getQueueId(second.message.getRouteKey());
   }
 }

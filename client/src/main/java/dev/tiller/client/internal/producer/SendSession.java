@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -214,23 +213,11 @@ final class SendSession {
   }
 
   private void resolveStoredBatch(long epoch, SendBatch batch, SendResult result) {
-    Set<Integer> droppedIndexes =
-        result.getDeletedQueueIndexesCount() == 0
-            ? Set.of()
-            : Set.copyOf(result.getDeletedQueueIndexesList());
     for (int index = 0; index < batch.sends.size(); index++) {
-      PendingSend send = batch.sends.get(index);
-      if (droppedIndexes.contains(index)) {
-        String queue = send.staged.queue();
-        context.getQueues().invalidateName(queue);
-        Failure failure =
-            Failures.create(FailureCode.QUEUE_NOT_FOUND, "queue \"" + queue + "\" was deleted");
-        tracker.resolveFailed(send, Errors.toException(failure, batch.mayBeStored));
-      } else {
-        boolean duplicate = index < result.getDuplicateCount();
-        tracker.resolveSaved(
-            send, new SendReceipt(producerId, epoch, batch.firstSequence + index, duplicate));
-      }
+      boolean duplicate = index < result.getDuplicateCount();
+      tracker.resolveSaved(
+          batch.sends.get(index),
+          new SendReceipt(producerId, epoch, batch.firstSequence + index, duplicate));
     }
   }
 
@@ -280,7 +267,12 @@ final class SendSession {
     dissolveRefusedBatches();
     unansweredBatches.forEach(batch -> failBatch(batch, failure));
     if (named) {
-      terminalFailure = failure;
+      String detail =
+          "open producer \"" + producerId + "\" again; it stopped because " + failure.getDetail();
+      terminalFailure =
+          failure.getCode() == FailureCode.FENCED_EPOCH
+              ? failure
+              : Failures.create(FailureCode.SESSION_EXPIRED, detail);
     } else {
       identity = null;
       retiredId = failure.getCode() == FailureCode.SESSION_EXPIRED ? null : current.getSession();
@@ -300,6 +292,9 @@ final class SendSession {
   }
 
   private void failBatch(SendBatch batch, Failure failure) {
+    if (failure.getCode() == FailureCode.QUEUE_NOT_FOUND) {
+      batch.sends.forEach(send -> context.getQueues().invalidateName(send.staged.queue()));
+    }
     TillerException exception = Errors.toException(failure, batch.mayBeStored);
     batch.sends.forEach(send -> tracker.resolveFailed(send, exception));
   }
