@@ -96,7 +96,7 @@ final class QueueShard implements KeyListener {
     adminHandler =
         new AdminHandler(
             runtime,
-            new QueueStatistics(runtime, keys.getQueues(), outbox, subscriptions),
+            new QueueStatistics(runtime, keys, outbox, subscriptions),
             new MessagePeeker(runtime, keys, holds),
             new KeyInspector(runtime, metadata, keys, outbox, holds, subscriptions),
             new KeyResolver(runtime, keys, editor),

@@ -53,6 +53,7 @@ class AdminTest {
     assertThat(key.getLastError()).isEqualTo("handler failed");
     assertThat(key.getHeadAgeMs()).isEqualTo(2000);
     assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getParkedKeyCount)).isEqualTo(1);
+    assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getOldestAgeMs)).isEqualTo(2000);
 
     request.setResolveKey(
         ResolveKey.newBuilder()

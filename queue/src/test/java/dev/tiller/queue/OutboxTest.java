@@ -186,6 +186,7 @@ class OutboxTest {
     worker.reconnect();
 
     commitOutputs("x", createMessage(BILLING, "b", "x"));
+    cluster.loop.advanceMs(RETRY_TIME_MS);
     commitOutputs("y", createMessage(BILLING, "b", "y"));
 
     assertThat(cluster.subscribeWorker(BILLING, 1).drainMessages())

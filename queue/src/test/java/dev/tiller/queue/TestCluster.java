@@ -158,7 +158,9 @@ final class TestCluster {
         Arrays.stream(bodies)
             .map(body -> createMessage(queueId, key, body))
             .toArray(OutgoingMessage[]::new);
-    assertThat(openProducer(queueId).send(1, messages).getFinalResponse().hasSend()).isTrue();
+    TestProducer producer =
+        new TestProducer(this, SessionId.newBuilder().setRouteKey(getRouteKey(queueId, key)));
+    assertThat(producer.send(1, messages).getFinalResponse().hasSend()).isTrue();
   }
 
   /** Subscribes a worker that takes one message per grant. */

@@ -5,8 +5,8 @@ import dev.tiller.protocol.wire.GetQueueStats;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.queue.delivery.Subscriptions;
+import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.QueueState;
-import dev.tiller.queue.ordering.QueueTable;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.rows.QueueRowOrBuilder;
 import dev.tiller.queue.runtime.AdminCall;
@@ -16,19 +16,20 @@ import dev.tiller.shard.Principal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /** Reports this shard's part of the statistics of queues. */
 public final class QueueStatistics {
   private final ShardRuntime runtime;
-  private final QueueTable queues;
+  private final KeyTable keys;
   private final Outbox outbox;
   private final Subscriptions subscriptions;
 
   /** Creates a reporter. */
   public QueueStatistics(
-      ShardRuntime runtime, QueueTable queues, Outbox outbox, Subscriptions subscriptions) {
+      ShardRuntime runtime, KeyTable keys, Outbox outbox, Subscriptions subscriptions) {
     this.runtime = runtime;
-    this.queues = queues;
+    this.keys = keys;
     this.outbox = outbox;
     this.subscriptions = subscriptions;
   }
@@ -39,7 +40,7 @@ public final class QueueStatistics {
     long nextRouteKey = RouteKeys.END_KEY;
     for (int queueId : request.getQueueIdsList()) {
       if (runtime.overlapsQueue(queueId) && hasAnyRight(call.principal, queueId)) {
-        reportedQueues.add(queues.acquireQueue(queueId, operation));
+        reportedQueues.add(keys.getQueues().acquireQueue(queueId, operation));
       }
       if (RouteKeys.getQueueEnd(queueId) > runtime.range.end()) {
         long routeKey = Math.max(runtime.range.end(), RouteKeys.getQueueStart(queueId));
@@ -51,7 +52,12 @@ public final class QueueStatistics {
     }
     operation.start(
         () -> {
-          reportedQueues.forEach(queue -> call.response.addQueueStats(describeQueue(queue)));
+          Map<Integer, Long> sampledTimes = keys.sampleOldestMessages();
+          for (QueueState queue : reportedQueues) {
+            long sampledMs = sampledTimes.getOrDefault(queue.queueId, Long.MAX_VALUE);
+            call.response.addQueueStats(
+                describeQueue(queue, Math.min(sampledMs, queue.getOldestStoredAtMs())));
+          }
           call.respond();
         });
   }
@@ -63,9 +69,8 @@ public final class QueueStatistics {
             .anyMatch(right -> principal.hasRight(right, queue.getName()));
   }
 
-  private ShardQueueStats describeQueue(QueueState queue) {
+  private ShardQueueStats describeQueue(QueueState queue, long storedAtMs) {
     QueueRowOrBuilder counts = queue.getCounts();
-    long storedAtMs = queue.getOldestStoredAtMs();
     return ShardQueueStats.newBuilder()
         .setQueueId(queue.queueId)
         .setReadyCount(counts.getMessageCount() - counts.getLeasedCount())
@@ -75,8 +80,7 @@ public final class QueueStatistics {
         .setStoredTotal(counts.getStoredTotal())
         .setCommittedTotal(counts.getCommittedTotal())
         .setFailedAttemptTotal(counts.getFailedAttemptTotal())
-        .setOldestAgeMs(
-            storedAtMs == 0 ? 0 : Math.max(0, runtime.loop.getWallClockMs() - storedAtMs))
+        .setOldestAgeMs(Math.max(0, runtime.loop.getWallClockMs() - storedAtMs))
         .setWorkerCount(subscriptions.countWorkers(queue.queueId))
         .setOutboxLagMs(outbox.getLagMs())
         .build();

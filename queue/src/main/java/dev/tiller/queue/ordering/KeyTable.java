@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * queue's ready list or not yet committed. Parked and backed-off keys stay while memory allows.
  */
 public final class KeyTable {
+  private static final int MAX_SAMPLED_KEYS = 4096;
+
   private final ShardRuntime runtime;
   private final ShardMetadata metadata;
   private final KeyListener listener;
@@ -149,6 +152,19 @@ public final class KeyTable {
       listener.onKeyParked(entry);
     }
     updateResidency(entry);
+  }
+
+  /**
+   * Returns, by queue ID, the lowest time at which a first message was stored, for a sample of the
+   * keys in memory.
+   */
+  public Map<Integer, Long> sampleOldestMessages() {
+    return entries.values().stream()
+        .limit(MAX_SAMPLED_KEYS)
+        .filter(entry -> entry.messageCount > 0)
+        .collect(
+            Collectors.toMap(
+                entry -> entry.queue.queueId, entry -> entry.headStoredAtMs, Math::min));
   }
 
   /** Writes each changed key row and queue row once. */

@@ -75,10 +75,13 @@ public final class QueueState {
     return loadWaiters != null || pageRequested;
   }
 
-  /** Returns about when the next message to be delivered was stored, or 0 if there is none. */
+  /**
+   * Returns about when the next message to be delivered was stored, or Long.MAX_VALUE if there is
+   * none.
+   */
   public long getOldestStoredAtMs() {
     KeyEntry entry = readyKeys.peekFirst();
-    return entry == null ? 0 : entry.headStoredAtMs;
+    return entry == null ? NEVER : entry.headStoredAtMs;
   }
 
   /** Learns the error of the message count if the queue is known to be empty. */
