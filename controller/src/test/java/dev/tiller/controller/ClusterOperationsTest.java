@@ -212,7 +212,7 @@ class ClusterOperationsTest {
   @Test
   void stoppingBrokerHandsOverLeadershipAndGetsNoneBack() {
     CompletableFuture<Void> handover = cluster.getBroker(1).agent.handOverLeadership();
-    cluster.loop.advanceMs(100);
+    cluster.loop.advanceMs(2000);
     assertThat(handover).isDone();
     assertThat(cluster.shards.values()).noneMatch(shard -> shard.leaderId == 1);
 

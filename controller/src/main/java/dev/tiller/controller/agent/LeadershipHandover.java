@@ -5,8 +5,10 @@ import dev.tiller.protocol.wire.ShardRoute;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Transfers every local leadership before a shutdown, without the controller. Owned by the agent's
@@ -17,6 +19,8 @@ final class LeadershipHandover {
   private final LocalView localView;
   private final Runnable onFinished;
   private final long deadlineMs;
+  private long nextStartMs = Long.MIN_VALUE;
+  private final Set<Integer> startedShardIds = new HashSet<>();
   private final Map<Integer, Integer> targetIdsByShard = new HashMap<>();
 
   LeadershipHandover(AgentContext context, LocalView localView, Runnable onFinished) {
@@ -35,11 +39,30 @@ final class LeadershipHandover {
             onFinished.run();
             return;
           }
-          unfinished.stream().filter(ReplicaReport::getLeading).forEach(this::transferLeadership);
+          for (ReplicaReport report : unfinished) {
+            if (report.getLeading()
+                && admitTransfer(report.getRoute().getShardId(), unfinished.size())) {
+              transferLeadership(report);
+            }
+          }
           context
               .getLoop()
               .schedule(context.getSettings().getCoalescingDelayMs(), this::transferLeaderships);
         });
+  }
+
+  /**
+   * Starts the transfers one at a time. In a rolling restart, the successor has just started, and
+   * several new shards at once would saturate it.
+   */
+  private boolean admitTransfer(int shardId, int unfinishedCount) {
+    long nowMs = context.getLoop().getMonotonicMs();
+    if (nowMs >= nextStartMs && startedShardIds.add(shardId)) {
+      long intervalMs = (deadlineMs - nowMs) / (2L * unfinishedCount);
+      // An interval below the polling delay would not leave time for all shards.
+      nextStartMs = nowMs + intervalMs - intervalMs % context.getSettings().getCoalescingDelayMs();
+    }
+    return startedShardIds.contains(shardId);
   }
 
   /** The successor may need this broker's vote, so stepping down does not finish a transfer. */

@@ -1,8 +1,17 @@
 package dev.tiller.controller.planner;
 
-/** What the planner knows about a broker. */
+/**
+ * What the planner knows about a broker.
+ *
+ * @param gainedLeadership it became the leader of a shard within the last load window
+ */
 public record BrokerView(
-    int brokerId, String zone, State state, boolean draining, long freeDiskBytes) {
+    int brokerId,
+    String zone,
+    State state,
+    boolean draining,
+    boolean gainedLeadership,
+    long freeDiskBytes) {
   /** A broker's liveness, from best to worst. */
   public enum State {
     UP,

@@ -50,6 +50,7 @@ final class LeaderBalancer {
     }
   }
 
+  /** Returns whether transfers would help, even if they have to wait. */
   private boolean planTransfers(ProjectedBroker source) {
     List<Option> singles = new ArrayList<>();
     List<Option> chains = new ArrayList<>();
@@ -71,9 +72,11 @@ final class LeaderBalancer {
       return false;
     }
     String reason = describeLoad(source);
-    for (Transfer transfer :
-        Collections.min(options, Comparator.comparingDouble(Option::peakLoad)).transfers()) {
-      projection.planTransfer(transfer.shard(), transfer.target(), reason);
+    List<Transfer> transfers =
+        Collections.min(options, Comparator.comparingDouble(Option::peakLoad)).transfers();
+    if (transfers.stream().noneMatch(transfer -> transfer.target().gainingLeadership)) {
+      transfers.forEach(
+          transfer -> projection.planTransfer(transfer.shard(), transfer.target(), reason));
     }
     return true;
   }
@@ -127,7 +130,9 @@ final class LeaderBalancer {
                 replaced,
                 broker -> metric.isShiftWorthwhile(shard, source, broker, MOVE_TOLERANCE));
         found |= target != null;
-        if (target != null && metric.isMoveDue(shard, target, imbalanceMs)) {
+        if (target != null
+            && !target.gainingLeadership
+            && metric.isMoveDue(shard, target, imbalanceMs)) {
           List<ProjectedBroker> voters = shard.listVotersExcept(replaced);
           voters.add(target);
           projection.planMove(shard, voters, target, describeLoad(source));

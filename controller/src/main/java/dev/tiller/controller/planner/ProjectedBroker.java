@@ -22,8 +22,15 @@ final class ProjectedBroker {
   /** The size of the replicas that it is receiving. */
   long incomingBytes;
 
+  /**
+   * It is taking over a shard. Balancing gives it one at a time, because each starts with cold
+   * caches and, after a restart, with uncompiled code.
+   */
+  boolean gainingLeadership;
+
   ProjectedBroker(BrokerView view) {
     this.view = view;
+    gainingLeadership = view.gainedLeadership();
   }
 
   int getId() {

@@ -195,6 +195,9 @@ final class Projection {
     }
     shard.voters = voters;
     shard.leader = leader;
+    if (leader != null && leader.getId() != shard.getRoute().getLeaderId()) {
+      leader.gainingLeadership = true;
+    }
   }
 
   private List<ProjectedBroker> getBrokers(List<Integer> brokerIds) {
@@ -205,6 +208,7 @@ final class Projection {
   private ProjectedBroker getBroker(int brokerId) {
     return brokersById.computeIfAbsent(
         brokerId,
-        id -> new ProjectedBroker(new BrokerView(id, "", BrokerView.State.FAILED, false, 0)));
+        id ->
+            new ProjectedBroker(new BrokerView(id, "", BrokerView.State.FAILED, false, false, 0)));
   }
 }

@@ -30,6 +30,7 @@ final class ClusterObserver {
   private final Map<Integer, ReceivedHeartbeat> heartbeats = new HashMap<>();
   private final Map<Integer, LoadAverage> loads = new HashMap<>();
   private final Map<Integer, Long> changeTimesMs = new HashMap<>();
+  private final Map<Integer, Long> leadershipGainTimesMs = new HashMap<>();
 
   /** Stands in for a broker's first heartbeat, so that its timeout starts with this leadership. */
   private final ReceivedHeartbeat initialHeartbeat;
@@ -61,6 +62,7 @@ final class ClusterObserver {
 
   void forgetBroker(int brokerId) {
     heartbeats.remove(brokerId);
+    leadershipGainTimesMs.remove(brokerId);
   }
 
   /** Returns a broker's last heartbeat, or the default instance if this leader has had none. */
@@ -79,6 +81,12 @@ final class ClusterObserver {
 
   boolean isUp(int brokerId) {
     return heartbeats.containsKey(brokerId) && !isDown(brokerId);
+  }
+
+  /** Returns whether a broker became the leader of a shard within the last load window. */
+  boolean hasGainedLeadership(int brokerId) {
+    long windowStartMs = loop.getMonotonicMs() - settings.planner().loadWindowMs();
+    return leadershipGainTimesMs.getOrDefault(brokerId, Long.MIN_VALUE) > windowStartMs;
   }
 
   /** Returns a broker's report on a shard, or null if it has no replica or is down. */
@@ -149,6 +157,7 @@ final class ClusterObserver {
     }
     ShardRecord.Builder updated = shard.toBuilder();
     if (newLeader) {
+      leadershipGainTimesMs.put(heartbeat.getBrokerId(), loop.getMonotonicMs());
       updated.setAwaitingBootstrap(false).getRouteBuilder().setLeaderId(heartbeat.getBrokerId());
     }
     // Until bootstrap, the order of the voters selects the first leader.

@@ -88,7 +88,12 @@ final class PlanningLoop {
       state = BrokerView.State.UP;
     }
     return new BrokerView(
-        brokerId, broker.getZone(), state, broker.getDraining(), heartbeat.getFreeDiskBytes());
+        brokerId,
+        broker.getZone(),
+        state,
+        broker.getDraining(),
+        observer.hasGainedLeadership(brokerId),
+        heartbeat.getFreeDiskBytes());
   }
 
   private ShardView createShardView(ShardRecord shard, LoadEstimator loads) {

@@ -41,7 +41,8 @@ class PlannerTest {
       records.add(
           BrokerRecord.newBuilder().setBrokerId(brokerId).setZone(getZone(brokerId)).build());
       brokers.add(
-          new BrokerView(brokerId, getZone(brokerId), BrokerView.State.UP, false, FREE_DISK_BYTES));
+          new BrokerView(
+              brokerId, getZone(brokerId), BrokerView.State.UP, false, false, FREE_DISK_BYTES));
     }
     InitialPlacement.placeShards(records, 3, 3)
         .forEach(route -> routes.put(route.getShardId(), route));
@@ -119,7 +120,8 @@ class PlannerTest {
     shardBytes = 1 << 30;
     int newBrokerId = BROKER_COUNT + 1;
     brokers.add(
-        new BrokerView(newBrokerId, getZone(1), BrokerView.State.UP, false, FREE_DISK_BYTES));
+        new BrokerView(
+            newBrokerId, getZone(1), BrokerView.State.UP, false, false, FREE_DISK_BYTES));
 
     assertThat(runRounds(10)).isZero();
     runRounds(20);
@@ -193,7 +195,8 @@ class PlannerTest {
   private void setBroker(
       int brokerId, BrokerView.State state, boolean draining, long freeDiskBytes) {
     brokers.set(
-        brokerId - 1, new BrokerView(brokerId, getZone(brokerId), state, draining, freeDiskBytes));
+        brokerId - 1,
+        new BrokerView(brokerId, getZone(brokerId), state, draining, false, freeDiskBytes));
   }
 
   private void assertZoneSpread() {
