@@ -38,7 +38,7 @@ public final class Simulation {
     MeterRegistry meters = new SimpleMeterRegistry();
     Throwable failure = null;
     try {
-      runAndCheck(new SimulatedCluster(scheduler, meters));
+      runAndCheck(new SimulatedCluster(scheduler, meters, Map.of()));
     } catch (RuntimeException | AssertionError | StackOverflowError error) {
       failure = error;
     }

@@ -27,6 +27,10 @@ public final class RetryingRequest implements ResponseHandler {
 
   private final ConnectionPool pool;
   private final long timeoutMs;
+
+  /** No attempt starts later, because one in flight at the timeout has an unknown outcome. */
+  private final long lastAttemptMs;
+
   private final Consumer<ResponseHandler> attempt;
   private final Callback callback;
   private final EventLoop.Timer timeoutTimer;
@@ -40,6 +44,7 @@ public final class RetryingRequest implements ResponseHandler {
       ConnectionPool pool, long timeoutMs, Consumer<ResponseHandler> attempt, Callback callback) {
     this.pool = pool;
     this.timeoutMs = timeoutMs;
+    lastAttemptMs = pool.getLoop().getMonotonicMs() + timeoutMs - timeoutMs / 10;
     this.attempt = attempt;
     this.callback = callback;
     timeoutTimer = pool.getLoop().schedule(timeoutMs, this::onTimeout);
@@ -69,7 +74,7 @@ public final class RetryingRequest implements ResponseHandler {
   }
 
   private void makeAttempt() {
-    if (!finished) {
+    if (!finished && (failureCount == 0 || pool.getLoop().getMonotonicMs() <= lastAttemptMs)) {
       inFlight = true;
       attempt.accept(this);
     }

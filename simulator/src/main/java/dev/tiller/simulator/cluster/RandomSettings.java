@@ -16,12 +16,13 @@ final class RandomSettings {
     this.scheduler = scheduler;
   }
 
-  BrokerSettings drawSettings() {
+  BrokerSettings drawSettings(Map<String, String> fixedSettings) {
     drawSetting("loop-count", 1, 1, 2);
     drawSetting("max-pending-send-bytes", 1000, 1 << 20);
     drawQueueSettings();
     drawControlSettings();
     drawStorageSettings();
+    overrides.putAll(fixedSettings);
     scheduler.writeTrace(() -> "settings " + overrides);
     return SettingOverrides.applyOverrides(BrokerSettings.class, BrokerSettings.DEFAULT, overrides);
   }

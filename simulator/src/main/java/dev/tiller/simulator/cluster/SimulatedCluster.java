@@ -16,6 +16,7 @@ import dev.tiller.simulator.runtime.SimulatedThread;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -34,14 +35,18 @@ public final class SimulatedCluster {
   private final int replicaCount;
   private final TillerClient operatorClient;
 
-  /** Starts and initializes a cluster whose size and settings the scheduler draws. */
-  public SimulatedCluster(Scheduler scheduler, MeterRegistry meters) {
+  /**
+   * Starts and initializes a cluster with a random size and, except for {@code fixedSettings},
+   * random settings.
+   */
+  public SimulatedCluster(
+      Scheduler scheduler, MeterRegistry meters, Map<String, String> fixedSettings) {
     this.scheduler = scheduler;
     shared =
         new SimulatedBroker.SharedEnvironment(
             scheduler,
             new SimulatedNetwork(scheduler),
-            new RandomSettings(scheduler).drawSettings(),
+            new RandomSettings(scheduler).drawSettings(fixedSettings),
             meters);
     int brokerCount = scheduler.drawValue(1, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 6);
     replicaCount = brokerCount >= 5 ? scheduler.drawValue(3, 5) : Math.min(brokerCount, 3);

@@ -22,8 +22,10 @@ final class Endpoint implements Connection {
   private final SimulatedThread thread;
   private final SimulatedNetwork.Path path;
   private final ConnectionHandler handler;
+  private final int maxUnreadBytes;
   private @Nullable Endpoint peer;
   private long lastArrivalNanos;
+  private long unreadBytes;
   private int maxIncomingFrameBytes = MAX_FRAME_BYTES;
   private boolean closed;
 
@@ -36,6 +38,7 @@ final class Endpoint implements Connection {
     this.scheduler = network.getScheduler();
     this.thread = thread;
     this.path = path;
+    maxUnreadBytes = scheduler.drawValue(2000, 1 << 20);
     handler = handlerFactory.apply(this);
   }
 
@@ -61,7 +64,7 @@ final class Endpoint implements Connection {
 
   @Override
   public boolean isWritable() {
-    return !closed;
+    return !closed && unreadBytes <= maxUnreadBytes;
   }
 
   @Override
@@ -139,6 +142,7 @@ final class Endpoint implements Connection {
 
   private Runnable createDelivery(MessageLite frame) {
     ByteString encoded = frame.toByteString();
+    unreadBytes += encoded.size();
     return () -> {
       Endpoint receiver = peer;
       if (receiver == null) {
@@ -149,7 +153,11 @@ final class Endpoint implements Connection {
         return;
       }
       scheduler.writeTrace(() -> describeFrame(frame, receiver));
-      receiver.thread.execute(() -> receiver.receiveFrame(encoded));
+      receiver.thread.execute(
+          () -> {
+            unreadBytes -= encoded.size();
+            receiver.receiveFrame(encoded);
+          });
     };
   }
 
