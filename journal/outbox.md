@@ -25,5 +25,5 @@ The alternatives here were rejected by reasoning, not built.
 - **A later part of a run waits for the earlier part's outputs.** Otherwise its own output would reveal an incomplete commit.
 - **Rows are deleted lazily,** with the next batch or after 100 ms, so that an acknowledgement causes no flush.
 - **Bodies leave memory after the first attempt.** A retry reads the rows, so an unreachable destination costs about 250 bytes of
-  heap per record.
+  heap per record. That was wrong at first, as a review showed: the unanswered call still referred to the body. Replies now time out.
 - **A source splits only with an empty outbox.** This replaces the protocol in which both halves resend under the parent's ID.

@@ -6,6 +6,7 @@ import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.TINY_SIZES;
 import static dev.tiller.queue.TestCluster.TRACKING;
 import static dev.tiller.queue.TestCluster.createMessage;
+import static dev.tiller.queue.TestCluster.getFailureCode;
 import static dev.tiller.queue.TestCluster.getRouteKey;
 import static dev.tiller.queue.TestWorker.createCommit;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -191,6 +192,19 @@ class OutboxTest {
 
     assertThat(cluster.subscribeWorker(BILLING, 1).drainMessages())
         .containsExactly("parent", "x", "y");
+  }
+
+  @Test
+  void replyThatWaitsTooLongIsUnknownAndItsRetryIsAnswered() {
+    billingShard.setReachable(false);
+    RecordingCall commit = commitOutputs("k", createMessage(BILLING, "b", "x"));
+
+    cluster.loop.advanceMs(10_000);
+
+    assertThat(getFailureCode(commit)).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+    RecordingCall retry = worker.commit(commit.getRequest().getCommit().toBuilder());
+    restoreShard(billingShard);
+    assertThat(retry.getFinalResponse().getCommit().getDuplicate()).isTrue();
   }
 
   private RecordingCall commitOutputs(String key, OutgoingMessage... outputs) {

@@ -126,7 +126,7 @@ public final class CommitHandler {
       return;
     }
     if (endIndex <= lease.getCommittedCount()) {
-      outbox.runWhenCommittedAndStored(entry.rowKey, () -> answerDuplicate(call));
+      outbox.answerWhenCommittedAndStored(entry.rowKey, call, () -> answerDuplicate(call));
       return;
     }
     Failure failure = checkNewCommit(call.getPrincipal(), commit, lease);
@@ -141,7 +141,7 @@ public final class CommitHandler {
       states.writeState(entry, null);
     }
     outputs.storeOutputs(entry.rowKey, staged);
-    outbox.runWhenCommittedAndStored(entry.rowKey, createReply(call));
+    outbox.answerWhenCommittedAndStored(entry.rowKey, call, createReply(call));
   }
 
   private @Nullable Failure checkNewCommit(Principal principal, Commit commit, Lease lease) {
@@ -186,7 +186,7 @@ public final class CommitHandler {
             endIndex,
             outcome -> {
               switch (outcome) {
-                case COMMITTED -> outbox.runWhenStored(owner, () -> answerDuplicate(call));
+                case COMMITTED -> outbox.answerWhenStored(owner, call, () -> answerDuplicate(call));
                 case REVOKED -> {
                   runtime.metrics.rejectedCommits.increment();
                   call.respond(LeaseHandler.createLeaseExpired(handle));

@@ -45,7 +45,8 @@ public final class StateReader {
     runtime.store.afterCommit(
         () ->
             runtime.store.get(
-                stateKey, state -> outbox.runWhenStored(owner, () -> sendState(call, state))));
+                stateKey,
+                state -> outbox.answerWhenStored(owner, call, () -> sendState(call, state))));
   }
 
   private @Nullable Failure checkRequest(Principal principal, ReadState request) {

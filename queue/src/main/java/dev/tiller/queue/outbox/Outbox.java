@@ -36,6 +36,7 @@ public final class Outbox {
   private final ShardRuntime runtime;
   private final ShardRow.Builder shardRow;
   private final TransferSender sender;
+  private final WaitingReplies waitingReplies;
   private final CoalescingTimer deletionTimer;
   private final Long2ObjectLinkedOpenHashMap<OutputGroup> incompleteGroups =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -52,6 +53,7 @@ public final class Outbox {
     this.runtime = runtime;
     shardRow = metadata.getRow();
     sender = new TransferSender(runtime, this);
+    waitingReplies = new WaitingReplies(runtime);
     deletionTimer = runtime.createTimer(this::deleteStoredRows);
     runtime.addStopAction(() -> runtime.metrics.outboxRecords.add(-recordCount));
   }
@@ -122,10 +124,19 @@ public final class Outbox {
     operation.start(action);
   }
 
-  /** Like {@link #runWhenStored}, but also waits for the open batch to commit. */
-  public void runWhenCommittedAndStored(RowKey owner, Runnable action) {
+  /**
+   * Like {@link #runWhenStored} for an action that answers {@code call}. If the wait is long, the
+   * call fails with {@code OUTCOME_UNKNOWN} instead.
+   */
+  public void answerWhenStored(RowKey owner, Call call, Runnable answer) {
+    answerWhenComplete(lastGroupsByOwner.get(owner), call, answer);
+  }
+
+  /** Like {@link #answerWhenStored}, but also waits for the open batch to commit. */
+  public void answerWhenCommittedAndStored(RowKey owner, Call call, Runnable answer) {
     OutputGroup group = lastGroupsByOwner.get(owner);
-    runtime.store.afterCommit(group == null ? action : () -> group.runWhenComplete(action));
+    runtime.store.afterCommit(
+        group == null ? answer : () -> answerWhenComplete(group, call, answer));
   }
 
   /** Returns whether sends to another shard's {@code routeKey} should be refused for now. */
@@ -206,6 +217,10 @@ public final class Outbox {
       lastProgressMs = runtime.loop.getMonotonicMs();
     }
     deletionTimer.scheduleWithin(DELETION_DELAY_MS);
+  }
+
+  private void answerWhenComplete(@Nullable OutputGroup group, Call call, Runnable answer) {
+    runWhenComplete(group, group == null ? answer : waitingReplies.addReply(call, answer));
   }
 
   private void completeGroup(OutputGroup group) {

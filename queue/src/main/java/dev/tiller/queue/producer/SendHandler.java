@@ -20,8 +20,8 @@ import dev.tiller.shard.Principal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores each sequence of a session once. The replies of a session keep their order, and each waits
- * until the messages forwarded up to then are stored.
+ * Stores each sequence of a session once. A success, and the report that the session has expired,
+ * wait until the messages that the session has forwarded up to then are stored.
  */
 public final class SendHandler {
 
@@ -62,7 +62,11 @@ public final class SendHandler {
           Response.Builder response = executeSend(call, session, batch);
           batch.close();
           runtime.store.afterCommit(onReleased);
-          outbox.runWhenCommittedAndStored(session.rowKey, () -> call.respond(response));
+          if (response.hasSend() || session.row == null) {
+            outbox.answerWhenCommittedAndStored(session.rowKey, call, () -> call.respond(response));
+          } else {
+            runtime.respondAfterCommit(call, response);
+          }
         });
   }
 

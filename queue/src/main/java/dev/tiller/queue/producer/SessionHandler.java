@@ -76,7 +76,7 @@ public final class SessionHandler {
         new Operation(),
         session -> {
           Response.Builder response = handler.apply(session);
-          outbox.runWhenCommittedAndStored(session.rowKey, () -> call.respond(response));
+          outbox.answerWhenCommittedAndStored(session.rowKey, call, () -> call.respond(response));
         });
   }
 

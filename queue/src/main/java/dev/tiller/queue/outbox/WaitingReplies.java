@@ -1,0 +1,82 @@
+package dev.tiller.queue.outbox;
+
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.queue.runtime.CoalescingTimer;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.Call;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits how long a reply waits for the outbox. A call keeps its request's frame in memory, so the
+ * calls that an unavailable destination blocks, and their retries, would otherwise fill the heap.
+ */
+final class WaitingReplies {
+  private static final long TIMEOUT_MS = 5000;
+
+  private final ShardRuntime runtime;
+  private final CoalescingTimer timer;
+  private final ArrayDeque<Reply> replies = new ArrayDeque<>();
+
+  WaitingReplies(ShardRuntime runtime) {
+    this.runtime = runtime;
+    timer = runtime.createTimer(this::expireReplies);
+  }
+
+  /** Returns an action that runs {@code answer}, unless the call has timed out by then. */
+  Runnable addReply(Call call, Runnable answer) {
+    while (!replies.isEmpty() && replies.getFirst().call == null) {
+      replies.remove();
+    }
+    Reply reply = new Reply(call, answer, runtime.loop.getMonotonicMs() + TIMEOUT_MS);
+    replies.add(reply);
+    if (replies.size() == 1) {
+      timer.scheduleWithin(TIMEOUT_MS);
+    }
+    return reply;
+  }
+
+  private void expireReplies() {
+    long nowMs = runtime.loop.getMonotonicMs();
+    while (!replies.isEmpty() && replies.getFirst().deadlineMs <= nowMs) {
+      replies.remove().expireCall();
+    }
+    if (!replies.isEmpty()) {
+      timer.scheduleWithin(replies.getFirst().deadlineMs - nowMs);
+    }
+  }
+
+  private static final class Reply implements Runnable {
+    private final long deadlineMs;
+    private @Nullable Call call;
+    private @Nullable Runnable answer;
+
+    Reply(Call call, Runnable answer, long deadlineMs) {
+      this.call = call;
+      this.answer = answer;
+      this.deadlineMs = deadlineMs;
+    }
+
+    @Override
+    public void run() {
+      if (answer != null) {
+        answer.run();
+      }
+      releaseCall();
+    }
+
+    void expireCall() {
+      if (call != null) {
+        call.fail(
+            FailureCode.OUTCOME_UNKNOWN,
+            "another shard has not stored the request's messages within " + TIMEOUT_MS + " ms");
+      }
+      releaseCall();
+    }
+
+    private void releaseCall() {
+      call = null;
+      answer = null;
+    }
+  }
+}
