@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * queues of a worker, one grant at a time.
  */
 final class Dispatcher {
-  private static final int MAX_STEPS_PER_TASK = 2048;
+  private static final int MAX_STEPS_PER_TASK = 512;
   private static final long BACK_PRESSURE_POLL_MS = 2;
 
   private final ShardRuntime runtime;
@@ -36,6 +36,7 @@ final class Dispatcher {
   private final ArrayDeque<QueueSubscribers> activeQueues = new ArrayDeque<>();
   private final ArrayDeque<Subscription> activeSubscriptions = new ArrayDeque<>();
   private final Set<Subscription> backPressuredSubscriptions = new LinkedHashSet<>();
+  private boolean dispatching;
 
   Dispatcher(
       ShardRuntime runtime,
@@ -58,17 +59,18 @@ final class Dispatcher {
   /** Reports that a queue may have both ready keys and credit. */
   void activateQueue(QueueSubscribers subscribers) {
     enqueueQueue(subscribers);
-    dispatchTimer.scheduleWithin(0);
+    scheduleDispatch();
   }
 
   /** Reports that a subscription may have both credit and ready keys. */
   void activateSubscription(Subscription subscription) {
     enqueueSubscription(subscription);
-    dispatchTimer.scheduleWithin(0);
+    scheduleDispatch();
   }
 
   /** Makes the grants that are possible now, and sends the responses that are due. */
   void dispatchKeys() {
+    dispatching = true;
     for (int stepCount = 0;
         !activeQueues.isEmpty() || !activeSubscriptions.isEmpty();
         stepCount++) {
@@ -87,12 +89,19 @@ final class Dispatcher {
         serveSubscription(activeSubscriptions.remove());
       }
     }
+    dispatching = false;
     responder.sendDueResponses();
+  }
+
+  private void scheduleDispatch() {
+    if (!dispatching) {
+      dispatchTimer.scheduleWithin(0);
+    }
   }
 
   private void serveQueue(QueueSubscribers subscribers) {
     subscribers.active = false;
-    if (subscribers.queue.getReadyKeyCount() == 0) {
+    if (!canStartGrant(subscribers)) {
       return;
     }
     while (!subscribers.availableAttachments.isEmpty()) {
@@ -100,7 +109,6 @@ final class Dispatcher {
       if (canReceiveGrant(attachment.subscription)) {
         subscribers.availableAttachments.addAndMoveToLast(attachment);
         startGrant(attachment);
-        enqueueQueue(subscribers);
         return;
       }
       attachment.awaitCredit();
@@ -115,7 +123,7 @@ final class Dispatcher {
     }
     while (!subscription.waitingAttachments.isEmpty()) {
       Attachment attachment = subscription.waitingAttachments.first();
-      if (attachment.hasReadyKeys()) {
+      if (canStartGrant(attachment.subscribers)) {
         subscription.waitingAttachments.addAndMoveToLast(attachment);
         startGrant(attachment);
         enqueueSubscription(subscription);
@@ -137,6 +145,15 @@ final class Dispatcher {
       subscription.active = true;
       activeSubscriptions.add(subscription);
     }
+  }
+
+  /**
+   * A queue that is not waiting for the disk may always start a grant, so a backlog delays no other
+   * queue.
+   */
+  private boolean canStartGrant(QueueSubscribers subscribers) {
+    return subscribers.queue.getReadyKeyCount() > 0
+        && (subscribers.loadingGrantCount == 0 || !loader.isSaturated());
   }
 
   private boolean canReceiveGrant(Subscription subscription) {
@@ -161,7 +178,15 @@ final class Dispatcher {
     KeyEntry entry = keys.takeReadyKey(attachment.subscribers.queue);
     subscription.credit--;
     subscription.reservedCredit++;
-    loader.loadRun(entry, subscription.maxRunLength, run -> finishGrant(subscription, entry, run));
+    attachment.subscribers.loadingGrantCount++;
+    loader.loadRun(
+        entry,
+        subscription.maxRunLength,
+        run -> {
+          attachment.subscribers.loadingGrantCount--;
+          finishGrant(subscription, entry, run);
+          activateQueue(attachment.subscribers);
+        });
   }
 
   private void finishGrant(Subscription subscription, KeyEntry entry, RunLoader.@Nullable Run run) {

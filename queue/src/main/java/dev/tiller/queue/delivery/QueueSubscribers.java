@@ -19,6 +19,9 @@ final class QueueSubscribers {
   /** The size of the next round of hints, or 0 if none is scheduled. */
   int nextHintCount;
 
+  /** The grants that are waiting for reads. */
+  int loadingGrantCount;
+
   boolean active;
 
   QueueSubscribers(QueueState queue) {

@@ -19,6 +19,9 @@ public final class RunLoader {
   /** The heap that a message in a grant needs beyond its row's size. */
   private static final int MESSAGE_OVERHEAD_BYTES = 200;
 
+  /** The messages, in pages, that a shard reads at a time. */
+  private static final int READ_AHEAD_PAGES = 4;
+
   /** A deliverable run. Its receiver must release {@code heapBytes} of delivery memory. */
   static final class Run {
     List<StoredMessage> messages = List.of();
@@ -32,6 +35,7 @@ public final class RunLoader {
   private final Outbox outbox;
   private final HoldTracker holds;
   private final MessageReader reader;
+  private int loadingMessageCount;
 
   /** Creates a loader. */
   public RunLoader(
@@ -42,6 +46,11 @@ public final class RunLoader {
     this.outbox = outbox;
     this.holds = holds;
     reader = new MessageReader(runtime.store);
+  }
+
+  /** Returns whether more reads would only lengthen the queue of the disk. */
+  boolean isSaturated() {
+    return loadingMessageCount >= READ_AHEAD_PAGES * runtime.sizes.pageRows();
   }
 
   /**
@@ -62,6 +71,7 @@ public final class RunLoader {
             ? 1
             : Math.min(maxRunLength, Math.max(1, runtime.sizes.maxRunBytes() / messageBytes));
     int count = (int) Math.min(entry.getMessageCount(), maxCount);
+    loadingMessageCount += count;
     Run run = new Run();
     chargeMemory(run, count * messageBytes);
     Operation operation = new Operation();
@@ -81,6 +91,7 @@ public final class RunLoader {
         messages ->
             operation.start(
                 () -> {
+                  loadingMessageCount -= count;
                   run.messages = entry.getHeadSequence() == headSequence ? messages : List.of();
                   callback.accept(removeHeldMessages(entry, run));
                 }));
