@@ -212,7 +212,10 @@ final class SnapshotReceiver {
     host.metrics.installedSnapshots.increment();
     long index = checkpoint.getApplied().getIndex();
     RaftNode statelessNode = Objects.requireNonNull(shard.getReplica()).node;
-    shard.startReplica(checkpoint, statelessNode.getVerificationAt(index + 1));
+    Verification verification = statelessNode.getVerificationAt(index + 1);
+    // With rows it is no longer empty, as it would not be after a restart.
+    shard.startReplica(
+        checkpoint, verification == Verification.EMPTY ? Verification.UNVERIFIED : verification);
     LOG.info("Installed a snapshot of shard {} from broker {}", shard.shardId, installed.senderId);
   }
 
