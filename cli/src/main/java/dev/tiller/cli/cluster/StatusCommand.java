@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -163,18 +165,21 @@ final class StatusCommand extends ClientCommand {
   }
 
   private void printBrokerViews(List<BrokerView> views) {
-    Table table = new Table().addRow("BROKER", "ADDRESS", "SHARD", "STATE");
+    Table table = new Table().addRow("BROKER", "ADDRESS", "STATE");
     for (BrokerView view : views) {
       BrokerDescription description = view.description();
-      table.addRow(
-          view.brokerId(), view.address(), null, description == null ? view.error() : "up");
+      table.addRow(view.brokerId(), view.address(), description == null ? view.error() : "up");
       if (description != null) {
         description.replicas().stream()
             .filter(replica -> !replica.waitReason().isEmpty())
+            .collect(
+                Collectors.groupingBy(
+                    BrokerDescription.Replica::waitReason,
+                    TreeMap::new,
+                    Collectors.mapping(BrokerDescription.Replica::shardId, Collectors.toList())))
             .forEach(
-                replica ->
-                    table.addRow(
-                        view.brokerId(), view.address(), replica.shardId(), replica.waitReason()));
+                (reason, shardIds) ->
+                    table.addRow(view.brokerId(), view.address(), reason + ": shards " + shardIds));
       }
     }
     printResult(Map.of("broker_views", views), table);
