@@ -100,6 +100,20 @@ class ProducerTest {
   }
 
   @Test
+  void sendThatIsAlwaysRefusedEndsWithDefiniteRefusal() {
+    var send = sendText("a", "1");
+    while (!send.isDone()) {
+      List<Call> calls = cluster.takeCalls(SEND);
+      cluster.skipBackoff();
+      calls.forEach(call -> cluster.refuseCall(call, FailureCode.OVERLOADED));
+    }
+
+    assertThat(cluster.getErrorCode(send)).isEqualTo(ErrorCode.OVERLOADED);
+    cluster.skipBackoff();
+    assertThat(cluster.takeCalls(SEND)).isEmpty();
+  }
+
+  @Test
   void timedOutSendStillPrecedesItsSuccessor() {
     var timedOut = sendText("a", "1");
     cluster.loop.advanceMs(ScriptedCluster.SEND_TIMEOUT_MS);

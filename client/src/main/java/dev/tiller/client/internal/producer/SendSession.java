@@ -315,6 +315,10 @@ final class SendSession {
   }
 
   private void endBackoff() {
+    PendingSend oldest = peekWaitingSend();
+    while (oldest != null && tracker.failIfNearDeadline(oldest)) {
+      oldest = peekWaitingSend();
+    }
     recovering = false;
     scheduleTransmit();
   }

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * timer, and runs flush listeners. Owned by the loop.
  */
 final class SendTracker {
+  private static final long MAX_RETRY_MARGIN_MS = 1000;
+  private static final int RETRY_MARGIN_DIVISOR = 10;
+
   private record Flush(long endOrdinal, Runnable listener) {}
 
   private final ClientContext context;
@@ -70,6 +73,23 @@ final class SendTracker {
   /** Resolves a send that is already reported. */
   void releaseSend(PendingSend send) {
     send.allocation.releaseBytes();
+  }
+
+  /**
+   * Fails a waiting send whose timeout is near. An attempt in flight at the deadline would turn its
+   * definite refusal into an unknown outcome.
+   *
+   * @return whether the send was failed
+   */
+  boolean failIfNearDeadline(PendingSend send) {
+    long timeoutMs = context.getSettings().sendTimeoutMs();
+    long marginMs = Math.min(MAX_RETRY_MARGIN_MS, timeoutMs / RETRY_MARGIN_DIVISOR);
+    if (context.getMonotonicMs() < send.deadlineMs - marginMs) {
+      return false;
+    }
+    reportFailure(
+        send, describeInterruption(send, "not accepted within " + (timeoutMs - marginMs) + " ms"));
+    return true;
   }
 
   /** Reports every unreported send as failed or unknown, and stops the timer. */
