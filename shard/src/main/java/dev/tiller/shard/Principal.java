@@ -17,4 +17,14 @@ public interface Principal {
 
   /** Returns whether the caller has a right on a queue. The empty name stands for the cluster. */
   boolean hasRight(Right right, String queueName);
+
+  /** Returns whether the caller has a right on at least one queue prefix. */
+  default boolean hasRightOnAnyQueue(Right right) {
+    return hasRight(right, "");
+  }
+
+  /** Returns whether the caller's token was revoked after it authenticated. */
+  default boolean isRevoked() {
+    return false;
+  }
 }

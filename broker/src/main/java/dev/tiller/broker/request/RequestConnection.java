@@ -107,17 +107,26 @@ final class RequestConnection implements FrameReceiver {
 
   private void admitRequest(Request request) {
     int reservedBytes = request.hasSend() ? request.getSerializedSize() : 0;
-    if (openCallCount > MAX_OPEN_CALLS && request.getRequestId() != 0) {
-      refuseRequest(request, "the connection has " + MAX_OPEN_CALLS + " unanswered requests");
+    if (principal.isRevoked()) {
+      refuseRequest(request, FailureCode.UNAUTHENTICATED, "the token was revoked");
+    } else if (request.hasOpenSession() && !principal.hasRightOnAnyQueue(Principal.Right.SEND)) {
+      refuseRequest(
+          request, FailureCode.PERMISSION_DENIED, "opening a producer needs a send right");
+    } else if (openCallCount > MAX_OPEN_CALLS && request.getRequestId() != 0) {
+      refuseRequest(
+          request,
+          FailureCode.OVERLOADED,
+          "the connection has " + MAX_OPEN_CALLS + " unanswered requests");
     } else if (!dispatcher.getSendBudget().tryReserve(reservedBytes)) {
-      refuseRequest(request, "the broker's memory for unanswered sends is full");
+      refuseRequest(
+          request, FailureCode.OVERLOADED, "the broker's memory for unanswered sends is full");
     } else {
       dispatcher.dispatchRequest(this, request, reservedBytes);
     }
   }
 
-  private void refuseRequest(Request request, String detail) {
-    Response.Builder response = Failures.createResponse(FailureCode.OVERLOADED, detail);
+  private void refuseRequest(Request request, FailureCode code, String detail) {
+    Response.Builder response = Failures.createResponse(code, detail);
     sendResponse(response.setRequestId(request.getRequestId()).build(), 0);
   }
 

@@ -29,10 +29,21 @@ final class TokenPrincipal implements Principal {
   public boolean hasRight(Right right, String queueName) {
     for (TokenGrant grant : token.getEntry().getGrantsList()) {
       if (includesRight(grant, right) && queueName.startsWith(grant.getQueuePrefix())) {
-        return metadata.findToken(token.getSecretHash()) != null;
+        return !isRevoked();
       }
     }
     return false;
+  }
+
+  @Override
+  public boolean hasRightOnAnyQueue(Right right) {
+    return !isRevoked()
+        && token.getEntry().getGrantsList().stream().anyMatch(grant -> includesRight(grant, right));
+  }
+
+  @Override
+  public boolean isRevoked() {
+    return metadata.findToken(token.getSecretHash()) == null;
   }
 
   private static boolean includesRight(TokenGrant grant, Right right) {

@@ -33,6 +33,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   private final ConnectionHandler handler;
   private volatile NettyEventLoop loop;
   private @Nullable Channel channel;
+  private boolean receivedData;
   private boolean closed;
 
   NettyConnection(
@@ -127,6 +128,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
+    receivedData = true;
     loop.runGuarded(
         () -> {
           while (!closed && input.isReadable()) {
@@ -139,7 +141,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    reportClosed("closed by the peer");
+    reportClosed(receivedData ? "closed by the peer" : "closed by the peer, which may require TLS");
   }
 
   @Override
