@@ -1,7 +1,9 @@
 package dev.tiller.gateway;
 
 import dev.tiller.gateway.api.AdminApi;
+import dev.tiller.gateway.api.ClusterApi;
 import dev.tiller.gateway.api.MessageApi;
+import dev.tiller.gateway.api.RepairApi;
 import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.http.ClientCache;
 import dev.tiller.gateway.http.OriginGuard;
@@ -56,7 +58,8 @@ public final class Gateway implements AutoCloseable {
             new VertxOptions()
                 .setEventLoopPoolSize(THREAD_COUNT)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
-    Router router = createRouter(probes, tls != null, address.getAddress().isLoopbackAddress());
+    Router router =
+        createRouter(vertx, clients, probes, tls != null, address.getAddress().isLoopbackAddress());
     try {
       awaitResult(
           vertx.deployVerticle(
@@ -87,15 +90,19 @@ public final class Gateway implements AutoCloseable {
     servers.add(server);
     return server
         .requestHandler(router)
+        .invalidRequestHandler(Problems::refuseMalformedRequest)
         .listen(SocketAddress.inetSocketAddress(Addresses.resolve(configuration.listenAddress())));
   }
 
-  private Router createRouter(BrokerProbes probes, boolean secured, boolean loopback) {
+  static Router createRouter(
+      Vertx vertx, ClientCache clients, BrokerProbes probes, boolean secured, boolean loopback) {
     Router router = Router.router(vertx);
     router.route().handler(new OriginGuard(loopback && !secured));
     ApiRouter api = new ApiRouter(router, clients, secured);
     MessageApi.addRoutes(api);
     AdminApi.addRoutes(api);
+    RepairApi.addRoutes(api);
+    ClusterApi.addRoutes(api);
     router.get("/healthz").handler(context -> sendText(context, 200, "ok\n"));
     router.get("/readyz").handler(context -> sendReadiness(context, probes));
     router
@@ -106,8 +113,9 @@ public final class Gateway implements AutoCloseable {
     return router;
   }
 
-  private void sendReadiness(RoutingContext context, BrokerProbes probes) {
-    Future.fromCompletionStage(probes.readiness().get(), vertx.getOrCreateContext())
+  private static void sendReadiness(RoutingContext context, BrokerProbes probes) {
+    Future.fromCompletionStage(probes.readiness().get(), context.vertx().getOrCreateContext())
+        .onFailure(context::fail)
         .onSuccess(
             ready -> sendText(context, ready ? 200 : 503, ready ? "ready\n" : "not ready\n"));
   }

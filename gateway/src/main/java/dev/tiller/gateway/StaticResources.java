@@ -6,14 +6,28 @@ import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Map;
 
 /** Serves the console and the API description from the class path, without extracting them. */
 final class StaticResources {
+  private static final String CHART_LIBRARY_PATH = "/META-INF/resources/webjars/uplot/1.6.30/dist/";
+
+  private static final Map<String, String> RESOURCE_BY_PATH =
+      Map.of(
+          "/",
+          "console/index.html",
+          "/openapi.json",
+          "openapi.json",
+          "/console/lib/uplot.js",
+          CHART_LIBRARY_PATH + "uPlot.esm.js",
+          "/console/lib/uplot.css",
+          CHART_LIBRARY_PATH + "uPlot.min.css");
+
   private StaticResources() {}
 
   static void addRoutes(Router router) {
-    router.get("/").blockingHandler(context -> sendResource(context, "console/index.html"));
-    router.get("/openapi.json").blockingHandler(context -> sendResource(context, "openapi.json"));
+    RESOURCE_BY_PATH.forEach(
+        (path, name) -> router.get(path).blockingHandler(context -> sendResource(context, name)));
     router
         .getWithRegex("/(?<name>console/[a-z-]+\\.(?:js|css|svg))")
         .blockingHandler(context -> sendResource(context, context.pathParam("name")));

@@ -2,12 +2,10 @@ package dev.tiller.gateway.api;
 
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
-import static io.vertx.core.http.HttpMethod.POST;
 import static io.vertx.core.http.HttpMethod.PUT;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tiller.client.admin.AdminClient;
-import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueuePage;
 import dev.tiller.client.admin.QueueQuery;
 import dev.tiller.gateway.http.ApiRequest;
@@ -17,7 +15,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** The routes that administer and inspect queues and the cluster. */
+/** The routes that administer and inspect queues and producers. */
 public final class AdminApi {
   private static final int DEFAULT_LIMIT = 100;
 
@@ -35,20 +33,14 @@ public final class AdminApi {
         GET,
         "/v1/queues/:queue/keys/:key",
         request ->
-            getMessageAdmin(request)
+            request
+                .getMessageAdmin()
                 .describeKey(getQueue(request), request.getPathParameter("key")));
     api.addRoute(
-        POST,
-        "/v1/heads/:head/retry",
-        request -> getMessageAdmin(request).retryHead(request.getPathParameter("head")));
-    api.addRoute(
-        POST,
-        "/v1/heads/:head/discard",
-        request -> getMessageAdmin(request).discardHead(request.getPathParameter("head")));
-    api.addRoute(
         GET,
-        "/v1/cluster",
-        request -> getAdmin(request).getClusterStatus(request.getBooleanParameter("all_shards")));
+        "/v1/producers/:id",
+        request ->
+            getAdmin(request).getProducerAdmin().describeProducer(request.getPathParameter("id")));
   }
 
   private static CompletableFuture<?> listQueues(ApiRequest request) {
@@ -78,12 +70,13 @@ public final class AdminApi {
     return getAdmin(request)
         .getQueue(getQueue(request))
         .thenCombine(
-            getMessageAdmin(request).getQueueStats(getQueue(request)),
+            request.getMessageAdmin().getQueueStats(getQueue(request)),
             (queue, stats) -> JsonOutput.toJson(queue).setAll(JsonOutput.toObject(stats)));
   }
 
   private static CompletableFuture<?> peekMessages(ApiRequest request) {
-    return getMessageAdmin(request)
+    return request
+        .getMessageAdmin()
         .peekMessages(
             getQueue(request),
             request.findQueryParameter("key"),
@@ -93,7 +86,8 @@ public final class AdminApi {
   }
 
   private static CompletableFuture<?> listKeys(ApiRequest request) {
-    return getMessageAdmin(request)
+    return request
+        .getMessageAdmin()
         .listKeys(
             getQueue(request),
             request.getBooleanParameter("stuck"),
@@ -107,9 +101,5 @@ public final class AdminApi {
 
   private static AdminClient getAdmin(ApiRequest request) {
     return request.getClient().getAdminClient();
-  }
-
-  private static MessageAdmin getMessageAdmin(ApiRequest request) {
-    return getAdmin(request).getMessageAdmin();
   }
 }

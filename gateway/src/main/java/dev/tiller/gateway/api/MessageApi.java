@@ -3,13 +3,16 @@ package dev.tiller.gateway.api;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.POST;
 
+import dev.tiller.client.CommitReceipt;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.LowLevelClient;
 import dev.tiller.client.SendReceipt;
 import dev.tiller.gateway.http.ApiRequest;
 import dev.tiller.gateway.http.ApiRouter;
+import dev.tiller.gateway.http.Problem;
 import dev.tiller.gateway.json.JsonOutput;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +23,7 @@ public final class MessageApi {
 
   public static void addRoutes(ApiRouter api) {
     api.addRoute(POST, "/v1/leases/:lease/commit", MessageApi::commitLease);
+    api.addRoute(POST, "/v1/commits", MessageApi::commitLeases);
     api.addRoute(POST, "/v1/producers/:id/send", MessageApi::sendMessages);
     api.addRoute(POST, "/v1/queues/:queue/receive", MessageApi::receiveMessages);
     api.addRoute(POST, "/v1/leases/:lease/renew", MessageApi::renewLease);
@@ -59,9 +63,26 @@ public final class MessageApi {
   }
 
   private static CompletableFuture<?> commitLease(ApiRequest request) throws IOException {
-    RequestBodies.Commit commit = request.parseBody(RequestBodies::parseCommit);
-    return getOperations(request)
-        .commit(request.getPathParameter("lease"), commit.stateChange(), commit.outputs());
+    String lease = request.getPathParameter("lease");
+    return startCommit(
+        request, request.parseBody(input -> RequestBodies.parseCommit(input, lease)));
+  }
+
+  /** Starts independent commits together, so that they share one round trip and one flush. */
+  private static CompletableFuture<?> commitLeases(ApiRequest request) throws IOException {
+    List<CompletableFuture<Object>> results = new ArrayList<>();
+    for (RequestBodies.Commit commit : request.parseBody(RequestBodies::parseCommits)) {
+      results.add(
+          startCommit(request, commit)
+              .handle(
+                  (receipt, failure) -> failure == null ? receipt : Problem.fromFailure(failure)));
+    }
+    return FutureLists.collectResults(results).thenApply(list -> Map.of("results", list));
+  }
+
+  private static CompletableFuture<CommitReceipt> startCommit(
+      ApiRequest request, RequestBodies.Commit commit) {
+    return getOperations(request).commit(commit.lease(), commit.stateChange(), commit.outputs());
   }
 
   private static CompletableFuture<?> renewLease(ApiRequest request) throws IOException {

@@ -16,11 +16,15 @@ import org.jspecify.annotations.Nullable;
 final class RequestBodies {
   record Send(long epoch, long firstSequence, List<Message> messages) {}
 
-  record Commit(StateChange stateChange, List<Message> outputs) {}
+  record Commit(String lease, StateChange stateChange, List<Message> outputs) {}
 
   record Nack(@Nullable Duration delay, String error) {}
 
+  record Redrive(@Nullable String targetQueue, long maxMessages) {}
+
   private static final long MAX_WAIT_MS = 60_000;
+
+  private static final int MAX_COMMITS_PER_REQUEST = 1000;
 
   private RequestBodies() {}
 
@@ -67,7 +71,25 @@ final class RequestBodies {
     return options;
   }
 
-  static Commit parseCommit(JsonInput input) throws IOException {
+  static List<Commit> parseCommits(JsonInput input) throws IOException {
+    List<Commit> commits = null;
+    for (String field = input.readNonNullFieldName();
+        field != null;
+        field = input.readNonNullFieldName()) {
+      if (!field.equals("commits")) {
+        throw input.createUnknownFieldError("commits");
+      }
+      commits = input.readObjects(MAX_COMMITS_PER_REQUEST, element -> parseCommit(element, null));
+    }
+    if (commits == null) {
+      throw input.createError("\"commits\" is required");
+    }
+    return commits;
+  }
+
+  /** Parses a commit, which names its own lease if {@code pathLease} is null. */
+  static Commit parseCommit(JsonInput input, @Nullable String pathLease) throws IOException {
+    String lease = pathLease;
     List<StateChange> changes = new ArrayList<>(1);
     List<Message> outputs = List.of();
     for (String field = input.readFieldName(); field != null; field = input.readFieldName()) {
@@ -79,13 +101,20 @@ final class RequestBodies {
         case "outputs" ->
             outputs =
                 input.isNull() ? List.of() : input.readMessages(Limits.MAX_OUTPUTS_PER_COMMIT);
-        default -> throw input.createUnknownFieldError("state, state_base64, outputs");
+        case "lease" -> lease = input.readText();
+        default -> throw input.createUnknownFieldError("state, state_base64, outputs, lease");
       }
+    }
+    if (lease == null) {
+      throw input.createError("a commit has no \"lease\" field");
+    }
+    if (pathLease != null && !lease.equals(pathLease)) {
+      throw input.createError("\"lease\" differs from the lease in the path");
     }
     if (changes.size() > 1) {
       throw input.createError("expected at most one of \"state\" and \"state_base64\"");
     }
-    return new Commit(changes.isEmpty() ? StateChange.KEEP : changes.get(0), outputs);
+    return new Commit(lease, changes.isEmpty() ? StateChange.KEEP : changes.get(0), outputs);
   }
 
   static Duration parseRenew(JsonInput input) throws IOException {
@@ -114,6 +143,21 @@ final class RequestBodies {
       }
     }
     return new Nack(delay, error);
+  }
+
+  static Redrive parseRedrive(JsonInput input, long defaultMaxMessages) throws IOException {
+    String targetQueue = null;
+    long maxMessages = defaultMaxMessages;
+    for (String field = input.readNonNullFieldName();
+        field != null;
+        field = input.readNonNullFieldName()) {
+      switch (field) {
+        case "target_queue" -> targetQueue = input.readText();
+        case "max_messages" -> maxMessages = input.readLong();
+        default -> throw input.createUnknownFieldError("target_queue, max_messages");
+      }
+    }
+    return new Redrive(targetQueue, maxMessages);
   }
 
   static QueueOptions parseQueueOptions(JsonInput input) throws IOException {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.gateway.json.JsonInput;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
@@ -12,11 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One API request, with the client that acts for its caller. */
 public final class ApiRequest {
-  /** Reads the fields of a request's JSON object. */
-  public interface BodyParser<T> {
-    /** Consumes every field. */
-    T parseFields(JsonInput input) throws IOException;
-  }
 
   private final RoutingContext context;
   private final TillerClient client;
@@ -30,6 +26,10 @@ public final class ApiRequest {
 
   public TillerClient getClient() {
     return client;
+  }
+
+  public MessageAdmin getMessageAdmin() {
+    return client.getAdminClient().getMessageAdmin();
   }
 
   public String getPathParameter(String name) {
@@ -62,7 +62,7 @@ public final class ApiRequest {
   }
 
   /** Parses the body, which must be one JSON object. An empty body counts as an empty object. */
-  public <T> T parseBody(BodyParser<T> bodyParser) throws IOException {
+  public <T> T parseBody(JsonInput.ObjectParser<T> bodyParser) throws IOException {
     JsonInput input = new JsonInput(parser, TillerException::new);
     JsonToken firstToken = parser.nextToken();
     if (firstToken != null && firstToken != JsonToken.START_OBJECT) {

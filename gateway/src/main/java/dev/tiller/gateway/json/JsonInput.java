@@ -26,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  * parser stands, and its errors name that value's field.
  */
 public final class JsonInput {
+  /** Reads the fields of one JSON object. */
+  public interface ObjectParser<T> {
+    /** Consumes every field. */
+    T parseFields(JsonInput input) throws IOException;
+  }
+
   /** Creates parsers that refuse repeated fields and unreasonably long strings. */
   public static final JsonFactory FACTORY =
       JsonFactory.builder()
@@ -70,7 +76,12 @@ public final class JsonInput {
     if (!parser.hasToken(JsonToken.VALUE_NUMBER_INT)) {
       requireToken(JsonToken.VALUE_STRING, "a string");
     }
-    return parser.getText();
+    String text = parser.getText();
+    if (!Utf8.isEncodable(text)) {
+      throw createError(
+          "\"" + parser.currentName() + "\" has an unpaired surrogate, which is not Unicode text");
+    }
+    return text;
   }
 
   public long readLong() throws IOException {
@@ -95,7 +106,7 @@ public final class JsonInput {
   /** Returns a string's text, or any other value as compact JSON with its numbers as written. */
   public byte[] readContent() throws IOException {
     if (parser.hasToken(JsonToken.VALUE_STRING)) {
-      return parser.getText().getBytes(UTF_8);
+      return readText().getBytes(UTF_8);
     }
     String field = parser.currentName();
     ByteArrayOutputStream content = new ByteArrayOutputStream();
@@ -118,20 +129,25 @@ public final class JsonInput {
 
   /** Reads an array of at most {@code maxCount} messages. */
   public List<Message> readMessages(int maxCount) throws IOException {
+    return readObjects(maxCount, input -> input.readMessage(null));
+  }
+
+  /** Reads an array of at most {@code maxCount} objects. */
+  public <T> List<T> readObjects(int maxCount, ObjectParser<T> elementParser) throws IOException {
     requireToken(JsonToken.START_ARRAY, "an array");
     String field = parser.currentName();
-    List<Message> messages = new ArrayList<>();
+    List<T> elements = new ArrayList<>();
     while (parser.nextToken() == JsonToken.START_OBJECT) {
-      if (messages.size() == maxCount) {
+      if (elements.size() == maxCount) {
         throw errorFactory.apply(
-            ErrorCode.TOO_LARGE, "\"" + field + "\" has more than " + maxCount + " messages");
+            ErrorCode.TOO_LARGE, "\"" + field + "\" has more than " + maxCount + " elements");
       }
-      messages.add(readMessage(null));
+      elements.add(elementParser.parseFields(this));
     }
     if (!parser.hasToken(JsonToken.END_ARRAY)) {
       throw createError("each element of \"" + field + "\" must be an object");
     }
-    return messages;
+    return elements;
   }
 
   /** Reads the rest of a message's object, which without a queue goes to {@code defaultQueue}. */

@@ -9,6 +9,16 @@ import org.jspecify.annotations.Nullable;
 public final class Utf8 {
   private Utf8() {}
 
+  /** Returns false if encoding would replace an unpaired surrogate in {@code text} with "?". */
+  static boolean isEncodable(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (Character.isSurrogate(text.charAt(index))) {
+        return StandardCharsets.UTF_8.newEncoder().canEncode(text);
+      }
+    }
+    return true;
+  }
+
   /** Returns the text, or null if {@code bytes} is not valid UTF-8. */
   public static @Nullable String decodeStrictly(byte[] bytes) {
     try {

@@ -1,0 +1,24 @@
+// Calls the HTTP API. The token is kept for the life of the browser tab.
+
+const TOKEN_STORAGE_KEY = "tiller-token";
+
+export const getToken = () => sessionStorage.getItem(TOKEN_STORAGE_KEY);
+export const setToken = (token) => sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
+export const formatQueuePath = (queue) => `queues/${encodeURIComponent(queue)}`;
+
+/** Returns the reply, or throws an Error that has the problem's `code`. */
+export async function callApi(method, path, query = {}) {
+  const token = getToken();
+  const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {
+    method,
+    headers: token ? { Authorization: `Bearer ${token}` } : {},
+  });
+  const reply = await response.json();
+  if (response.status === 401 && token === getToken()) {
+    dispatchEvent(new Event("unauthenticated"));
+  }
+  if (!response.ok) {
+    throw Object.assign(new Error(`${reply.code}: ${reply.detail}`), { code: reply.code });
+  }
+  return reply;
+}

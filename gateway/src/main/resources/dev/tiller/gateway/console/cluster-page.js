@@ -1,0 +1,83 @@
+import { callApi } from "./api.js";
+import { TimeChart } from "./chart.js";
+import { createElement, createFigures, createSection, createStatus, createTable } from "./dom.js";
+import { formatDuration, formatEnum, formatNumber, formatSize } from "./format.js";
+import { LiveView } from "./live-view.js";
+import { RateTracker, estimateQuantileMs } from "./rates.js";
+
+/** From worst to best. */
+const SEVERITY_BY_HEALTH = { WAITING: "error", UNDER_REPLICATED: "warning", MOVING: "success" };
+
+export function createClusterPage() {
+  const rateChart = new TimeChart(["Stored", "Committed", "Redelivered"]);
+  const latencyChart = new TimeChart(["p50", "p99"]);
+  const tracker = new RateTracker();
+  const metricsView = new LiveView(async () => {
+    const { brokers } = await callApi("GET", "cluster/metrics");
+    const rates = tracker.computeRates(brokers.map((broker) => [broker.broker_id, broker.values]));
+    rateChart.addSample(["tiller.messages.stored", "tiller.messages.committed", "tiller.redeliveries"]
+      .map((name) => rates[name] ?? null));
+    latencyChart.addSample([0.5, 0.99].map((quantile) => estimateQuantileMs(rates, "tiller.commit.latency", quantile)));
+    return [];
+  });
+  const statusView = new LiveView(async () => renderStatus(await callApi("GET", "cluster")));
+  return [
+    createElement("h1", {}, "Cluster"),
+    metricsView.element,
+    createElement("div", { className: "charts" },
+      createSection("Messages per second", rateChart.element),
+      createSection("Commit latency (ms)", latencyChart.element)),
+    statusView.element,
+  ];
+}
+
+function renderStatus(cluster) {
+  const upCount = cluster.brokers.filter((broker) => broker.up).length;
+  return [
+    createSection("Health", createFigures({
+      "Status": renderClusterHealth(cluster, upCount),
+      "Brokers up": `${upCount} of ${cluster.brokers.length}`,
+      "Queues": formatNumber(cluster.queue_count),
+      "Shards": formatNumber(cluster.shard_count),
+      "Replicas per shard": cluster.replica_count,
+      "Controller": `Broker ${cluster.controller_leader_id}`,
+    })),
+    createSection("Brokers", createTable(cluster.brokers, "No brokers.", {
+      "ID": (broker) => broker.broker_id,
+      "Address": (broker) => broker.address,
+      "Zone": (broker) => broker.zone || "–",
+      "Status": renderBrokerStatus,
+      "Replicas": (broker) => broker.replica_count,
+      "Leaders": (broker) => broker.leader_count,
+      "Operations/s as leader": (broker) => formatNumber(broker.leader_operations_per_second),
+      "Stored": (broker) => formatSize(broker.stored_bytes),
+    })),
+    createSection("Shards that need attention", createTable(cluster.shards, "Every shard is healthy.", {
+      "Shard": (shard) => shard.shard_id,
+      "Health": (shard) => renderShardHealth(shard.health),
+      "Replicas": (shard) => shard.replica_ids.join(", "),
+      "Leader": (shard) => shard.leader_id || "none",
+      "Reason": (shard) => shard.reason,
+    })),
+  ];
+}
+
+function renderShardHealth(health) {
+  return createStatus(formatEnum(health), SEVERITY_BY_HEALTH[health] ?? "warning");
+}
+
+function renderClusterHealth(cluster, upCount) {
+  const worstHealth = Object.keys(SEVERITY_BY_HEALTH)
+    .find((health) => cluster.shards.some((shard) => shard.health === health));
+  if (worstHealth) {
+    return renderShardHealth(worstHealth);
+  }
+  return upCount < cluster.brokers.length ? createStatus("Broker down", "warning") : createStatus("Healthy", "success");
+}
+
+function renderBrokerStatus(broker) {
+  if (!broker.up) {
+    return createStatus(`Down for ${formatDuration(broker.heartbeat_age_ms)}`, "error");
+  }
+  return broker.draining ? createStatus("Draining", "warning") : createStatus("Up", "success");
+}

@@ -1,0 +1,34 @@
+// Builds elements. Strings become text nodes, so users' content is never parsed as HTML.
+
+export function createElement(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+export const createNote = (text) => createElement("p", { className: "muted" }, text);
+export const createAlert = (text = "") => createElement("p", { className: "error", role: "alert" }, text);
+export const createStatus = (text, severity) => createElement("span", { className: `status ${severity}` }, text);
+export const createLink = (text, route) => createElement("a", { href: `#${new URLSearchParams(route)}` }, text);
+
+export function createSection(title, ...children) {
+  return createElement("section", { ariaLabel: title }, createElement("h2", {}, title), ...children);
+}
+
+export function createFigures(valueByLabel) {
+  const figures = Object.entries(valueByLabel).map(([label, value]) =>
+    createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value)));
+  return createElement("dl", {}, ...figures);
+}
+
+/** `columns` maps each heading to a function from an item to the content of its cell. */
+export function createTable(items, emptyText, columns) {
+  if (items.length === 0) {
+    return createNote(emptyText);
+  }
+  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+  const rows = items.map((item) => createRow("td", Object.values(columns).map((renderCell) => renderCell(item))));
+  return createElement("table", { className: "data" },
+    createElement("thead", {}, createRow("th", Object.keys(columns))),
+    createElement("tbody", {}, ...rows));
+}

@@ -1,0 +1,90 @@
+// Answers "why is this key stuck?" and offers the repairs.
+
+import { callApi, formatQueuePath } from "./api.js";
+import { createAlert, createElement, createLink, createNote, createSection, createStatus, createTable } from "./dom.js";
+import { formatDuration, formatEnum, formatNumber } from "./format.js";
+import { LiveView } from "./live-view.js";
+
+const KEY_LIMIT = 50;
+const SEVERITY_BY_REPAIRABLE_STATUS = { PARKED: "error", BACKOFF: "warning" };
+
+/** Shows `selectedKey`, or a list of keys if it is empty. */
+export function createKeysSection(queue, selectedKey) {
+  const path = `${formatQueuePath(queue)}/keys`;
+  const repairAlert = createAlert();
+  const keyInput = createElement("input", { type: "search", value: selectedKey, placeholder: "Exact key", ariaLabel: "Key" });
+  const stuckCheckbox = createElement("input", { type: "checkbox", checked: true, onchange: () => view.reloadContent() });
+
+  const view = new LiveView(async () => {
+    const keys = selectedKey
+      ? [await callApi("GET", `${path}/${encodeURIComponent(selectedKey)}`)]
+      : (await callApi("GET", path, { stuck: stuckCheckbox.checked, limit: KEY_LIMIT })).keys;
+    return [
+      createTable(keys, stuckCheckbox.checked ? "No key is parked or failing." : "No key has messages.", {
+        "Key": ({ key }) => (key === null ? "(unkeyed)" : createLink(key, { page: "queue", queue, key })),
+        "Status": ({ status }) => createStatus(formatEnum(status), SEVERITY_BY_REPAIRABLE_STATUS[status] ?? ""),
+        "Reason": explainStatus,
+        "Messages": (key) => formatNumber(key.message_count),
+        "Age": (key) => formatDuration(key.head_age_ms),
+        "Failed attempts": (key) => key.failed_attempts,
+        "Last error": (key) => createElement("pre", {}, key.last_error),
+        "Actions": (key) => (key.status in SEVERITY_BY_REPAIRABLE_STATUS ? renderActions(key, repairHead) : ""),
+      }),
+      createNote(keys.length === KEY_LIMIT ? `Only the first ${KEY_LIMIT} keys are shown.` : ""),
+    ];
+  });
+
+  async function repairHead(key, action, question) {
+    if (confirm(question)) {
+      repairAlert.textContent = await callApi("POST", `heads/${key.head_reference}/${action}`)
+        .then(() => "", (error) => error.message);
+      view.reloadContent();
+    }
+  }
+
+  function onsubmit(event) {
+    event.preventDefault();
+    location.hash = new URLSearchParams({ page: "queue", queue, key: keyInput.value });
+  }
+
+  return createSection("Keys",
+    createElement("form", { className: "toolbar", onsubmit },
+      keyInput,
+      createElement("button", {}, "Look up"),
+      selectedKey
+        ? createLink("All keys", { page: "queue", queue })
+        : createElement("label", {}, stuckCheckbox, " Only parked and failing keys")),
+    repairAlert,
+    view.element);
+}
+
+function renderActions(key, repairHead) {
+  const subject = `message ${key.head_message_id}${key.key === null ? "" : ` of key "${key.key}"`}`;
+  const retryHead = () => repairHead(key, "retry", `Deliver ${subject} again now?`);
+  const discardHead = () => repairHead(key, "discard", `Permanently delete ${subject}?`);
+  return createElement("div", { className: "toolbar" },
+    createElement("button", { onclick: retryHead }, "Retry"),
+    createElement("button", { onclick: discardHead, className: "error" }, "Discard"));
+}
+
+function explainStatus(key) {
+  switch (key.status) {
+    case "EMPTY":
+      return "It has no messages.";
+    case "READY":
+      return "It waits for a worker with a free slot.";
+    case "LEASED":
+      return `Worker ${key.holder_worker_id}${key.holder_principal && ` (${key.holder_principal})`} has held it for `
+        + `${formatDuration(key.lease_age_ms)}. The lease expires in ${formatDuration(key.remaining_ms)}.`;
+    case "BACKOFF":
+      return `Its first message failed. The next attempt is in ${formatDuration(key.remaining_ms)}.`;
+    case "PARKED":
+      return "Its first message used all attempts. Retry or discard it.";
+    case "AWAITING_OUTPUTS":
+      return "The outputs of its last commit are not yet stored. Check the cluster's health.";
+    case "HELD":
+      return "Its first message is from a commit whose other outputs are not yet stored. Check the cluster's health.";
+    default:
+      return "A newer broker reported an unknown status.";
+  }
+}

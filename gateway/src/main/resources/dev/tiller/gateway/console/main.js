@@ -1,0 +1,44 @@
+// Shows the page that the URL fragment names, or the token form.
+
+import { getToken, setToken } from "./api.js";
+import { createClusterPage } from "./cluster-page.js";
+import { createAlert, createElement, createNote, createSection } from "./dom.js";
+import { createQueuePage } from "./queue-page.js";
+import { createQueuesPage } from "./queues-page.js";
+
+const PAGE_FACTORIES = new Map([["queues", createQueuesPage], ["queue", createQueuePage]]);
+const main = document.querySelector("main");
+const signOutButton = document.getElementById("sign-out");
+
+function showPage() {
+  const route = new URLSearchParams(location.hash.slice(1));
+  const createPage = PAGE_FACTORIES.get(route.get("page")) ?? createClusterPage;
+  main.replaceChildren(...createPage(route));
+  document.title = `${main.querySelector("h1").textContent} · Tiller`;
+  signOutButton.hidden = !getToken();
+}
+
+function showTokenForm() {
+  if (document.getElementById("token")) {
+    return;
+  }
+  const input = createElement("input", { id: "token", type: "password", required: true, ariaLabel: "Access token" });
+  function onsubmit(event) {
+    event.preventDefault();
+    setToken(input.value.trim());
+    showPage();
+  }
+  main.replaceChildren(createSection("Sign in",
+    createNote("This cluster requires an access token. It is kept until you close this tab."),
+    createAlert(getToken() ? "The token is unknown or revoked." : ""),
+    createElement("form", { className: "toolbar", onsubmit }, input, createElement("button", {}, "Sign in"))));
+  input.focus();
+}
+
+signOutButton.onclick = () => {
+  setToken("");
+  showPage();
+};
+addEventListener("hashchange", showPage);
+addEventListener("unauthenticated", showTokenForm);
+showPage();

@@ -1,0 +1,71 @@
+package dev.tiller.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tiller.client.ErrorCode;
+import dev.tiller.gateway.http.ClientCache;
+import dev.tiller.transport.netty.TlsContexts;
+import io.vertx.core.Vertx;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class OpenApiTest {
+  @Test
+  void describesExactlyTheRoutes() throws IOException {
+    Set<String> described = new TreeSet<>();
+    for (Map.Entry<String, JsonNode> path : readDescription().get("paths").properties()) {
+      path.getValue()
+          .fieldNames()
+          .forEachRemaining(
+              method -> described.add(method.toUpperCase(Locale.ROOT) + " " + path.getKey()));
+    }
+    assertThat(described).containsExactlyInAnyOrderElementsOf(listRoutes());
+  }
+
+  @Test
+  void resolvesEveryReference() throws IOException {
+    JsonNode description = readDescription();
+    assertThat(description.findValuesAsText("$ref"))
+        .isNotEmpty()
+        .allMatch(reference -> description.at(reference.substring(1)).isObject());
+  }
+
+  @Test
+  void listsEveryErrorCode() throws IOException {
+    assertThat(readDescription().at("/components/schemas/Problem/properties/code/enum"))
+        .map(code -> ErrorCode.valueOf(code.asText()))
+        .containsExactlyInAnyOrder(ErrorCode.values());
+  }
+
+  private static List<String> listRoutes() {
+    Vertx vertx = Vertx.vertx();
+    try (ClientCache clients = new ClientCache("unused.invalid:7400", TlsContexts.DISABLED)) {
+      BrokerProbes probes = new BrokerProbes(() -> "", CompletableFuture::new);
+      return Gateway.createRouter(vertx, clients, probes, false, true).getRoutes().stream()
+          .filter(route -> route.getPath() != null && !route.getPath().startsWith("/console/"))
+          .map(
+              route ->
+                  route.methods().iterator().next()
+                      + " "
+                      + route.getPath().replaceAll(":(\\w+)", "{$1}"))
+          .toList();
+    } finally {
+      vertx.close().await();
+    }
+  }
+
+  private static JsonNode readDescription() throws IOException {
+    try (InputStream input = Gateway.class.getResourceAsStream("openapi.json")) {
+      return new ObjectMapper().readTree(input);
+    }
+  }
+}
