@@ -1,0 +1,78 @@
+#!/usr/bin/env python3
+"""A worker that uses only the standard library and the HTTP API.
+
+It counts each key's messages in the key's state, and forwards each message with its number.
+On a secured cluster, set TILLER_TOKEN, and set SSL_CERT_FILE to the cluster's ca.pem.
+"""
+
+import argparse
+import http.client
+import json
+import logging
+import os
+import time
+import urllib.error
+import urllib.request
+
+WAIT_MS = 10_000
+REQUEST_TIMEOUT_S = 30
+RETRY_DELAY_S = 0.5
+RETRYABLE_STATUSES = {429, 502, 503, 504}
+
+
+class RefusalError(Exception):
+    """A final refusal. The request had no effect."""
+
+
+def post_json(url, body):
+    """Returns the reply. Repeats the request until it has a final answer, which is always safe."""
+    headers = {"Content-Type": "application/json"}
+    if token := os.environ.get("TILLER_TOKEN"):
+        headers["Authorization"] = f"Bearer {token}"
+    request = urllib.request.Request(url, json.dumps(body).encode(), headers)
+    while True:
+        try:
+            with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_S) as response:
+                return json.load(response)
+        except urllib.error.HTTPError as error:
+            if error.code not in RETRYABLE_STATUSES:
+                raise RefusalError(error.read().decode()) from None
+            logging.warning("Retrying after status %d", error.code)
+        except (OSError, http.client.HTTPException) as error:
+            logging.warning("Retrying after %r", error)
+        time.sleep(RETRY_DELAY_S)
+
+
+def handle_message(delivery, output_queue):
+    """Returns the commit for `delivery`. It may run more than once, but one commit takes effect."""
+    count = int(delivery["state"] or 0) + 1
+    output = {"queue": output_queue, "key": delivery["key"], "body": f"{count}: {delivery['body']}"}
+    return {"state": str(count), "outputs": [output]}
+
+
+def process_delivery(base_url, delivery, output_queue):
+    lease_url = f"{base_url}/v1/leases/{delivery['lease']}"
+    try:
+        post_json(f"{lease_url}/commit", handle_message(delivery, output_queue))
+    except Exception as error:
+        logging.warning("Message %s failed: %r", delivery["message_id"], error)
+        try:
+            post_json(f"{lease_url}/nack", {"error": repr(error)})
+        except RefusalError as refusal:
+            logging.warning("The nack was refused; the message is delivered again: %s", refusal)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("base_url", help="a broker's HTTP address, such as http://localhost:7401")
+    parser.add_argument("input_queue")
+    parser.add_argument("output_queue")
+    arguments = parser.parse_args()
+    receive_url = f"{arguments.base_url}/v1/queues/{arguments.input_queue}/receive"
+    while True:
+        for delivery in post_json(receive_url, {"max_messages": 10, "wait_ms": WAIT_MS})["deliveries"]:
+            process_delivery(arguments.base_url, delivery, arguments.output_queue)
+
+
+if __name__ == "__main__":
+    main()

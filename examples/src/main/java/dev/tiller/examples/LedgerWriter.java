@@ -1,0 +1,73 @@
+package dev.tiller.examples;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.tiller.client.ReceivedMessage;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.Worker;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+
+/**
+ * Adds each message of the queue {@code payments} to a balance in PostgreSQL exactly once. The key
+ * is the account and the body is the amount. The tables are in {@code sql/ledger.sql}.
+ *
+ * <p>The database is outside Tiller's commit, so the handler can run twice for a message, even at
+ * the same time. The message ID makes a repeated write do nothing, and the fencing token stops a
+ * worker that continues after its lease has passed to another.
+ *
+ * <p>Usage: {@code LedgerWriter BOOTSTRAP JDBC_URL}.
+ */
+public final class LedgerWriter {
+  private static final String ADVANCE_FENCING_TOKEN =
+      """
+      INSERT INTO accounts (account, fencing_token) VALUES (?, ?)
+      ON CONFLICT (account) DO UPDATE SET fencing_token = excluded.fencing_token
+      WHERE accounts.fencing_token <= excluded.fencing_token
+      """;
+  private static final String RECORD_MESSAGE =
+      "INSERT INTO applied_messages (account, message_id) VALUES (?, ?) ON CONFLICT DO NOTHING";
+  private static final String ADD_AMOUNT =
+      "UPDATE accounts SET balance = balance + ? WHERE account = ?";
+
+  private LedgerWriter() {}
+
+  public static void main(String[] arguments) throws InterruptedException {
+    try (TillerClient client = TillerClient.connect(arguments[0]);
+        Worker worker =
+            client
+                .newWorker("payments")
+                .concurrency(4)
+                .start((message, transaction) -> applyPayment(arguments[1], message))) {
+      Thread.currentThread().join();
+    }
+  }
+
+  /** A real service takes the connection from a pool. Closing it rolls back an open transaction. */
+  static void applyPayment(String jdbcUrl, ReceivedMessage payment) throws SQLException {
+    String account = requireNonNull(payment.key(), "a payment needs a key");
+    long amount = Long.parseLong(new String(payment.body(), UTF_8));
+    try (Connection database = DriverManager.getConnection(jdbcUrl)) {
+      database.setAutoCommit(false);
+      if (executeUpdate(database, ADVANCE_FENCING_TOKEN, account, payment.fencingToken()) == 0) {
+        throw new IllegalStateException("fencing token " + payment.fencingToken() + " is stale");
+      }
+      if (executeUpdate(database, RECORD_MESSAGE, account, payment.messageId()) == 1) {
+        executeUpdate(database, ADD_AMOUNT, amount, account);
+      }
+      database.commit();
+    }
+  }
+
+  private static int executeUpdate(Connection database, String sql, Object first, Object second)
+      throws SQLException {
+    try (PreparedStatement statement = database.prepareStatement(sql)) {
+      statement.setObject(1, first);
+      statement.setObject(2, second);
+      return statement.executeUpdate();
+    }
+  }
+}
