@@ -22,6 +22,10 @@
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
         <include>workloads/**</include>
+        <include>examples/README.md</include>
+        <include>examples/python/*.py</include>
+        <include>examples/sql/**</include>
+        <include>examples/src/main/**</include>
       </includes>
     </fileSet>
   </fileSets>

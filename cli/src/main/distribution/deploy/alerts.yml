@@ -1,0 +1,68 @@
+# Prometheus alerting rules for a scrape job named tiller. See docs/operations.md.
+groups:
+  - name: tiller
+    rules:
+      - alert: TillerBrokerDown
+        expr: up{job="tiller"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down. Restart no other broker until `tiller cluster status` is healthy."
+
+      - alert: TillerShardWithoutLeader
+        expr: tiller_replication_replicas_leaderless > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Shards on {{ $labels.instance }} are unavailable. `tiller cluster status` gives the reason."
+
+      - alert: TillerDiskFilling
+        expr: tiller_disk_free_bytes < 5 * 2^30 or predict_linear(tiller_disk_free_bytes[15m], 3600) < 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has under 5 GiB of free disk space, or will have none within an hour."
+
+      - alert: TillerSendsRefused
+        expr: sum by (job) (rate(tiller_sends_overloaded_total[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Sends are refused because of a depth limit, a full disk or overload.
+
+      - alert: TillerCommitLatencyHigh
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(tiller_commit_latency_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The 99th percentile of commit latency is above 100 ms.
+
+      - alert: TillerBacklogGrowing
+        expr: >-
+          sum by (job) (rate(tiller_messages_committed_total[10m]))
+          < 0.8 * sum by (job) (rate(tiller_messages_stored_total[10m]))
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Workers commit under 80% of what is stored. See `tiller queue list --counts`.
+
+      - alert: TillerKeysParked
+        expr: sum by (job) (increase(tiller_keys_parked_total[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A message used all its attempts and blocks its key. See `tiller queue list --parked`.
+
+      - alert: TillerMessagesDeadLettered
+        expr: sum by (job) (increase(tiller_messages_dead_lettered_total[15m])) > 0
+        labels: {severity: info}
+        annotations:
+          summary: Messages were moved to a dead-letter queue.
+
+      - alert: TillerLeasesExpiring
+        expr: >-
+          sum by (job) (rate(tiller_leases_expired_total[5m]))
+          > 0.01 * sum by (job) (rate(tiller_messages_committed_total[5m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 1% of leases expire. Workers crash, or take longer than their leases.
