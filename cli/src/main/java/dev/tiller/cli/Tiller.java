@@ -3,6 +3,7 @@ package dev.tiller.cli;
 import dev.tiller.cli.bench.BenchCommand;
 import dev.tiller.cli.bench.DevCommand;
 import dev.tiller.cli.bench.ScenarioCommand;
+import dev.tiller.cli.bench.interfaces.BenchInterfacesCommand;
 import dev.tiller.cli.broker.BrokerCommand;
 import dev.tiller.cli.chaos.ChaosCommand;
 import dev.tiller.cli.cluster.ClusterCommand;
@@ -38,6 +39,7 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       DevCommand.class,
       BenchCommand.class,
+      BenchInterfacesCommand.class,
       ScenarioCommand.class,
       ChaosCommand.class,
       QueueCommand.class,

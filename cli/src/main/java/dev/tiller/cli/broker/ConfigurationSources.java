@@ -56,7 +56,7 @@ final class ConfigurationSources {
             if (values.put(normalized, value.toString().strip()) != null) {
               throw new IllegalArgumentException(file + " sets " + normalized + " twice");
             }
-            if (value.toString().matches("[\"'].*|.*\\s#.*")) {
+            if (value.toString().matches("[\"'].*|.*\\s[#;].*")) {
               throw new IllegalArgumentException(
                   file
                       + ": the value of "

@@ -9,6 +9,7 @@ import dev.tiller.cli.security.SecurityDirectory;
 import dev.tiller.gateway.GatewayConfiguration;
 import dev.tiller.transport.Addresses;
 import dev.tiller.transport.netty.TlsContexts;
+import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -40,18 +41,19 @@ record RunConfiguration(BrokerServer.Configuration broker, GatewayConfiguration 
     boolean loopbackOnly = security == null && !insecure;
     checkListenAddress("listen", identity.listenAddress(), loopbackOnly);
     checkListenAddress("http-listen", httpListenAddress, loopbackOnly);
-    if (!values.containsKey("advertise")
-        && resolveHost("listen", identity.listenAddress()).isAnyLocalAddress()) {
+    if (httpListenAddress.equals(identity.listenAddress())) {
       throw new IllegalArgumentException(
-          "listen is the wildcard address "
-              + identity.listenAddress()
-              + ", so advertise must give this broker's host:port");
+          "listen and http-listen must differ, but both are " + httpListenAddress);
     }
+    checkAdvertisedAddress(identity.advertisedAddress());
     TlsContexts tls =
         security == null
             ? TlsContexts.DISABLED
             : TlsContexts.forBroker(
                 security.getCaFile(), security.getCertificateFile(), security.getKeyFile());
+    if (security != null) {
+      TlsSelfTest.checkHandshake(tls, identity.advertisedAddress());
+    }
     GatewayConfiguration.TlsFiles tlsFiles =
         security == null
             ? null
@@ -72,8 +74,9 @@ record RunConfiguration(BrokerServer.Configuration broker, GatewayConfiguration 
             .splitAsStream(values.getOrDefault("seeds", ""))
             .filter(seed -> !seed.isEmpty())
             .toList();
-    Addresses.parse(advertisedAddress);
-    seeds.forEach(Addresses::parse);
+    checkAddressSyntax("listen", listenAddress);
+    checkAddressSyntax("advertise", advertisedAddress);
+    seeds.forEach(seed -> checkAddressSyntax("seeds", seed));
     ClusterCredential credential =
         security == null ? ClusterCredential.NONE : readCredential(security.getCredentialFile());
     return new BrokerIdentity(
@@ -114,7 +117,27 @@ record RunConfiguration(BrokerServer.Configuration broker, GatewayConfiguration 
     }
   }
 
+  private static void checkAddressSyntax(String name, String address) {
+    try {
+      Addresses.parse(address);
+    } catch (IllegalArgumentException exception) {
+      throw new IllegalArgumentException(name + ": " + exception.getMessage(), exception);
+    }
+  }
+
+  private static void checkAdvertisedAddress(String address) {
+    InetAddress literal =
+        NetUtil.createInetAddressFromIpAddressString(Addresses.parse(address).getHostString());
+    if (literal != null && literal.isAnyLocalAddress()) {
+      throw new IllegalArgumentException(
+          "others cannot connect to the wildcard address "
+              + address
+              + ", so advertise must give this broker's host:port");
+    }
+  }
+
   private static InetAddress resolveHost(String name, String address) {
+    checkAddressSyntax(name, address);
     InetAddress host = Addresses.resolve(address).getAddress();
     if (host == null) {
       throw new IllegalArgumentException(name + " is " + address + ", whose host is unknown");

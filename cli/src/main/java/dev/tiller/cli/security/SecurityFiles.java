@@ -37,6 +37,10 @@ public record SecurityFiles(Path directory) {
     return directory.resolve("root.token");
   }
 
+  public String readRootToken() throws IOException {
+    return Files.readString(getRootTokenFile()).strip();
+  }
+
   /** Returns the directory that each broker gets a copy of. */
   public SecurityDirectory getBrokerDirectory() {
     return new SecurityDirectory(directory.resolve("broker"));

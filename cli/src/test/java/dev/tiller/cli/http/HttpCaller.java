@@ -1,0 +1,124 @@
+package dev.tiller.cli.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tiller.verifier.cluster.LocalBroker;
+import io.vertx.core.Future;
+import io.vertx.core.MultiMap;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.PemTrustOptions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** Sends requests to one broker. In a request body, single quotes stand for double quotes. */
+public record HttpCaller(HttpClient client, Map<String, String> headers) {
+  private static final Vertx VERTX =
+      Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1).setUseDaemonThread(true));
+  private static final int MAX_CONNECTION_COUNT = 16;
+
+  /** A complete response. */
+  public record Reply(int status, MultiMap headers, String body) {
+    /** Asserts the status 200 and returns the JSON body. */
+    public JsonNode expectSuccess() {
+      assertThat(status).as(body).isEqualTo(200);
+      assertThat(headers.get("Content-Type")).startsWith("application/json");
+      return parseBody();
+    }
+
+    /** Asserts a problem document with one of {@code expectedCodes} and returns its detail. */
+    public String expectProblem(int expectedStatus, String... expectedCodes) {
+      assertThat(status).as(body).isEqualTo(expectedStatus);
+      assertThat(headers.get("Content-Type")).isEqualTo("application/problem+json");
+      JsonNode problem = parseBody();
+      assertThat(problem.get("status").asInt()).isEqualTo(expectedStatus);
+      assertThat(expectedCodes).as(body).contains(problem.get("code").asText());
+      return problem.get("detail").asText();
+    }
+
+    private JsonNode parseBody() {
+      try {
+        return new ObjectMapper().readTree(body);
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+  }
+
+  public static HttpCaller forBroker(LocalBroker broker) {
+    return createCaller(broker, new HttpClientOptions());
+  }
+
+  public static HttpCaller forSecuredBroker(LocalBroker broker, Path caFile) {
+    return createCaller(
+        broker,
+        new HttpClientOptions()
+            .setSsl(true)
+            .setTrustOptions(new PemTrustOptions().addCertPath(caFile.toString())));
+  }
+
+  public HttpCaller withHeader(String name, String value) {
+    Map<String, String> merged = new HashMap<>(headers);
+    merged.put(name, value);
+    return new HttpCaller(client, merged);
+  }
+
+  public Reply get(String path) {
+    return sendRequest("GET", path, "").await();
+  }
+
+  public Reply put(String path, String body) {
+    return sendRequest("PUT", path, body).await();
+  }
+
+  public Reply post(String path, String body) {
+    return sendRequest("POST", path, body).await();
+  }
+
+  public Future<Reply> sendRequest(String method, String path, String body) {
+    RequestOptions options =
+        new RequestOptions().setMethod(HttpMethod.valueOf(method)).setURI(path);
+    headers.forEach(options::putHeader);
+    return client
+        .request(options)
+        .compose(
+            request -> {
+              Future<Reply> reply =
+                  request
+                      .response()
+                      .compose(
+                          response ->
+                              response
+                                  .body()
+                                  .map(
+                                      content ->
+                                          new Reply(
+                                              response.statusCode(),
+                                              response.headers(),
+                                              content.toString())));
+              request.end(body.replace('\'', '"'));
+              return reply;
+            })
+        .timeout(60, TimeUnit.SECONDS);
+  }
+
+  private static HttpCaller createCaller(LocalBroker broker, HttpClientOptions options) {
+    URI url = URI.create(broker.getHttpUrl());
+    options.setDefaultHost(url.getHost()).setDefaultPort(url.getPort());
+    return new HttpCaller(
+        VERTX.createHttpClient(options, new PoolOptions().setHttp1MaxSize(MAX_CONNECTION_COUNT)),
+        Map.of());
+  }
+}

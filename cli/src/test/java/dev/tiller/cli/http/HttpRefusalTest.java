@@ -1,0 +1,159 @@
+package dev.tiller.cli.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tiller.cli.SharedCluster;
+import dev.tiller.cli.http.HttpCaller.Reply;
+import dev.tiller.protocol.Limits;
+import io.vertx.core.Future;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HttpRefusalTest extends HttpFixture {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      {'wait_ms':                       | invalid JSON
+      []                                | must be a JSON object
+      {} {}                             | text after
+      {'wait':1}                        | unknown field "wait"
+      {'wait_ms':'1'}                   | "wait_ms" must be an integer
+      {'wait_ms':1,'wait_ms':2}         | wait_ms
+      {'wait_ms':-1}                    | wait_ms is -1
+      {'wait_ms':9223372036854775807}   | wait_ms is
+      {'lease_ms':99}                   | 99
+      {'max_messages':0}                | from 1 to
+      {'max_messages':1000000000000}    | out of range
+      """)
+  void namesTheCauseOfInvalidBody(String body, String expectedDetail) {
+    assertThat(http.post(queuePath + "/receive", body).expectProblem(400, "INVALID_REQUEST"))
+        .contains(expectedDetail);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'key':'k'",
+        "'body':'a','body_base64':'YQ=='",
+        "'body_base64':'!'",
+        "'body':'\\ud800'",
+        "'key':'\\ud800','body':''",
+        "'key':'','body':''",
+        "'body':'','delay_ms':-1"
+      })
+  void invalidMessageConsumesNoSequence(String fields) {
+    postSend(epoch, 1, fields).expectProblem(400, "INVALID_REQUEST");
+    assertThat(postSend(epoch, 1, "'body':''").expectSuccess().findValuesAsText("duplicate"))
+        .containsExactly("false");
+  }
+
+  @Test
+  void acceptsByteOrderMarkAndFormContentType() {
+    Reply reply =
+        http.withHeader("Content-Type", "application/x-www-form-urlencoded")
+            .put(queuePath, "\uFEFF{'max_attempts':\r\n7}\r\n");
+    assertThat(reply.expectSuccess().get("max_attempts").asInt()).isEqualTo(7);
+  }
+
+  @Test
+  void answersInvalidUrlWithProblem() {
+    http.get("/v2").expectProblem(404, "NOT_FOUND");
+    http.get(queuePath + "/receive").expectProblem(405, "INVALID_REQUEST");
+    http.put("/v1/queues/a%20b", "").expectProblem(400, "INVALID_REQUEST");
+    http.post("/v1/leases/malformed/commit", "").expectProblem(400, "INVALID_REQUEST");
+    for (String suffix : List.of("/%zz", "?limit=many", "?search=%zz", "/" + "a".repeat(9000))) {
+      http.get("/v1/queues" + suffix).expectProblem(400, "INVALID_REQUEST");
+    }
+  }
+
+  @Test
+  void acceptsLargestMessageAndRefusesLargerOnes() {
+    for (int size :
+        List.of(
+            Limits.MAX_BODY_BYTES + 1, 4 * Limits.MAX_BODY_BYTES, Limits.MAX_REQUEST_FRAME_BYTES)) {
+      postSend(epoch, 1, "'body':'" + "x".repeat(size) + "'").expectProblem(413, "TOO_LARGE");
+    }
+    sendMessage("'body':'" + "x".repeat(Limits.MAX_BODY_BYTES) + "'");
+    assertThat(receiveMessage().get("body").asText()).hasSize(Limits.MAX_BODY_BYTES);
+  }
+
+  @Test
+  void refusesSendToFullQueue() {
+    http.put(queuePath, "{'max_depth':1}").expectSuccess();
+    AtomicLong sequence = new AtomicLong(1);
+    // The producer's home shard learns of the full queue from an earlier send's acknowledgement.
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              Reply reply = postSend(epoch, sequence.get(), "'key':'k','body':''");
+              if (reply.status() == 200) {
+                sequence.incrementAndGet();
+              }
+              return reply;
+            },
+            reply -> reply.status() != 200 && reply.status() != 503)
+        .expectProblem(429, "OVERLOADED");
+    assertThat(readQueueField("ready")).isEqualTo(sequence.get() - 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Origin, https://other.invalid",
+    "Origin, http://127.0.0.1:1",
+    "Origin, null",
+    "Sec-Fetch-Site, cross-site",
+    "Sec-Fetch-Site, same-site",
+    "Host, rebound.invalid",
+    "Host, 127.0.0.1.rebound.invalid"
+  })
+  void refusesRequestOfPageFromAnotherOrigin(String header, String value) {
+    sendMessage("'body':''");
+    Reply reply = http.withHeader(header, value).post(queuePath + "/purge", "");
+    reply.expectProblem(403, "PERMISSION_DENIED");
+    assertThat(reply.headers().get("Access-Control-Allow-Origin")).isNull();
+    assertThat(readQueueField("ready")).isEqualTo(1);
+  }
+
+  @Test
+  void answersWithinTenSecondsWithoutQuorumAndAllowsRetry() {
+    sendMessage("'key':'k','body':''");
+    JsonNode delivery = receiveMessages(queuePath, "{'lease_ms':600000}").get(0);
+    cluster.getBroker(1).getProcess().pause();
+    cluster.getBroker(2).getProcess().pause();
+
+    List<Future<Reply>> replies =
+        List.of(
+            http.sendRequest("PUT", queuePath + "-new", ""),
+            http.sendRequest("GET", queuePath, ""),
+            http.sendRequest("GET", queuePath + "/keys/k/state", ""),
+            http.sendRequest("GET", queuePath + "-absent/keys/k/state", ""),
+            http.sendRequest("POST", queuePath + "/receive", ""),
+            http.sendRequest("POST", producerPath + "-new/open", ""),
+            http.sendRequest(
+                "POST", producerPath + "/send", formatSend(epoch, 2, "'key':'k','body':''")),
+            http.sendRequest("POST", formatLeasePath(delivery, "renew"), "{'lease_ms':600000}"),
+            http.sendRequest("POST", formatLeasePath(delivery, "commit"), "{}"));
+    Future.all(replies).timeout(10, TimeUnit.SECONDS).await();
+    replies.forEach(reply -> reply.result().expectProblem(503, "UNAVAILABLE", "OUTCOME_UNKNOWN"));
+    assertThat(http.get("/healthz").status()).isEqualTo(200);
+    assertThat(http.get("/readyz").status()).isEqualTo(503);
+
+    SharedCluster.restoreBrokers(cluster);
+    sendMessage("'key':'k','body':''");
+    postLease(delivery, "commit", "{}").expectSuccess();
+    assertThat(readQueueField("stored_total")).isEqualTo(2);
+    assertThat(readQueueField("committed_total")).isEqualTo(1);
+  }
+}
