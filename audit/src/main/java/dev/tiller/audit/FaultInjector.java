@@ -1,0 +1,169 @@
+package dev.tiller.audit;
+
+import dev.tiller.audit.History.Outage;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.ClusterStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/** Injects one fault at a time, in shuffled rounds of every kind, on the calling thread. */
+final class FaultInjector {
+  private enum Fault {
+    KILL_ONE,
+    KILL_TWO,
+    KILL_ALL,
+    PAUSE_ONE,
+    PAUSE_TWO,
+    EMPTY_DISK,
+    ROLL_BACK_DISK,
+    KILL_ALL_AND_ROLL_BACK_DISK
+  }
+
+  private final Cluster cluster;
+  private final TillerClient client;
+  private final History history;
+  private final Random random;
+
+  FaultInjector(Cluster cluster, History history, long seed) {
+    this.cluster = cluster;
+    this.history = history;
+    client =
+        TillerClient.builder(cluster.getBootstrap()).requestTimeout(Duration.ofSeconds(20)).build();
+    random = new Random(seed);
+  }
+
+  void injectFaults(Duration duration) {
+    long deadlineNs = System.nanoTime() + duration.toNanos();
+    List<Fault> round = new ArrayList<>();
+    List<Integer> brokers =
+        new ArrayList<>(IntStream.range(0, Cluster.BROKER_COUNT).boxed().toList());
+    while (System.nanoTime() < deadlineNs) {
+      if (round.isEmpty()) {
+        round.addAll(List.of(Fault.values()));
+        Collections.shuffle(round, random);
+      }
+      for (int index = 0; index < 4; index++) {
+        Requests.sleepMs(500);
+        changeShard(index == 3);
+      }
+      Requests.sleepMs(random.nextLong(300));
+      Collections.shuffle(brokers, random);
+      Fault fault = round.remove(0);
+      System.err.printf("%d ns: %s, broker order %s%n", System.nanoTime(), fault, brokers);
+      injectFault(fault, brokers);
+      cluster.waitUntilReady();
+    }
+  }
+
+  private void injectFault(Fault fault, List<Integer> brokers) {
+    List<Integer> minority = brokers.subList(0, 1);
+    List<Integer> majority = brokers.subList(0, 2);
+    switch (fault) {
+      case KILL_ONE -> killBrokers(minority, this::probeAvailability);
+      case KILL_TWO -> killBrokers(majority, this::recordOutage);
+      case KILL_ALL -> killBrokers(brokers, () -> {});
+      case PAUSE_ONE -> pauseBrokers(minority, this::probeAvailability);
+      case PAUSE_TWO -> pauseBrokers(majority, this::recordOutage);
+      case EMPTY_DISK ->
+          killBrokers(
+              minority,
+              () ->
+                  cluster.runCommand(
+                      "find",
+                      cluster.getDataDirectory(brokers.get(0)),
+                      "-mindepth",
+                      "1",
+                      "-delete"));
+      case ROLL_BACK_DISK -> rollBackDisk(minority);
+      case KILL_ALL_AND_ROLL_BACK_DISK -> rollBackDisk(brokers);
+    }
+  }
+
+  /** Copies the first broker's directory, and later restores it while {@code brokers} are dead. */
+  private void rollBackDisk(List<Integer> brokers) {
+    String directory = cluster.getDataDirectory(brokers.get(0));
+    String backup = directory + ".backup";
+    pauseBrokers(
+        brokers.subList(0, 1),
+        () -> {
+          Requests.sleepMs(200); // Lets system calls that are in progress finish.
+          cluster.runCommand("cp", "-a", "--sparse=always", directory, backup);
+        });
+    Requests.sleepMs(2000);
+    cluster.waitUntilReady();
+    killBrokers(
+        brokers,
+        () -> {
+          cluster.runCommand("rm", "-r", directory);
+          cluster.runCommand("mv", backup, directory);
+        });
+  }
+
+  private void killBrokers(List<Integer> brokers, Runnable duringFault) {
+    brokers.forEach(index -> cluster.signalBroker(index, "KILL"));
+    brokers.forEach(cluster::waitForExit);
+    duringFault.run();
+    brokers.forEach(cluster::restartBroker);
+  }
+
+  private void pauseBrokers(List<Integer> brokers, Runnable duringFault) {
+    brokers.forEach(index -> cluster.signalBroker(index, "STOP"));
+    duringFault.run();
+    brokers.forEach(index -> cluster.signalBroker(index, "CONT"));
+  }
+
+  private void recordOutage() {
+    Requests.sleepMs(20); // Signal delivery is asynchronous.
+    long startNs = System.nanoTime();
+    Requests.sleepMs(1500 + random.nextLong(2500));
+    history.add(new Outage(startNs, System.nanoTime()));
+  }
+
+  private void probeAvailability() {
+    Requests.sleepMs(500 + random.nextLong(2500));
+    for (String queue : Requests.QUEUES) {
+      String key = Integer.toString(random.nextInt(Requests.KEY_COUNT));
+      String outcome =
+          Requests.awaitReply(client.getLowLevelClient().readState(queue, key)).outcome();
+      history.addProbe(
+          Promise.AVAILABILITY,
+          "read of " + queue + "/" + key + " with one broker down: " + outcome,
+          true,
+          History.isSuccess(outcome));
+    }
+  }
+
+  private void changeShard(boolean split) {
+    AdminClient admin = client.getAdminClient();
+    List<ClusterStatus.Shard> shards =
+        Requests.retryRequest(() -> admin.getClusterStatus(true)).shards();
+    if (split) {
+      int shardId =
+          shards.stream()
+              .filter(shard -> shard.shardId() != 0)
+              .max(Comparator.comparingLong(ClusterStatus.Shard::operationsPerSecond))
+              .orElseThrow()
+              .shardId();
+      System.err.printf(
+          "split of shard %d among %d: %s%n",
+          shardId, shards.size(), Requests.awaitReply(admin.splitShard(shardId)).outcome());
+    } else {
+      ClusterStatus.Shard shard = shards.get(random.nextInt(shards.size()));
+      List<Integer> followers =
+          shard.replicaIds().stream().filter(id -> id != shard.leaderId()).toList();
+      System.err.printf(
+          "leader transfer of shard %d: %s%n",
+          shard.shardId(),
+          Requests.awaitReply(
+                  admin.transferLeader(
+                      shard.shardId(), followers.get(random.nextInt(followers.size()))))
+              .outcome());
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package dev.tiller.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tiller.client.CommitReceipt;
+import dev.tiller.client.Message;
+import dev.tiller.client.SendReceipt;
+import dev.tiller.client.TillerException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The queues of the load, and conversions between the client API and the history. */
+final class Requests {
+  static final String SOURCE = "source";
+  static final String MIDDLE = "middle";
+  static final String SINK = "sink";
+  static final String PARKING = "parking";
+  static final String FAILING = "failing";
+  static final String DEAD = "dead";
+  static final List<String> QUEUES = List.of(SOURCE, MIDDLE, SINK, PARKING, DEAD, FAILING);
+  static final int KEY_COUNT = 48;
+  static final int MAX_ATTEMPTS = 2;
+
+  /** A completed request. {@code value} is null after a failure. */
+  record Reply<T>(@Nullable T value, String outcome) {}
+
+  private Requests() {}
+
+  /** Returns whether dead-lettering and redrive may reorder the messages of {@code key}. */
+  static boolean isMovable(String key) {
+    return key.startsWith(FAILING) || key.startsWith(DEAD);
+  }
+
+  static Message createMessage(String key, String body) {
+    int separator = key.indexOf('/');
+    return Message.of(
+        key.substring(0, separator), key.substring(separator + 1), body.getBytes(UTF_8));
+  }
+
+  static String chooseKey(Random random) {
+    List<String> queues = List.of(SOURCE, SOURCE, SOURCE, MIDDLE, SINK, SINK, PARKING, FAILING);
+    return queues.get(random.nextInt(queues.size())) + "/" + random.nextInt(KEY_COUNT);
+  }
+
+  static String decodeState(byte @Nullable [] state) {
+    return state == null ? History.NO_STATE : new String(state, UTF_8);
+  }
+
+  static String getOutcome(@Nullable Object value, @Nullable Throwable failure) {
+    if (failure instanceof CompletionException) {
+      return getOutcome(value, failure.getCause());
+    }
+    if (failure instanceof TillerException exception) {
+      return exception.getCode().name();
+    }
+    if (failure != null) {
+      throw new IllegalStateException("failure is not a TillerException", failure);
+    }
+    return isDuplicate(value) ? History.DUPLICATE : History.OK;
+  }
+
+  private static boolean isDuplicate(@Nullable Object value) {
+    return (value instanceof CommitReceipt commit && commit.duplicate())
+        || (value instanceof SendReceipt send && send.duplicate())
+        || (value instanceof List<?> receipts && receipts.stream().allMatch(Requests::isDuplicate));
+  }
+
+  /** Waits for a reply, and throws if the client exceeds all of its documented timeouts. */
+  static <T> Reply<T> awaitReply(CompletableFuture<T> request) {
+    return request
+        .handle((value, failure) -> new Reply<T>(value, getOutcome(value, failure)))
+        .orTimeout(90, TimeUnit.SECONDS)
+        .join();
+  }
+
+  static <T> T retryRequest(Supplier<CompletableFuture<T>> request) {
+    AtomicReference<T> result = new AtomicReference<>();
+    waitUntil(
+        "a retried request succeeds",
+        () -> {
+          result.set(awaitReply(request.get()).value());
+          return result.get() != null;
+        });
+    return Objects.requireNonNull(result.get());
+  }
+
+  static void waitUntil(String description, BooleanSupplier condition) {
+    long deadlineNs = System.nanoTime() + TimeUnit.MINUTES.toNanos(2);
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() > deadlineNs) {
+        throw new IllegalStateException("timeout while waiting until " + description);
+      }
+      sleepMs(100);
+    }
+  }
+
+  static void sleepMs(long durationMs) {
+    try {
+      Thread.sleep(durationMs);
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException(exception);
+    }
+  }
+}
