@@ -25,6 +25,11 @@ public final class LocalBroker {
       List.of(
           "-Xmx1g",
           "-XX:+ExitOnOutOfMemoryError",
+          "-XX:+UseTransparentHugePages",
+          "-XX:G1HeapRegionSize=8m",
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=1000",
+          "-XX:MaxInlineLevel=9",
           "--enable-native-access=ALL-UNNAMED",
           "-Dfile.encoding=UTF-8");
   private static final int LOG_TAIL_LINE_COUNT = 40;
