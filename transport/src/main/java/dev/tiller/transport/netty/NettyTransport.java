@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.nio.channels.spi.SelectorProvider;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -55,7 +56,9 @@ public final class NettyTransport implements Network, AutoCloseable {
     this.tls = tls;
     group =
         new MultiThreadIoEventLoopGroup(
-            loopCount, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
+            loopCount,
+            new DefaultThreadFactory(threadName, true),
+            NioIoHandler.newFactory(SelectorProvider.provider(), IterationPacer::new));
     group.forEach(
         loop -> loops.add(new NettyEventLoop((io.netty.channel.EventLoop) loop, errorHandler)));
     resolver = Executors.newCachedThreadPool(new DefaultThreadFactory(threadName + "-dns", true));

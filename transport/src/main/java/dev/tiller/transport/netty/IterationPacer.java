@@ -1,0 +1,60 @@
+package dev.tiller.transport.netty;
+
+import io.netty.channel.SelectStrategy;
+import io.netty.util.IntSupplier;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Gives the iterations of a busy loop a minimum duration, as interrupt moderation does for a
+ * network card. A loop that reacts to every packet spends most of its time on wake-ups and small
+ * writes; one that sleeps briefly handles the same input in batches. The duration grows with the
+ * loop's CPU utilization and is zero for a lightly loaded loop. See {@code journal/loop-pacing.md}.
+ */
+final class IterationPacer implements SelectStrategy {
+  private static final long SAMPLE_NANOS = 20_000_000;
+  private static final double SAMPLE_WEIGHT = 0.25;
+  private static final double MIN_UTILIZATION = 0.25;
+  private static final double MAX_UTILIZATION = 0.75;
+  private static final long MAX_ITERATION_NANOS = 1_000_000;
+
+  /** A shorter sleep costs more than it saves. */
+  private static final long MIN_SLEEP_NANOS = 50_000;
+
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+  private long iterationStartNanos = System.nanoTime();
+  private long sampleStartNanos = iterationStartNanos;
+  private long sampleStartCpuNanos;
+  private double utilization;
+
+  /** Returns the minimum duration of an iteration at a CPU utilization from 0 to 1. */
+  static long getIterationNanos(double utilization) {
+    double load = (utilization - MIN_UTILIZATION) / (MAX_UTILIZATION - MIN_UTILIZATION);
+    return (long) (Math.max(0, Math.min(1, load)) * MAX_ITERATION_NANOS);
+  }
+
+  /** Netty calls this on the loop, once before each poll for I/O. */
+  @Override
+  public int calculateStrategy(IntSupplier selectNow, boolean hasTasks) throws Exception {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - sampleStartNanos >= SAMPLE_NANOS) {
+      sampleUtilization(nowNanos);
+    }
+    long sleepNanos = iterationStartNanos + getIterationNanos(utilization) - nowNanos;
+    iterationStartNanos = nowNanos;
+    if (sleepNanos >= MIN_SLEEP_NANOS) {
+      LockSupport.parkNanos(sleepNanos);
+      iterationStartNanos = System.nanoTime();
+    }
+    return hasTasks ? selectNow.get() : SELECT;
+  }
+
+  private void sampleUtilization(long nowNanos) {
+    long cpuNanos = threads.getCurrentThreadCpuTime();
+    double sample = (double) (cpuNanos - sampleStartCpuNanos) / (nowNanos - sampleStartNanos);
+    utilization += SAMPLE_WEIGHT * (sample - utilization);
+    sampleStartNanos = nowNanos;
+    sampleStartCpuNanos = cpuNanos;
+  }
+}
