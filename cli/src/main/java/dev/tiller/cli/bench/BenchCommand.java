@@ -52,7 +52,8 @@ import picocli.CommandLine.Spec;
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class BenchCommand implements Callable<Integer> {
   private static final Logger LOGGER = LoggerFactory.getLogger(BenchCommand.class);
-  private static final List<String> BROKER_HEAP_FLAGS = List.of("-Xms3g", "-Xmx3g");
+  private static final List<String> BROKER_HEAP_FLAGS =
+      List.of("-Xms3g", "-Xmx3g", "-XX:+AlwaysPreTouch");
   private static final int MAX_CLIENT_COUNT = 256;
 
   @Spec private CommandSpec spec;

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 public record ScenarioContext(
     double scale, Path temporaryParent, Consumer<LocalBroker> brokerOverrides) {
   private static final List<String> MEMORY_FLAGS =
-      List.of("-Xms1g", "-Xmx1g", "-XX:MaxDirectMemorySize=512m");
+      List.of("-Xms1g", "-Xmx1g", "-XX:+AlwaysPreTouch", "-XX:MaxDirectMemorySize=512m");
 
   /** Multiplies a count or rate by the scale. The result is at least 1. */
   public int applyScale(long value) {

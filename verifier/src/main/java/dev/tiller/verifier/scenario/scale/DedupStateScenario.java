@@ -39,7 +39,7 @@ public final class DedupStateScenario implements Scenario {
     try (LocalCluster cluster =
             context.startCluster(3, broker -> injectors.add(FaultInjector.attach(broker)));
         BrokerProbe probe = new BrokerProbe(cluster)) {
-      SessionLoad load = new SessionLoad(cluster.getBootstrap(), probe.getClient());
+      SessionLoad load = new SessionLoad(cluster, probe.getClient());
       double seconds = BrokerProbe.measureSeconds(() -> load.openSessions(2 * kindCount, true));
       report.expectAtLeast("sessions_per_s", 2 * kindCount / seconds, 10_000);
 

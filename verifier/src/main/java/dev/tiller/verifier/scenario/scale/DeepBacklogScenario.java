@@ -80,6 +80,7 @@ public final class DeepBacklogScenario implements Scenario {
       probe.checkResidentMemory(report, "load");
       report.expectAtMost("restart_s", probe.restartAllBrokers(() -> evictPageCache(cluster)), 10);
 
+      context.warmUp(cluster, report);
       try (QuietQueues live = new QuietQueues(context, cluster, "live_during_drain")) {
         run.start(Instant.now());
         run.awaitCommits(messageCount);

@@ -16,6 +16,7 @@ import dev.tiller.verifier.scenario.ScenarioReport;
 import dev.tiller.verifier.workload.WorkloadBuilder;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 
 /** Sends without workers until small volumes are full, restarts the brokers, and starts workers. */
@@ -25,6 +26,10 @@ public final class FullDiskScenario implements Scenario {
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
   private static final Duration REFUSAL_PERIOD = Duration.ofSeconds(10);
   private static final String PROBE_QUEUE = "full-disk-probe";
+
+  /** Refusals that follow an unanswered attempt are reported as an unknown outcome. */
+  private static final Set<ErrorCode> REFUSAL_CODES =
+      Set.of(ErrorCode.OVERLOADED, ErrorCode.OUTCOME_UNKNOWN);
 
   @Override
   public String getName() {
@@ -74,7 +79,7 @@ public final class FullDiskScenario implements Scenario {
       return false;
     } catch (CompletionException e) {
       if (e.getCause() instanceof TillerException failure
-          && failure.getCode() == ErrorCode.OVERLOADED) {
+          && REFUSAL_CODES.contains(failure.getCode())) {
         return true;
       }
       throw e;

@@ -1,8 +1,13 @@
 package dev.tiller.verifier.scenario.scale;
 
+import static dev.tiller.verifier.scenario.scale.SessionSender.MAX_REQUESTS_IN_FLIGHT;
+import static dev.tiller.verifier.scenario.scale.SessionSender.QUEUES;
+import static dev.tiller.verifier.scenario.scale.SessionSender.createMessage;
+import static dev.tiller.verifier.scenario.scale.SessionSender.formatName;
+import static dev.tiller.verifier.scenario.scale.SessionSender.openNameAndSend;
+
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.LowLevelClient;
-import dev.tiller.client.Message;
 import dev.tiller.client.ReceivedMessage;
 import dev.tiller.client.SendReceipt;
 import dev.tiller.client.TillerClient;
@@ -11,16 +16,14 @@ import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.QueueStats;
 import dev.tiller.verifier.RequestPipeline;
 import dev.tiller.verifier.Waiting;
-import java.nio.ByteBuffer;
+import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.verifier.scenario.scale.SessionSender.Sample;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,29 +31,22 @@ import org.jspecify.annotations.Nullable;
  * record the numbers they commit. One thread at a time calls it.
  */
 final class SessionLoad {
-  private static final List<String> QUEUES =
-      IntStream.range(0, 16).mapToObj(index -> "sessions-" + index).toList();
-  private static final int MAX_REQUESTS_IN_FLIGHT = 1024;
-
-  /** A client retains its open producers, so it is replaced after this many. */
-  private static final int SESSIONS_PER_CLIENT = 50_000;
-
-  /** Odd, so that the sample has both kinds of session. */
-  private static final int SAMPLE_INTERVAL = 101;
+  /** A client retains its open producers, so its process is replaced after this many. */
+  private static final int SESSIONS_PER_PROCESS = 1_000_000;
 
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-  private final String bootstrap;
+  private final LocalCluster cluster;
   private final TillerClient client;
-  private final Map<Integer, SendReceipt> sampledReceipts = new ConcurrentHashMap<>();
+  private final List<Sample> samples = new ArrayList<>();
   private final BitSet committedNumbers = new BitSet();
   private int duplicateCount;
   private int sessionCount;
   private int anonymousCount;
 
   /** Creates the queues and starts the workers, which end with {@code client}. */
-  SessionLoad(String bootstrap, TillerClient client) {
-    this.bootstrap = bootstrap;
+  SessionLoad(LocalCluster cluster, TillerClient client) {
+    this.cluster = cluster;
     this.client = client;
     for (String queue : QUEUES) {
       client.getAdminClient().createQueue(queue, QueueOptions.DEFAULT.withMaxAttempts(0)).join();
@@ -67,17 +63,9 @@ final class SessionLoad {
     anonymousCount += halfNamed ? count / 2 : count;
     for (int end = sessionCount + count; sessionCount < end; ) {
       int first = sessionCount;
-      sessionCount = Math.min(end, first + SESSIONS_PER_CLIENT);
-      TillerClient sender = TillerClient.builder(bootstrap).requestTimeout(TIMEOUT).build();
-      try {
-        RequestPipeline.runAll(
-            sessionCount - first,
-            MAX_REQUESTS_IN_FLIGHT,
-            offset -> sendFromNewSession(sender, first + (int) offset, halfNamed));
-      } finally {
-        // Without time to close its producers, the client disappears as if it had crashed.
-        sender.close(Duration.ZERO);
-      }
+      sessionCount = Math.min(end, first + SESSIONS_PER_PROCESS);
+      samples.addAll(
+          new SessionSender(first, sessionCount - first, halfNamed).runInChildProcess(cluster));
     }
   }
 
@@ -92,12 +80,11 @@ final class SessionLoad {
    * @return the number of them that were answered as newly saved
    */
   int replaySample() {
-    List<Integer> numbers = List.copyOf(sampledReceipts.keySet());
     AtomicInteger savedCount = new AtomicInteger();
     RequestPipeline.runAll(
-        numbers.size(),
+        samples.size(),
         MAX_REQUESTS_IN_FLIGHT,
-        index -> replaySession(numbers.get((int) index), savedCount));
+        index -> replaySession(samples.get((int) index), savedCount));
     return savedCount.get();
   }
 
@@ -109,19 +96,9 @@ final class SessionLoad {
     }
   }
 
-  private CompletableFuture<?> sendFromNewSession(
-      TillerClient sender, int number, boolean halfNamed) {
-    CompletableFuture<SendReceipt> send =
-        halfNamed && number % 2 == 0
-            ? openNameAndSend(sender.getLowLevelClient(), number)
-            : sender.openProducer().send(createMessage(number));
-    return halfNamed && number % SAMPLE_INTERVAL == 0
-        ? send.thenAccept(receipt -> sampledReceipts.put(number, receipt))
-        : send;
-  }
-
-  private CompletableFuture<?> replaySession(int number, AtomicInteger savedCount) {
-    SendReceipt original = Objects.requireNonNull(sampledReceipts.get(number));
+  private CompletableFuture<?> replaySession(Sample sample, AtomicInteger savedCount) {
+    int number = sample.number();
+    SendReceipt original = sample.receipt();
     boolean named = original.producerId().equals(formatName(number));
     // A refusal after an unanswered attempt is reported as an unknown outcome.
     List<ErrorCode> permittedCodes =
@@ -147,27 +124,6 @@ final class SessionLoad {
             .thenCompose(result -> openNameAndSend(operations, number))
             .thenAccept(receipt -> savedCount.addAndGet(receipt.duplicate() ? 0 : 1))
         : resend;
-  }
-
-  private static CompletableFuture<SendReceipt> openNameAndSend(
-      LowLevelClient operations, int number) {
-    String name = formatName(number);
-    return operations
-        .openProducer(name)
-        .thenCompose(
-            session -> operations.send(name, session.epoch(), 1, List.of(createMessage(number))))
-        .thenApply(receipts -> receipts.get(0));
-  }
-
-  private static String formatName(int number) {
-    return "session-" + number;
-  }
-
-  private static Message createMessage(int number) {
-    return Message.of(
-        QUEUES.get(number / 2 % QUEUES.size()),
-        "key-" + number,
-        ByteBuffer.allocate(Integer.BYTES).putInt(number).array());
   }
 
   private boolean isEmpty(String queue) {
