@@ -20,6 +20,7 @@ public final class Audit {
     Cluster cluster = new Cluster(directory, Integer.parseInt(arguments[2]));
     History history = new History();
     try {
+      RetryProbes.runProbes(cluster.getBootstrap(), history);
       Load load = new Load(cluster.getBootstrap(), history, seed);
       load.startThreads();
       new FaultInjector(cluster, history, seed).injectFaults(duration);

@@ -43,7 +43,9 @@ final class FaultInjector {
     List<Fault> round = new ArrayList<>();
     List<Integer> brokers =
         new ArrayList<>(IntStream.range(0, Cluster.BROKER_COUNT).boxed().toList());
-    while (System.nanoTime() < deadlineNs) {
+    for (int faultCount = 0;
+        faultCount < Fault.values().length || System.nanoTime() < deadlineNs;
+        faultCount++) {
       if (round.isEmpty()) {
         round.addAll(List.of(Fault.values()));
         Collections.shuffle(round, random);
