@@ -3,14 +3,15 @@ package dev.tiller.controller.planner;
 /**
  * What the planner knows about a broker.
  *
- * @param gainedLeadership it became the leader of a shard within the last load window
+ * @param warmingUp it became the leader of a shard, or had an unverified replica, within the last
+ *     load window
  */
 public record BrokerView(
     int brokerId,
     String zone,
     State state,
     boolean draining,
-    boolean gainedLeadership,
+    boolean warmingUp,
     long freeDiskBytes) {
   /** A broker's liveness, from best to worst. */
   public enum State {

@@ -74,7 +74,7 @@ final class LeaderBalancer {
     String reason = describeLoad(source);
     List<Transfer> transfers =
         Collections.min(options, Comparator.comparingDouble(Option::peakLoad)).transfers();
-    if (transfers.stream().noneMatch(transfer -> transfer.target().gainingLeadership)) {
+    if (transfers.stream().noneMatch(transfer -> transfer.target().warmingUp)) {
       transfers.forEach(
           transfer -> projection.planTransfer(transfer.shard(), transfer.target(), reason));
     }
@@ -130,9 +130,7 @@ final class LeaderBalancer {
                 replaced,
                 broker -> metric.isShiftWorthwhile(shard, source, broker, MOVE_TOLERANCE));
         found |= target != null;
-        if (target != null
-            && !target.gainingLeadership
-            && metric.isMoveDue(shard, target, imbalanceMs)) {
+        if (target != null && !target.warmingUp && metric.isMoveDue(shard, target, imbalanceMs)) {
           List<ProjectedBroker> voters = shard.listVotersExcept(replaced);
           voters.add(target);
           projection.planMove(shard, voters, target, describeLoad(source));

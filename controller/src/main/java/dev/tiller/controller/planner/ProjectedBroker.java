@@ -23,14 +23,14 @@ final class ProjectedBroker {
   long incomingBytes;
 
   /**
-   * It is taking over a shard. Balancing gives it one at a time, because each starts with cold
-   * caches and, after a restart, with uncompiled code.
+   * It is catching up or taking over a shard. Balancing gives it one leadership at a time, because
+   * each starts with cold caches and, after a restart, with uncompiled code.
    */
-  boolean gainingLeadership;
+  boolean warmingUp;
 
   ProjectedBroker(BrokerView view) {
     this.view = view;
-    gainingLeadership = view.gainedLeadership();
+    warmingUp = view.warmingUp();
   }
 
   int getId() {

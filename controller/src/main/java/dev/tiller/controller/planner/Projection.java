@@ -196,7 +196,7 @@ final class Projection {
     shard.voters = voters;
     shard.leader = leader;
     if (leader != null && leader.getId() != shard.getRoute().getLeaderId()) {
-      leader.gainingLeadership = true;
+      leader.warmingUp = true;
     }
   }
 

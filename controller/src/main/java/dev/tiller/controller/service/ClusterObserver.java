@@ -30,7 +30,7 @@ final class ClusterObserver {
   private final Map<Integer, ReceivedHeartbeat> heartbeats = new HashMap<>();
   private final Map<Integer, LoadAverage> loads = new HashMap<>();
   private final Map<Integer, Long> changeTimesMs = new HashMap<>();
-  private final Map<Integer, Long> leadershipGainTimesMs = new HashMap<>();
+  private final Map<Integer, Long> warmupStartTimesMs = new HashMap<>();
 
   /** Stands in for a broker's first heartbeat, so that its timeout starts with this leadership. */
   private final ReceivedHeartbeat initialHeartbeat;
@@ -51,6 +51,9 @@ final class ClusterObserver {
     for (ReplicaReport report : heartbeat.getReplicasList()) {
       ShardRoute route = report.getRoute();
       reportsByShard.put(route.getShardId(), report);
+      if (!report.getVerified()) {
+        warmupStartTimesMs.put(heartbeat.getBrokerId(), loop.getMonotonicMs());
+      }
       if (route.getStartKey() != route.getEndKey()) {
         recordReport(heartbeat, report);
       }
@@ -62,7 +65,7 @@ final class ClusterObserver {
 
   void forgetBroker(int brokerId) {
     heartbeats.remove(brokerId);
-    leadershipGainTimesMs.remove(brokerId);
+    warmupStartTimesMs.remove(brokerId);
   }
 
   /** Returns a broker's last heartbeat, or the default instance if this leader has had none. */
@@ -83,10 +86,10 @@ final class ClusterObserver {
     return heartbeats.containsKey(brokerId) && !isDown(brokerId);
   }
 
-  /** Returns whether a broker became the leader of a shard within the last load window. */
-  boolean hasGainedLeadership(int brokerId) {
+  /** Returns whether a broker became a leader, or had an unverified replica, in the last window. */
+  boolean isWarmingUp(int brokerId) {
     long windowStartMs = loop.getMonotonicMs() - settings.planner().loadWindowMs();
-    return leadershipGainTimesMs.getOrDefault(brokerId, Long.MIN_VALUE) > windowStartMs;
+    return warmupStartTimesMs.getOrDefault(brokerId, Long.MIN_VALUE) > windowStartMs;
   }
 
   /** Returns a broker's report on a shard, or null if it has no replica or is down. */
@@ -157,7 +160,7 @@ final class ClusterObserver {
     }
     ShardRecord.Builder updated = shard.toBuilder();
     if (newLeader) {
-      leadershipGainTimesMs.put(heartbeat.getBrokerId(), loop.getMonotonicMs());
+      warmupStartTimesMs.put(heartbeat.getBrokerId(), loop.getMonotonicMs());
       updated.setAwaitingBootstrap(false).getRouteBuilder().setLeaderId(heartbeat.getBrokerId());
     }
     // Until bootstrap, the order of the voters selects the first leader.

@@ -92,7 +92,7 @@ final class PlanningLoop {
         broker.getZone(),
         state,
         broker.getDraining(),
-        observer.hasGainedLeadership(brokerId),
+        observer.isWarmingUp(brokerId),
         heartbeat.getFreeDiskBytes());
   }
 
