@@ -40,7 +40,6 @@ public record ChaosRun(
       Map.of(
           "replication.checkpoints.wal-bytes", Integer.toString(128 << 20),
           "replication.checkpoints.interval-ms", "3000",
-          "replication.disk.wal-retention-ms", "2000",
           "wal.max-segment-bytes", Integer.toString(16 << 20),
           "wal.max-spare-bytes", Integer.toString(256 << 20));
 
@@ -73,7 +72,7 @@ public record ChaosRun(
     try (LocalCluster cluster =
             LocalCluster.builder(brokerCount)
                 .directory(directory)
-                .configureBrokers(broker -> BROKER_SETTINGS.forEach(broker::putSetting))
+                .configureBrokers(ChaosRun::applySettings)
                 .configureBrokers(brokerCustomizer)
                 .configureBrokers(broker -> brokers.add(new ChaosBroker(broker, faults)))
                 .start();
@@ -88,6 +87,13 @@ public record ChaosRun(
       new ClusterRecovery(brokers, client.getAdminClient(), log).awaitRecovery();
       return log.getCounts();
     }
+  }
+
+  /** A returning follower gets snapshots from some leaders, and log entries from the others. */
+  private static void applySettings(LocalBroker broker) {
+    BROKER_SETTINGS.forEach(broker::putSetting);
+    broker.putSetting(
+        "replication.disk.wal-retention-ms", broker.getIndex() % 2 == 0 ? "30000" : "2000");
   }
 
   private void injectFaults(Recording recording, FaultScheduler scheduler, FaultLog log)
