@@ -89,6 +89,16 @@ class HttpRefusalTest extends HttpFixture {
   }
 
   @Test
+void refusesDestructiveRequestWithArgumentsThatItWouldIgnore() {
+  sendMessage("'body':''");
+  http.post(queuePath + "/purge", "{'key':'k'}").expectProblem(400, "INVALID_REQUEST");
+  for (String suffix : List.of("?key=k", "/keys/%2E%2E")) {
+    http.sendRequest("DELETE", queuePath + suffix, "").await().expectProblem(400, "INVALID_REQUEST");
+  }
+  assertThat(readQueueField("ready")).isEqualTo(1);
+}
+
+@Test
   void refusesSendToFullQueue() {
     http.put(queuePath, "{'max_depth':1}").expectSuccess();
     AtomicLong sequence = new AtomicLong(1);

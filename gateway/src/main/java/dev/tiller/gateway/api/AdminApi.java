@@ -25,8 +25,7 @@ public final class AdminApi {
     api.addRoute(GET, "/v1/queues", AdminApi::listQueues);
     api.addRoute(PUT, "/v1/queues/:queue", AdminApi::putQueue);
     api.addRoute(GET, "/v1/queues/:queue", AdminApi::describeQueue);
-    api.addRoute(
-        DELETE, "/v1/queues/:queue", request -> getAdmin(request).deleteQueue(getQueue(request)));
+    api.addRoute(DELETE, "/v1/queues/:queue", AdminApi::deleteQueue);
     api.addRoute(GET, "/v1/queues/:queue/messages", AdminApi::peekMessages);
     api.addRoute(GET, "/v1/queues/:queue/keys", AdminApi::listKeys);
     api.addRoute(
@@ -64,6 +63,11 @@ public final class AdminApi {
     return getAdmin(request)
         .putQueue(getQueue(request), request.parseBody(RequestBodies::parseQueueOptions))
         .thenApply(JsonOutput::toJson);
+  }
+
+  private static CompletableFuture<?> deleteQueue(ApiRequest request) throws IOException {
+    request.requireNoArguments();
+    return getAdmin(request).deleteQueue(getQueue(request));
   }
 
   private static CompletableFuture<?> describeQueue(ApiRequest request) {

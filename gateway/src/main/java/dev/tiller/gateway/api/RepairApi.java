@@ -41,7 +41,8 @@ public final class RepairApi {
     api.addRoute(POST, "/v1/queues/:queue/redrive", RepairApi::redriveMessages);
   }
 
-  private static CompletableFuture<?> purgeQueue(ApiRequest request) {
+  private static CompletableFuture<?> purgeQueue(ApiRequest request) throws IOException {
+    request.requireNoArguments();
     return runBulkOperation(
         listener ->
             request.getMessageAdmin().purgeQueue(request.getPathParameter("queue"), listener));

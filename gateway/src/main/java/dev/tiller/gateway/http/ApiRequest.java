@@ -75,6 +75,24 @@ public final class ApiRequest {
     return result;
   }
 
+  /**
+   * Refuses a body field or query, with which a caller may intend to restrict a destructive
+   * request.
+   */
+  public void requireNoArguments() throws IOException {
+    parseBody(
+        input -> {
+          if (input.readFieldName() != null) {
+            throw input.createError("this request takes no body fields");
+          }
+          return input;
+        });
+    if (!context.queryParams().isEmpty()) {
+      throw new TillerException(
+          ErrorCode.INVALID_REQUEST, "this request takes no query parameters");
+    }
+  }
+
   private @Nullable String findMatchingParameter(String name, String pattern, String description) {
     String value = findQueryParameter(name);
     if (value != null && !value.matches(pattern)) {

@@ -16,6 +16,7 @@ import java.io.InputStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Runs each API request: token, body, operation, and then a JSON reply or a problem. */
@@ -27,6 +28,7 @@ public final class ApiRouter {
   }
 
   private static final String BEARER_PREFIX = "Bearer ";
+  private static final Pattern DOT_SEGMENT = Pattern.compile("/(\\.|%2[Ee]){1,2}(/|$)");
   private static final int MAX_PENDING_BODY_BYTES = 96 << 20;
 
   private final Router router;
@@ -46,6 +48,11 @@ public final class ApiRouter {
   }
 
   private void onRequest(RoutingContext context, Operation operation) {
+    // The router has removed such segments, so the request would apply to another resource.
+    if (DOT_SEGMENT.matcher(context.request().path()).find()) {
+      throw new TillerException(
+          ErrorCode.INVALID_REQUEST, "the path has a \".\" or \"..\" segment");
+    }
     String token = tokenRequired ? readToken(context) : "";
     BodyCollector collector = new BodyCollector(bodyBudgetBytes);
     collector.collectBody(

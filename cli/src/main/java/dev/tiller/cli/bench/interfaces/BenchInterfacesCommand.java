@@ -29,7 +29,7 @@ import picocli.CommandLine.Spec;
     name = "bench-interfaces",
     description = "Time the Java client, the HTTP API and bulk send on a local cluster.",
     footerHeading = "%nExamples:%n",
-    footer = "  tiller bench-interfaces --body-bytes 262144 --messages 2000")
+    footer = "  tiller bench-interfaces --body-bytes 262144 --messages 1000")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class BenchInterfacesCommand implements Callable<Integer> {
   /** The rate of each measured round, in ascending order. */
@@ -45,7 +45,7 @@ public final class BenchInterfacesCommand implements Callable<Integer> {
       names = "--messages",
       paramLabel = "N",
       description = "Messages per trial (default: ${DEFAULT-VALUE}).")
-  private int messageCount = 200_000;
+  private int messageCount = 100_000;
 
   @Option(
       names = "--body-bytes",
