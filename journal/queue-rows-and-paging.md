@@ -32,3 +32,10 @@ The contract orders only within a key, so the last option costs nothing that is 
   left half of a split, and take the outbox when due. Bucketing them by coarse route key would have constrained split keys.
 - **Counts are additive.** A split cannot count the messages of each half without a scan, so it divides by estimate. The error
   would block a half at its depth limit for ever, so a shard learns its error whenever the queue is provably empty.
+
+## Bugs that tests found
+
+- A leader that loaded a parked key while its catalog was stale never moved the message to the dead-letter queue (simulator seed
+  24293). Queues with parked keys are now checked against the catalog on each tick.
+- A send to a deleted queue consumed its sequence, so its resend to a recreated queue was reported as a duplicate although nothing
+  was stored. It is now refused.

@@ -202,6 +202,7 @@ final class QueueShard implements KeyListener {
     producers.trimmer.onTick();
     stager.onTick();
     stagedBodies.onTick();
+    deadLetterMover.onTick();
     cleaner.onTick();
     tickTimer.scheduleWithin(runtime.timing.tickMs());
   }

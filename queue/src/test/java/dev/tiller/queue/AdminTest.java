@@ -86,6 +86,17 @@ class AdminTest {
   }
 
   @Test
+  void parkedKeyMovesOnceTheCatalogShowsADeadLetterQueue() {
+    TestWorker worker = failOnlyAttempt();
+
+    cluster.catalog.editSettings(DISPATCH, settings -> settings.setDeadLetterQueueId(AUDIT));
+    cluster.loop.advanceMs(TIMING.tickMs());
+
+    assertThat(worker.drainMessages()).containsExactly("2");
+    assertThat(cluster.subscribeWorker(AUDIT, 1).drainMessages()).containsExactly("poison");
+  }
+
+  @Test
   void descriptionOfALeasedKeyNamesItsHolder() {
     cluster.sendMessages(DISPATCH, "k", "1", "2");
     cluster.subscribeWorker(DISPATCH, 1);

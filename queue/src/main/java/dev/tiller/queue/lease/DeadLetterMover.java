@@ -9,12 +9,15 @@ import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.MessageReader;
+import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,12 @@ public final class DeadLetterMover {
   private final MessageReader reader;
   private final CoalescingTimer timer;
   private final ArrayDeque<KeyEntry> waitingKeys = new ArrayDeque<>();
+
+  /**
+   * Queues with parked keys. One may get a dead-letter queue, or a stale catalog may learn of it.
+   */
+  private final Set<QueueState> watchedQueues = new LinkedHashSet<>();
+
   private int moveCount;
 
   /** Creates a mover. */
@@ -47,11 +56,25 @@ public final class DeadLetterMover {
 
   /** Takes over a parked key if its queue has a dead-letter queue. */
   public void onKeyParked(KeyEntry entry) {
-    if (findSourceQueue(entry) != null) {
+    if (findSourceQueue(entry.queue) != null) {
       keys.suspendKey(entry);
       waitingKeys.add(entry);
       timer.scheduleWithin(0);
+    } else {
+      watchedQueues.add(entry.queue);
     }
+  }
+
+  /** Takes over the parked keys of the queues that have got a dead-letter queue. */
+  public void onTick() {
+    watchedQueues.removeIf(
+        queue -> {
+          boolean hasTarget = findSourceQueue(queue) != null;
+          if (hasTarget) {
+            keys.reindexQueue(queue);
+          }
+          return hasTarget || runtime.catalog.isDeleted(queue.queueId);
+        });
   }
 
   private void startMoves() {
@@ -64,7 +87,7 @@ public final class DeadLetterMover {
   }
 
   private void moveMessage(KeyEntry entry, List<StoredMessage> messages) {
-    QueueDescriptor source = findSourceQueue(entry);
+    QueueDescriptor source = findSourceQueue(entry.queue);
     if (source == null || messages.isEmpty()) {
       finishMove(entry);
       return;
@@ -103,9 +126,9 @@ public final class DeadLetterMover {
         });
   }
 
-  /** Returns the key's queue if that has a dead-letter queue. */
-  private @Nullable QueueDescriptor findSourceQueue(KeyEntry entry) {
-    QueueDescriptor queue = runtime.catalog.findQueue(entry.queue.queueId);
+  /** Returns a queue's descriptor if it has a dead-letter queue. */
+  private @Nullable QueueDescriptor findSourceQueue(QueueState source) {
+    QueueDescriptor queue = runtime.catalog.findQueue(source.queueId);
     int targetId = queue == null ? 0 : queue.getSettings().getDeadLetterQueueId();
     return targetId != 0 && !runtime.catalog.isDeleted(targetId) ? queue : null;
   }

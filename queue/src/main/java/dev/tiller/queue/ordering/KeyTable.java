@@ -136,6 +136,11 @@ public final class KeyTable {
     }
   }
 
+  /** Reindexes every key of a loaded queue, in the next cycle over its rows. */
+  public void reindexQueue(QueueState queue) {
+    pager.requestCycle(queue, 0);
+  }
+
   /** Brings the key's timer, ready list entry and residency in line with its state. */
   public void reindexKey(KeyEntry entry) {
     if (entry.retryAtMs != 0 && entry.retryAtMs <= metadata.getClockMs()) {
