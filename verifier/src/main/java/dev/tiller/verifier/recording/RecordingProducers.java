@@ -19,7 +19,9 @@ final class RecordingProducers {
   /** The client's send buffer must be larger, so that a send never blocks. */
   static final int MAX_UNRESOLVED_BYTES = 64 << 20;
 
-  private static final int MESSAGE_OVERHEAD_BYTES = 512;
+  /** After an outage, further sends would wait in the client until they time out. */
+  private static final int MAX_UNRESOLVED_COUNT = 8192;
+
   private static final long MAX_LAG_US = 60_000_000;
   private static final long MAX_LAG_AT_START_US = 3_000_000;
 
@@ -78,7 +80,8 @@ final class RecordingProducers {
     double trafficPosition = (part.index() + random.nextDouble()) / part.count();
     IdentifiedMessage message =
         context.createMessage(context.drawAddress(0, trafficPosition, random), scheduledUs, random);
-    int sizeBytes = message.message().body().length + MESSAGE_OVERHEAD_BYTES;
+    int sizeBytes =
+        Math.max(message.message().body().length, MAX_UNRESOLVED_BYTES / MAX_UNRESOLVED_COUNT);
     freeBytes.acquireUninterruptibly(sizeBytes);
     int producer = (int) (trafficPosition * producers.count());
     RecordingSession session =
