@@ -19,6 +19,7 @@ import dev.tiller.cli.security.SecurityCommand;
 import dev.tiller.cli.simulate.SimulateCommand;
 import dev.tiller.cli.token.TokenCommand;
 import java.io.PrintWriter;
+import java.util.List;
 import java.util.Objects;
 import picocli.AutoComplete;
 import picocli.CommandLine;
@@ -33,40 +34,54 @@ import picocli.CommandLine.ScopeType;
     versionProvider = Tiller.VersionProvider.class,
     scope = ScopeType.INHERIT,
     usageHelpAutoWidth = true,
-    subcommands = {
-      BrokerCommand.class,
-      SecurityCommand.class,
-      DemoCommand.class,
-      DevCommand.class,
-      BenchCommand.class,
-      BenchInterfacesCommand.class,
-      ScenarioCommand.class,
-      ChaosCommand.class,
-      QueueCommand.class,
-      SendCommand.class,
-      ReceiveCommand.class,
-      LeaseCommand.class,
-      StateCommand.class,
-      ProducerCommand.class,
-      ClusterCommand.class,
-      TokenCommand.class,
-      SimulateCommand.class,
-      CommandLine.HelpCommand.class,
-      AutoComplete.GenerateCompletion.class,
-    })
+    subcommands = {CommandLine.HelpCommand.class, AutoComplete.GenerateCompletion.class})
 public final class Tiller {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          BrokerCommand.class,
+          SecurityCommand.class,
+          DemoCommand.class,
+          DevCommand.class,
+          BenchCommand.class,
+          BenchInterfacesCommand.class,
+          ScenarioCommand.class,
+          ChaosCommand.class,
+          QueueCommand.class,
+          SendCommand.class,
+          ReceiveCommand.class,
+          LeaseCommand.class,
+          StateCommand.class,
+          ProducerCommand.class,
+          ClusterCommand.class,
+          TokenCommand.class,
+          SimulateCommand.class);
+
   private Tiller() {}
 
   /** Runs a command and exits with 0 on success, 1 on failure and 2 on invalid usage. */
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    // Building the parsers of all commands would take a large part of a short command's time.
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(
+                type ->
+                    arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
   }
 
   /**
    * Creates the parser. A failed command prints its message, with a trace if TILLER_DEBUG is set.
    */
   public static CommandLine createCommandLine() {
-    return new CommandLine(new Tiller())
+    return createCommandLine(SUBCOMMANDS);
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+    CommandLine commandLine = new CommandLine(new Tiller());
+    subcommands.forEach(commandLine::addSubcommand);
+    return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setExecutionExceptionHandler(
