@@ -201,6 +201,28 @@ class WorkerTest {
   }
 
   @Test
+  void newShardIsNotSubscribedWhileItsParentCanStillDeliver() {
+    startManualWorker(configureWorker("a", "b").concurrency(4));
+    Call parent = cluster.takeCall(SUBSCRIBE);
+    cluster.splitAtQueue(QUEUE_B);
+    cluster.loop.advanceMs(60_000);
+    assertThat(cluster.takeCalls(SUBSCRIBE)).isEmpty();
+
+    cluster.deliverGrants(parent, 0, createGrant(QUEUE_B, 8, "granted before the split"));
+    cluster.refuseCall(parent, FailureCode.WRONG_SHARD);
+    cluster.skipBackoff();
+
+    assertThat(
+            cluster
+                .takeCallsByShard(SUBSCRIBE)
+                .get(3)
+                .getRequest()
+                .getSubscribe()
+                .getHeldTokensList())
+        .containsExactly(8L);
+  }
+
+  @Test
   void singleCreditFollowsBacklogHint() {
     startManualWorker(configureWorker("a", "c"));
     List<Call> calls = new ArrayList<>(cluster.takeCalls(SUBSCRIBE));

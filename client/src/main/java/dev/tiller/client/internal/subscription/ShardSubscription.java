@@ -34,6 +34,9 @@ final class ShardSubscription {
   /** Kept between failed attempts, which add no grant, because listing them visits every lease. */
   private @Nullable List<Long> heldTokens;
 
+  /** The end of the range at the last subscribe request, or the minimum before the first. */
+  private long subscribedEndKey = Long.MIN_VALUE;
+
   private int failureCount;
   private boolean answered;
   private boolean backlogReported;
@@ -58,6 +61,13 @@ final class ShardSubscription {
     return backlogReported;
   }
 
+  /** Returns whether grants for {@code routeKey} can still arrive through this subscription. */
+  boolean isOpenFor(long routeKey) {
+    return (state == State.SUBSCRIBED || state == State.CANCELLING)
+        && shard.getStartKey() <= routeKey
+        && routeKey < subscribedEndKey;
+  }
+
   /** Sets the queues to receive from. An empty list unsubscribes. */
   void setQueueIds(List<Integer> newQueueIds) {
     if (queueIds.equals(newQueueIds)) {
@@ -80,7 +90,17 @@ final class ShardSubscription {
       state = State.IDLE;
       return;
     }
+    if (subscribedEndKey == Long.MIN_VALUE && owner.isParentSubscribed(shard)) {
+      // Grants for this range may still be in flight, and subscribing now would revoke them.
+      state = State.BACKING_OFF;
+      context
+          .getLoop()
+          .schedule(
+              context.getRouter().getSettings().getRetryDelayMs(++failureCount), this::subscribe);
+      return;
+    }
     state = State.SUBSCRIBED;
+    subscribedEndKey = shard.getEndKey();
     if (heldTokens == null) {
       heldTokens = owner.listHeldTokens(shard);
     }

@@ -159,6 +159,15 @@ public final class SubscriptionSet {
         .setReconnecting(afterFailure || everAssigned);
   }
 
+  /**
+   * Returns whether a subscription from before the split that created {@code shard} is still open.
+   */
+  boolean isParentSubscribed(ShardLocation shard) {
+    return everAssigned
+        && subscriptionsByShardId.values().stream()
+            .anyMatch(subscription -> subscription.isOpenFor(shard.getStartKey()));
+  }
+
   List<Long> listHeldTokens(ShardLocation shard) {
     return listener
         .streamHeldLeases()
