@@ -25,6 +25,10 @@ At first a shard skipped a message whose queue was deleted and consumed its sequ
 that code showed a way to lose a message: the queue is created again, the application resends the refused sequence, and the
 answer is "duplicate" for a message that was never stored. The shard now refuses the batch and consumes nothing.
 
+The client also refused a send or commit by itself if a destination's name had no queue. An independent check deleted the queue
+between a stored request and its retry, and got `QUEUE_NOT_FOUND` for something that had taken effect. The client now sends a
+reserved queue ID, and the shard checks for a duplicate first.
+
 After a failure, one batch probes the shard. I assumed that one success could then reopen all 64 batches. Under overload,
 most bytes were then sent and refused again. `OVERLOADED` now halves the window, which grows by one per window of successes.
 That change was not timed by itself.

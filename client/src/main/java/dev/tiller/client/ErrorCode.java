@@ -23,7 +23,10 @@ public enum ErrorCode {
   SEQUENCE_GAP,
   /** The producer session was never opened, or was deleted. */
   SESSION_EXPIRED,
-  /** The lease has ended without a commit. The message is, or will be, delivered again. */
+  /**
+   * The lease has ended. For a commit, it ended without one, and the message is delivered again. A
+   * renewal or nack also gets this code after a successful commit.
+   */
   LEASE_EXPIRED,
   /** The token is missing, unknown or revoked. */
   UNAUTHENTICATED,

@@ -21,6 +21,8 @@ public interface WorkerBuilder {
   /**
    * Sets how many messages of one key may be leased, and committed, together. The default is 256.
    * Below this limit the length follows the handler's speed: slow handlers get single messages.
+   * Within such a run, a handler sees the state that its predecessor staged but has not yet
+   * committed. With a limit of 1 it sees only committed state.
    */
   WorkerBuilder maxRunLength(int maxRunLength);
 

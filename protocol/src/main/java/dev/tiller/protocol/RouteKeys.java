@@ -19,6 +19,13 @@ public final class RouteKeys {
   /** The highest queue number. The next one would map to a range that includes {@link #END_KEY}. */
   public static final int MAX_QUEUE_NUMBER = Integer.MAX_VALUE - 1;
 
+  /**
+   * Stands for a name that has no queue. Catalogs report it as deleted, so a shard refuses it in a
+   * new send or commit, yet can still recognize the retry of one that was stored before the
+   * deletion.
+   */
+  public static final int MISSING_QUEUE_ID = 0;
+
   private RouteKeys() {}
 
   /** Returns the ID of the queue with {@code queueNumber}, from 1. Bit reversal spreads the IDs. */

@@ -117,7 +117,7 @@ public final class Validation {
   private static boolean hasValidRouteKey(OutgoingMessage message) {
     long routeKey = message.getRouteKey();
     int queueId = RouteKeys.getQueueId(routeKey);
-    return queueId > 0
+    return queueId >= RouteKeys.MISSING_QUEUE_ID
         && (message.getKey().isEmpty() || routeKey == RouteKeys.ofKey(queueId, message.getKey()));
   }
 

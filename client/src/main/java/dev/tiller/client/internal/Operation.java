@@ -30,6 +30,9 @@ public final class Operation<T> implements Resource {
   private boolean mayHaveEffect;
   private Runnable closingListener = () -> {};
 
+  /** Names the missing destination, which the shard knows only by its ID. */
+  private @Nullable TillerException missingQueueFailure;
+
   private Operation(ClientContext context) {
     this.context = context;
   }
@@ -131,7 +134,11 @@ public final class Operation<T> implements Resource {
             });
   }
 
-  /** Does {@link #resolveQueue} for several names, and passes on the mapping to their IDs. */
+  /**
+   * Does {@link #resolveQueue} for the destinations of a send or commit, and passes on the mapping
+   * to their IDs. A missing queue does not end the operation, because only the shard knows whether
+   * the request is a duplicate.
+   */
   public void resolveQueues(Collection<String> names, Consumer<ToIntFunction<String>> nextStep) {
     Set<String> distinctNames = new LinkedHashSet<>(names);
     Map<String, Integer> queueIds = new HashMap<>();
@@ -143,12 +150,20 @@ public final class Operation<T> implements Resource {
         };
     continueIfResolved.run();
     for (String name : distinctNames) {
-      resolveQueue(
-          name,
-          queueId -> {
-            queueIds.put(name, queueId);
-            continueIfResolved.run();
-          });
+      context
+          .getQueues()
+          .refreshName(name)
+          .whenFinished(
+              lookup -> {
+                TillerException failure = lookup.getFailure();
+                if (lookup.isQueueMissing()) {
+                  missingQueueFailure = failure;
+                } else if (failure != null) {
+                  fail(failure);
+                }
+                queueIds.put(name, lookup.getQueueId());
+                runUnlessFinished(continueIfResolved);
+              });
     }
   }
 
@@ -169,7 +184,11 @@ public final class Operation<T> implements Resource {
       Consumer<Response> nextStep, BiFunction<Failure, Boolean, TillerException> converter) {
     return (response, earlierOutcomeUnknown) -> {
       if (response.hasFailure()) {
-        fail(converter.apply(response.getFailure(), earlierOutcomeUnknown));
+        TillerException failure = converter.apply(response.getFailure(), earlierOutcomeUnknown);
+        fail(
+            failure.getCode() == ErrorCode.QUEUE_NOT_FOUND && missingQueueFailure != null
+                ? missingQueueFailure
+                : failure);
       } else {
         runUnlessFinished(() -> nextStep.accept(response));
       }

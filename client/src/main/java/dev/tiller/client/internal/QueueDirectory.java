@@ -1,6 +1,8 @@
 package dev.tiller.client.internal;
 
+import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.routing.ShardRouter;
 import dev.tiller.protocol.wire.Failure;
@@ -28,7 +30,7 @@ public final class QueueDirectory {
   /** The pending or finished resolution of one name. */
   public static final class Lookup {
     private @Nullable List<Consumer<Lookup>> listeners = new ArrayList<>(1);
-    private int queueId;
+    private int queueId = RouteKeys.MISSING_QUEUE_ID;
     private @Nullable TillerException failure;
 
     private Lookup() {}
@@ -37,7 +39,14 @@ public final class QueueDirectory {
       return listeners == null;
     }
 
-    /** Returns the ID, or 0 if the lookup is pending or has failed. */
+    /** Returns whether the lookup has found that no queue has the name. */
+    public boolean isQueueMissing() {
+      return failure != null && failure.getCode() == ErrorCode.QUEUE_NOT_FOUND;
+    }
+
+    /**
+     * Returns the ID, or {@link RouteKeys#MISSING_QUEUE_ID} if the lookup is pending or has failed.
+     */
     public int getQueueId() {
       return queueId;
     }

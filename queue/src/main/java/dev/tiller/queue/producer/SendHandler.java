@@ -140,7 +140,7 @@ public final class SendHandler {
         // Skipping the message would consume its sequence, and its resend would be a "duplicate".
         return Failures.create(
             FailureCode.QUEUE_NOT_FOUND,
-            "the queue of sequence " + (send.getFirstSequence() + index) + " was deleted");
+            "the queue of sequence " + (send.getFirstSequence() + index) + " does not exist");
       }
       String reason = admission.findRefusalReason(send.getMessages(index).getRouteKey());
       QueueDescriptor queue =

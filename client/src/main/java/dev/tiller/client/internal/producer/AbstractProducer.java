@@ -139,7 +139,10 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
       return false;
     }
     TillerException failure = lookup.getFailure();
-    if (failure != null) {
+    if (lookup.isQueueMissing() && send.hasSuppliedSequence()) {
+      // The sequence may have been stored before the queue was deleted, which only the shard knows.
+      send.isolated = true;
+    } else if (failure != null) {
       tracker.resolveFailed(send, failure);
       return true;
     }

@@ -53,6 +53,7 @@ final class SendSession {
 
   private @Nullable Failure lastFailure;
   private long nextSequence;
+  private long firstUnconfirmedSequence;
   private int inFlightCount;
 
   /** An attempt has failed, and the session is waiting for other responses or for its backoff. */
@@ -160,7 +161,8 @@ final class SendSession {
         new SendBatch(send.hasSuppliedSequence() ? send.suppliedSequence : nextSequence);
     while (send != null && batch.tryAdd(send, context.getTuning().maxBatchBytes())) {
       waitingSends.removeFirst();
-      send = peekWaitingSend();
+      // Resends stay apart from new sends, whose refusal must not be reported for stored messages.
+      send = batch.getEndSequence() == firstUnconfirmedSequence ? null : peekWaitingSend();
     }
     nextSequence = batch.getEndSequence();
     batches.add(batch);
@@ -204,6 +206,7 @@ final class SendSession {
       window.recordSuccess();
       lastFailure = null;
       batches.remove(batch);
+      firstUnconfirmedSequence = Math.max(firstUnconfirmedSequence, batch.getEndSequence());
       resolveStoredBatch(current.getEpoch(), batch, response.getSend());
     }
     if (recovering && inFlightCount == 0) {
@@ -361,6 +364,7 @@ final class SendSession {
     identity = opened;
     producerId = ProducerIds.formatId(opened.getSession());
     nextSequence = opened.getNextSequence();
+    firstUnconfirmedSequence = nextSequence;
     window.recordSuccess();
   }
 

@@ -8,6 +8,7 @@ import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.QueueDirectory;
 import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.LeaseHandle;
 import dev.tiller.protocol.wire.Request;
@@ -117,7 +118,7 @@ final class RunCommitter {
       addStateChange(commit, transaction);
       for (StagedMessage output : transaction.getOutputs()) {
         QueueDirectory.Lookup lookup = context.getQueues().resolveName(output.queue());
-        if (lookup.getQueueId() != 0) {
+        if (lookup.getQueueId() != RouteKeys.MISSING_QUEUE_ID) {
           commit.addOutputs(output.toOutgoingMessage(lookup.getQueueId(), context.getRandom()));
         } else if (unresolved == null) {
           unresolved = lookup;
