@@ -64,16 +64,13 @@ public final class SendScheduler {
     }
     RowKey session = Session.getRowKey(send.getSession());
     Long lastTag = lastTagsBySession.get(session);
+    long finishTag = (lastTag == null ? virtualTime : lastTag) + sizeBytes;
     if (lastTag == null && fitsReserve(sizeBytes)) {
       startSend(call, 0, sizeBytes);
-    } else if (overloaded
-        || (lastTag == null
-            ? runtime.sendMemory.isExhausted()
-            : runtime.sendMemory.isHalfExhausted())) {
+    } else if (overloaded || isMemoryFull(finishTag - virtualTime)) {
       runtime.metrics.overloadedSends.increment();
       call.fail(FailureCode.OVERLOADED, "sends arrive faster than the broker can store them");
     } else {
-      long finishTag = (lastTag == null ? virtualTime : lastTag) + sizeBytes;
       lastTagsBySession.put(session, finishTag);
       waitingSends.add(new WaitingSend(call, session, sizeBytes, finishTag));
       runtime.sendMemory.addBytes(sizeBytes);
@@ -99,15 +96,25 @@ public final class SendScheduler {
     window.beforeSeal();
   }
 
+  /** Keeps half the memory for the sessions that have few bytes waiting. */
+  private boolean isMemoryFull(long sessionBytes) {
+    return sessionBytes <= getReserveBytes()
+        ? runtime.sendMemory.isExhausted()
+        : runtime.sendMemory.isHalfExhausted();
+  }
+
+  private long getReserveBytes() {
+    return (long) RESERVED_SMALL_SENDS * runtime.sizes.smallSendBytes();
+  }
+
   private boolean isWindowOpen() {
     return !paused && usedWindowBytes < window.getSizeBytes();
   }
 
   private boolean fitsReserve(long sizeBytes) {
-    long smallSendBytes = runtime.sizes.smallSendBytes();
     return !paused
-        && sizeBytes <= smallSendBytes
-        && usedReserveBytes < RESERVED_SMALL_SENDS * smallSendBytes;
+        && sizeBytes <= runtime.sizes.smallSendBytes()
+        && usedReserveBytes < getReserveBytes();
   }
 
   private void startWaitingSends() {
