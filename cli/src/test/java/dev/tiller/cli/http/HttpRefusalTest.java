@@ -102,7 +102,7 @@ void refusesDestructiveRequestWithArgumentsThatItWouldIgnore() {
   void refusesSendToFullQueue() {
     http.put(queuePath, "{'max_depth':1}").expectSuccess();
     AtomicLong sequence = new AtomicLong(1);
-    // The producer's home shard learns of the full queue from an earlier send's acknowledgement.
+    // After a 503 the same sequence is sent again, as the API requires.
     await()
         .atMost(Duration.ofMinutes(1))
         .until(
