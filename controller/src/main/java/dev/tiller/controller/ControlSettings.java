@@ -40,16 +40,4 @@ public record ControlSettings(
   public int getCoalescingDelayMs() {
     return Math.max(1, heartbeatIntervalMs / 25);
   }
-
-  /** Returns a copy with other planner settings. */
-  public ControlSettings withPlanner(PlannerSettings newPlanner) {
-    return new ControlSettings(
-        heartbeatIntervalMs,
-        brokerTimeoutMs,
-        cacheSaveIntervalMs,
-        metadataPageSize,
-        maxTombstoneCount,
-        maxQueueCount,
-        newPlanner);
-  }
 }

@@ -47,32 +47,6 @@ public record PlannerSettings(
     requireAtLeast("maxMovesPerBroker", maxMovesPerBroker, 1);
   }
 
-  /** Returns a copy with another {@link #shardsPerBroker}. */
-  public PlannerSettings withShardsPerBroker(int shardCount) {
-    return new PlannerSettings(
-        shardCount,
-        repairDelayMs,
-        loadWindowMs,
-        minSplitOperationsPerS,
-        maxShardBytes,
-        expectedSendsPerShard,
-        maxMovesPerBroker,
-        maxPeerCount);
-  }
-
-  /** Returns a copy with another {@link #repairDelayMs}. */
-  public PlannerSettings withRepairDelayMs(int delayMs) {
-    return new PlannerSettings(
-        shardsPerBroker,
-        delayMs,
-        loadWindowMs,
-        minSplitOperationsPerS,
-        maxShardBytes,
-        expectedSendsPerShard,
-        maxMovesPerBroker,
-        maxPeerCount);
-  }
-
   private static void requireAtLeast(String parameter, long value, long min) {
     if (value < min) {
       throw new IllegalArgumentException(

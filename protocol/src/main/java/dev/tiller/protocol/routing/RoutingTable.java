@@ -29,11 +29,6 @@ public final class RoutingTable {
     return index >= 0 && routeKey < sortedShards[index].getEndKey() ? sortedShards[index] : null;
   }
 
-  /** Returns the shard with {@code shardId}, or null if it is not known. */
-  public @Nullable ShardLocation findShardById(int shardId) {
-    return shardsById.get(shardId);
-  }
-
   /** Returns the shards that cover a range, in order, or null if one of them is not known. */
   public @Nullable List<ShardLocation> findShards(long startKey, long endKey) {
     List<ShardLocation> shards = new ArrayList<>();
