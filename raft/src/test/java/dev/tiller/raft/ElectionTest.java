@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** All durations are simulated time. */
 class ElectionTest {
   private static final int SEED_COUNT = 1000;
+  private static final int P95_INDEX = SEED_COUNT * 95 / 100;
   private static final int P99_INDEX = SEED_COUNT * 99 / 100;
 
   private final TestCluster cluster = TestCluster.startWithLeader(3);
@@ -30,7 +31,9 @@ class ElectionTest {
               failingCluster.resetConnections(1);
             });
 
+    assertThat(durationsMs[P95_INDEX]).isLessThan(TICK_MS / 2);
     assertThat(durationsMs[P99_INDEX]).isLessThan(voterCount == 3 ? TICK_MS / 2 : TICK_MS);
+    assertThat(durationsMs[SEED_COUNT - 1]).isLessThan(TICK_MS);
   }
 
   @ParameterizedTest
