@@ -13,6 +13,12 @@ final class SendWindow {
   /** The base latency is the lowest of the current and the previous period of this length. */
   private static final long BASE_LATENCY_PERIOD_MS = 30_000;
 
+  /**
+   * The rate below which a shard is never throttled. Latency that small sends did not cause, such
+   * as that of a slow network, would otherwise shrink the window without ever improving.
+   */
+  private static final long MIN_BYTES_PER_MS = 4096;
+
   private final ShardRuntime runtime;
   private long windowBytes;
   private boolean probing;
@@ -54,6 +60,7 @@ final class SendWindow {
     double factor = Math.max(MIN_FACTOR, Math.min(MAX_FACTOR, targetMs / Math.max(1, latencyMs)));
     // The additive term makes the windows of shards that share a bottleneck converge.
     double nextBytes = windowBytes * factor + runtime.sizes.smallSendBytes();
+    nextBytes = Math.max(nextBytes, (double) (MIN_BYTES_PER_MS * latencyMs));
     windowBytes = (long) Math.min(runtime.sizes.maxWindowBytes(), nextBytes);
   }
 }
