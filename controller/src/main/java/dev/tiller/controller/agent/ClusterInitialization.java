@@ -72,7 +72,7 @@ final class ClusterInitialization {
     for (String address : addresses) {
       context
           .client()
-          .getAgent(address)
+          .getAgentWithRetries(address)
           .sendRequest(
               InternalRequest.newBuilder()
                   .setPrepareBootstrap(PrepareBootstrap.getDefaultInstance()),
@@ -165,7 +165,7 @@ final class ClusterInitialization {
             .addAllRecords(metadata.listRecords());
     context
         .client()
-        .getAgent(address)
+        .getAgentWithRetries(address)
         .sendRequest(
             InternalRequest.newBuilder().setBootstrapOrder(order),
             response -> {

@@ -12,6 +12,7 @@ import dev.tiller.controller.wire.MetadataPage;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.routing.ConnectionPool;
+import dev.tiller.protocol.routing.ResponseHandler;
 import dev.tiller.protocol.routing.RetryingRequest;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.protocol.wire.AgentRequest;
@@ -21,6 +22,7 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Makes an agent's requests to the controller and to other agents. Owned by the agent's loop. */
@@ -60,27 +62,18 @@ final class ControlClient {
 
   /** Returns the controller's leader. Requests to it are retried until the broker timeout. */
   Endpoint getController() {
-    return (request, onSuccess, onFailure) -> {
-      ControllerRequest.Builder body =
-          ControllerRequest.newBuilder().setInternal(request.build().toByteString());
-      RetryingRequest.start(
-          pool,
-          configuration.settings().brokerTimeoutMs(),
-          handler -> locator.sendRequest(Request.newBuilder().setController(body), handler),
-          (response, earlierOutcomeUnknown) -> deliverResponse(response, onSuccess, onFailure));
-    };
+    return createRetryingEndpoint(this::sendToController);
+  }
+
+  /** Returns the agent at {@code address}. Requests to it are retried until the broker timeout. */
+  Endpoint getAgentWithRetries(String address) {
+    return createRetryingEndpoint((request, handler) -> sendToAgent(address, request, handler));
   }
 
   /** Returns the agent at {@code address}. Requests to it are attempted once. */
   Endpoint getAgent(String address) {
-    return (request, onSuccess, onFailure) -> {
-      AgentRequest.Builder body =
-          AgentRequest.newBuilder().setInternal(request.build().toByteString());
-      pool.send(
-          address,
-          Request.newBuilder().setAgent(body),
-          response -> deliverResponse(response, onSuccess, onFailure));
-    };
+    return (request, onSuccess, onFailure) ->
+        sendToAgent(address, request, response -> deliverResponse(response, onSuccess, onFailure));
   }
 
   /** Fetches the changes after {@code baseVersion}, in as many pages as they need. */
@@ -96,6 +89,29 @@ final class ControlClient {
   void close() {
     closed = true;
     pool.close();
+  }
+
+  private Endpoint createRetryingEndpoint(
+      BiConsumer<InternalRequest.Builder, ResponseHandler> attempt) {
+    return (request, onSuccess, onFailure) ->
+        RetryingRequest.start(
+            pool,
+            configuration.settings().brokerTimeoutMs(),
+            handler -> attempt.accept(request, handler),
+            (response, earlierOutcomeUnknown) -> deliverResponse(response, onSuccess, onFailure));
+  }
+
+  private void sendToController(InternalRequest.Builder request, ResponseHandler handler) {
+    ControllerRequest.Builder body =
+        ControllerRequest.newBuilder().setInternal(request.build().toByteString());
+    locator.sendRequest(Request.newBuilder().setController(body), handler);
+  }
+
+  private void sendToAgent(
+      String address, InternalRequest.Builder request, ResponseHandler handler) {
+    AgentRequest.Builder body =
+        AgentRequest.newBuilder().setInternal(request.build().toByteString());
+    pool.send(address, Request.newBuilder().setAgent(body), handler);
   }
 
   private void fetchPages(

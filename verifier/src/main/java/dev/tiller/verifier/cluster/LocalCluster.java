@@ -136,7 +136,7 @@ public final class LocalCluster implements AutoCloseable {
     brokers.forEach(LocalBroker::start);
     if (isNew) {
       awaitBrokers(brokers, metrics -> true);
-      try (TillerClient client = createClientBuilder().build()) {
+      try (TillerClient client = createClientBuilder().requestTimeout(READY_TIMEOUT).build()) {
         client.getAdminClient().initCluster(List.copyOf(seeds), options.clusterOptions).join();
       }
     }
