@@ -29,7 +29,7 @@ public record BrokerSettings(
   /** Sized for 4 cores and at least 1 GiB of heap. */
   public static final BrokerSettings DEFAULT =
       new BrokerSettings(
-          3,
+          4,
           8,
           128L << 20,
           Runtime.getRuntime().maxMemory() / 100 * 45,
