@@ -174,6 +174,7 @@ final class LocalShard {
       case SNAPSHOT_CHUNK -> snapshotReceiver.onChunk(senderId, message.getSnapshotChunk());
       case SNAPSHOT_REPLY -> receiver.snapshotSenders.onReply(senderId, message.getSnapshotReply());
       case COMMITTED_ENTRY -> receiver.onCommitReported(message.getCommittedEntry());
+      case CHECKPOINT_REQUEST -> receiver.rows.flushCheckpoint(() -> {});
       case BODY_NOT_SET -> host.metrics.droppedMessages.increment();
     }
   }

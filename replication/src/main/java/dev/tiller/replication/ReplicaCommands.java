@@ -5,12 +5,9 @@ import dev.tiller.raft.Verification;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.recovery.RecoveredShard;
 import dev.tiller.replication.rows.RowKeys;
-import dev.tiller.replication.rows.Split;
 import dev.tiller.replication.store.Records;
-import dev.tiller.replication.store.StoredRanges;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
-import dev.tiller.shard.ShardService;
 import dev.tiller.shard.replica.ReplicaManager;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.shard.replica.SplitPoint;
@@ -18,10 +15,8 @@ import dev.tiller.storage.checkpoint.CheckpointBatch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Carries the control agent's commands to the loops of their shards. Thread-safe. */
@@ -118,20 +113,7 @@ final class ReplicaCommands implements ReplicaManager {
     return startCommand(
         shardId,
         (replica, result) ->
-            chooseSplitKey(
-                replica,
-                splitPoint,
-                splitKey -> {
-                  LeaderSession session = replica.getSession();
-                  if (session != null
-                      && !session.isSplitting()
-                      && splitKey.isPresent()
-                      && canSplit(replica, expectedEndKey, splitKey.getAsLong())) {
-                    session.startSplit(new Split(childShardId, splitKey.getAsLong()), result);
-                  } else {
-                    result.complete(false);
-                  }
-                }));
+            new SplitAttempt(replica, expectedEndKey, childShardId, result).start(splitPoint));
   }
 
   @Override
@@ -185,33 +167,6 @@ final class ReplicaCommands implements ReplicaManager {
           result.complete(null);
         };
     host.storage.getWriter().flushStore(() -> shard.loop.eventLoop.execute(startReplica));
-  }
-
-  private void chooseSplitKey(Replica replica, SplitPoint point, Consumer<OptionalLong> callback) {
-    LeaderSession session = replica.getSession();
-    ShardService service = session == null ? null : session.acquireService();
-    if (service == null) {
-      callback.accept(OptionalLong.empty());
-    } else if (point instanceof SplitPoint.AtKey atKey) {
-      callback.accept(OptionalLong.of(atKey.routeKey()));
-    } else if (point instanceof SplitPoint.ByLoad) {
-      callback.accept(service.chooseSplitKey());
-    } else {
-      KeyRange range = replica.rows.getRange();
-      host.storage.submitRead(
-          () -> StoredRanges.findMedianKey(host.storage.getStore(), range),
-          replica.shard.loop.eventLoop,
-          callback);
-    }
-  }
-
-  private static boolean canSplit(Replica replica, long expectedEndKey, long splitKey) {
-    KeyRange range = replica.rows.getRange();
-    return range.end() == expectedEndKey
-        && splitKey > range.start()
-        && splitKey < range.end()
-        && replica.membershipDriver.isStable()
-        && !replica.node.isTransferringLeadership();
   }
 
   private CompletableFuture<Boolean> runCommand(int shardId, Predicate<Replica> command) {

@@ -95,6 +95,12 @@ final class ReplicaRows {
         .build();
   }
 
+  /** Runs {@code onDurable} on the shard's loop once the current applied state is durable. */
+  void flushCheckpoint(Runnable onDurable) {
+    writeCheckpoint();
+    host.storage.getWriter().flushStore(() -> shard.loop.eventLoop.execute(onDurable));
+  }
+
   /** Submits the applied state to the checkpoint writer unless that has been done. */
   void writeCheckpoint() {
     if (node.getAppliedIndex() > checkpointIndex) {

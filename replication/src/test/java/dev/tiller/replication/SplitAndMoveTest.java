@@ -25,14 +25,28 @@ class SplitAndMoveTest {
   @Test
   void splitKeepsEveryRowAndBothHalvesAreLedWithoutATimeout() {
     cluster.incrementCounters(2);
+    CompletableFuture<Boolean> split = startSplit(AT_KEY_10);
+    cluster.waitUntil(() -> leader.findService(SHARD_ID) == null);
     long startMs = cluster.getTimeMs();
 
-    assertThat(cluster.await(startSplit(AT_KEY_10))).isTrue();
+    assertThat(cluster.await(split)).isTrue();
 
     assertThat(cluster.awaitLeader(CHILD_ID)).isSameAs(leader);
     assertThat(cluster.getTimeMs() - startMs).isLessThan(SETTINGS.tickMs());
     assertThat(leader.host.getLoop(CHILD_ID)).isNotSameAs(leader.host.getLoop(SHARD_ID));
     assertHoldsBothHalves(follower);
+  }
+
+  @Test
+  void shardKeepsServingWhileItsReplicasCheckpointForASplit() {
+    leader.checkpointThread.pause();
+    CompletableFuture<Boolean> split = startSplit(AT_KEY_10);
+
+    cluster.incrementCounters(2);
+    assertThat(leader.getMetric("splits.applied")).isZero();
+
+    leader.checkpointThread.resume();
+    assertThat(cluster.await(split)).isTrue();
   }
 
   @Test
@@ -66,8 +80,9 @@ class SplitAndMoveTest {
   @Test
   void splitIsAppliedAgainAfterACrashBeforeItsCheckpoint() {
     cluster.incrementCounters(1);
-    cluster.listBrokers().forEach(broker -> broker.checkpointThread.pause());
     startSplit(AT_KEY_10);
+    cluster.waitUntil(() -> leader.findService(SHARD_ID) == null);
+    cluster.listBrokers().forEach(broker -> broker.checkpointThread.pause());
     cluster.waitUntil(() -> follower.getMetric("splits.applied") == 1);
     cluster.startIncrement(0);
     cluster.advanceMs(20);

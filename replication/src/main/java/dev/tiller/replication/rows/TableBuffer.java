@@ -35,20 +35,21 @@ final class TableBuffer {
   /**
    * Adds the rows and deletions to {@code batch}, which then shares this buffer's memory. They are
    * ordered by their first eight bytes, because the store inserts neighbouring keys much faster.
+   * Rows of one route key follow in order of allocation, which is close to sequence order.
    */
   void addToBatch(CheckpointBatch batch) {
     long[] keyPrefixes = new long[rowCount];
-    long[] sortedSlots = new long[rowCount];
+    long[] addresses = new long[rowCount];
     int count = 0;
     for (long slot : slots) {
       if (slot != EMPTY_SLOT) {
         keyPrefixes[count] = records.getKeyPrefix((int) slot);
-        sortedSlots[count++] = slot;
+        addresses[count++] = (int) slot;
       }
     }
-    LongArrays.radixSort(keyPrefixes, sortedSlots);
-    for (long slot : sortedSlots) {
-      int address = (int) slot;
+    LongArrays.radixSort(keyPrefixes, addresses);
+    for (int index = 0; index < count; index++) {
+      int address = (int) addresses[index];
       if (records.hasType(address, MutationType.DELETE)) {
         batch.delete(records.viewKey(address));
       } else {
