@@ -15,8 +15,8 @@ import java.util.concurrent.locks.LockSupport;
 final class IterationPacer implements SelectStrategy {
   private static final long SAMPLE_NANOS = 20_000_000;
   private static final double SAMPLE_WEIGHT = 0.25;
-  private static final double MIN_UTILIZATION = 0.25;
-  private static final double MAX_UTILIZATION = 0.75;
+  private static final double MIN_UTILIZATION = 0.375;
+  private static final double MAX_UTILIZATION = 0.625;
   private static final long MAX_ITERATION_NANOS = 1_000_000;
 
   /** A shorter sleep costs more than it saves. */
