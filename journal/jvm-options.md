@@ -1,0 +1,26 @@
+# JVM options
+
+## Problem
+
+Thirty seconds after a start under load, the optimizing compiler still had about 45% of a broker's profile samples, and the
+broker was 8 s behind. A restarted broker does the same in production.
+
+## Limiting inlining
+
+Generated protobuf code and chains of callbacks inline into very large methods. In one run of `freight.json` at 20,000 sends/s, on
+a busy machine, each of three brokers had different options. Their loads differed by a few percent.
+
+| Options | Process CPU after 64 s | Of that, event loops |
+|---|---|---|
+| Defaults | 109.1 s | 54.8 s |
+| `FreqInlineSize=100 InlineSmallCode=1000 MaxInlineLevel=9` | 92.8 s | 53.7 s |
+| The same and `PerMethodTrapLimit=0 PerBytecodeTrapLimit=0` | 92.0 s | 54.0 s |
+
+The limits save about 16 s of CPU per start, and the loops' CPU in the last 16 s of the run was the same within 1%. The trap limits
+added nothing and were left out.
+
+## Not measured by themselves
+
+- `UseTransparentHugePages`: a TLB miss is expensive on a virtual machine.
+- `G1HeapRegionSize=8m`: with a 1 GiB heap, a frame of 512 KiB would otherwise be a humongous allocation.
+- G1 stays the default, because a full collection by ParallelGC can outlast an election timeout.

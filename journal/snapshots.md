@@ -1,0 +1,36 @@
+# Snapshots
+
+## Problem
+
+Rows carry no shard ID, so that a split moves nothing. A snapshot therefore has to end up under the very keys that the
+receiver's old rows occupy, in bounded memory, and a crash must never leave a mixture that looks like a replica.
+
+## Options
+
+Only the last was built; the comparison is reasoning.
+
+| Option | Cost |
+|---|---|
+| Stage under another prefix, then copy | Writes everything twice, and the copy is not atomic either |
+| Build table files and ingest them | Needs space for both versions, bypasses blob files, and cannot run in the simulator |
+| **Discard the replica, then write in place** | The broker holds no copy during the transfer |
+
+The cost is small because a replica that needs a snapshot is behind the committed log anyway. Its tombstone lets it vote, so
+the shard survives the sender's death in mid-transfer.
+
+The offer names the sender's first log index. Otherwise a late rejection from before an installation causes a second offer,
+which is ahead of the receiver under load, and the receiver would discard what it has just installed.
+
+## Bugs that tests found
+
+- **Deadlock on a stale commit index** (`RandomFaultTest`, 1 seed in 1,000). A leader that needed all three voters could not
+  commit until the third had a snapshot. The third refused it, because the leader had not applied a split whose child the
+  third already held. Replicas now tell a leader of a committed entry beyond its commit index.
+- **A learner that could never be removed** (1 seed in 1,500). The entry that added it was overwritten, so its membership
+  index stayed above every committed one. A replica without a leader now reports its applied membership.
+- **A last chunk with term 0 halted the receiver** (`PeerFrameFuzzTest`), after its checkpoint was durable, so it would have
+  halted at every start. Checkpoints are validated before they are written.
+- **Snapshots never fitted on a full disk** (`tiller scenario full-disk`). We had assumed that discarding a replica frees its
+  space. Every blob file holds rows of all shards, so it freed nothing, and blob collection was off for lack of space.
+  Collection now proceeds in steps that fit. A full disk also keeps half of its allocated WAL for followers; it had kept none,
+  which turned any lag into a snapshot.

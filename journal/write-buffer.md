@@ -1,0 +1,41 @@
+# Write buffers and checkpoints
+
+## Problem
+
+Every replica applies about seven mutations per commit. Most rows live for milliseconds; state rows live until the
+checkpoint, and so survive young collections. The aim was under 1 µs per commit and replica.
+
+## Options
+
+`WriteBufferBenchmark` applies seven mutations per commit, one with a 1-4 KB value, with 2,000 live messages and 400,000 new
+state rows per checkpoint. JDK 17, G1, 1 GiB heap, 4 cores of a virtual machine whose load average was 55; three rounds each.
+
+| Buffer | Apply, ns per commit | GC pauses, ns per commit |
+|---|---|---|
+| `TreeMap` of copied keys and values | 4,721-4,869 | 379-462 |
+| `HashMap` of the same | 2,571-2,896 | 307-359 |
+| One open-addressing table over an arena | 1,048-1,326 | 14-20 |
+
+The maps do less than a buffer must: they keep no deletions.
+
+The first plan kept large values as slices of their frame and copied only the survivors of a tick. We dropped it by
+reasoning: one survivor pins a whole frame, so up to 200 ms of traffic would pass through young collections, while a copy
+into a block that was just freed allocates nothing.
+
+## One table per row table
+
+In a broker's profile, the probe of the hash table was the hottest Java frame (4% of samples). Short-lived message rows were
+spread over a table that state rows had made large, so each probe missed the cache. Each row table now has its own hash
+table and arena. Run side by side on a busy machine, the benchmark's last round took 1,807 ns before and 1,373 ns after.
+In the broker the write buffers' share of the profile did not fall: the miss moved to the record's key.
+
+Loading the records of 32 mutations in one loop before applying them, so that their misses overlap, took 1,621 ns in the same
+run. That is no gain, although within the noise, and it was dropped.
+
+## Checkpoints cover the whole broker
+
+Checkpoints per shard would need every shard to track the oldest WAL record that it depends on: entries, terms, and the log
+of a replica whose deletion is not yet durable. With one ordered writer and one flush for all shards, the rule is that
+everything before the position noted at the start is covered, except unapplied entries.
+
+A frozen buffer is dropped when RocksDB shows its rows, not when they are flushed, because the WAL still holds them.
