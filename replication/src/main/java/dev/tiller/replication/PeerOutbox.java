@@ -14,6 +14,9 @@ import java.util.ArrayDeque;
 final class PeerOutbox {
   private static final int RETRY_INTERVAL_MS = 1;
 
+  /** Entries for a congested link are dropped once this many Raft windows wait for it. */
+  private static final int MAX_QUEUED_WINDOWS = 3;
+
   /** Ticks without a writable link after which its messages are dropped. */
   private static final int CONGESTION_TIMEOUT_TICKS = 3;
 
@@ -43,7 +46,9 @@ final class PeerOutbox {
       queue = new PeerQueue();
       queues.put(brokerId, queue);
     }
-    if (queue.sizeBytes >= 2 * host.settings.raft().maxInflightBytes()
+    // Heartbeats and acknowledgements are small, and losing them would stall other shards.
+    if (queue.sizeBytes >= MAX_QUEUED_WINDOWS * host.settings.raft().maxInflightBytes()
+        && message.getRaft().getAppendRequest().getEntriesCount() > 0
         && !link.isWritable(loopIndex, brokerId)) {
       host.metrics.droppedMessages.increment();
       return;
