@@ -26,11 +26,16 @@ into a block that was just freed allocates nothing.
 
 In a broker's profile, the probe of the hash table was the hottest Java frame (4% of samples). Short-lived message rows were
 spread over a table that state rows had made large, so each probe missed the cache. Each row table now has its own hash
-table and arena. Run side by side on a busy machine, the benchmark's last round took 1,807 ns before and 1,373 ns after.
-In the broker the write buffers' share of the profile did not fall: the miss moved to the record's key.
+table and arena. Three alternating runs with a 512 MiB heap, which are not comparable with those above:
 
-Loading the records of 32 mutations in one loop before applying them, so that their misses overlap, took 1,621 ns in the same
-run. That is no gain, although within the noise, and it was dropped.
+| Buffer | Apply, ns per commit |
+|---|---|
+| One hash table | 1,855, 1,891, 1,916 |
+| **One per row table** | 1,197, 1,266, 1,271 |
+| The same, loading the records of 32 mutations first so that their misses overlap | 1,198, 1,373, 1,384 |
+
+Prefetching gained nothing and was dropped. The aim of 1 µs is missed. In the broker, the write buffers' share of the profile
+did not fall: the miss moved to the record's key.
 
 ## Checkpoints cover the whole broker
 
