@@ -66,6 +66,17 @@ class HttpAdministrationTest extends HttpFixture {
   }
 
   @Test
+  void refusedRedriveReturnsMessagesWithoutCountingAttempt() {
+    sendMessage("'key':'k','body':'healthy'");
+    http.post(queuePath + "/redrive", "{}").expectProblem(400, "INVALID_REQUEST");
+    http.post(queuePath + "/redrive", "{'target_queue':'missing'}")
+        .expectProblem(404, "QUEUE_NOT_FOUND");
+
+    assertThat(readQueueField("leased")).isZero();
+    assertThat(receiveMessage().get("attempt").asInt()).isEqualTo(1);
+  }
+
+  @Test
   void servesProbesDescriptionAndConsole() {
     assertThat(http.get("/healthz").status()).isEqualTo(200);
     await().until(() -> http.get("/readyz").status() == 200);

@@ -1,7 +1,6 @@
 package dev.tiller.client.internal.admin;
 
 import dev.tiller.client.ErrorCode;
-import dev.tiller.client.LowLevelClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.BrokerDescription;
@@ -18,6 +17,7 @@ import dev.tiller.client.admin.TokenGrant;
 import dev.tiller.client.admin.TokenInfo;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Operation;
+import dev.tiller.client.internal.lowlevel.DefaultLowLevelClient;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.TokenSecrets;
 import dev.tiller.protocol.routing.ConnectionPool;
@@ -60,7 +60,7 @@ public final class DefaultAdminClient implements AdminClient {
   private final ProducerAdmin producerAdmin;
 
   /** Creates the administrative view of a client. */
-  public DefaultAdminClient(ClientContext context, LowLevelClient lowLevelClient) {
+  public DefaultAdminClient(ClientContext context, DefaultLowLevelClient lowLevelClient) {
     this.context = context;
     messageAdmin = new DefaultMessageAdmin(context, lowLevelClient);
     producerAdmin = new DefaultProducerAdmin(context);

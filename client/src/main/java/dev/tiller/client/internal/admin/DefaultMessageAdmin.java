@@ -1,7 +1,6 @@
 package dev.tiller.client.internal.admin;
 
 import com.google.protobuf.ByteString;
-import dev.tiller.client.LowLevelClient;
 import dev.tiller.client.admin.KeyInfo;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueStats;
@@ -10,6 +9,7 @@ import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.Operation;
 import dev.tiller.client.internal.StagedMessage;
+import dev.tiller.client.internal.lowlevel.DefaultLowLevelClient;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.DescribeKey;
@@ -33,9 +33,9 @@ import org.jspecify.annotations.Nullable;
 /** Maps the inspection and repair of queues to requests to their shards. */
 final class DefaultMessageAdmin implements MessageAdmin {
   private final ClientContext context;
-  private final LowLevelClient lowLevelClient;
+  private final DefaultLowLevelClient lowLevelClient;
 
-  DefaultMessageAdmin(ClientContext context, LowLevelClient lowLevelClient) {
+  DefaultMessageAdmin(ClientContext context, DefaultLowLevelClient lowLevelClient) {
     this.context = context;
     this.lowLevelClient = lowLevelClient;
   }

@@ -3,12 +3,12 @@ package dev.tiller.client.internal.admin;
 import dev.tiller.client.CommitReceipt;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.ErrorCode;
-import dev.tiller.client.LowLevelClient;
 import dev.tiller.client.Message;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.StateChange;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.Errors;
+import dev.tiller.client.internal.lowlevel.DefaultLowLevelClient;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +24,7 @@ final class Redrive {
       Set.of(SOURCE_QUEUE_HEADER, "tiller-attempts", "tiller-error");
   private static final int MAX_MESSAGES_PER_STEP = 64;
 
-  private final LowLevelClient client;
+  private final DefaultLowLevelClient client;
   private final String deadLetterQueue;
   private final @Nullable String targetQueue;
   private final long maxCount;
@@ -33,7 +33,7 @@ final class Redrive {
   private long movedCount;
 
   Redrive(
-      LowLevelClient client,
+      DefaultLowLevelClient client,
       String deadLetterQueue,
       @Nullable String targetQueue,
       long maxCount,
@@ -74,13 +74,26 @@ final class Redrive {
 
   private CompletableFuture<Integer> commitDeliveries(List<Delivery> deliveries) {
     return CompletableFuture.allOf(
-            deliveries.stream().map(this::commitDelivery).toArray(CompletableFuture<?>[]::new))
+            deliveries.stream()
+                .map(this::commitOrReturnDelivery)
+                .toArray(CompletableFuture<?>[]::new))
         .thenApply(
             committed -> {
               movedCount += deliveries.size();
               progressListener.accept(movedCount);
               return deliveries.size();
             });
+  }
+
+  /** A lease that is left to expire would block its key and then count as a failed attempt. */
+  private CompletableFuture<CommitReceipt> commitOrReturnDelivery(Delivery delivery) {
+    CompletableFuture<CommitReceipt> commit = commitDelivery(delivery);
+    return commit.exceptionallyCompose(
+        commitFailure ->
+            client
+                .returnMessage(delivery.lease())
+                .exceptionally(returnFailure -> null)
+                .thenCompose(returned -> commit));
   }
 
   private CompletableFuture<CommitReceipt> commitDelivery(Delivery delivery) {

@@ -166,9 +166,18 @@ public final class DefaultLowLevelClient implements LowLevelClient {
           if (delay != null) {
             nack.setDelayMs((int) Errors.toCheckedMs("delay_ms", delay, Integer.MAX_VALUE));
           }
-          return writeToKey(
-              nack.getLease().getRouteKey(), Request.newBuilder().setNack(nack), response -> null);
+          return sendNack(nack);
         });
+  }
+
+  /** Ends a lease without counting an attempt. */
+  public CompletableFuture<Void> returnMessage(String lease) {
+    return Operation.catchRefusal(() -> sendNack(LeaseReference.decodeText(lease).createReturn()));
+  }
+
+  private CompletableFuture<Void> sendNack(Nack.Builder nack) {
+    return writeToKey(
+        nack.getLease().getRouteKey(), Request.newBuilder().setNack(nack), response -> null);
   }
 
   @Override
