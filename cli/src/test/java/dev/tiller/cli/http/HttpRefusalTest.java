@@ -67,6 +67,15 @@ class HttpRefusalTest extends HttpFixture {
   }
 
   @Test
+  void refusesUnknownQueryParameter() {
+    http.get("/v1/queues?parked=true").expectProblem(400, "INVALID_REQUEST");
+    http.post(queuePath + "/redrive?max_messages=1", "").expectProblem(400, "INVALID_REQUEST");
+    http.post(queuePath + "/receive?wait_ms=1", "{}").expectProblem(400, "INVALID_REQUEST");
+    http.get("/v1/queues?prefix=a&search=a&after=a&Limit=1").expectSuccess();
+    http.get("/v1/cluster?all_shards=true").expectSuccess();
+  }
+
+  @Test
   void answersInvalidUrlWithProblem() {
     http.get("/v2").expectProblem(404, "NOT_FOUND");
     http.get(queuePath + "/receive").expectProblem(405, "INVALID_REQUEST");
@@ -89,16 +98,18 @@ class HttpRefusalTest extends HttpFixture {
   }
 
   @Test
-void refusesDestructiveRequestWithArgumentsThatItWouldIgnore() {
-  sendMessage("'body':''");
-  http.post(queuePath + "/purge", "{'key':'k'}").expectProblem(400, "INVALID_REQUEST");
-  for (String suffix : List.of("?key=k", "/keys/%2E%2E")) {
-    http.sendRequest("DELETE", queuePath + suffix, "").await().expectProblem(400, "INVALID_REQUEST");
+  void refusesDestructiveRequestWithArgumentsThatItWouldIgnore() {
+    sendMessage("'body':''");
+    http.post(queuePath + "/purge", "{'key':'k'}").expectProblem(400, "INVALID_REQUEST");
+    for (String suffix : List.of("?key=k", "/keys/%2E%2E")) {
+      http.sendRequest("DELETE", queuePath + suffix, "")
+          .await()
+          .expectProblem(400, "INVALID_REQUEST");
+    }
+    assertThat(readQueueField("ready")).isEqualTo(1);
   }
-  assertThat(readQueueField("ready")).isEqualTo(1);
-}
 
-@Test
+  @Test
   void refusesSendToFullQueue() {
     http.put(queuePath, "{'max_depth':1}").expectSuccess();
     AtomicLong sequence = new AtomicLong(1);

@@ -22,12 +22,12 @@ public final class AdminApi {
   private AdminApi() {}
 
   public static void addRoutes(ApiRouter api) {
-    api.addRoute(GET, "/v1/queues", AdminApi::listQueues);
+    api.addRoute(GET, "/v1/queues", AdminApi::listQueues, "prefix", "search", "after", "limit");
     api.addRoute(PUT, "/v1/queues/:queue", AdminApi::putQueue);
     api.addRoute(GET, "/v1/queues/:queue", AdminApi::describeQueue);
     api.addRoute(DELETE, "/v1/queues/:queue", AdminApi::deleteQueue);
-    api.addRoute(GET, "/v1/queues/:queue/messages", AdminApi::peekMessages);
-    api.addRoute(GET, "/v1/queues/:queue/keys", AdminApi::listKeys);
+    api.addRoute(GET, "/v1/queues/:queue/messages", AdminApi::peekMessages, "key", "limit");
+    api.addRoute(GET, "/v1/queues/:queue/keys", AdminApi::listKeys, "stuck", "limit");
     api.addRoute(
         GET,
         "/v1/queues/:queue/keys/:key",
@@ -66,7 +66,7 @@ public final class AdminApi {
   }
 
   private static CompletableFuture<?> deleteQueue(ApiRequest request) throws IOException {
-    request.requireNoArguments();
+    request.requireEmptyBody();
     return getAdmin(request).deleteQueue(getQueue(request));
   }
 

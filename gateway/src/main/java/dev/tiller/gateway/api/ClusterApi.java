@@ -19,7 +19,7 @@ public final class ClusterApi {
   private ClusterApi() {}
 
   public static void addRoutes(ApiRouter api) {
-    api.addRoute(GET, "/v1/cluster", ClusterApi::getStatus);
+    api.addRoute(GET, "/v1/cluster", ClusterApi::getStatus, "all_shards");
     api.addRoute(GET, "/v1/cluster/metrics", ClusterApi::collectMetrics);
   }
 

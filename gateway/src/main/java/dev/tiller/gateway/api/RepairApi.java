@@ -42,7 +42,7 @@ public final class RepairApi {
   }
 
   private static CompletableFuture<?> purgeQueue(ApiRequest request) throws IOException {
-    request.requireNoArguments();
+    request.requireEmptyBody();
     return runBulkOperation(
         listener ->
             request.getMessageAdmin().purgeQueue(request.getPathParameter("queue"), listener));

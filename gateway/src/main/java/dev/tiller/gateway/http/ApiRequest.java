@@ -75,11 +75,8 @@ public final class ApiRequest {
     return result;
   }
 
-  /**
-   * Refuses a body field or query, with which a caller may intend to restrict a destructive
-   * request.
-   */
-  public void requireNoArguments() throws IOException {
+  /** Refuses a body field, with which a caller may intend to restrict a destructive request. */
+  public void requireEmptyBody() throws IOException {
     parseBody(
         input -> {
           if (input.readFieldName() != null) {
@@ -87,10 +84,6 @@ public final class ApiRequest {
           }
           return input;
         });
-    if (!context.queryParams().isEmpty()) {
-      throw new TillerException(
-          ErrorCode.INVALID_REQUEST, "this request takes no query parameters");
-    }
   }
 
   private @Nullable String findMatchingParameter(String name, String pattern, String description) {

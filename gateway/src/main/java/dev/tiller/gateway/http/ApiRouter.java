@@ -13,6 +13,8 @@ import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
@@ -42,18 +44,23 @@ public final class ApiRouter {
     this.tokenRequired = tokenRequired;
   }
 
-  /** Adds a route. A segment such as {@code :queue} is a path parameter. */
-  public void addRoute(HttpMethod method, String path, Operation operation) {
-    router.route(method, path).handler(context -> onRequest(context, operation));
+  /**
+   * Adds a route. A segment such as {@code :queue} is a path parameter. A query parameter outside
+   * {@code queryNames} is refused.
+   */
+  public void addRoute(HttpMethod method, String path, Operation operation, String... queryNames) {
+    List<String> knownNames = List.of(queryNames);
+    router.route(method, path).handler(context -> onRequest(context, operation, knownNames));
   }
 
-  private void onRequest(RoutingContext context, Operation operation) {
+  private void onRequest(RoutingContext context, Operation operation, List<String> queryNames) {
     // The router has removed such segments, so the request would apply to another resource.
     if (DOT_SEGMENT.matcher(context.request().path()).find()) {
       throw new TillerException(
           ErrorCode.INVALID_REQUEST, "the path has a \".\" or \"..\" segment");
     }
     String token = tokenRequired ? readToken(context) : "";
+    checkQueryNames(context, queryNames);
     BodyCollector collector = new BodyCollector(bodyBudgetBytes);
     collector.collectBody(
         context,
@@ -81,6 +88,19 @@ public final class ApiRouter {
       return operation.start(new ApiRequest(context, client, parser));
     } catch (IOException | RuntimeException exception) {
       return CompletableFuture.failedFuture(exception);
+    }
+  }
+
+  private static void checkQueryNames(RoutingContext context, List<String> knownNames) {
+    for (String name : context.queryParams().names()) {
+      if (!knownNames.contains(name.toLowerCase(Locale.ROOT))) {
+        throw new TillerException(
+            ErrorCode.INVALID_REQUEST,
+            "unknown query parameter \"%s\"; this request takes %s"
+                .formatted(
+                    name,
+                    knownNames.isEmpty() ? "no query parameters" : String.join(", ", knownNames)));
+      }
     }
   }
 

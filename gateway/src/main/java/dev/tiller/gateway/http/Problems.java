@@ -20,7 +20,10 @@ public final class Problems {
         List.of(
             new Problem(ErrorCode.INVALID_REQUEST, "the URL or Host header is malformed"),
             new Problem(ErrorCode.NOT_FOUND, "no such path; /openapi.json lists the paths"),
-            new Problem(405, ErrorCode.INVALID_REQUEST, "the path does not support this method"))) {
+            new Problem(
+                405,
+                ErrorCode.INVALID_REQUEST,
+                "the path does not support this method; /openapi.json lists the methods"))) {
       router.errorHandler(problem.status(), context -> sendProblem(context.response(), problem));
     }
     router.errorHandler(500, context -> sendFailure(context, context.failure()));
