@@ -152,7 +152,7 @@ public final class SendCommand extends ClientCommand {
         } catch (TillerException refusal) {
           throw reader.createError(refusal.getDetail());
         }
-        reportProgress(() -> "Checked " + reader.getLineNumber() + " lines.");
+        reportProgress(() -> "Lines checked: " + reader.getLineNumber());
       }
     }
   }

@@ -17,6 +17,7 @@ import dev.tiller.client.admin.TokenGrant;
 import dev.tiller.verifier.cluster.LocalBroker;
 import dev.tiller.verifier.cluster.LocalCluster;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,13 +61,31 @@ class AuthenticationTest {
   void refusesClientWithoutValidToken(String token) {
     secrets.add("an-unknown-token");
     try (TillerClient client = cluster.createClientBuilder().token(token).build()) {
-      assertThat(Refusals.awaitRefusal(client.getAdminClient().getBrokerAddresses()).getCode())
-          .isEqualTo(ErrorCode.UNAUTHENTICATED);
+      assertThat(Refusals.awaitRefusal(client.getAdminClient().getBrokerAddresses()))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.UNAUTHENTICATED)
+          .hasMessageContaining(token.isEmpty() ? "sent none" : "unknown or revoked");
     }
     createCaller(0)
         .withHeader("Authorization", ("Bearer " + token).strip())
         .get("/v1/queues")
         .expectProblem(401, "UNAUTHENTICATED");
+  }
+
+  @Test
+  void clientOfHttpPortNamesTheCause() {
+    String httpAddress = URI.create(cluster.getBrokers().get(0).getHttpUrl()).getAuthority();
+    try (TillerClient client =
+        TillerClient.builder(httpAddress)
+            .tlsCaFile(secured.files().getCaFile())
+            .requestTimeout(SHORT_TIMEOUT)
+            .build()) {
+      // A slow handshake can be the last failure of a request.
+      await()
+          .untilAsserted(
+              () ->
+                  assertThat(Refusals.awaitRefusal(client.getAdminClient().getBrokerAddresses()))
+                      .hasMessageContaining("HTTP port"));
+    }
   }
 
   @Test

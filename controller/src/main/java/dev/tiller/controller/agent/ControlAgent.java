@@ -103,7 +103,10 @@ public final class ControlAgent implements AutoCloseable {
           } else {
             onRefused.accept(
                 Failures.create(
-                    FailureCode.UNAUTHENTICATED, "the token is missing, unknown or revoked"));
+                    FailureCode.UNAUTHENTICATED,
+                    secret.isEmpty()
+                        ? "the cluster requires a token, but the client sent none"
+                        : "the token is unknown or revoked"));
           }
         };
     if (secret.isEmpty() || metadata.findToken(secretHash) != null) {

@@ -142,6 +142,14 @@ final class BrokerConnection implements ConnectionHandler {
   }
 
   @Override
+  public void onOversizedFrame(long frameBytes, int maxBytes) {
+    close(
+        established
+            ? "frame size in bytes is %d but the limit is %d".formatted(frameBytes, maxBytes)
+            : "the reply is not in Tiller's protocol; use a broker's listen port, not its HTTP port");
+  }
+
+  @Override
   public void onClosed(String reason) {
     close(reason);
   }
