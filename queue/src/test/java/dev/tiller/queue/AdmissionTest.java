@@ -33,6 +33,19 @@ class AdmissionTest {
   }
 
   @Test
+  void lowDiskReserveSlowsGrantsWithoutStoppingThem() {
+    cluster.sendMessages(DISPATCH, "a", "1");
+    cluster.sendMessages(DISPATCH, "b", "2");
+    cluster.shards.forEach(shard -> shard.store.setReclamationBehind(true));
+
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 2);
+    worker.commit(worker.takeOnlyGrant());
+    cluster.loop.advanceMs(100);
+
+    assertThat(worker.drainMessages()).hasSize(1);
+  }
+
+  @Test
   void twoFullShardsReleaseEachOthersHeldOutputs() {
     cluster.sendMessages(DISPATCH, "k", "input");
     cluster.sendMessages(BILLING, "k", "input");

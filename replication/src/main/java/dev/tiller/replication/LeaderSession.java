@@ -154,6 +154,11 @@ final class LeaderSession implements RowStore {
   }
 
   @Override
+  public boolean isReclamationBehind() {
+    return host.disk.isReclamationBehind();
+  }
+
+  @Override
   public boolean isDiskFull() {
     return isPeerDiskFull || host.disk.isFull();
   }

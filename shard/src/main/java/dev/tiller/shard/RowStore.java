@@ -64,4 +64,7 @@ public interface RowStore {
 
   /** Returns whether only the disk space reserved for draining the backlog is left. */
   boolean isDiskFull();
+
+  /** Returns whether this broker uses that reserved space faster than compaction frees it. */
+  boolean isReclamationBehind();
 }

@@ -39,6 +39,7 @@ public final class InMemoryRowStore implements RowStore {
   private boolean inlineReads;
   private boolean overloaded;
   private boolean diskFull;
+  private boolean reclamationBehind;
   private boolean stopped;
 
   /** Creates a store that commits each batch to {@code committedRows} right after sealing it. */
@@ -138,12 +139,21 @@ public final class InMemoryRowStore implements RowStore {
   }
 
   @Override
+  public boolean isReclamationBehind() {
+    return reclamationBehind;
+  }
+
+  @Override
   public boolean isDiskFull() {
     return diskFull;
   }
 
   public void setOverloaded(boolean overloaded) {
     this.overloaded = overloaded;
+  }
+
+  public void setReclamationBehind(boolean reclamationBehind) {
+    this.reclamationBehind = reclamationBehind;
   }
 
   public void setDiskFull(boolean diskFull) {

@@ -85,6 +85,11 @@ final class VolatileRowStore implements RowStore {
   }
 
   @Override
+  public boolean isReclamationBehind() {
+    return false;
+  }
+
+  @Override
   public boolean isDiskFull() {
     return false;
   }

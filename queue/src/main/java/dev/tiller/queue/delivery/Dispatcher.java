@@ -31,6 +31,7 @@ final class Dispatcher {
   private final DeliveryResponder responder;
   private final BiConsumer<Subscription, Failure> accessFailureHandler;
   private final BacklogHints hints;
+  private final LowDiskPacer pacer;
   private final CoalescingTimer dispatchTimer;
   private final CoalescingTimer backPressureTimer;
   private final ArrayDeque<QueueSubscribers> activeQueues = new ArrayDeque<>();
@@ -52,6 +53,7 @@ final class Dispatcher {
     this.responder = responder;
     this.accessFailureHandler = accessFailureHandler;
     hints = new BacklogHints(runtime, responder);
+    pacer = new LowDiskPacer(runtime);
     dispatchTimer = runtime.createTimer(this::dispatchKeys);
     backPressureTimer = runtime.createTimer(this::retryBackPressuredSubscriptions);
   }
@@ -74,7 +76,9 @@ final class Dispatcher {
     for (int stepCount = 0;
         !activeQueues.isEmpty() || !activeSubscriptions.isEmpty();
         stepCount++) {
-      if (runtime.deliveryMemory.isExhausted() || runtime.pinnedMemory.isExhausted()) {
+      if (runtime.deliveryMemory.isExhausted()
+          || runtime.pinnedMemory.isExhausted()
+          || pacer.isPaused()) {
         dispatchTimer.scheduleWithin(BACK_PRESSURE_POLL_MS);
         break;
       }
@@ -176,6 +180,7 @@ final class Dispatcher {
   private void startGrant(Attachment attachment) {
     Subscription subscription = attachment.subscription;
     KeyEntry entry = keys.takeReadyKey(attachment.subscribers.queue);
+    pacer.onGrantStarted();
     subscription.credit--;
     subscription.reservedCredit++;
     attachment.subscribers.loadingGrantCount++;
@@ -200,6 +205,7 @@ final class Dispatcher {
     if (queue == null) {
       runtime.deliveryMemory.releaseBytes(run.heapBytes);
     } else {
+      pacer.onRunGranted(run.heapBytes);
       responder.addGrant(subscription, createGrant(subscription, queue, entry, run), run.heapBytes);
     }
     keys.resumeKey(entry);

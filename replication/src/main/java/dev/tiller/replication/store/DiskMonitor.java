@@ -47,6 +47,14 @@ public final class DiskMonitor {
     return isFull;
   }
 
+  /**
+   * Returns whether a quarter of the reserved space is used. The rest must hold the write buffers,
+   * the growth of the WAL and the output of one compaction.
+   */
+  public boolean isReclamationBehind() {
+    return freeBytes < scaleToCapacity(reserveBytes) / 4 * 3;
+  }
+
   /** Returns whether half of the reserved space is used too. */
   public boolean isReserveLow() {
     return freeBytes < scaleToCapacity(reserveBytes) / 2;

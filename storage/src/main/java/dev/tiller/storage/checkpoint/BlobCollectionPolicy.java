@@ -30,15 +30,15 @@ final class BlobCollectionPolicy {
     return ageCutoff > 0;
   }
 
-  /** Switches collection on or off. One pass copies at most half of {@code freeDiskBytes}. */
+  /** Switches collection on or off. One pass copies at most a third of {@code freeDiskBytes}. */
   synchronized void updateCollection(long freeDiskBytes) throws RocksDBException {
     long garbageBytes = database.getLongProperty("rocksdb.live-blob-file-garbage-size");
     long totalBytes = database.getLongProperty("rocksdb.live-blob-file-size");
     long liveBytes = totalBytes - garbageBytes;
     boolean enable =
         garbageBytes > GARBAGE_PER_LIVE_BYTE * liveBytes
-            || garbageBytes > Math.max(freeDiskBytes / 2, liveBytes / MAX_LIVE_PER_GARBAGE_BYTE);
-    double fraction = enable ? Math.min(1, freeDiskBytes / 2.0 / totalBytes) : 0;
+            || garbageBytes > Math.max(freeDiskBytes / 4, liveBytes / MAX_LIVE_PER_GARBAGE_BYTE);
+    double fraction = enable ? Math.min(1, freeDiskBytes / 3.0 / totalBytes) : 0;
     double cutoff = Math.floor(fraction * CUTOFF_STEP_COUNT) / CUTOFF_STEP_COUNT;
     if (cutoff != ageCutoff) {
       database.setOptions(
