@@ -32,6 +32,9 @@ For about one heartbeat after its first election, a shard is running while its r
 init in that interval can recreate a replica on a broker that was also emptied in it. That replica is unverified, like any
 rolled-back disk, so the restart rule covers it.
 
+The coordinator first gave up an attempt when any broker was silent for 1.5 s. With 200 starting JVMs on 18 cores, no
+attempt completed within the client's timeout, although all 200 had joined. It now retries each broker separately.
+
 ## Joining
 
 A broker without data fetches the metadata from a seed, asks the controller to list its address, and reads its ID from the
