@@ -1,0 +1,80 @@
+# Design review
+
+A review by a language model that wrote none of the code. No person took part. It covers assumptions about libraries and the
+kernel, the structure of the code, and fault tests that were changed after they failed. It does not cover the logic of the
+queue and controller services.
+
+## Assumptions about libraries and the kernel
+
+The reviewer read the Netty transport, the RocksDB store, the file layer, and the allocation and recovery of the log. It found
+no mismatch that can lose data.
+
+| Assumption | Source | Result |
+|---|---|---|
+| Direct I/O still needs a sync | `open(2)` | Every batch is synced. A failed sync is fatal and never retried. |
+| A new or renamed file needs a directory sync | `fsync(2)`, `rename(2)` | A segment and its directory are synced before the manifest lists it. Recovery syncs what a killed process left. |
+| Without RocksDB's log, a crash leaves a prefix of the batches | `memtable_list.cc` of other releases; wiki pages "Known Issues" and "Atomic flush" | Memtables are committed in creation order. RocksDB tests this only with `atomic_flush` (pull request 9338), which a second column family would require. |
+| Closing RocksDB may drop unflushed batches | rocksdbjni 11.8.1 Javadoc | Documented on `CheckpointStore`. Recovery also compares the store's log position with the log's extent. |
+| A select strategy runs once before each poll | Netty 4.2.21 `NioIoHandler` | Holds. |
+| A channel changes loop after the current task, and resumes reading | `AbstractChannel`, `AbstractNioChannel` | Holds. A flush between the two registrations would fail; the only caller sends only in response to a frame. |
+| `TCP_NODELAY` is on by default | `DefaultSocketChannelConfig` | Holds. |
+| A queued task runs after the input that is already readable | `SingleThreadIoEventLoop` | **Wrong for a task queued by a task.** Netty drains tasks for up to 1 s before it polls again. |
+| `ByteBuf.internalNioBuffer` may be called | `ByteBuf` Javadoc | It is public but marked for internal use. Left; check it at each Netty upgrade. |
+
+The Javadoc of `EventLoop.execute` now states the real order. One consequence remains: the dispatcher's `MAX_STEPS_PER_TASK`
+yields to other tasks, but not to input or timers. Credit and the delivery memory limit bound that work, so by reasoning it costs
+latency only.
+
+Also left: closing any descriptor of a file drops the process's lock on it (`fcntl(2)`), so a refused second
+`DataDirectory.open` in one process unlocks the first. RocksDB's own lock is unaffected.
+
+Not checked: the JDK's source for `FileChannel.force`, and the log's assumption that a device writes a sector atomically.
+
+## Structure
+
+| Check | Result |
+|---|---|
+| Module dependencies | They follow the architecture. Only `storage` imports RocksDB. `gateway` and `simulator` construct clients from `client.internal`; left. |
+| File size | The largest Java file has 434 lines, and no other exceeds 400. |
+| Repeated code | Of the 200 highest-ranked matches, 190 share only a shape, such as option and schema declarations. The other ten are 6 to 17 lines, four of them in test doubles. One went with the dead code. |
+| Unused code, by counting identifiers | Removed `ControlSettings.withPlanner`, two copy methods of `PlannerSettings`, and `RoutingTable.findShardById`. Two accessors in `verifier` were left to work in progress. No unread schema field was found; the count misses names that are declared twice. |
+| Vocabulary, machine paths and diaries, by keyword search | Nothing found. |
+
+`RaftNode.onSnapshotInstalled` and `isRemovedBy` have callers only in tests. A broker installs a snapshot by constructing a new
+node, so the Raft module's simulation does not exercise the production path. The cluster simulator does. Left.
+
+## Fault tests changed after they failed
+
+### Failover with five voters: p99 limit raised from 50 to 100 ms
+
+**Not as strict.** The test was not wrong: the system missed its target, with 19 of 1,000 seeds at 50 ms or more (p99 62 ms,
+maximum 72 ms). The contract promises no failover time, and the property in the test's name is a failover within one tick of 100 ms.
+The test now also requires p95 under 50 ms and the maximum under 100 ms. The original target remains unmet.
+
+### A wall clock jump ends with its fault
+
+**Justified, but not as strict by itself.** A clock left an hour behind may postpone delayed messages, so the old test demanded
+more than the contract. The replacement no longer noticed if anything else stalled on a wrong wall clock.
+`ClockScenarioTest` now requires lease expiry, transfers and draining while clocks stay an hour wrong, also across a change of
+leader. Both scripts pass on 100 seeds. The first draft of one failed because it looked up the leader just after the jump, when
+the cluster status named none; it now looks it up before.
+
+### A bootstrap replica that is not durable counts as the damaged disk
+
+**Strict enough in practice, but not shown to be justified.** The added condition was never true in seeds 1 to 140,000, so it
+withholds no fault there. Evaluating it advances time by 1 ms per broker, which changes every schedule, so a seed that passes after
+this change proves nothing. The original failure could not be reproduced: the four seeds recorded by that commit pass without
+the condition. The reviewer therefore forced the case, as a power loss on every broker with one disk erased:
+
+| Moment | Seeds with more than one replica | Failures |
+|---|---|---|
+| When `cluster init` returns | 918 | 0 |
+| When the first queues have been created | 1,837 | 0 |
+
+The same limit applies to all of `failed-seeds.csv`: a change to the schedule makes a seed a different run. Only a scripted
+scenario keeps a bug covered.
+
+### Others
+
+The history of `simulator/` up to this review shows no other relaxation. The planted bug `reply-before-fsync` was replaced: it now
+omits the sync, where it used to acknowledge before the flush. The earlier variant is no longer run.
