@@ -43,3 +43,14 @@ list an ID that has been removed. Adopting that ID is safe, but the broker would
 
 The address is the identity, so a broker refuses a data directory that was written under another advertised address. The
 same check keeps a copied data directory from running as a second process with the same ID.
+
+## Two deadlocks that the simulator found
+
+Both came from treating the saved metadata cache as a hint that may be 5 s old.
+
+1. The controller moved to a new broker, and all brokers lost power. Every cache named only the old replica, so no heartbeat
+   reached the controller, not even its own broker's. An agent now also asks its own broker, and the controller's broker
+   offers its metadata to brokers that send no heartbeat.
+2. A broker joined, became a voter of the controller and was emptied, and the other voters restarted. The election needed
+   the new broker, but no cache listed it, so it could not get its ID back. Brokers now save the cache at once when a broker
+   joins and report that in their heartbeats. A move starts only when a majority of the shard's voters has done so.

@@ -20,6 +20,7 @@ import dev.tiller.protocol.wire.ShardReport;
 import dev.tiller.testsupport.TestPrincipal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -193,6 +194,29 @@ class BootstrapTest {
     cluster.loop.advanceMs(10_000);
 
     assertThat(cluster.getStatus().getBrokersList()).hasSize(2).allMatch(BrokerReport::getUp);
+  }
+
+  @Test
+  void newBrokerBecomesAMemberOnlyOnceItCouldRegainItsIdWithoutTheController() {
+    cluster.addBrokers(3);
+    cluster.initialize(cluster.brokers, 3);
+    List<FakeBroker> firstBrokers = List.copyOf(cluster.brokers);
+    CompletableFuture<Void> disksWritable = new CompletableFuture<>();
+    firstBrokers.forEach(broker -> broker.diskWritable = disksWritable);
+    cluster.addBrokers(1);
+    cluster.loop.advanceMs(500);
+    cluster.executeRequest(FakeCluster.createDrainRequest(1));
+    cluster.loop.advanceMs(3000);
+    assertThat(cluster.shards.values()).allMatch(shard -> shard.membershipIndex == 1);
+
+    disksWritable.complete(null);
+    cluster.loop.advanceMs(1200);
+    assertThat(cluster.shards.get(0).getLearnerIds()).containsExactly(4);
+    firstBrokers.forEach(FakeBroker::killProcess);
+    FakeBroker emptied = restartEmpty(4);
+    cluster.getBroker(2).startProcess();
+    cluster.loop.advanceMs(10_000);
+    assertThat(emptied.agent.getBrokerId()).isEqualTo(4);
   }
 
   @Test

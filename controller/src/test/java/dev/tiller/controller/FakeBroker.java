@@ -41,6 +41,10 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   int createdReplicaCount;
   boolean running;
   boolean removed;
+
+  /** Records become durable only once this completes. */
+  CompletableFuture<Void> diskWritable = CompletableFuture.completedFuture(null);
+
   private final FakeCluster cluster;
   private final Map<String, ByteString> records = new HashMap<>();
   private Network.Listener listener;
@@ -236,8 +240,8 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
 
   @Override
   public CompletableFuture<Void> putRecord(String name, ByteString value) {
-    records.put(name, value);
-    return CompletableFuture.completedFuture(null);
+    diskWritable = diskWritable.thenRun(() -> records.put(name, value));
+    return diskWritable;
   }
 
   @Override

@@ -97,6 +97,7 @@ final class HeartbeatSender {
             .setSampledAtMs(context.getLoop().getMonotonicMs())
             .addAllReplicas(reports)
             .setStopping(stopping)
+            .setLastSavedBrokerId(context.membership().getLastSavedBrokerId())
             .setFreeDiskBytes(context.environment().replicas().getFreeDiskBytes())
             .setMaxProtocolVersion(ProtocolVersion.MAX);
     context

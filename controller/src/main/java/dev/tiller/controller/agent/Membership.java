@@ -24,6 +24,7 @@ final class Membership {
   private final List<Runnable> joinActions = new ArrayList<>();
   private int assignedBrokerId;
   private volatile int durableBrokerId;
+  private int lastSavedBrokerId;
   private boolean saveScheduled;
   private long nextSaveMs = Long.MIN_VALUE;
 
@@ -45,6 +46,11 @@ final class Membership {
   /** Returns the broker's ID once that is durable, and 0 before. */
   int getBrokerId() {
     return durableBrokerId;
+  }
+
+  /** Returns the highest broker ID that the durable copy of the metadata has issued. */
+  int getLastSavedBrokerId() {
+    return lastSavedBrokerId;
   }
 
   boolean hasAssignedId() {
@@ -73,10 +79,14 @@ final class Membership {
 
   void applyUpdate(MetadataUpdate update) {
     boolean needsSave = !update.records().stream().allMatch(this::changesOnlyHints);
+    int previousLastBrokerId = metadata.getCluster().getLastBrokerId();
     if (!metadata.applyUpdate(update)) {
       return;
     }
-    if (needsSave && assignedBrokerId != 0) {
+    if (assignedBrokerId != 0 && metadata.getCluster().getLastBrokerId() > previousLastBrokerId) {
+      // Moves to the new broker wait for this.
+      saveMembership();
+    } else if (assignedBrokerId != 0 && needsSave) {
       scheduleSave();
     }
     if (update.records().stream().anyMatch(record -> record.hasShard() || record.hasBroker())) {
@@ -108,6 +118,7 @@ final class Membership {
               .formatted(configuration.address(), saved.getBrokerId(), saved.getAddress()));
     }
     metadata.applyUpdate(new MetadataUpdate(saved.getRecordsList(), true));
+    lastSavedBrokerId = metadata.getCluster().getLastBrokerId();
     assignedBrokerId = saved.getBrokerId();
     durableBrokerId = assignedBrokerId;
   }
@@ -116,12 +127,17 @@ final class Membership {
     if (!saveScheduled) {
       saveScheduled = true;
       long nowMs = environment.loop().getMonotonicMs();
-      environment.loop().schedule(Math.max(nowMs, nextSaveMs) - nowMs, this::saveMembership);
+      environment.loop().schedule(Math.max(nowMs, nextSaveMs) - nowMs, this::runScheduledSave);
     }
   }
 
-  private void saveMembership() {
+  private void runScheduledSave() {
     saveScheduled = false;
+    saveMembership();
+  }
+
+  private void saveMembership() {
+    int lastBrokerId = metadata.getCluster().getLastBrokerId();
     nextSaveMs =
         environment.loop().getMonotonicMs() + configuration.settings().cacheSaveIntervalMs();
     SavedMembership saved =
@@ -133,6 +149,7 @@ final class Membership {
     environment.runWhenComplete(
         environment.localRecords().putRecord(RECORD_NAME, saved.toByteString()),
         unused -> {
+          lastSavedBrokerId = Math.max(lastSavedBrokerId, lastBrokerId);
           durableBrokerId = assignedBrokerId;
           joinActions.forEach(Runnable::run);
           joinActions.clear();

@@ -131,7 +131,9 @@ final class ShardOperations {
                 .build());
       } else if (report.getLeading() && pendingCommands.containsKey(shardId)) {
         commands.add(getPendingCommand(shardId));
-      } else if (report.getLeading() && shard.getTargetVoterIdsCount() > 0) {
+      } else if (report.getLeading()
+          && shard.getTargetVoterIdsCount() > 0
+          && areTargetsSaved(shard)) {
         ReplicaCommand.ChangeMembership.Builder change =
             ReplicaCommand.ChangeMembership.newBuilder()
                 .addAllTargetVoterIds(shard.getTargetVoterIdsList());
@@ -140,6 +142,28 @@ final class ShardOperations {
       }
     }
     return commands;
+  }
+
+  /**
+   * Returns whether a majority of the voters, or all that are not down, have every new member in
+   * the metadata cache on their disks.
+   *
+   * <p>Without this: 1. A broker joins and becomes a voter of the controller. 2. Its disk is
+   * emptied, and the other voters restart with caches that predate it. 3. The election needs that
+   * broker, which needs the controller to get its ID back.
+   */
+  private boolean areTargetsSaved(ShardRecord shard) {
+    List<Integer> voterIds = shard.getRoute().getReplicaIdsList();
+    int newestId =
+        shard.getTargetVoterIdsList().stream()
+            .filter(id -> !voterIds.contains(id))
+            .reduce(0, Math::max);
+    List<Integer> unsavedIds =
+        voterIds.stream()
+            .filter(id -> observer.getHeartbeat(id).getLastSavedBrokerId() < newestId)
+            .toList();
+    return 2 * unsavedIds.size() < voterIds.size()
+        || unsavedIds.stream().allMatch(observer::isDown);
   }
 
   private boolean isMoveComplete(ShardRecord shard) {
