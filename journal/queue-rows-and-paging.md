@@ -39,3 +39,5 @@ The contract orders only within a key, so the last option costs nothing that is 
   24293). Queues with parked keys are now checked against the catalog on each tick.
 - A send to a deleted queue consumed its sequence, so its resend to a recreated queue was reported as a duplicate although nothing
   was stored. It is now refused.
+- Statistics left out a queue that a stale catalog did not know, so clients saw it as empty. The simulator stopped draining and
+  reported a loss (seed 34718), although the message was intact. The answer is now `STALE_METADATA`.

@@ -17,6 +17,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.DescribeKey;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.GetQueueStats;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.KeyDescription;
 import dev.tiller.protocol.wire.KeyStatus;
@@ -25,6 +26,7 @@ import dev.tiller.protocol.wire.PeekMessages;
 import dev.tiller.protocol.wire.PurgeQueue;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.ResolveKey;
+import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.queue.runtime.Tables;
@@ -94,6 +96,16 @@ class AdminTest {
 
     assertThat(worker.drainMessages()).containsExactly("2");
     assertThat(cluster.subscribeWorker(AUDIT, 1).drainMessages()).containsExactly("poison");
+  }
+
+  @Test
+  void queueThatTheCatalogHasNotLearnedOfIsNotReportedAsEmpty() {
+    GetQueueStats.Builder request = GetQueueStats.newBuilder().addQueueIds(AUDIT + 1);
+
+    Response response =
+        cluster.callAdmin(0, ShardAdminRequest.newBuilder().setGetQueueStats(request));
+
+    assertThat(response.getFailure().getCode()).isEqualTo(FailureCode.STALE_METADATA);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.tiller.queue.admin;
 
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.GetQueueStats;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.ShardQueueStats;
@@ -35,6 +36,11 @@ public final class QueueStatistics {
   }
 
   void reportStatistics(AdminCall call, GetQueueStats request) {
+    if (request.getQueueIdsList().stream().anyMatch(this::isUnknownQueue)) {
+      // Leaving the queue out would report it as empty.
+      call.fail(FailureCode.STALE_METADATA, "a queue in queue_ids is not yet known");
+      return;
+    }
     Operation operation = new Operation();
     List<QueueState> reportedQueues = new ArrayList<>();
     long nextRouteKey = RouteKeys.END_KEY;
@@ -60,6 +66,12 @@ public final class QueueStatistics {
           }
           call.respond();
         });
+  }
+
+  private boolean isUnknownQueue(int queueId) {
+    return runtime.overlapsQueue(queueId)
+        && runtime.catalog.findQueue(queueId) == null
+        && !runtime.catalog.isDeleted(queueId);
   }
 
   private boolean hasAnyRight(Principal principal, int queueId) {
