@@ -68,8 +68,9 @@ public final class Simulation {
         throw new AssertionError(String.join("; ", violations));
       }
       inspector.awaitEqualReplicas();
-    } finally {
+    } catch (AssertionError failure) {
       cluster.getScheduler().writeTrace(inspector::describeReplicas);
+      throw failure;
     }
   }
 }

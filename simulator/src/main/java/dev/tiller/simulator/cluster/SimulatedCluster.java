@@ -117,7 +117,7 @@ public final class SimulatedCluster {
     return createClient(
         thread,
         new ClientSettings(
-            seedAddresses,
+            listBrokers().stream().map(broker -> broker + ":1").toList(),
             "",
             scheduler.drawValue(1000, 8000),
             scheduler.drawValue(1500, 60_000, 60_000),

@@ -46,8 +46,7 @@ public final class FaultInjector {
 
   /** Injects faults for {@code durationMs}, then runs until the last one has ended. */
   public void injectFaults(int durationMs) {
-    // A replica that is not durable yet is as empty as an erased one.
-    diskDamaged = !new ReplicaInspector(cluster).areAllVotersVerified();
+
     long endMs = scheduler.getNowMs() + durationMs;
     int maxGapMs = scheduler.drawValue(400, 1200, 2500);
     cluster.listBrokers().forEach(broker -> broker.getDisk().takeBackup());

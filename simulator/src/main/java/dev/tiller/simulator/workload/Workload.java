@@ -90,8 +90,7 @@ public final class Workload {
         });
   }
 
-  /** Returns why the run is not over, or else null after checking the completed history. */
-  private @Nullable String tryRecordFinalStates(long eventCount) {
+  private @Nullable String findUndrainedQueue() {
     List<String> queues = new ArrayList<>(Traffic.QUEUE_NAMES);
     queues.add(QueueOperator.DEAD_LETTER_QUEUE);
     // A redrive in progress can make either queue look empty, but not twice in a row.
@@ -108,6 +107,15 @@ public final class Workload {
         return queue + " has " + stats;
       }
     }
+    return null;
+  }
+
+  /** Returns why the run is not over, or else null after recording the final states. */
+  private @Nullable String tryRecordFinalStates(long eventCount) {
+    String problem = findUndrainedQueue();
+    if (problem != null) {
+      return problem;
+    }
     Map<Long, CompletableFuture<Long>> reads = new TreeMap<>();
     for (int queue = 0; queue < Traffic.ORDERED_QUEUE_COUNT; queue++) {
       for (int key = 0; key < traffic.getKeyCount(); key++) {
@@ -120,6 +128,11 @@ public final class Workload {
     }
     reads.values().forEach(cluster::awaitResult);
     scheduler.runForMs(POLL_INTERVAL_MS);
+    // Statistics are read shard by shard, so one pass can miss a message that changes shards.
+    problem = findUndrainedQueue();
+    if (problem != null) {
+      return problem;
+    }
     if (history.getEventCount() != eventCount) {
       return "clients are still active";
     }
