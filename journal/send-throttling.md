@@ -26,4 +26,5 @@ halving of its pipeline after a refusal landed in between, so that gain is not t
 
 The quiet queues' p99 in that run was 1.4 s against a target of 100 ms. Batches on the busy shards averaged 10 to 30 ms with peaks above
 100 ms, a message passes through four to seven batches in sequence, and splits and leader moves fell into the measured time. A lower
-latency target might trade throughput for it; that was not tried.
+latency target might trade throughput for it; that was not tried. The run also had the bug that serialized each queue's reads
+(see `delivery.md`).

@@ -49,3 +49,5 @@ lies between. On brokers with fast disks of their own, a higher `queue.staging.m
 
 The wrong guess was that fewer copies would raise the peak in proportion. The peak did not move, and under overload most of the saving
 disappears. The likely reason, not verified, is that waiting messages then reach checkpoints and the third replica's log.
+
+Both designs were measured with the bug that serialized each queue's reads (see `delivery.md`). It may have capped both peaks.

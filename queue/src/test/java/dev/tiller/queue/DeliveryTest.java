@@ -3,15 +3,19 @@ package dev.tiller.queue;
 import static dev.tiller.queue.TestCluster.AUDIT;
 import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.createMessage;
+import static dev.tiller.queue.TestWorker.createCommit;
 import static dev.tiller.queue.TestWorker.getBodies;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.protocol.wire.Deliveries;
+import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.protocol.wire.UpdateSubscription;
 import dev.tiller.testsupport.InMemoryRowStore;
 import dev.tiller.testsupport.RecordingCall;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +45,21 @@ class DeliveryTest {
 
     assertThat(getBodies(firstWorker.takeGrants())).containsExactly("1", "3");
     assertThat(getBodies(secondWorker.takeGrants())).containsExactly("2", "4", "5", "6");
+  }
+
+  @Test
+  void runsOfOneQueueAreReadConcurrently() {
+    cluster.sendMessages(DISPATCH, "k", "1");
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 100);
+    worker.commit(createCommit(worker.takeOnlyGrant()).setState(ByteString.copyFromUtf8("s")));
+    OutgoingMessage[] messages =
+        IntStream.range(0, 20)
+            .mapToObj(index -> createMessage(DISPATCH, "uncached" + index, "x"))
+            .toArray(OutgoingMessage[]::new);
+
+    cluster.openProducer(DISPATCH).send(1, messages);
+
+    assertThat(worker.getLastDeliveries().getGrantsCount()).isEqualTo(messages.length);
   }
 
   @Test

@@ -113,6 +113,7 @@ final class Dispatcher {
       if (canReceiveGrant(attachment.subscription)) {
         subscribers.availableAttachments.addAndMoveToLast(attachment);
         startGrant(attachment);
+        enqueueQueue(subscribers);
         return;
       }
       attachment.awaitCredit();
