@@ -55,3 +55,10 @@ Balancing refuses a move that would give the receiver more than 12 replication p
 members, because by reasoning that can block the spreading of one busy queue: all its shards start on the same three
 brokers, which reach the limit first. In the model with 1,000 brokers under a Zipf load, the mean grew from 4.0 to 9.0 peers
 and the maximum to 18.
+
+## Open: slow brokers
+
+In a run on 200 machines, three brokers became very slow but kept sending heartbeats, and their shards stayed
+under-replicated for minutes. The simple rule, replacing any replica that lags for the repair delay, was not built. By
+reasoning it blames the followers of a slow leader, and starts copying shards when the whole cluster is overloaded. A rule
+needs agreement between several leaders and a bound on the number of brokers that it may drain.

@@ -24,6 +24,11 @@ mutations, so that JVM had never loaded or compiled the queue service.
 | With the warm-up | Shared, load average 67 | 5,000 | 792 ms |
 | With the warm-up | Shared, load average 71 | 10,000 | 847 ms |
 | With the warm-up, on tmpfs | Shared, load average 81; overloaded before the first restart | 10,000 | 3,290 ms |
-| Both changes | Idle | 10,000 | 209 ms |
+| Both changes | Idle | 10,000 | 209 and 203 ms |
+| Both changes | Idle, but the host withheld 132 CPU seconds | 10,000 | 348 ms |
 
 The rows differ in their machines as much as in their code, so they do not show what either change gains by itself.
+
+`broker-loss` once stalled for 1,437 ms after balancing gave a leadership to an emptied broker 1.3 s after it had joined. The
+exact cause was not found. Balancing now waits 2 s after a broker's last unverified replica, and two later runs stalled for
+440 and 288 ms.

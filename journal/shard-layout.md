@@ -21,7 +21,7 @@ a queue is two rows in the controller and involves no other shard.
 
 ## The first shards
 
-A cluster starts with one shard for each event loop, three per broker. Fewer would leave loops without a leader until
+A cluster starts with three shards per broker, about one per event loop. Fewer would leave loops without a leader until
 splits catch up. More would divide each loop's batch into more log entries and more transfers. The initial boundaries lie
 between queues, so every queue starts within one shard.
 
