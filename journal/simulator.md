@@ -1,0 +1,34 @@
+# The simulator
+
+## Design
+
+The choice was between simulating state machines only and running whole brokers. Whole brokers were chosen: most of the risk
+is in the glue (recovery, snapshots, splits, client retries). A seed costs about 0.13 s of CPU and 70,000 events once the JIT has
+finished, which itself takes about a minute of CPU. The first estimate, 1 s per seed, was all compilation.
+
+The network is TCP-like: ordered streams that a partition delays and a reset cuts. Only replication frames and transfers are also
+dropped or repeated, because their protocols claim to survive that. A client may rely on a refused attempt staying refused, so
+repeating its requests would test a promise that TCP already keeps.
+
+There are 3 to 36 keys, and commits have up to three outputs over two further hops, so that an output's consequence often meets
+its sibling at one key. That is what catches held outputs that are released early.
+
+## What failed seeds showed
+
+Seed numbers are those of the code at the time.
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 174 and about 1% of all | A delayed message never became due | Test: a wall clock stayed an hour behind. The contract allows the delay. | Clock jumps end like other faults. `ClockScenarioTest` keeps a wrong clock and requires everything else to progress. |
+| 182 | The controller's shard was reported waiting for ever | With one replica, the status of a moved controller stayed stale | In the controller |
+| 4065 | A split's new half never elected a leader | A disk was full before its first replicas were durable, so they restarted empty, and stayed marked so after a snapshot. A second disk was then damaged. | An installed snapshot ends the empty status. |
+| 24293 | A key was parked although its queue had a dead-letter queue | A stale catalog after a restart | In the queue service |
+| 32936 | The controller deadlocked | A new voter lost its disk before any durable cache knew its ID, so it could not rejoin, and the election needed it | A move waits until a majority has saved the new broker. |
+| 34718 | A message looked lost | Queue statistics silently omitted a queue that a stale catalog did not know, so the run ended early. Replayed with a later end, the message was delivered. | Statistics answer `STALE_METADATA`, and the run checks twice that it has drained. |
+| 37686 | Workers never returned | Test: a restarted client's only seed broker had been removed. | Clients get the current brokers. |
+
+A wrong turn: after seed 4065 the injector briefly refused disk damage until all first replicas were verified. A review showed that
+the condition was never true and had only shifted the schedules, so it was removed.
+
+The write buffer, the Raft core and the queue service have seeded tests of their own, which found their bugs before the whole
+system first ran; see their entries.
