@@ -33,6 +33,15 @@ The contract orders only within a key, so the last option costs nothing that is 
 - **Counts are additive.** A split cannot count the messages of each half without a scan, so it divides by estimate. The error
   would block a half at its depth limit for ever, so a shard learns its error whenever the queue is provably empty.
 
+## Measurement
+
+One run at 975420d on 14 heavily shared cores, with three brokers of 1 GiB heap: 2.5 million 100-byte messages on 673,000 keys loaded at
+47,000 to 98,000 sends/s and drained in 27.2 s, with every effect verified. The queue module took about 9% of the brokers' CPU samples
+while loading, and about 10% on `freight.json` at 30,000 sends/s (a1b76fc).
+
+Two small changes followed from the latter profile and were not timed by themselves: timers in per-millisecond buckets (the tree they
+replaced had 0.6% of the samples), and no state reads for a queue that has never had state.
+
 ## Bugs that tests found
 
 - A leader that loaded a parked key while its catalog was stale never moved the message to the dead-letter queue (simulator seed
