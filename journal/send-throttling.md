@@ -28,3 +28,5 @@ The quiet queues' p99 in that run was 1.4 s against a target of 100 ms. Batches 
 100 ms, a message passes through four to seven batches in sequence, and splits and leader moves fell into the measured time. A lower
 latency target might trade throughput for it; that was not tried. The run also had the bug that serialized each queue's reads
 (see `delivery.md`).
+
+On 48 separate machines the window collapsed, so it now has a floor; see `fleet.md`.

@@ -20,7 +20,7 @@ Seed numbers are those of the code at the time.
 | Seed | Symptom | Cause | Fix |
 |---|---|---|---|
 | 174 and about 1% of all | A delayed message never became due | Test: a wall clock stayed an hour behind. The contract allows the delay. | Clock jumps end like other faults. `ClockScenarioTest` keeps a wrong clock and requires everything else to progress. |
-| 182 | The controller's shard was reported waiting for ever | With one replica, the status of a moved controller stayed stale | In the controller |
+| 182 | The controller deadlocked | A stale saved metadata cache | See `bootstrap.md`. |
 | 4065 | A split's new half never elected a leader | A disk was full before its first replicas were durable, so they restarted empty, and stayed marked so after a snapshot. A second disk was then damaged. | An installed snapshot ends the empty status. |
 | 24293 | A key was parked although its queue had a dead-letter queue | A stale catalog after a restart | In the queue service |
 | 32936 | The controller deadlocked | A new voter lost its disk before any durable cache knew its ID, so it could not rejoin, and the election needed it | A move waits until a majority has saved the new broker. |

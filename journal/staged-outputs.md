@@ -51,3 +51,5 @@ The wrong guess was that fewer copies would raise the peak in proportion. The pe
 disappears. The likely reason, not verified, is that waiting messages then reach checkpoints and the third replica's log.
 
 Both designs were measured with the bug that serialized each queue's reads (see `delivery.md`). It may have capped both peaks.
+
+On separate machines, see `fleet.md`.
