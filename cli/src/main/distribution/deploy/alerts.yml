@@ -47,7 +47,7 @@ groups:
           summary: Workers commit under 80% of what is stored. See `tiller queue list --counts`.
 
       - alert: TillerKeysParked
-        expr: sum by (job) (increase(tiller_keys_parked_total[15m])) > 0
+        expr: sum by (job) (tiller_keys_parked_current) > 0
         labels: {severity: warning}
         annotations:
           summary: A message used all its attempts and blocks its key. See `tiller queue list --parked`.

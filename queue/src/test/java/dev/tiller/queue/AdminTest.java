@@ -55,6 +55,7 @@ class AdminTest {
     assertThat(key.getLastError()).isEqualTo("handler failed");
     assertThat(key.getHeadAgeMs()).isEqualTo(2000);
     assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getParkedKeyCount)).isEqualTo(1);
+    assertThat(cluster.metrics.currentParkedKeys.sum()).isEqualTo(1);
     assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getOldestAgeMs)).isEqualTo(2000);
 
     request.setResolveKey(
@@ -63,6 +64,7 @@ class AdminTest {
             .setHeadNumber(key.getHeadNumber())
             .setDiscard(discard));
     cluster.callAdmin(key.getRouteKey(), request);
+    assertThat(cluster.metrics.currentParkedKeys.sum()).isZero();
 
     assertThat(cluster.callAdmin(key.getRouteKey(), request).getFailure().getCode())
         .isEqualTo(FailureCode.CONFLICT);

@@ -42,6 +42,9 @@ public final class ReplicationLinks implements PeerLink {
   /** Reconnecting is faster than waiting for TCP's retransmission backoff after a partition. */
   private static final int CONFIRMATION_TIMEOUT_MS = 4000;
 
+  /** A peer that is just joining refuses a few connections. */
+  private static final int REFUSALS_BEFORE_WARNING = 50;
+
   private static final int RECONNECT_DELAY_MS = 50;
   private static final Logger LOG = LoggerFactory.getLogger(ReplicationLinks.class);
 
@@ -78,7 +81,7 @@ public final class ReplicationLinks implements PeerLink {
     private @Nullable Connection connection;
     private long reconnectAtMs = Long.MIN_VALUE;
     private long confirmationDeadlineMs = Long.MAX_VALUE;
-    private boolean refusalLogged;
+    private int refusalCount;
 
     Link(int loopIndex, int peerId) {
       this.loopIndex = loopIndex;
@@ -111,13 +114,14 @@ public final class ReplicationLinks implements PeerLink {
       confirmationDeadlineMs = Long.MAX_VALUE;
       try {
         ResponseFrame response = ResponseFrame.parseFrom(frame);
-        if (response.hasConnectionFailure() && !refusalLogged) {
+        refusalCount = response.hasConnectionFailure() ? refusalCount + 1 : 0;
+        if (refusalCount == REFUSALS_BEFORE_WARNING) {
           LOG.warn(
               "Broker {} refuses replication: {}",
               peerId,
               response.getConnectionFailure().getDetail());
         }
-        refusalLogged = response.hasConnectionFailure();
+
       } catch (InvalidProtocolBufferException exception) {
         LOG.warn("Broker {} sent a malformed frame: {}", peerId, exception.getMessage());
       }

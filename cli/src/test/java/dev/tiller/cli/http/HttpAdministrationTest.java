@@ -22,6 +22,11 @@ class HttpAdministrationTest extends HttpFixture {
                 .expectSuccess()
                 .findValuesAsText("name"))
         .containsExactly(queue);
+    assertThat(
+            http.get("/v1/queues?counts=true&search=" + queue)
+                .expectSuccess()
+                .findValuesAsText("parked_keys"))
+        .containsExactly("0");
 
     sendMessage("'body':'unkeyed'");
     assertJson(

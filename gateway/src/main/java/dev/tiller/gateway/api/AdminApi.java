@@ -5,13 +5,16 @@ import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PUT;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.QueueInfo;
 import dev.tiller.client.admin.QueuePage;
 import dev.tiller.client.admin.QueueQuery;
 import dev.tiller.gateway.http.ApiRequest;
 import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.json.JsonOutput;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,7 +25,8 @@ public final class AdminApi {
   private AdminApi() {}
 
   public static void addRoutes(ApiRouter api) {
-    api.addRoute(GET, "/v1/queues", AdminApi::listQueues, "prefix", "search", "after", "limit");
+    api.addRoute(
+        GET, "/v1/queues", AdminApi::listQueues, "prefix", "search", "after", "limit", "counts");
     api.addRoute(PUT, "/v1/queues/:queue", AdminApi::putQueue);
     api.addRoute(GET, "/v1/queues/:queue", AdminApi::describeQueue);
     api.addRoute(DELETE, "/v1/queues/:queue", AdminApi::deleteQueue);
@@ -49,14 +53,34 @@ public final class AdminApi {
             requireNonNullElse(request.findQueryParameter("search"), ""),
             requireNonNullElse(request.findQueryParameter("after"), ""),
             request.getIntParameter("limit", DEFAULT_LIMIT));
-    return getAdmin(request).listQueues(query).thenApply(AdminApi::formatPage);
+    boolean includeCounts = request.getBooleanParameter("counts");
+    return getAdmin(request)
+        .listQueues(query)
+        .thenCompose(page -> formatPage(request, page, includeCounts));
   }
 
-  private static Object formatPage(QueuePage page) {
-    return JsonOutput.createObject()
-        .putPOJO("queues", page.queues().stream().map(JsonOutput::toJson).toList())
-        .put("match_count", page.matchCount())
-        .put("next_after", page.nextPageAfter());
+  private static CompletableFuture<Object> formatPage(
+      ApiRequest request, QueuePage page, boolean includeCounts) {
+    List<CompletableFuture<ObjectNode>> queues =
+        page.queues().stream().map(queue -> formatQueue(request, queue, includeCounts)).toList();
+    return CompletableFuture.allOf(queues.toArray(CompletableFuture[]::new))
+        .thenApply(
+            unused ->
+                JsonOutput.createObject()
+                    .putPOJO("queues", queues.stream().map(CompletableFuture::join).toList())
+                    .put("match_count", page.matchCount())
+                    .put("next_after", page.nextPageAfter()));
+  }
+
+  private static CompletableFuture<ObjectNode> formatQueue(
+      ApiRequest request, QueueInfo queue, boolean includeCounts) {
+    ObjectNode settings = JsonOutput.toJson(queue);
+    return includeCounts
+        ? getAdmin(request)
+            .getMessageAdmin()
+            .getQueueStats(queue.name())
+            .thenApply(stats -> settings.setAll(JsonOutput.toObject(stats)))
+        : CompletableFuture.completedFuture(settings);
   }
 
   private static CompletableFuture<?> putQueue(ApiRequest request) throws IOException {

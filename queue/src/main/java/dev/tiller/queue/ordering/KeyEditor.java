@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.wire.Hold;
 import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.StagedBody;
 import dev.tiller.queue.rows.MessageRow;
 import dev.tiller.queue.rows.QueueRow;
@@ -16,12 +17,16 @@ import dev.tiller.queue.runtime.Tables;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Every change to a key, with the message rows and queue counts that go with it. The key must be
  * loaded. The change reaches the indexes when the caller releases, resumes or reindexes the key.
  */
 public final class KeyEditor {
+  private static final Logger LOG = LoggerFactory.getLogger(KeyEditor.class);
+
   private final ShardRuntime runtime;
   private final ShardMetadata metadata;
   private final KeyTable keys;
@@ -144,6 +149,14 @@ public final class KeyEditor {
     QueueRow.Builder counts = editCounts(entry);
     counts.setParkedKeyCount(counts.getParkedKeyCount() + 1);
     runtime.metrics.parkedKeys.increment();
+    metadata.addParkedKeys(1);
+    QueueDescriptor queue = runtime.catalog.findQueue(entry.queue.queueId);
+    if (queue != null && counts.getParkedKeyCount() <= 1) {
+      runtime.store.afterCommit(
+          () ->
+              LOG.warn(
+                  "Queue {} has a parked key: a message used all its attempts", queue.getName()));
+    }
   }
 
   /** Forgets the failed attempts of the first message, and ends its backoff or parking. */
@@ -151,6 +164,7 @@ public final class KeyEditor {
     QueueRow.Builder counts = editCounts(entry);
     if (entry.parked) {
       counts.setParkedKeyCount(counts.getParkedKeyCount() - 1);
+      metadata.addParkedKeys(-1);
     }
     entry.parked = false;
     entry.failedAttempts = 0;

@@ -32,6 +32,7 @@ public final class QueueMetrics {
   public final Counter orphanedBodies;
   public final Timer commitLatency;
   public final LongAdder activeLeases = new LongAdder();
+  public final LongAdder currentParkedKeys = new LongAdder();
   public final LongAdder remoteOutputBytes = new LongAdder();
   public final LongAdder outboxRecords = new LongAdder();
 
@@ -67,6 +68,7 @@ public final class QueueMetrics {
                     .toArray(Duration[]::new))
             .register(registry);
     Gauge.builder("tiller.leases.active", activeLeases::sum).register(registry);
+    Gauge.builder("tiller.keys.parked.current", currentParkedKeys::sum).register(registry);
     Gauge.builder("tiller.outbox.records", outboxRecords::sum).register(registry);
   }
 }

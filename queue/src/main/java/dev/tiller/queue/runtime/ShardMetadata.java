@@ -32,6 +32,8 @@ public final class ShardMetadata {
         Math.min(runtime.timing.reconnectGraceMs(), startClockMs - row.getLastGraceClockMs());
     graceEndMs = runtime.loop.getMonotonicMs() + graceMs;
     row.setLastGraceClockMs(startClockMs);
+    runtime.metrics.currentParkedKeys.add(row.getParkedKeyCount());
+    runtime.addStopAction(() -> runtime.metrics.currentParkedKeys.add(-row.getParkedKeyCount()));
   }
 
   /** Returns the key of the row of the shard that starts at {@code startKey}. */
@@ -42,6 +44,12 @@ public final class ShardMetadata {
   /** Returns the mutable row. A change is stored with the next batch. */
   public ShardRow.Builder getRow() {
     return row;
+  }
+
+  /** Counts keys that were parked or, if {@code delta} is negative, released. */
+  public void addParkedKeys(int delta) {
+    row.setParkedKeyCount(row.getParkedKeyCount() + delta);
+    runtime.metrics.currentParkedKeys.add(delta);
   }
 
   /** Returns the shard clock. */
@@ -83,7 +91,11 @@ public final class ShardMetadata {
     long childProducerCount = Math.round(row.getNamedProducerCount() * childFraction);
     row.setNamedProducerCount(row.getNamedProducerCount() - childProducerCount);
     ShardRow childRow =
-        row.clone().setClockMs(getClockMs()).setNamedProducerCount(childProducerCount).build();
+        row.clone()
+            .clearParkedKeyCount()
+            .setClockMs(getClockMs())
+            .setNamedProducerCount(childProducerCount)
+            .build();
     runtime.store.put(getRowKey(splitKey), childRow.toByteString());
   }
 
