@@ -1,0 +1,42 @@
+# Deferring the third copy
+
+## Problem
+
+Most messages are processed within milliseconds, yet each was written to three disks. Two make it durable.
+
+## Options
+
+Only the last was built; the comparison is reasoning.
+
+| Option | Problem |
+|---|---|
+| The third replica writes no WAL and relies on checkpoints | It needs a checkpoint before it can replace a failed member |
+| It delays its own writes and omits deleted values | Saves disk bytes only |
+| **The leader delays its requests to that replica and omits deleted values** | A pause in the majority delays commits until the next tick or two |
+
+The last changes neither Raft nor the follower. An entry without a value whose row a committed entry deletes is equivalent to the
+original, so it can be stored, replayed and forwarded like any other.
+
+Requests are released together, once per tick. A sliding delay would omit more, but would leave the third replica holding empty values
+without their deletions at all times, which matters if an operator ever has to vouch for it alone. As it is, that can happen only if it
+receives part of a tick.
+
+## Measurement
+
+Commit `975420d` with `replication.deferral-bytes-per-second` very large and at its default, alternately, on an otherwise idle 32-core
+virtual machine with one disk: `freight.json`, three brokers of 4 cores, 6 s per rate. The second run of each used ParallelGC.
+
+| Commits/s offered | Measure | Off | On |
+|---|---|---|---|
+| 100,000 | Disk bytes per commit | 9,264, 9,355, 9,616 | 7,483, 7,416, 7,368 |
+| | Sent bytes per commit | 9,957, 9,972, 10,144 | 8,116, 8,035, 8,045 |
+| | CPU µs per commit | 90, 80, 81 | 80, 79, 77 |
+| | p50 ms | 51, 38, 39 | 46, 43, 40 |
+| | p99 ms | 103, 87, 100 | 91, 82, 78 |
+| 140,000 | CPU µs per commit | 70, 62, 64 | 63, 59, 59 |
+| | p99 ms | 164, 107, 111 | 153, 113, 113 |
+| 160,000 | Commits/s, thousands | 129, 161, 139 | 161, 160, 149 |
+
+It saves a fifth of the disk and network bytes, not the third that we expected: a message that is still alive at the tick is sent, and
+at these rates latency is half a tick. We also expected the disk to be the limit, and so a peak higher by half. The limit is CPU, the
+gain there is about 5%, and the latencies do not differ beyond the noise. It stays on for the bytes.
