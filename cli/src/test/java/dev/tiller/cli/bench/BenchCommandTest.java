@@ -54,7 +54,7 @@ class BenchCommandTest {
         .setStageField("lease_ms", 500)
         .setStageField("handler_ms", Map.of("p50", 1, "p99", 3))
         .setStageField("state_bytes", 100)
-        .setStageField("fail_fraction", 0.02)
+        .setStageField("fail_fraction", 0.04)
         .setStageField("abandon_fraction", 0.005)
         .writeFile(file);
     workloadOption = "--workload=" + file;
@@ -69,7 +69,7 @@ class BenchCommandTest {
 
   @Test
   void mergesAndVerifiesTheParts() throws IOException {
-    String startOption = "--start-at=" + Instant.now().plusSeconds(2).getEpochSecond();
+    String startOption = "--start-at=" + Instant.now().plusSeconds(4).getEpochSecond();
     List<String> files = List.of(directory + "/0.json", directory + "/1.json");
     IntConsumer partRunner =
         part ->
@@ -92,11 +92,13 @@ class BenchCommandTest {
   private static void assertCompleteRun(String output) throws IOException {
     JsonNode result = Json.MAPPER.readTree(output);
     assertThat(result.get("passed").asBoolean()).isTrue();
-    assertThat(result.get("sends").asInt()).isEqualTo(SEND_COUNT);
-    assertThat(result.get("commits").asInt()).isEqualTo((1 + 2 + 2) * SEND_COUNT);
+    // A slow machine skips the sends that are over a second late.
+    int sendCount = result.get("sends").asInt();
+    assertThat(sendCount + result.get("skipped_sends").asInt()).isEqualTo(SEND_COUNT);
+    assertThat(result.get("commits").asInt()).isEqualTo((1 + 2 + 2) * sendCount);
     assertThat(result.get("resends").asInt()).isPositive();
     assertThat(result.get("redeliveries").asInt()).isPositive();
-    assertThat(result.get("sessions").asInt()).isGreaterThan(SEND_COUNT / 20);
+    assertThat(result.get("sessions").asInt()).isGreaterThan(sendCount / 20);
   }
 
   private static String runCommand(String... arguments) {
