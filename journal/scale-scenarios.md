@@ -1,0 +1,45 @@
+# What the scale scenarios found
+
+`docs/performance.md` has the latest figures. A full pass takes about an hour on an idle machine, and none was available, so most
+figures are single runs on different commits. No run found a wrong effect. They found these faults of liveness and speed.
+
+| Scenario | Symptom | Cause | Change | Afterwards |
+|---|---|---|---|---|
+| `full-disk` | After a restart, 10 of 17 shards stayed under-replicated and the brokers did not become ready. | A lagging broker dropped its rows to receive snapshots, but their blob space was not freed. | Collect blob garbage when the disk is nearly full. | Ready after 8 to 17 s on a saturated machine. |
+| `full-disk` | Two brokers halted with `ENOSPC` 35 s into the drain. | Outputs take space at once; their inputs return it only after compaction. | See below. | No halt; sends resume after 326 s. |
+| `hot-key` | Other keys had p99 1.5 to 3.7 s in seven runs. The timeline showed one gap, 2 s after the load began. | The new half of a split waited for a checkpoint of the parent's whole write buffer. | Checkpoint before proposing a split. | p99 37 ms. |
+| `failover-storm` | Grants fell from 26,000/s to about 10,000/s, and the broker reached only 382,000 leases. | A queue could have only one run waiting for the disk (`delivery.md`). | One line in the dispatcher. | 527,000 leases. |
+| `overload` | Commits fell to 57% of the peak. | Sends were refused by backlog (`send-throttling.md`). | Throttle sends by commit latency. | 97% in one run, 82% in another. |
+
+## Draining a full disk
+
+| Attempt, one run each | Result |
+|---|---|
+| Grants at full speed; 1 GiB reserved | `ENOSPC` in a checkpoint flush and in a compaction. |
+| Pace grants below half of the reserve; a collection copies a third of the free space instead of half | `ENOSPC` on one broker, which had not yet collected anything. |
+| Pace below three quarters; collect once garbage is a quarter of the free space instead of half | Drains. About 1,500 commits/s for four minutes, then up to 31,000. |
+
+Pausing grants entirely was rejected by reasoning: only commits create garbage, so a disk filled by something else would never drain.
+Only the leader's disk paces its grants. A follower with a much smaller volume can still run out, which was not tested.
+
+## Faults of the measurement
+
+- **The generator's pauses looked like broker latency.** With 500,000 held messages, G1 paused the generator for up to 1.8 s, and in
+  five of six runs of `expiry-storm` its longest pause (0.4 to 1.1 s) came with a p99 of 0.13 to 1.1 s. Scenarios now run it with ZGC.
+- **Sessions did not vanish.** Closing a client, even with no timeout, deleted its anonymous sessions, so nothing was left to trim.
+  They now run in a process that is killed.
+- **A restarted broker is cold.** Live traffic had p99 2.6 to 3.2 s when the drain began directly after the restart. The scenario now runs
+  other traffic for 15 s first, which leaves the backlog's pages cold. That latency is real after a restart, but it is not the backlog's.
+- **Wrong guess:** the 382,000 leases were first attributed to a memory budget per event loop. The budgets are shared.
+
+## Open
+
+- In `deep-backlog-small`, the last 4 million messages and about a quarter of the live traffic were delivered at 1,000 to 4,000 a second
+  for about two minutes while sends were accepted normally. A guess, not examined, is that one broker's reads were scanning tombstones.
+  That run loaded with `793b829` and drained with the queue module of `975420d`.
+- `large-state` measures its peak directly after writing all 20 million states, and its search ended at the first rate. Pending
+  compaction may account for part of the miss.
+- Under overload or a bulk load, quiet queues share shards and event loops with the flood, and miss their 100 ms.
+- The brokers' count of trimmed sessions exceeded the sessions used by 4,164 in 11 million, presumably through retried opens. It could
+  therefore hide as many untrimmed ones.
+- `deep-backlog` was measured with the serialized reads described above, so its drain rate and its peak are both too low.
