@@ -6,6 +6,8 @@ import dev.tiller.verifier.RequestPipeline;
 import dev.tiller.verifier.workload.Workload.Stage;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Creates and deletes the queues of a run. */
 public final class RunQueues {
@@ -29,7 +31,30 @@ public final class RunQueues {
     RequestPipeline.runAll(
         context.part().computeRangeEnd(queueCount) - first,
         Math.max(1, MAX_REQUESTS_IN_FLIGHT / context.part().count()),
-        offset -> admin.createQueue(formatName(first + offset), createOptions(first + offset)));
+        offset -> putQueue(first + offset));
+    if (context.part().count() > 1 && context.getWorkload().backlogMessages() > 0) {
+      createBacklogQueues();
+    }
+  }
+
+  /** The backlog is sent before the common start, when other parts' queues may not exist yet. */
+  private void createBacklogQueues() {
+    int producerCount = context.getWorkload().producers().count();
+    double trafficStart = (double) context.part().computeRangeStart(producerCount) / producerCount;
+    double trafficEnd = (double) context.part().computeRangeEnd(producerCount) / producerCount;
+    int[] queues =
+        IntStream.range(0, context.getWorkload().queues().count())
+            .filter(queue -> context.traffic().getQueueStart(queue) <= trafficEnd)
+            .filter(queue -> context.traffic().getQueueStart(queue + 1) >= trafficStart)
+            .toArray();
+    RequestPipeline.runAll(
+        queues.length,
+        Math.max(1, MAX_REQUESTS_IN_FLIGHT / context.part().count()),
+        index -> putQueue((long) queues[(int) index] * stages.size()));
+  }
+
+  private CompletableFuture<?> putQueue(long index) {
+    return admin.putQueue(formatName(index), createOptions(index));
   }
 
   void deleteQueues() {
