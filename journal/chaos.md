@@ -45,5 +45,5 @@ The runs shared their cores with builds and simulator sweeps, at load averages o
 start and the cluster was often overloaded. Their latencies describe that machine. Two results were not explained:
 
 - Seeds 12 and 15 had stalls of 87 s and 82 s. Their histories were deleted when they passed. In seed 13, whose history we
-  kept, every gap of over 12 s in a queue's commits began during an outage of a majority or within 3 s of the recovery.
+  kept, every gap of over 12 s in a queue's commits began in an episode that stopped a majority, or within 3 s of its end.
 - Under sustained overload with 2 s leases, seed 15 had 2.5 million commits rejected, beside 13.7 million accepted.
