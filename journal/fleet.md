@@ -34,3 +34,14 @@ disk reads (`delivery.md`).
   60,000 queues, had the read bug, and three machines had become unresponsive while still sending heartbeats. The controller does not
   replace such a broker. Which of the three causes mattered was not separated. The run was repeated on the other 197 machines with
   a new cluster and the fix.
+
+## 1,000 machines
+
+200 brokers of 2 cores and 800 load machines of 1 core ran `tidemark.json` at 25,000 sends/s with two sends per session, and with
+balancing off. The faults were a power loss, a kill, a 10 s pause and a partition of five brokers that was fully in force for 20 s.
+The network reported missing links on seven brokers, and five brokers were restarted after the load in an attempt to recover.
+
+The run **could not be verified**. The 760 parts that finished all gave up for lack of progress, with 1,975,983 sessions, 3,775,343
+sends, 7,428,298 commits and 147,253 unknown outcomes between them, and no reordering. No broker had logged an error when the logs were
+collected. Whether the missing links explain all of it, or Tiller has a liveness bug when only some peers can reach a leader, is not
+known. There was no second attempt.
