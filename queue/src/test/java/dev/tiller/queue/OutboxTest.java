@@ -78,6 +78,33 @@ class OutboxTest {
   }
 
   @Test
+  void deposedLeaderDoesNotReleaseAHoldWhosePositionItAlsoAssigned() {
+    billingShard.setReachable(false);
+    cluster.sendMessages(DISPATCH, "k1", "input");
+    Grant grant = worker.takeOnlyGrant();
+    TestShard source = cluster.getShard(DISPATCH);
+    QueueService deposedLeader = source.service;
+    OutgoingMessage billingOutput = createMessage(BILLING, "b", "x");
+    // The deposed leader gives positions 1 and 2 to one commit. Its successor starts one at each.
+    source.store.setCommitsPaused(true);
+    worker.commit(grant, billingOutput, billingOutput);
+    source.startLeader();
+    worker.commit(grant, billingOutput);
+    worker.reconnect();
+    commitOutputs("k2", billingOutput, createMessage(TRACKING, "t", "y"));
+
+    source.transferInterceptor = deposedLeader::onCall;
+    TestWorker trackingWorker = cluster.subscribeWorker(TRACKING, 1);
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+    assertThat(trackingWorker.takeGrants()).isEmpty();
+
+    source.setReachable(true);
+    cluster.failOver(DISPATCH);
+    restoreShard(billingShard);
+    assertThat(trackingWorker.drainMessages()).containsExactly("y");
+  }
+
+  @Test
   void delayedOutputIsHeldBeyondItsDueTime() {
     billingShard.setReachable(false);
     commitOutputs(

@@ -166,15 +166,15 @@ public final class Outbox {
       call.fail(runtime.createWrongShard());
     } else if (hold.getPosition() >= shardRow.getNextOutboxPosition()) {
       call.fail(FailureCode.NOT_LEADER, "a later leader assigned position " + hold.getPosition());
+    } else if (hold.getPosition() >= getCompletedBelow() && isComplete(hold.getPosition())) {
+      // Only the current leader may answer. Otherwise: (1) a deposed leader gives positions 1 and 2
+      // to one group; (2) its successor starts a group at 2; (3) the deposed leader has no such
+      // group
+      // and reports it complete.
+      runtime.store.afterCommit(() -> reportCompletion(call));
     } else {
       // Completion is permanent, so even a deposed leader's answer is true and needs no flush.
-      runWhenComplete(
-          hold.getPosition(),
-          () ->
-              call.respond(
-                  Response.newBuilder()
-                      .setTransfer(
-                          TransferResponse.newBuilder().setCompletedBelow(getCompletedBelow()))));
+      runWhenComplete(hold.getPosition(), () -> reportCompletion(call));
     }
   }
 
@@ -217,6 +217,12 @@ public final class Outbox {
       lastProgressMs = runtime.loop.getMonotonicMs();
     }
     deletionTimer.scheduleWithin(DELETION_DELAY_MS);
+  }
+
+  private void reportCompletion(Call call) {
+    call.respond(
+        Response.newBuilder()
+            .setTransfer(TransferResponse.newBuilder().setCompletedBelow(getCompletedBelow())));
   }
 
   private void answerWhenComplete(@Nullable OutputGroup group, Call call, Runnable answer) {
