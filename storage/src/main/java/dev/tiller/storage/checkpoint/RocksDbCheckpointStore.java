@@ -50,7 +50,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   private final RocksDB database;
   private final BlobCollectionPolicy blobCollectionPolicy;
   private final MeterRegistry registry;
-  private final Meter writtenBytes;
+  private final List<Meter> meters;
   private final Set<RocksDbSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
 
   /** Shared by native calls and exclusive for {@link #close}: use after free crashes the JVM. */
@@ -65,10 +65,10 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     this.database = database;
     this.blobCollectionPolicy = new BlobCollectionPolicy(database);
     this.registry = registry;
-    this.writtenBytes =
-        FunctionCounter.builder(
-                "tiller.checkpoint.bytes", this, RocksDbCheckpointStore::getWrittenBytes)
-            .register(registry);
+    this.meters =
+        List.of(
+            registerCounter("tiller.checkpoint.bytes", options::getWrittenBytes),
+            registerCounter("tiller.checkpoint.cache.fill.bytes", options::getCacheFillBytes));
   }
 
   /** Creates an empty store in {@code directory}, whose parent must exist. */
@@ -237,8 +237,10 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     return directory.toFile().getUsableSpace();
   }
 
-  private double getWrittenBytes() {
-    return runQuery("statistics query", options::getWrittenBytes).doubleValue();
+  private Meter registerCounter(String name, NativeQuery<Long> query) {
+    return FunctionCounter.builder(
+            name, this, store -> store.runQuery("statistics query", query).doubleValue())
+        .register(registry);
   }
 
   @Override
@@ -247,7 +249,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     try {
       if (!closed) {
         closed = true;
-        registry.remove(writtenBytes);
+        meters.forEach(registry::remove);
         List.copyOf(openSnapshots).forEach(RocksDbSnapshot::close);
         database.close();
         options.close();

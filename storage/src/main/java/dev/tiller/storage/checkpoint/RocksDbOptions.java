@@ -8,6 +8,7 @@ import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Filter;
 import org.rocksdb.HistogramType;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
@@ -27,6 +28,13 @@ final class RocksDbOptions implements AutoCloseable {
   private static final double BLOB_GARBAGE_FRACTION = 0.5;
   private static final int MAX_OPEN_FILE_COUNT = 4096;
   private static final long MIB = 1 << 20;
+
+  /**
+   * Bounds what a cache miss reads. The whole filter of a file of tombstones has several MiB, so
+   * reads would take milliseconds once the filters exceed the cache. Smaller partitions slow the
+   * reads that hit. See journal/checkpoint-store.md.
+   */
+  private static final long METADATA_PARTITION_BYTES = 64 << 10;
 
   static {
     RocksDbLibrary.load();
@@ -73,6 +81,10 @@ final class RocksDbOptions implements AutoCloseable {
             new BlockBasedTableConfig()
                 .setBlockCache(cache)
                 .setFilterPolicy(filter)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
+                .setMetadataBlockSize(METADATA_PARTITION_BYTES)
+                .setPinTopLevelIndexAndFilter(true)
                 .setCacheIndexAndFilterBlocks(true)
                 .setCacheIndexAndFilterBlocksWithHighPriority(true)
                 .setPinL0FilterAndIndexBlocksInCache(true));
@@ -87,6 +99,11 @@ final class RocksDbOptions implements AutoCloseable {
   long getWrittenBytes() {
     return statistics.getTickerCount(TickerType.FLUSH_WRITE_BYTES)
         + statistics.getTickerCount(TickerType.COMPACT_WRITE_BYTES);
+  }
+
+  /** Returns the bytes that cache misses have loaded from table files. */
+  long getCacheFillBytes() {
+    return statistics.getTickerCount(TickerType.BLOCK_CACHE_BYTES_WRITE);
   }
 
   @Override

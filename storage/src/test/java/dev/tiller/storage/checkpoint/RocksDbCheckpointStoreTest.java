@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.StorageException;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.File;
@@ -74,6 +75,27 @@ class RocksDbCheckpointStoreTest {
         .isEqualTo(new ScanResult(List.of(new KeyValue(createKey(3), SMALL_VALUE)), true));
     assertThat(third)
         .isEqualTo(new ScanResult(List.of(new KeyValue(createKey(4), SMALL_VALUE)), false));
+  }
+
+  @Test
+  void pointReadLoadsBoundedMetadataWhenFiltersExceedTheCache() {
+    int rowCount = 500_000;
+    int readCount = 100;
+    CheckpointBatch batch = new CheckpointBatch();
+    createKeys(rowCount).forEach(key -> batch.put(key, SMALL_VALUE));
+    store.write(batch);
+    store.flush();
+    store.close();
+    store =
+        RocksDbCheckpointStore.open(directory, new RocksDbSettings(1, 1 << 20, 1024, 2), registry);
+    store.reclaimSpace(START_KEY, createKey(rowCount));
+    FunctionCounter fillBytes =
+        registry.get("tiller.checkpoint.cache.fill.bytes").functionCounter();
+    double initialBytes = fillBytes.count();
+
+    assertThat(store.multiGet(createKeys(readCount))).containsOnly(SMALL_VALUE);
+
+    assertThat((fillBytes.count() - initialBytes) / readCount).isBetween(4096.0, 200_000.0);
   }
 
   @Test
