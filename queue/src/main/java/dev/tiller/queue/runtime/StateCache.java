@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StateCache {
   private static final int HEADER_BYTES = 20;
+  private static final int KEY_LENGTH_OFFSET = Integer.BYTES + Long.BYTES;
   private static final int ABSENT_LENGTH = -1;
   private static final int MAX_CHUNK_BYTES = 256 << 10;
   private static final int MIN_CHUNK_COUNT = 4;
@@ -71,8 +72,28 @@ public final class StateCache {
     }
     long hash = computeHash(namespace, key);
     int recordBytes = HEADER_BYTES + key.suffix().size() + (state == null ? 0 : state.size());
-    long position = recordBytes > chunkBytes ? 0 : appendRecord(recordBytes, namespace, key, state);
-    slots[chooseSlot(hash)] = (position << TAG_BITS) | (hash & TAG_MASK);
+    int slot = chooseSlot(hash);
+    long position = hasTag(slots[slot], hash) ? slots[slot] >>> TAG_BITS : 0;
+    if (!canOverwrite(position, recordBytes)) {
+      position = recordBytes > chunkBytes ? 0 : allocateRecord(recordBytes);
+    }
+    if (position != 0) {
+      writeRecord(position, namespace, key, state);
+    }
+    slots[slot] = (position << TAG_BITS) | (hash & TAG_MASK);
+  }
+
+  /**
+   * Reusing a recent record keeps a busy key from filling the ring with its old states. An older
+   * record is replaced at the end of the ring, which approximates LRU eviction.
+   */
+  private boolean canOverwrite(long position, int recordBytes) {
+    if (writePosition - position > ringBytes / 4 * 3) {
+      return false;
+    }
+    ByteBuffer chunk = seekChunk(position + KEY_LENGTH_OFFSET);
+    int keyLength = chunk.getInt();
+    return HEADER_BYTES + keyLength + Math.max(0, chunk.getInt()) >= recordBytes;
   }
 
   /** Returns the first slot with the same tag, which a lookup would use, or else the oldest. */
@@ -90,11 +111,14 @@ public final class StateCache {
     return oldestSlot;
   }
 
-  private long appendRecord(
-      int recordBytes, int namespace, RowKey key, @Nullable ByteString state) {
+  private long allocateRecord(int recordBytes) {
     long freeBytes = chunkBytes - writePosition % chunkBytes;
     long position = recordBytes <= freeBytes ? writePosition : writePosition + freeBytes;
     writePosition = position + recordBytes;
+    return position;
+  }
+
+  private void writeRecord(long position, int namespace, RowKey key, @Nullable ByteString state) {
     ByteBuffer chunk = seekChunk(position);
     chunk.putInt(namespace).putLong(key.routeKey()).putInt(key.suffix().size());
     chunk.putInt(state == null ? ABSENT_LENGTH : state.size());
@@ -102,7 +126,6 @@ public final class StateCache {
     if (state != null) {
       state.copyTo(chunk);
     }
-    return position;
   }
 
   private boolean readRecord(

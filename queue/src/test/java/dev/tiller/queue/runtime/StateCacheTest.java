@@ -8,10 +8,26 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StateCacheTest {
+  @Test
+  void rewritesOfOneKeyEvictNoOtherKey() {
+    StateCache cache = new StateCache(20_000);
+    RowKey idleKey = RowKey.of(Tables.KEY, 1);
+    ByteString idleState = ByteString.copyFromUtf8("idle");
+    cache.putState(1, idleKey, idleState);
+
+    for (int count = 0; count < 10_000; count++) {
+      cache.putState(1, RowKey.of(Tables.KEY, 2), ByteString.copyFromUtf8("count " + count));
+    }
+
+    assertThat(cache.readState(1, idleKey, state -> assertThat(state).isEqualTo(idleState)))
+        .isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1000, 20_000, 1 << 20})
   void hitAlwaysReturnsTheNewestStateOfItsNamespaceAndKey(long capacityBytes) {
