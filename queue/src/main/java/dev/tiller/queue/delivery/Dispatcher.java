@@ -152,13 +152,8 @@ final class Dispatcher {
     }
   }
 
-  /**
-   * A queue that is not waiting for the disk may always start a grant, so a backlog delays no other
-   * queue.
-   */
   private boolean canStartGrant(QueueSubscribers subscribers) {
-    return subscribers.queue.getReadyKeyCount() > 0
-        && (subscribers.loadingGrantCount == 0 || !loader.isSaturated());
+    return subscribers.queue.getReadyKeyCount() > 0 && loader.canStartLoad(subscribers);
   }
 
   private boolean canReceiveGrant(Subscription subscription) {
@@ -184,12 +179,11 @@ final class Dispatcher {
     pacer.onGrantStarted();
     subscription.credit--;
     subscription.reservedCredit++;
-    attachment.subscribers.loadingGrantCount++;
     loader.loadRun(
+        attachment.subscribers,
         entry,
         subscription.maxRunLength,
         run -> {
-          attachment.subscribers.loadingGrantCount--;
           finishGrant(subscription, entry, run);
           activateQueue(attachment.subscribers);
         });

@@ -19,8 +19,8 @@ final class QueueSubscribers {
   /** The size of the next round of hints, or 0 if none is scheduled. */
   int nextHintCount;
 
-  /** The grants that are waiting for reads. */
-  int loadingGrantCount;
+  /** The messages of the grants that are waiting for reads. */
+  int loadingMessageCount;
 
   boolean active;
 

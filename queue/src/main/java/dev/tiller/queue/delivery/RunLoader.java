@@ -22,6 +22,8 @@ public final class RunLoader {
   /** The messages, in pages, that a shard reads at a time. */
   private static final int READ_AHEAD_PAGES = 4;
 
+  private static final int QUEUE_RESERVES_PER_PAGE = 16;
+
   /** A deliverable run. Its receiver must release {@code heapBytes} of delivery memory. */
   static final class Run {
     List<StoredMessage> messages = List.of();
@@ -48,9 +50,14 @@ public final class RunLoader {
     reader = new MessageReader(runtime.store);
   }
 
-  /** Returns whether more reads would only lengthen the queue of the disk. */
-  boolean isSaturated() {
-    return loadingMessageCount >= READ_AHEAD_PAGES * runtime.sizes.pageRows();
+  /**
+   * Returns false if more reads would only lengthen the queue of the disk. Each queue may always
+   * read a few messages, so a backlog does not limit the others to one grant per read latency.
+   */
+  boolean canStartLoad(QueueSubscribers subscribers) {
+    int pageRows = runtime.sizes.pageRows();
+    return loadingMessageCount < READ_AHEAD_PAGES * pageRows
+        || subscribers.loadingMessageCount <= pageRows / QUEUE_RESERVES_PER_PAGE;
   }
 
   /**
@@ -58,7 +65,11 @@ public final class RunLoader {
    * resume the key. If the key has nothing deliverable, the loader passes null instead, and resumes
    * the key itself when that changes.
    */
-  void loadRun(KeyEntry entry, int maxRunLength, Consumer<@Nullable Run> callback) {
+  void loadRun(
+      QueueSubscribers subscribers,
+      KeyEntry entry,
+      int maxRunLength,
+      Consumer<@Nullable Run> callback) {
     if (outbox.hasRecords(entry.rowKey)) {
       outbox.runWhenStored(entry.rowKey, () -> keys.resumeKey(entry));
       callback.accept(null);
@@ -72,6 +83,7 @@ public final class RunLoader {
             : Math.min(maxRunLength, Math.max(1, runtime.sizes.maxRunBytes() / messageBytes));
     int count = (int) Math.min(entry.getMessageCount(), maxCount);
     loadingMessageCount += count;
+    subscribers.loadingMessageCount += count;
     Run run = new Run();
     chargeMemory(run, count * messageBytes);
     Operation operation = new Operation();
@@ -92,6 +104,7 @@ public final class RunLoader {
             operation.start(
                 () -> {
                   loadingMessageCount -= count;
+                  subscribers.loadingMessageCount -= count;
                   run.messages = entry.getHeadSequence() == headSequence ? messages : List.of();
                   callback.accept(removeHeldMessages(entry, run));
                 }));
