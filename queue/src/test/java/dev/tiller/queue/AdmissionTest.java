@@ -36,13 +36,26 @@ class AdmissionTest {
   void lowDiskReserveSlowsGrantsWithoutStoppingThem() {
     cluster.sendMessages(DISPATCH, "a", "1");
     cluster.sendMessages(DISPATCH, "b", "2");
-    cluster.shards.forEach(shard -> shard.store.setReclamationBehind(true));
+    cluster.shards.forEach(shard -> shard.store.setDrainBytesPerMs(512));
 
     TestWorker worker = cluster.subscribeWorker(DISPATCH, 2);
     worker.commit(worker.takeOnlyGrant());
     cluster.loop.advanceMs(100);
 
     assertThat(worker.drainMessages()).hasSize(1);
+  }
+
+  @Test
+  void grantsOnAFullDiskFollowTheDrainRate() {
+    for (int index = 0; index < 100; index++) {
+      cluster.sendMessages(DISPATCH, "k" + index, "x".repeat(7000));
+    }
+    cluster.shards.forEach(shard -> shard.store.setDrainBytesPerMs(10_000));
+
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 100);
+    cluster.loop.advanceMs(50);
+
+    assertThat(worker.takeGrants()).hasSizeBetween(45, 60);
   }
 
   @Test

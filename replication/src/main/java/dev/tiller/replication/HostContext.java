@@ -50,6 +50,17 @@ final class HostContext {
     }
   }
 
+  /**
+   * Returns the rate to which the full disk limits each shard's deliveries, or 0 if it is not full.
+   */
+  long getShardDrainBytesPerMs() {
+    if (!disk.isFull()) {
+      return 0;
+    }
+    int replicaCount = loops.stream().mapToInt(ReplicaLoop::getReplicaCount).sum();
+    return disk.computeDrainBytesPerMs(Math.max(1, replicaCount));
+  }
+
   /** Runs {@code task} on a shard's loop, assigning one if the shard has none. */
   void executeOnShardLoop(int shardId, int expectedLeaderId, Consumer<ReplicaLoop> task) {
     ReplicaLoop loop = loops.get(directory.assignLoop(shardId, expectedLeaderId));

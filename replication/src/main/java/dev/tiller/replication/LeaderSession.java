@@ -1,7 +1,6 @@
 package dev.tiller.replication;
 
 import com.google.protobuf.ByteString;
-import dev.tiller.raft.Membership;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.replication.rows.BufferedRow;
 import dev.tiller.replication.rows.MutationEncoder;
@@ -60,7 +59,7 @@ final class LeaderSession implements RowStore {
   private boolean isSealing;
   private boolean isWritable = true;
   private boolean isStopped;
-  private boolean isPeerDiskFull;
+  private long peerDrainBytesPerMs;
 
   /** Creates the service, which may use this store at once. */
   LeaderSession(Replica replica, long term) {
@@ -154,13 +153,8 @@ final class LeaderSession implements RowStore {
   }
 
   @Override
-  public boolean isReclamationBehind() {
-    return host.disk.isReclamationBehind();
-  }
-
-  @Override
-  public boolean isDiskFull() {
-    return isPeerDiskFull || host.disk.isFull();
+  public long getDrainBytesPerMs() {
+    return DrainLimits.selectLowerLimit(peerDrainBytesPerMs, host.getShardDrainBytesPerMs());
   }
 
   long getTerm() {
@@ -193,11 +187,7 @@ final class LeaderSession implements RowStore {
   }
 
   void onTick() {
-    Membership membership = node.getMembership();
-    isPeerDiskFull = false;
-    for (int index = 0; index < membership.getVotersCount(); index++) {
-      isPeerDiskFull |= loop.isPeerDiskFull(membership.getVoters(index));
-    }
+    peerDrainBytesPerMs = loop.drainLimits.getLowestLimit(node.getMembership());
   }
 
   /** Proposes sealed batches as far as back-pressure and a leadership transfer allow. */

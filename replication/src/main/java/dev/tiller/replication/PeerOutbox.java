@@ -83,7 +83,8 @@ final class PeerOutbox {
   }
 
   private void sendFrame(int brokerId, PeerQueue queue) {
-    PeerFrame.Builder frame = PeerFrame.newBuilder().setDiskFull(host.disk.isFull());
+    PeerFrame.Builder frame =
+        PeerFrame.newBuilder().setDrainBytesPerMs(host.getShardDrainBytesPerMs());
     long frameBytes = 0;
     while (!queue.messages.isEmpty() && frameBytes < host.settings.maxBatchBytes()) {
       PeerMessage message = queue.messages.removeFirst();

@@ -108,9 +108,10 @@ public final class ReplicaHost implements AutoCloseable {
       }
       List<PeerMessage> run = messages.subList(startIndex, endIndex);
       if (loop.eventLoop.equals(currentLoop)) {
-        loop.onPeerMessages(sourceBrokerId, run, frame.getDiskFull());
+        loop.onPeerMessages(sourceBrokerId, run, frame.getDrainBytesPerMs());
       } else {
-        loop.eventLoop.execute(() -> loop.onPeerMessages(sourceBrokerId, run, frame.getDiskFull()));
+        loop.eventLoop.execute(
+            () -> loop.onPeerMessages(sourceBrokerId, run, frame.getDrainBytesPerMs()));
       }
       startIndex = endIndex;
     }

@@ -7,7 +7,6 @@ import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore.ReadCallback;
 import dev.tiller.storage.wal.WalAppender;
 import dev.tiller.transport.EventLoop;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,19 +25,20 @@ final class ReplicaLoop {
   final RandomGenerator random;
   final WalAppender appender;
   final ShardTable shards;
+  final DrainLimits drainLimits;
 
   private final PeerOutbox outbox;
   private final ReadBatcher reads;
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
   private final List<Replica> flushedReplicas = new ArrayList<>();
   private final ArrayDeque<LeaderSession> unsealedSessions = new ArrayDeque<>();
-  private final Int2LongOpenHashMap diskFullExpiryTicks = new Int2LongOpenHashMap();
+
   private final Runnable flushTask = this::flushIteration;
   private boolean isFlushScheduled;
   private int brokerId;
-  private long tickCount;
   private volatile long unreplicatedPosition = EntryPositions.NO_POSITION;
   private volatile boolean isReady;
+  private volatile int replicaCount;
 
   ReplicaLoop(HostContext host, int loopIndex, RandomGenerator random) {
     this.host = host;
@@ -46,6 +46,7 @@ final class ReplicaLoop {
     eventLoop = host.environment.loops().get(loopIndex);
     appender = host.storage.getWal().newAppender(eventLoop, position -> reportFlushes());
     shards = new ShardTable(this);
+    drainLimits = new DrainLimits(host.settings.raft().electionTicks());
     outbox = new PeerOutbox(host, loopIndex);
     reads = new ReadBatcher(host.storage, eventLoop);
   }
@@ -68,6 +69,11 @@ final class ReplicaLoop {
   /** Returns whether every replica was caught up at the last tick. Callable from any thread. */
   boolean isReady() {
     return isReady;
+  }
+
+  /** Returns the number of replicas at the last tick. Callable from any thread. */
+  int getReplicaCount() {
+    return replicaCount;
   }
 
   void sendMessage(int receiverId, PeerMessage message) {
@@ -98,33 +104,28 @@ final class ReplicaLoop {
     shards.listReplicas().forEach(Replica::advance);
   }
 
-  void onPeerMessages(int senderId, List<PeerMessage> messages, boolean isSenderDiskFull) {
+  void onPeerMessages(int senderId, List<PeerMessage> messages, long drainBytesPerMs) {
     if (brokerId == 0) {
       // A frame can be read on this loop between the host's start and this loop's start task.
       return;
     }
-    if (isSenderDiskFull) {
-      diskFullExpiryTicks.put(senderId, tickCount + host.settings.raft().electionTicks());
-    }
+    drainLimits.onReport(senderId, drainBytesPerMs);
     for (int index = 0; index < messages.size(); index++) {
       PeerMessage message = messages.get(index);
       shards.getOrAddShard(message.getShardId()).onMessage(senderId, message);
     }
   }
 
-  /** Returns whether a peer has recently reported that its disk is full. */
-  boolean isPeerDiskFull(int peerId) {
-    return diskFullExpiryTicks.get(peerId) > tickCount;
-  }
-
   private void onTick() {
-    tickCount++;
+    drainLimits.onTick();
     eventLoop.schedule(host.settings.tickMs(), this::onTick);
     reportFlushes();
     shards.listShards().forEach(LocalShard::onTick);
     long position = EntryPositions.NO_POSITION;
     boolean areAllCaughtUp = true;
-    for (Replica replica : shards.listReplicas()) {
+    List<Replica> replicas = shards.listReplicas();
+    replicaCount = replicas.size();
+    for (Replica replica : replicas) {
       position = Math.min(position, replica.getUnreplicatedPosition());
       areAllCaughtUp &= replica.isCaughtUp();
     }

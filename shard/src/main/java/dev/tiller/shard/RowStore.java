@@ -63,8 +63,13 @@ public interface RowStore {
   boolean isOverloaded();
 
   /** Returns whether only the disk space reserved for draining the backlog is left. */
-  boolean isDiskFull();
+  default boolean isDiskFull() {
+    return getDrainBytesPerMs() > 0;
+  }
 
-  /** Returns whether this broker uses that reserved space faster than compaction frees it. */
-  boolean isReclamationBehind();
+  /**
+   * Returns the message bytes per millisecond that the shard may deliver while a voter's disk is
+   * full, or 0 if none is.
+   */
+  long getDrainBytesPerMs();
 }

@@ -38,8 +38,7 @@ public final class InMemoryRowStore implements RowStore {
   private boolean commitsPaused;
   private boolean inlineReads;
   private boolean overloaded;
-  private boolean diskFull;
-  private boolean reclamationBehind;
+  private long drainBytesPerMs;
   private boolean stopped;
 
   /** Creates a store that commits each batch to {@code committedRows} right after sealing it. */
@@ -139,25 +138,21 @@ public final class InMemoryRowStore implements RowStore {
   }
 
   @Override
-  public boolean isReclamationBehind() {
-    return reclamationBehind;
-  }
-
-  @Override
-  public boolean isDiskFull() {
-    return diskFull;
+  public long getDrainBytesPerMs() {
+    return drainBytesPerMs;
   }
 
   public void setOverloaded(boolean overloaded) {
     this.overloaded = overloaded;
   }
 
-  public void setReclamationBehind(boolean reclamationBehind) {
-    this.reclamationBehind = reclamationBehind;
+  public void setDrainBytesPerMs(long drainBytesPerMs) {
+    this.drainBytesPerMs = drainBytesPerMs;
   }
 
+  /** Reports a full disk, with a drain rate that no test reaches. */
   public void setDiskFull(boolean diskFull) {
-    this.diskFull = diskFull;
+    drainBytesPerMs = diskFull ? Integer.MAX_VALUE : 0;
   }
 
   private Batch useOpenBatch() {

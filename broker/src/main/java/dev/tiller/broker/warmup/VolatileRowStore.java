@@ -85,13 +85,8 @@ final class VolatileRowStore implements RowStore {
   }
 
   @Override
-  public boolean isReclamationBehind() {
-    return false;
-  }
-
-  @Override
-  public boolean isDiskFull() {
-    return false;
+  public long getDrainBytesPerMs() {
+    return 0;
   }
 
   private void scheduleCommit() {

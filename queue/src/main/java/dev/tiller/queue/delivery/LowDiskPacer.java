@@ -3,36 +3,43 @@ package dev.tiller.queue.delivery;
 import dev.tiller.queue.runtime.ShardRuntime;
 
 /**
- * Slows a shard's grants while the reserved disk space is low. Outputs take space at once, whereas
- * a committed message frees it only after compaction, so a drain at full speed would fill the disk.
- * Grants never stop, because only commits create space to reclaim. Owned by the shard's loop.
+ * A token bucket that limits a shard's grants while a replica's disk is full. Outputs take space at
+ * once, whereas a committed message frees it only after compaction, so a drain at full speed would
+ * exhaust the reserved space. Owned by the shard's loop.
  */
 final class LowDiskPacer {
-  private static final long MIN_GRANT_INTERVAL_MS = 5;
-  private static final long GRANTED_BYTES_PER_MS = 512;
+  /** Charged for each grant, because its outputs may be larger than its messages. */
+  private static final long GRANT_BYTES = 2560;
+
+  private static final long MAX_BURST_MS = 4;
 
   private final ShardRuntime runtime;
-  private long nextGrantMs = Long.MIN_VALUE;
+  private long availableBytes;
+  private long refilledAtMs;
 
   LowDiskPacer(ShardRuntime runtime) {
     this.runtime = runtime;
+    refilledAtMs = runtime.loop.getMonotonicMs();
   }
 
   boolean isPaused() {
-    return runtime.store.isReclamationBehind() && runtime.loop.getMonotonicMs() < nextGrantMs;
+    long bytesPerMs = runtime.store.getDrainBytesPerMs();
+    if (bytesPerMs == 0) {
+      availableBytes = 0;
+      return false;
+    }
+    long nowMs = runtime.loop.getMonotonicMs();
+    availableBytes += Math.min(nowMs - refilledAtMs, MAX_BURST_MS) * bytesPerMs;
+    availableBytes = Math.min(availableBytes, MAX_BURST_MS * bytesPerMs);
+    refilledAtMs = nowMs;
+    return availableBytes < 0;
   }
 
   void onGrantStarted() {
-    delayNextGrant(MIN_GRANT_INTERVAL_MS);
+    availableBytes -= GRANT_BYTES;
   }
 
   void onRunGranted(long runBytes) {
-    delayNextGrant(runBytes / GRANTED_BYTES_PER_MS);
-  }
-
-  private void delayNextGrant(long delayMs) {
-    if (runtime.store.isReclamationBehind()) {
-      nextGrantMs = Math.max(nextGrantMs, runtime.loop.getMonotonicMs()) + delayMs;
-    }
+    availableBytes -= runBytes;
   }
 }

@@ -20,6 +20,15 @@ public final class DiskMonitor {
   /** The reserve and the retained WAL may each take one part in this many of the capacity. */
   private static final int CAPACITY_DIVISOR = 4;
 
+  /**
+   * The time in which a drain may use the headroom: longer than the checkpoint interval on a full
+   * disk.
+   */
+  private static final long DRAIN_HORIZON_MS = 5000;
+
+  /** A drain never stops, because only commits create space to reclaim. */
+  private static final long MIN_DRAIN_BYTES_PER_MS = 512;
+
   private final OpenStorage storage;
   private final long reserveBytes;
   private final AtomicBoolean isMeasuring = new AtomicBoolean();
@@ -48,11 +57,14 @@ public final class DiskMonitor {
   }
 
   /**
-   * Returns whether a quarter of the reserved space is used. The rest must hold the write buffers,
-   * the growth of the WAL and the output of one compaction.
+   * Returns the message bytes per millisecond that each of {@code shardCount} shards may deliver on
+   * a full disk. The rate falls with the free space and reaches its minimum at half of the reserve,
+   * because the other half must hold the write buffers, the growth of the WAL and the output of one
+   * compaction.
    */
-  public boolean isReclamationBehind() {
-    return freeBytes < scaleToCapacity(reserveBytes) / 4 * 3;
+  public long computeDrainBytesPerMs(int shardCount) {
+    long headroomBytes = Math.min(freeBytes, reserveBytes) - scaleToCapacity(reserveBytes) / 2;
+    return Math.max(MIN_DRAIN_BYTES_PER_MS, headroomBytes / DRAIN_HORIZON_MS / shardCount);
   }
 
   /** Returns whether half of the reserved space is used too. */

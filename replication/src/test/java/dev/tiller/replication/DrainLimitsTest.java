@@ -1,0 +1,36 @@
+package dev.tiller.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.raft.Membership;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DrainLimitsTest {
+  private static final Membership MEMBERSHIP =
+      Membership.newBuilder().addAllVoters(List.of(1, 2, 3)).build();
+
+  private final DrainLimits limits = new DrainLimits(2);
+
+  @Test
+  void voterWithTheLowestRateDeterminesTheLimit() {
+    limits.onReport(1, 0);
+    limits.onReport(2, 700);
+    limits.onReport(3, 900);
+    limits.onReport(4, 600);
+
+    assertThat(limits.getLowestLimit(MEMBERSHIP)).isEqualTo(700);
+  }
+
+  @Test
+  void reportExpiresUnlessItIsRepeated() {
+    limits.onReport(2, 700);
+    limits.onTick();
+    limits.onReport(3, 900);
+    limits.onTick();
+    assertThat(limits.getLowestLimit(MEMBERSHIP)).isEqualTo(900);
+
+    limits.onTick();
+    assertThat(limits.getLowestLimit(MEMBERSHIP)).isZero();
+  }
+}
