@@ -36,12 +36,14 @@ in flight (`ElectionTest`). Each cell is p50 / p99 / maximum in ms.
 |---|---|---|---|---|
 | Priority in the pre-vote only | 25 / 36 / 38 | 29 / 1,243 / 2,224 | 1,083 / 1,430 / 1,518 | 994 / 1,325 / 2,150 |
 | Also in the vote: the candidate with priority starts over at once | 25 / 36 / 38 | 29 / 74 / 183 | 1,083 / 1,430 / 1,518 | 997 / 1,325 / 1,403 |
-| The same, at most three times in a row (kept) | 25 / 36 / 38 | 29 / 62 / 72 | 1,083 / 1,430 / 1,518 | 996 / 1,323 / 1,403 |
+| The same, at most three times in a row | 25 / 36 / 38 | 29 / 62 / 72 | 1,083 / 1,430 / 1,518 | 996 / 1,323 / 1,403 |
+| The same, without repeating the pre-vote (kept) | 25 / 36 / 38 | 29 / 36 / 66 | 1,083 / 1,430 / 1,518 | 995 / 1,323 / 1,403 |
 
 - The guess that split votes would be rare with five voters was wrong: 43 of 1,000 failovers waited for a timeout.
 - The second version livelocked. The simulation's liveness check found two replicas that had deposed each other through 7,700
   terms, since no random timeout separated them. The limit restores ordinary timeouts.
-- The test first asked for a p99 under 50 ms with five voters too. That was not reached, and its limit for five voters is one tick.
+- The third version missed the test's p99 of 50 ms with five voters, and the limit was raised instead of the cause being found: a
+  candidate that started over repeated the pre-vote that it had just won. The limit is 50 ms again.
 
 ## Simulation
 
@@ -60,3 +62,11 @@ in flight (`ElectionTest`). Each cell is p50 / p99 / maximum in ms.
 It found two bugs, both of liveness: the livelock above and the tombstone wait in `restart-rule.md`. It also raised one alarm that
 we attribute to the checker, which compared a follower's older membership with the number of copies of an entry. That check now
 runs on the leader only.
+
+The table above is from a version that installed a snapshot in one step, through a method that no broker called. The test replica
+now does what a broker does: it leaves a tombstone, runs a stateless node during the transfer, which can be aborted, and then
+constructs a new node. Seeds 1 to 300,000 pass with 1,400,945 snapshots installed and 16,260 aborted. Two failed on the way:
+
+- Seed 43776 waited for ever with two `EMPTY` voters. The test replica lacked the broker's rule that a tombstone explains absent state.
+- Seed 199372 was a bug. A group grew from one voter, and that voter later installed a snapshot from before the growth. As the
+  only voter of that membership it verified itself. A log that is behind its tombstone no longer does.

@@ -39,12 +39,6 @@ final class ApplyCursor {
     return null;
   }
 
-  void skipTo(long snapshotIndex) {
-    Invariants.checkOrder("applied index", appliedIndex, "snapshot index", snapshotIndex);
-    appliedIndex = snapshotIndex;
-    readBuffer.clear();
-  }
-
   void onTick() {
     readState = readState.clearFailure();
   }

@@ -26,10 +26,10 @@ final class Election {
   private static final int ROUND_TIMEOUT_COUNT = 2;
 
   /**
-   * Limit on successive pre-votes that other candidates' requests start. Without it, two replicas
-   * can depose each other for ever, because no random timeout separates them.
+   * Limit on successive rounds that other candidates' requests start. Without it, two replicas can
+   * depose each other for ever, because no random timeout separates them.
    */
-  private static final int MAX_REACTIVE_PRE_VOTES = 3;
+  private static final int MAX_REACTIVE_ROUNDS = 3;
 
   /** A voter's latest pre-vote response. */
   private record Contact(long incarnation, Verification verification, long tick) {}
@@ -45,8 +45,8 @@ final class Election {
   private long timerStartTick;
   private long leaderContactTick;
   private int timeoutTicks;
-  private int reactivePreVoteCount;
-  private long reactivePreVoteTick;
+  private int reactiveRoundCount;
+  private long reactiveRoundTick;
   private long votedTerm;
   private @Nullable RaftMessage unansweredVoteRequest;
 
@@ -247,18 +247,23 @@ final class Election {
       }
     } else if (isCompetingRequest(request)
         || (role == Role.FOLLOWER && (local.isVoter() || isOlderThanRound(leaderContactTick)))) {
-      startReactivePreVote();
+      startReactiveRound();
     }
   }
 
-  private void startReactivePreVote() {
-    if (isOlderThanRound(reactivePreVoteTick)) {
-      reactivePreVoteCount = 0;
+  private void startReactiveRound() {
+    if (isOlderThanRound(reactiveRoundTick)) {
+      reactiveRoundCount = 0;
     }
-    if (reactivePreVoteCount < MAX_REACTIVE_PRE_VOTES) {
-      reactivePreVoteCount++;
-      reactivePreVoteTick = currentTick;
-      startPreVote();
+    if (reactiveRoundCount < MAX_REACTIVE_ROUNDS) {
+      reactiveRoundCount++;
+      reactiveRoundTick = currentTick;
+      if (role == Role.CANDIDATE) {
+        // It has just won a pre-vote, so another would only add a round trip.
+        startVote();
+      } else {
+        startPreVote();
+      }
     }
   }
 
@@ -268,7 +273,7 @@ final class Election {
 
   private boolean canCampaign() {
     return log.getMembership().getVotersCount() > 0
-        && !log.getLastPosition().isBefore(log.getAcknowledgedPosition())
+        && !log.isBehindTombstone()
         && !log.isDiskStalled();
   }
 

@@ -80,8 +80,11 @@ final class RaftLog {
 
   /** Returns the last entry that this replica, or a deleted predecessor, can have acknowledged. */
   LogPosition getAcknowledgedPosition() {
-    LogPosition lastPosition = getLastPosition();
-    return lastPosition.isBefore(tombstonePosition) ? tombstonePosition : lastPosition;
+    return isBehindTombstone() ? tombstonePosition : getLastPosition();
+  }
+
+  boolean isBehindTombstone() {
+    return getLastPosition().isBefore(tombstonePosition);
   }
 
   Tombstone createTombstone() {
@@ -179,18 +182,6 @@ final class RaftLog {
       durableIndex = Math.max(durableIndex, index);
       evictEntries(index);
     }
-  }
-
-  void installSnapshot(SnapshotMetadata snapshot) {
-    if (!metadata.containsEntry(snapshot.getIndex(), snapshot.getTerm())) {
-      Invariants.checkOrder(
-          "first uncommitted index", commitIndex + 1, "conflicting snapshot", snapshot.getIndex());
-      cache = new EntryCache(snapshot.getIndex() + 1);
-      durableIndex = snapshot.getIndex();
-    }
-    metadata.alignWith(snapshot);
-    advanceCommitIndex(snapshot.getIndex());
-    compactTo(snapshot.getIndex());
   }
 
   /** The log may have been compacted or truncated while {@code entries} were being read. */

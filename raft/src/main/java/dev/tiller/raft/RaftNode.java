@@ -51,7 +51,8 @@ public final class RaftNode {
     applyCursor = new ApplyCursor(log);
     follower = new Follower(local);
     election = new Election(local, random);
-    if (getMembership().getVotersList().equals(List.of(replicaId))) {
+    // A log behind its tombstone may predate the entries that added other voters.
+    if (getMembership().getVotersList().equals(List.of(replicaId)) && !log.isBehindTombstone()) {
       local.markVerified(0);
     }
   }
@@ -236,21 +237,6 @@ public final class RaftNode {
         && !log.getMetadata().containsEntry(snapshot.getIndex(), snapshot.getTerm());
   }
 
-  /**
-   * Reports that {@code snapshot} has durably and atomically replaced the applied state. The host
-   * must not poll entries past its index during the installation.
-   */
-  public void onSnapshotInstalled(SnapshotMetadata snapshot) {
-    applyCursor.skipTo(snapshot.getIndex());
-    if (snapshot.getTerm() > getTerm()) {
-      advanceTerm(snapshot.getTerm());
-    }
-    if (needsSnapshot(snapshot)) {
-      becomeFollower();
-    }
-    log.installSnapshot(snapshot);
-  }
-
   /** Describes the state after the last polled entry; the host stores it with each checkpoint. */
   public SnapshotMetadata getAppliedMetadata() {
     return log.getMetadata().describeSnapshot(getAppliedIndex());
@@ -281,14 +267,6 @@ public final class RaftNode {
       leader.advanceCommitIndex();
     }
     startElection();
-  }
-
-  /**
-   * Returns whether {@code committed}, a committed membership of the group, removed this replica.
-   */
-  public boolean isRemovedBy(Membership committed) {
-    return committed.getIndex() > getMembership().getIndex()
-        && !Memberships.isMember(committed, local.getId());
   }
 
   /**

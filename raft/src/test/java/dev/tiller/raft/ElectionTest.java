@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** All durations are simulated time. */
 class ElectionTest {
   private static final int SEED_COUNT = 1000;
-  private static final int P95_INDEX = SEED_COUNT * 95 / 100;
+
   private static final int P99_INDEX = SEED_COUNT * 99 / 100;
 
   private final TestCluster cluster = TestCluster.startWithLeader(3);
@@ -31,8 +31,7 @@ class ElectionTest {
               failingCluster.resetConnections(1);
             });
 
-    assertThat(durationsMs[P95_INDEX]).isLessThan(TICK_MS / 2);
-    assertThat(durationsMs[P99_INDEX]).isLessThan(voterCount == 3 ? TICK_MS / 2 : TICK_MS);
+    assertThat(durationsMs[P99_INDEX]).isLessThan(TICK_MS / 2);
     assertThat(durationsMs[SEED_COUNT - 1]).isLessThan(TICK_MS);
   }
 
@@ -128,10 +127,22 @@ class ElectionTest {
               cluster.healNetwork();
               long startMs = cluster.getNowMs();
               fault.accept(cluster);
-              cluster.waitForLeader();
-              return cluster.getNowMs() - startMs;
+              return waitForStableLeader(cluster) - startMs;
             })
         .sorted()
         .toArray();
+  }
+
+  /** Returns when the first leader that lasts for a tick began to serve. */
+  private static long waitForStableLeader(TestCluster cluster) {
+    while (true) {
+      RaftNode leader = cluster.waitForLeader().node;
+      long term = leader.getServingTerm();
+      long servingSinceMs = cluster.getNowMs();
+      cluster.advanceTime(TICK_MS);
+      if (leader.getServingTerm() == term) {
+        return servingSinceMs;
+      }
+    }
   }
 }

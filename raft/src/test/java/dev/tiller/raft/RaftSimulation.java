@@ -129,7 +129,7 @@ final class RaftSimulation {
   }
 
   private void deleteIfRemoved(TestReplica replica) {
-    if (replica.node.isRemovedBy(cluster.checker.getCommittedMembership())) {
+    if (replica.isRemovedBy(cluster.checker.getCommittedMembership())) {
       cluster.countEvent("deletion");
       replica.deleteReplica();
     }

@@ -30,6 +30,7 @@ class RaftSimulationTest {
       assertThat(eventCounts)
           .containsKeys(
               "WAL read",
+              "aborted snapshot",
               "deletion",
               "empty disk",
               "power loss",

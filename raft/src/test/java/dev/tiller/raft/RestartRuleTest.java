@@ -210,6 +210,19 @@ class RestartRuleTest {
     assertThat(cluster.waitForLeader().node.getTerm()).isGreaterThan(forgottenTerm);
   }
 
+  @Test
+  void snapshotFromWhenAReplicaWasTheOnlyVoterDoesNotVerifyIt() {
+    TestCluster grown = TestCluster.startWithLeader(1);
+    TestDisk disk = grown.getReplica(1).disk.copy();
+    List.of(2, 3).forEach(grown::addVoter);
+    disk.wal.clear();
+    disk.tombstone = grown.getNode(1).createTombstone();
+
+    grown.getReplica(1).restartWithDisk(disk);
+
+    assertThat(grown.getNode(1).isVerified()).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void formerMembersDoNotReviveAMovedGroup(boolean areTombstonesLost) {
@@ -218,7 +231,7 @@ class RestartRuleTest {
     cluster.transferLeadership(4);
     for (int id = 1; id <= 3; id++) {
       cluster.removeMember(id);
-      assertThat(cluster.getNode(id).isRemovedBy(cluster.getNode(4).getMembership())).isTrue();
+      assertThat(cluster.getReplica(id).isRemovedBy(cluster.getNode(4).getMembership())).isTrue();
       cluster.getReplica(id).deleteReplica();
       if (areTombstonesLost) {
         cluster.getReplica(id).restartWithDisk(new TestDisk());

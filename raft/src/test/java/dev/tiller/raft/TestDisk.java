@@ -7,15 +7,21 @@ import java.util.List;
 final class TestDisk {
   final List<Entry> wal = new ArrayList<>();
   long term;
+  boolean isRemoved;
   SnapshotMetadata checkpoint = SnapshotMetadata.getDefaultInstance();
   Tombstone tombstone = Tombstone.getDefaultInstance();
+
+  /** No older snapshot is accepted, because the discarded log may have reached this one. */
+  SnapshotMetadata minSnapshot = SnapshotMetadata.getDefaultInstance();
 
   TestDisk copy() {
     TestDisk copy = new TestDisk();
     copy.wal.addAll(wal);
     copy.term = term;
+    copy.isRemoved = isRemoved;
     copy.checkpoint = checkpoint;
     copy.tombstone = tombstone;
+    copy.minSnapshot = minSnapshot;
     return copy;
   }
 

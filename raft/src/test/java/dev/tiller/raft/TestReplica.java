@@ -73,9 +73,15 @@ final class TestReplica implements RaftHost {
   }
 
   void deleteReplica() {
-    TestDisk newDisk = new TestDisk();
-    newDisk.tombstone = node.createTombstone();
-    restartWithDisk(newDisk);
+    discardState(disk.hasCheckpoint() ? node.getAppliedMetadata() : disk.minSnapshot);
+    disk.isRemoved = true;
+    restart();
+  }
+
+  /** Returns whether {@code committed}, a committed membership, removed this replica. */
+  boolean isRemovedBy(Membership committed) {
+    return committed.getIndex() > node.getMembership().getIndex()
+        && !Memberships.isMember(committed, id);
   }
 
   void setPaused(boolean paused) {
@@ -123,11 +129,16 @@ final class TestReplica implements RaftHost {
   void onMessage(RaftMessage message) {
     runInput(
         () -> {
-          if (node == null && RaftNode.requiresReplica(message, disk.tombstone)) {
-            createNode(Verification.EMPTY);
+          if (node == null
+              && (RaftNode.requiresReplica(message, disk.tombstone)
+                  || (message.hasVoteRequest() && !disk.isRemoved))) {
+            // As on a broker, a tombstone explains why the state is absent.
+            createNode(
+                disk.tombstone.getLastIndex() > 0 ? Verification.UNVERIFIED : Verification.EMPTY);
           }
           if (node != null) {
             node.onMessage(message);
+            reportNewerCommit(message);
           }
         });
   }
@@ -198,25 +209,76 @@ final class TestReplica implements RaftHost {
 
   @Override
   public void sendSnapshot(int receiverId) {
-    SnapshotMetadata snapshot = disk.checkpoint;
+    SnapshotMetadata snapshot = node.getAppliedMetadata();
     TestReplica receiver = cluster.getReplica(receiverId);
-    long delayMs = cluster.networkDelayMs.getAsLong() + cluster.diskDelayMs.getAsLong();
+    long offerMs = cluster.networkDelayMs.getAsLong();
+    long transferMs = cluster.networkDelayMs.getAsLong() + cluster.diskDelayMs.getAsLong();
     if (cluster.isConnected(id, receiverId)) {
       cluster.scheduleTask(
-          delayMs, () -> receiver.runInput(() -> receiver.installSnapshot(snapshot)));
+          offerMs,
+          () -> receiver.runInput(() -> receiver.onSnapshotOffer(id, snapshot, transferMs)));
     }
-    scheduleInput(delayMs, () -> node.onSnapshotTransferEnded(receiverId));
+    scheduleInput(offerMs + transferMs + 1, () -> node.onSnapshotTransferEnded(receiverId));
+  }
+
+  /**
+   * Like a broker, replaces the replica by a tombstone and a stateless node during the transfer.
+   */
+  private void onSnapshotOffer(int senderId, SnapshotMetadata snapshot, long transferMs) {
+    if (node == null
+        || snapshot.getIndex() < disk.minSnapshot.getIndex()
+        || !node.needsSnapshot(snapshot)) {
+      return;
+    }
+    discardState(snapshot);
+    replaceNode(node.getVerificationAt(snapshot.getIndex() + 1));
+    scheduleInput(
+        transferMs,
+        () -> {
+          if (cluster.isConnected(senderId, id) && cluster.getReplica(senderId).isRunning()) {
+            installSnapshot(snapshot);
+          } else {
+            cluster.countEvent("aborted snapshot");
+          }
+        });
+  }
+
+  /** Like a broker, tells a leader of the commit below which it refuses snapshots. */
+  private void reportNewerCommit(RaftMessage message) {
+    SnapshotMetadata known = disk.minSnapshot;
+    TestReplica leader = cluster.getReplica(message.getSenderId());
+    if (message.hasAppendRequest()
+        && known.getIndex() > message.getAppendRequest().getCommitIndex()
+        && leader.node != null
+        && cluster.isConnected(id, leader.id)) {
+      leader.scheduleInput(
+          cluster.networkDelayMs.getAsLong(),
+          () -> leader.node.onCommitReported(known.getIndex(), known.getTerm()));
+    }
   }
 
   private void installSnapshot(SnapshotMetadata snapshot) {
-    if (node != null && node.needsSnapshot(snapshot)) {
-      cluster.countEvent("snapshot");
-      disk.checkpoint = snapshot;
-      node.onSnapshotInstalled(snapshot);
-    }
+    cluster.countEvent("snapshot");
+    disk.checkpoint = snapshot;
+    Verification verification = node.getVerificationAt(snapshot.getIndex() + 1);
+    replaceNode(verification == Verification.EMPTY ? Verification.UNVERIFIED : verification);
+  }
+
+  private void discardState(SnapshotMetadata minSnapshot) {
+    disk = new TestDisk();
+    disk.tombstone = node.createTombstone();
+    disk.minSnapshot = minSnapshot;
+  }
+
+  private void replaceNode(Verification verification) {
+    disk.term = node.getTerm();
+    unflushedWrites.clear();
+    isFlushScheduled = false;
+    createNode(verification);
   }
 
   private void createNode(Verification verification) {
+    disk.isRemoved = false;
     node =
         new RaftNode(
             id,
@@ -226,6 +288,13 @@ final class TestReplica implements RaftHost {
             disk.checkpoint,
             disk.recoverState(),
             verification);
+  }
+
+  /** A paused broker can replace its node between two deferred inputs. */
+  private void runIfCurrent(RaftNode expectedNode, Runnable input) {
+    if (node == expectedNode) {
+      input.run();
+    }
   }
 
   private void addWrite(long sequence, Runnable action) {
@@ -253,12 +322,6 @@ final class TestReplica implements RaftHost {
   /** Schedules an input that is dropped if the node has been replaced by then. */
   private void scheduleInput(long delayMs, Runnable input) {
     RaftNode currentNode = node;
-    cluster.scheduleTask(
-        delayMs,
-        () -> {
-          if (node == currentNode) {
-            runInput(input);
-          }
-        });
+    cluster.scheduleTask(delayMs, () -> runInput(() -> runIfCurrent(currentNode, input)));
   }
 }
