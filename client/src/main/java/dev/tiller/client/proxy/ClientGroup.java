@@ -1,0 +1,51 @@
+package dev.tiller.client.proxy;
+
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.internal.ClientEnvironment;
+import dev.tiller.client.internal.ClientSettings;
+import dev.tiller.client.internal.DefaultClient;
+import dev.tiller.transport.netty.NettyTransport;
+import dev.tiller.transport.netty.TlsContexts;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Creates clients that have different tokens but share one I/O thread. Their handlers also run on
+ * that thread, so they must not block. Thread-safe.
+ */
+public final class ClientGroup implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ClientGroup.class);
+
+  private final ClientSettings settings;
+  private final NettyTransport transport;
+  private final SecureRandom seeds = new SecureRandom();
+
+  /** Starts the thread of clients that first connect to {@code brokerAddress}. */
+  public ClientGroup(String threadName, String brokerAddress, TlsContexts tls) {
+    settings = ClientSettings.createDefault(List.of(brokerAddress));
+    transport =
+        new NettyTransport(threadName, 1, tls, error -> LOGGER.error("Client task failed", error));
+  }
+
+  /** Creates a client with connections of its own. Closing it leaves the thread running. */
+  public TillerClient createClient(String token) {
+    ClientEnvironment environment =
+        new ClientEnvironment(
+            transport.getLoops().get(0),
+            transport,
+            new SplittableRandom(seeds.nextLong()),
+            Runnable::run,
+            transport::isLoopThread,
+            () -> {});
+    return new DefaultClient(environment, settings.withToken(token));
+  }
+
+  /** Stops the thread, and with it every client. */
+  @Override
+  public void close() {
+    transport.close();
+  }
+}
