@@ -117,7 +117,7 @@ public final class SimulatedCluster {
     return createClient(
         thread,
         new ClientSettings(
-            listBrokers().stream().map(broker -> broker + ":1").toList(),
+            listClientSeeds(),
             "",
             scheduler.drawValue(1000, 8000),
             scheduler.drawValue(1500, 60_000, 60_000),
@@ -138,5 +138,10 @@ public final class SimulatedCluster {
         new ClientEnvironment(
             thread, shared.network(), scheduler.getRandom().split(), thread, () -> true, () -> {}),
         settings);
+  }
+
+  /** Keeps removed brokers in the list, as an application's configuration would. */
+  private List<String> listClientSeeds() {
+    return brokers.stream().map(broker -> broker + ":1").toList();
   }
 }

@@ -53,8 +53,7 @@ class LeaseScenarioTest {
     pipeline.runForMs(LEASE_MS);
     CompletableFuture<CommitReceipt> retry = commitDelivery(application, delivery, "ab");
 
-    ErrorCode code = pipeline.awaitErrorCode(retry);
-    assertThat(code == null ? retry.join().duplicate() : code == OUTCOME_UNKNOWN).isTrue();
+    assertThat(pipeline.awaitResult(retry).duplicate()).isTrue();
     pipeline.verifyEffects(Map.of(KEY, "ab"));
   }
 
@@ -91,7 +90,7 @@ class LeaseScenarioTest {
     pipeline.drainQueue(INPUT);
     pipeline.runUntil(() -> !commitErrors.isEmpty());
 
-    assertThat(commitErrors.get(0).orElseThrow()).isIn(LEASE_EXPIRED, OUTCOME_UNKNOWN);
+    assertThat(commitErrors.get(0)).contains(LEASE_EXPIRED);
     pipeline.verifyEffects(Map.of(KEY, "a"));
   }
 
