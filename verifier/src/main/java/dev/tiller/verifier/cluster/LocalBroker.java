@@ -47,7 +47,7 @@ public final class LocalBroker {
   private final Map<String, String> settings = new LinkedHashMap<>();
   private final Map<String, String> environment = new LinkedHashMap<>();
   private volatile boolean reportsCrashes = true;
-  private String address;
+  private final String address;
   private volatile boolean crashed;
   private volatile @Nullable ChildProcess process;
 
@@ -85,12 +85,6 @@ public final class LocalBroker {
 
   public LocalBroker setZone(String zone) {
     return addArguments(List.of("--zone", zone));
-  }
-
-  /** Makes clients and peers connect to {@code advertisedAddress}, such as that of a proxy. */
-  public LocalBroker setAdvertisedAddress(String advertisedAddress) {
-    address = advertisedAddress;
-    return this;
   }
 
   /** Passes {@code --set name=value}. */

@@ -195,11 +195,6 @@ public final class LoadRun implements AutoCloseable {
     context.clock().sleepUntil(warmupUs + Math.round(seconds * 1e6));
   }
 
-  /** Returns the time since the start, which is also the index into the result's timeline. */
-  public double getElapsedSeconds() {
-    return context.clock().getElapsedUs() / 1e6;
-  }
-
   /** Returns how often {@code event} has occurred in this part so far. Thread-safe. */
   public long countEvents(Event event) {
     return clients.stream().mapToLong(client -> client.recorder().countEvents(event)).sum();
