@@ -90,6 +90,19 @@ class ProducerTest {
     cluster.skipBackoff();
     cluster.acceptCall(cluster.takeCall(SEND));
 
+    assertPipelineIsHalved();
+  }
+
+  @Test
+  void throttledSendHalvesThePipeline() {
+    cluster.answerCall(
+        sendAndTake("a", "1"),
+        Response.newBuilder().setSend(SendResult.newBuilder().setThrottled(true)));
+
+    assertPipelineIsHalved();
+  }
+
+  private void assertPipelineIsHalved() {
     int maxBatchCount = ClientSettings.Tuning.DEFAULT.maxBatchesInFlight();
     for (int count = 0; count < maxBatchCount; count++) {
       sendText("a", "next");

@@ -46,7 +46,9 @@ public final class QueueService implements ShardService {
     runtime = new ShardRuntime(context, dependencies);
     sendScheduler =
         new SendScheduler(
-            runtime, (call, onReleased) -> requireNonNull(shard).handleSend(call, onReleased));
+            runtime,
+            (call, throttled, onReleased) ->
+                requireNonNull(shard).handleSend(call, throttled, onReleased));
     context.store().get(ShardMetadata.getRowKey(context.range().start()), this::onShardRowRead);
   }
 

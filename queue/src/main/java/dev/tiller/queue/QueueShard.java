@@ -120,8 +120,8 @@ final class QueueShard implements KeyListener {
         });
   }
 
-  void handleSend(Call call, Runnable onReleased) {
-    producers.sendHandler.onSend(call, onReleased);
+  void handleSend(Call call, boolean throttled, Runnable onReleased) {
+    producers.sendHandler.onSend(call, throttled, onReleased);
   }
 
   /** Handles any call but a send. */

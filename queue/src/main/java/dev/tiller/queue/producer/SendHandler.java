@@ -45,7 +45,7 @@ public final class SendHandler {
   }
 
   /** Handles a {@link Send}, and runs {@code onReleased} once its messages have left memory. */
-  public void onSend(Call call, Runnable onReleased) {
+  public void onSend(Call call, boolean throttled, Runnable onReleased) {
     Send send = call.getRequest().getSend();
     Failure failure = checkRequest(call, send);
     if (failure != null) {
@@ -60,6 +60,9 @@ public final class SendHandler {
         operation,
         session -> {
           Response.Builder response = executeSend(call, session, batch);
+          if (throttled && response.hasSend()) {
+            response.setSend(response.getSend().toBuilder().setThrottled(true));
+          }
           batch.close();
           runtime.store.afterCommit(onReleased);
           if (response.hasSend() || session.row == null) {

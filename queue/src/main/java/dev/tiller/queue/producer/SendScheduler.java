@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.function.BiConsumer;
 
 /**
  * Delays the sends that exceed the {@link SendWindow}, and refuses those that exceed memory.
@@ -24,10 +23,25 @@ public final class SendScheduler {
 
   private static final int RESERVED_SMALL_SENDS = 4;
 
-  private record WaitingSend(Call call, RowKey session, long sizeBytes, long finishTag) {}
+  /** A send that has waited this many target latencies asks its producer for a shorter pipeline. */
+  private static final int THROTTLED_LATENCY_COUNT = 4;
+
+  /** Executes the sends. */
+  public interface Handler {
+    /**
+     * Executes one send.
+     *
+     * @param throttled the value for {@code SendResult.throttled}
+     * @param onReleased to be run when the send's batch has committed
+     */
+    void handleSend(Call call, boolean throttled, Runnable onReleased);
+  }
+
+  private record WaitingSend(
+      Call call, RowKey session, long sizeBytes, long finishTag, long arrivalMs) {}
 
   private final ShardRuntime runtime;
-  private final BiConsumer<Call, Runnable> handler;
+  private final Handler handler;
   private final SendWindow window;
   private final CoalescingTimer timer;
   private final PriorityQueue<WaitingSend> waitingSends =
@@ -38,11 +52,8 @@ public final class SendScheduler {
   private long usedReserveBytes;
   private boolean paused = true;
 
-  /**
-   * Creates a paused scheduler that passes each send to {@code handler} in its turn, with an action
-   * to run when its batch has committed.
-   */
-  public SendScheduler(ShardRuntime runtime, BiConsumer<Call, Runnable> handler) {
+  /** Creates a paused scheduler that passes each send to {@code handler} in its turn. */
+  public SendScheduler(ShardRuntime runtime, Handler handler) {
     this.runtime = runtime;
     this.handler = handler;
     window = new SendWindow(runtime);
@@ -58,21 +69,24 @@ public final class SendScheduler {
     if (!overloaded
         && waitingSends.isEmpty()
         && isWindowOpen()
+        && window.getPacingDelayMs() == 0
         && !runtime.sendMemory.isExhausted()) {
-      startSend(call, sizeBytes, 0);
+      startSend(call, sizeBytes, 0, false);
       return;
     }
     RowKey session = Session.getRowKey(send.getSession());
     Long lastTag = lastTagsBySession.get(session);
     long finishTag = (lastTag == null ? virtualTime : lastTag) + sizeBytes;
     if (lastTag == null && fitsReserve(sizeBytes)) {
-      startSend(call, 0, sizeBytes);
+      startSend(call, 0, sizeBytes, false);
     } else if (overloaded || isMemoryFull(finishTag - virtualTime)) {
       runtime.metrics.overloadedSends.increment();
       call.fail(FailureCode.OVERLOADED, "sends arrive faster than the broker can store them");
     } else {
       lastTagsBySession.put(session, finishTag);
-      waitingSends.add(new WaitingSend(call, session, sizeBytes, finishTag));
+      waitingSends.add(
+          new WaitingSend(call, session, sizeBytes, finishTag, runtime.loop.getMonotonicMs()));
+      timer.scheduleWithin(window.getPacingDelayMs());
       runtime.sendMemory.addBytes(sizeBytes);
       runtime.metrics.throttledSends.increment();
     }
@@ -119,8 +133,15 @@ public final class SendScheduler {
 
   private void startWaitingSends() {
     while (!waitingSends.isEmpty() && isWindowOpen()) {
+      long delayMs = window.getPacingDelayMs();
+      if (delayMs > 0) {
+        timer.scheduleWithin(delayMs);
+        return;
+      }
       WaitingSend send = takeWaitingSend();
-      startSend(send.call(), send.sizeBytes(), 0);
+      long waitMs = runtime.loop.getMonotonicMs() - send.arrivalMs();
+      boolean throttled = waitMs > THROTTLED_LATENCY_COUNT * window.getTargetLatencyMs();
+      startSend(send.call(), send.sizeBytes(), 0, throttled);
     }
   }
 
@@ -132,10 +153,12 @@ public final class SendScheduler {
     return send;
   }
 
-  private void startSend(Call call, long windowBytes, long reserveBytes) {
+  private void startSend(Call call, long windowBytes, long reserveBytes, boolean throttled) {
     addUsage(windowBytes, reserveBytes);
-    handler.accept(
+    window.onSendStarted(windowBytes);
+    handler.handleSend(
         call,
+        throttled,
         () -> {
           addUsage(-windowBytes, -reserveBytes);
           if (!waitingSends.isEmpty()) {

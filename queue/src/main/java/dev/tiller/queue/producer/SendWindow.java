@@ -3,12 +3,18 @@ package dev.tiller.queue.producer;
 import dev.tiller.queue.runtime.ShardRuntime;
 
 /**
- * Adapts the bytes of uncommitted sends that a shard allows to the latency of its batches. Only
- * sends have such a window, so a saturated disk, network or CPU goes to commits first.
+ * Adapts the bytes of sends that a shard starts per batch latency to that latency. Only sends have
+ * such a window, so a saturated disk, network or CPU goes to commits first. The window is also
+ * enforced as a rate, because it can be smaller than one send. See journal/send-throttling.md.
  */
 final class SendWindow {
-  private static final double MIN_FACTOR = 0.5;
-  private static final double MAX_FACTOR = 1.25;
+  /** The most that one latency sample changes the window, as a fraction of its size. */
+  private static final double GAIN = 0.25;
+
+  /** Added with each sample, so that the windows of shards that share a bottleneck converge. */
+  private static final int INCREMENT_BYTES = 2048;
+
+  private static final double LATENCY_SAMPLE_WEIGHT = 0.125;
 
   /** The base latency is the lowest of the current and the previous period of this length. */
   private static final long BASE_LATENCY_PERIOD_MS = 30_000;
@@ -19,12 +25,19 @@ final class SendWindow {
    */
   private static final long MIN_BYTES_PER_MS = 4096;
 
+  /** How far sends may run ahead of the rate, which makes up for timers that fire late. */
+  private static final long BURST_MS = 3;
+
+  private static final double NANOS_PER_MS = 1e6;
+
   private final ShardRuntime runtime;
-  private long windowBytes;
+  private double windowBytes;
   private boolean probing;
+  private double smoothedLatencyMs;
+  private double nextStartMs = Double.NEGATIVE_INFINITY;
   private long periodEndMs = Long.MIN_VALUE;
-  private long periodMinLatencyMs = Integer.MAX_VALUE;
-  private long previousMinLatencyMs = Integer.MAX_VALUE;
+  private double periodMinLatencyMs = Double.POSITIVE_INFINITY;
+  private double previousMinLatencyMs = Double.POSITIVE_INFINITY;
 
   SendWindow(ShardRuntime runtime) {
     this.runtime = runtime;
@@ -32,35 +45,52 @@ final class SendWindow {
   }
 
   long getSizeBytes() {
-    return windowBytes;
+    return (long) windowBytes;
+  }
+
+  /** Returns the time until the rate allows the next send, or 0 if it may start now. */
+  long getPacingDelayMs() {
+    return (long) Math.max(0, Math.ceil(nextStartMs - runtime.loop.getMonotonicMs()));
+  }
+
+  /** Returns the batch latency at which the window keeps its size; infinite before any batch. */
+  double getTargetLatencyMs() {
+    return 2 * Math.min(periodMinLatencyMs, previousMinLatencyMs)
+        + runtime.timing.targetQueueingDelayMs();
+  }
+
+  void onSendStarted(long sizeBytes) {
+    if (windowBytes < runtime.sizes.maxWindowBytes()) {
+      nextStartMs =
+          Math.max(nextStartMs, (double) (runtime.loop.getMonotonicMs() - BURST_MS))
+              + sizeBytes * smoothedLatencyMs / windowBytes;
+    }
   }
 
   /** Times the commit of the batch that is being sealed, unless an earlier one is being timed. */
   void beforeSeal() {
     if (!probing) {
       probing = true;
-      long startMs = runtime.loop.getMonotonicMs();
-      runtime.store.afterCommit(() -> onBatchCommitted(startMs));
+      long startNanos = runtime.loop.getMonotonicNanos();
+      runtime.store.afterCommit(
+          () -> onBatchCommitted((runtime.loop.getMonotonicNanos() - startNanos) / NANOS_PER_MS));
     }
   }
 
-  private void onBatchCommitted(long startMs) {
+  private void onBatchCommitted(double latencyMs) {
     probing = false;
     long nowMs = runtime.loop.getMonotonicMs();
-    long latencyMs = nowMs - startMs;
     if (nowMs >= periodEndMs) {
       periodEndMs = nowMs + BASE_LATENCY_PERIOD_MS;
       previousMinLatencyMs = periodMinLatencyMs;
       periodMinLatencyMs = latencyMs;
     }
     periodMinLatencyMs = Math.min(periodMinLatencyMs, latencyMs);
-    double targetMs =
-        Math.min(periodMinLatencyMs, previousMinLatencyMs)
-            + (double) runtime.timing.targetQueueingDelayMs();
-    double factor = Math.max(MIN_FACTOR, Math.min(MAX_FACTOR, targetMs / Math.max(1, latencyMs)));
-    // The additive term makes the windows of shards that share a bottleneck converge.
-    double nextBytes = windowBytes * factor + runtime.sizes.smallSendBytes();
-    nextBytes = Math.max(nextBytes, (double) (MIN_BYTES_PER_MS * latencyMs));
-    windowBytes = (long) Math.min(runtime.sizes.maxWindowBytes(), nextBytes);
+    smoothedLatencyMs += LATENCY_SAMPLE_WEIGHT * (latencyMs - smoothedLatencyMs);
+    double targetMs = getTargetLatencyMs();
+    double error = (targetMs - latencyMs) / Math.max(1, Math.max(targetMs, latencyMs));
+    double nextBytes = windowBytes * (1 + GAIN * error) + INCREMENT_BYTES;
+    nextBytes = Math.max(nextBytes, MIN_BYTES_PER_MS * smoothedLatencyMs);
+    windowBytes = Math.min(runtime.sizes.maxWindowBytes(), nextBytes);
   }
 }

@@ -4,7 +4,7 @@ package dev.tiller.queue.runtime;
 public record QueueServiceSettings(Timing timing, Sizes sizes, Staging staging) {
   public static final QueueServiceSettings DEFAULT =
       new QueueServiceSettings(
-          new Timing(500, 500, 600_000, 3_600_000, 250, 15),
+          new Timing(500, 500, 600_000, 3_600_000, 250, 5),
           new Sizes(256, 1 << 20, 100_000, 1 << 20, 1 << 20, 8 << 20, 16 << 10, 2_000_000),
           new Staging(768, 24 << 20, 500, 60_000));
 
@@ -17,8 +17,8 @@ public record QueueServiceSettings(Timing timing, Sizes sizes, Staging staging) 
    * @param revocationRetentionMs how long a retried commit gets a definite answer, at least
    * @param sessionRetentionMs how long an idle anonymous session is kept, at least
    * @param splitTimeoutMs how long a split may pause requests while the outbox drains
-   * @param targetQueueingDelayMs the commit latency above its recent minimum at which sends are
-   *     throttled
+   * @param targetQueueingDelayMs the commit latency above twice its recent minimum at which sends
+   *     are throttled
    */
   public record Timing(
       long reconnectGraceMs,

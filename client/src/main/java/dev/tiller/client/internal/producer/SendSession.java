@@ -205,6 +205,9 @@ final class SendSession {
     } else {
       window.recordSuccess();
       lastFailure = null;
+      if (response.getSend().getThrottled()) {
+        window.halveSize();
+      }
       batches.remove(batch);
       firstUnconfirmedSequence = Math.max(firstUnconfirmedSequence, batch.getEndSequence());
       resolveStoredBatch(current.getEpoch(), batch, response.getSend());

@@ -4,8 +4,8 @@ import dev.tiller.protocol.wire.FailureCode;
 
 /**
  * The number of batches that a session may have unresolved. An overloaded shard halves it, and it
- * grows by one per window of successes, so that few bytes are sent only to be refused. Owned by the
- * loop.
+ * grows by one per window of successes, so that few bytes are sent only to wait or to be refused.
+ * Owned by the loop.
  */
 final class SendWindow {
   private final int maxSize;
@@ -34,9 +34,13 @@ final class SendWindow {
   /** Returns the number of failures since the last success. */
   int recordFailure(FailureCode code) {
     if (code == FailureCode.OVERLOADED) {
-      successCount = 0;
-      size = Math.max(1, size / 2);
+      halveSize();
     }
     return ++failureCount;
+  }
+
+  void halveSize() {
+    successCount = 0;
+    size = Math.max(1, size / 2);
   }
 }
