@@ -76,13 +76,17 @@ final class TestCluster {
   }
 
   TestCluster(QueueServiceSettings.Sizes sizes, long memoryBytes) {
+    this(new QueueServiceSettings(TIMING, sizes, STAGING), memoryBytes);
+  }
+
+  TestCluster(QueueServiceSettings settings, long memoryBytes) {
     Hello hello = Hello.newBuilder().setFromBroker(true).build();
     ConnectionPool pool = new ConnectionPool(loop, network, () -> hello, RouterSettings.DEFAULT);
     dependencies =
         new QueueDependencies(
             catalog,
             new ShardRouter(pool, List.of(ADDRESS)),
-            new QueueServiceSettings(TIMING, sizes, STAGING),
+            settings,
             new SplittableRandom(1),
             metrics,
             QueueMemory.createForLoops(memoryBytes, 1).get(0));

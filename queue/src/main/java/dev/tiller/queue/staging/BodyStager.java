@@ -1,5 +1,6 @@
 package dev.tiller.queue.staging;
 
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.ShardLocation;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.Response;
@@ -45,6 +46,7 @@ public final class BodyStager {
 
   private final ShardRuntime runtime;
   private final Outbox outbox;
+  private final StagingPolicy policy;
   private final CoalescingTimer flushTimer;
   private final CoalescingTimer timeoutTimer;
   private final Int2ObjectMap<StagingRequest> openRequestsByShard = new Int2ObjectOpenHashMap<>();
@@ -56,9 +58,6 @@ public final class BodyStager {
   private final IntSet failedShardIds = new IntOpenHashSet();
 
   private long generation;
-  private long lastTickMs;
-  private long lastTickBytes;
-  private boolean enabled;
 
   /** Creates a stager. */
   public BodyStager(ShardRuntime runtime, Outbox outbox) {
@@ -66,20 +65,12 @@ public final class BodyStager {
     this.outbox = outbox;
     flushTimer = runtime.createTimer(this::sendOpenRequests);
     timeoutTimer = runtime.createTimer(this::expireRequests);
-    lastTickMs = runtime.loop.getMonotonicMs();
-    lastTickBytes = runtime.metrics.remoteOutputBytes.sum();
-    enabled = runtime.staging.minBytesPerS() == 0;
+    policy = new StagingPolicy(runtime);
   }
 
   /** Turns staging on or off by the broker's rate of remote output bytes. */
   public void onTick() {
-    long nowMs = runtime.loop.getMonotonicMs();
-    long totalBytes = runtime.metrics.remoteOutputBytes.sum();
-    long bytesPerS = (totalBytes - lastTickBytes) * 1000 / Math.max(1, nowMs - lastTickMs);
-    long minBytesPerS = runtime.staging.minBytesPerS();
-    enabled = bytesPerS >= (enabled ? minBytesPerS / 2 : minBytesPerS);
-    lastTickMs = nowMs;
-    lastTickBytes = totalBytes;
+    policy.onTick();
     failedShardIds.clear();
   }
 
@@ -95,9 +86,10 @@ public final class BodyStager {
         continue;
       }
       int sizeBytes = message.getBody().size();
-      runtime.metrics.remoteOutputBytes.add(sizeBytes);
+      int queueId = RouteKeys.getQueueId(message.getRouteKey());
+      policy.recordRemoteOutput(queueId, sizeBytes);
       ShardLocation destination =
-          enabled && sizeBytes >= runtime.staging.minBodyBytes() && message.getDelayMs() == 0
+          policy.shouldStageBody(queueId, sizeBytes) && message.getDelayMs() == 0
               ? runtime.router.getTable().findShard(message.getRouteKey())
               : null;
       if (destination != null && !failedShardIds.contains(destination.getShardId())) {
