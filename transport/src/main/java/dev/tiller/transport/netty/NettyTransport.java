@@ -12,7 +12,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -55,7 +54,7 @@ public final class NettyTransport implements Network, AutoCloseable {
       String threadName, int loopCount, TlsContexts tls, Consumer<Throwable> errorHandler) {
     this.tls = tls;
     group =
-        new MultiThreadIoEventLoopGroup(
+        new TimeSlicedLoopGroup(
             loopCount,
             new DefaultThreadFactory(threadName, true),
             NioIoHandler.newFactory(SelectorProvider.provider(), IterationPacer::new));
