@@ -1,17 +1,16 @@
 package dev.tiller.replication.rows;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.ScanResult;
 import dev.tiller.storage.checkpoint.CheckpointReader;
-import dev.tiller.storage.checkpoint.KeyValue;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one page of rows in two steps: the loop copies the buffered rows, and then another thread
@@ -19,16 +18,25 @@ import java.util.TreeMap;
  * would hide rows from both.
  */
 public final class PageScan {
-  /** Bounds the work on the loop when a range holds little but deletions. */
-  private static final int MAX_DELETIONS_PER_BUFFER = 4096;
+  /**
+   * Bounds the work on the loop. More would be wasted: the rows that they hide also count towards
+   * the store's part of the page.
+   */
+  private static final int MAX_DELETIONS_PER_BUFFER = 256;
 
-  private final ByteString startKey;
+  /** A row, or a deletion if {@code value} is null. */
+  @SuppressWarnings("ArrayRecordComponent") // Arrays compare several times faster.
+  private record Version(byte[] key, @Nullable ByteString value) {}
+
+  private final byte[] startKey;
   private final int maxRows;
   private final int maxBytes;
-  private final NavigableMap<ByteString, BufferedRow> rows = new TreeMap<>(RowKeys.ORDER);
+
+  /** The newest version of each key, in key order. */
+  private List<Version> versions = List.of();
 
   /** Every source has been read completely below this key. */
-  private ByteString endKey;
+  private byte[] endKey;
 
   private boolean isTruncated;
 
@@ -37,65 +45,99 @@ public final class PageScan {
       throw new IllegalArgumentException(
           "maxRows " + maxRows + " and maxBytes " + maxBytes + " must be positive");
     }
-    this.startKey = RowKeys.encodeKey(from);
-    this.endKey = RowKeys.encodeKey(to);
+    this.startKey = RowKeys.encodeToArray(from);
+    this.endKey = RowKeys.encodeToArray(to);
     this.maxRows = maxRows;
     this.maxBytes = maxBytes;
   }
 
   /** Completes the page. It blocks. */
   public ScanResult readPage(CheckpointReader store) {
-    var stored = store.scan(startKey, endKey, maxRows, maxBytes);
-    for (KeyValue row : stored.rows()) {
-      rows.putIfAbsent(row.key(), new BufferedRow(row.value()));
-    }
-    if (stored.limitReached()) {
-      truncateAt(stored.getResumeKey());
-    }
+    addStoredRows(store);
     List<Row> page = new ArrayList<>();
     long pageBytes = 0;
-    for (Map.Entry<ByteString, BufferedRow> row : rows.headMap(endKey).entrySet()) {
-      ByteString value = row.getValue().value();
-      if (value == null) {
+    for (Version version : versions) {
+      ByteString value = version.value();
+      if (value == null || Arrays.compareUnsigned(version.key(), endKey) >= 0) {
         continue;
       }
-      RowKey key = RowKeys.decodeKey(row.getKey());
+      RowKey key = decodeKey(version.key());
       if (isFull(page.size(), pageBytes)) {
         return new ScanResult(page, key);
       }
       page.add(new Row(key, value));
-      pageBytes += row.getKey().size() + value.size();
+      pageBytes += version.key().length + value.size();
     }
-    return new ScanResult(page, isTruncated ? RowKeys.decodeKey(endKey) : null);
+    return new ScanResult(page, isTruncated ? decodeKey(endKey) : null);
   }
 
   void addOlderBuffer(WriteBuffer buffer) {
+    List<Version> olderVersions = new ArrayList<>();
     int rowCount = 0;
-    int deletionCount = 0;
     long sizeBytes = 0;
-    for (ByteString key : buffer.listKeys(startKey, endKey)) {
-      if (isFull(rowCount, sizeBytes) || deletionCount == MAX_DELETIONS_PER_BUFFER) {
+    for (byte[] key : buffer.listKeys(startKey, endKey)) {
+      if (isFull(rowCount, sizeBytes)
+          || olderVersions.size() - rowCount == MAX_DELETIONS_PER_BUFFER) {
         truncateAt(key);
-        return;
+        break;
       }
-      BufferedRow row = Objects.requireNonNull(buffer.findRow(key.toByteArray()));
-      rows.putIfAbsent(key, row);
-      ByteString value = row.value();
-      if (value == null) {
-        deletionCount++;
-      } else {
+      ByteString value = Objects.requireNonNull(buffer.findRow(key)).value();
+      olderVersions.add(new Version(key, value));
+      if (value != null) {
         rowCount++;
-        sizeBytes += key.size() + value.size();
+        sizeBytes += key.length + value.size();
       }
     }
+    mergeOlderVersions(olderVersions);
+  }
+
+  private void addStoredRows(CheckpointReader store) {
+    var stored =
+        store.scan(
+            UnsafeByteOperations.unsafeWrap(startKey),
+            UnsafeByteOperations.unsafeWrap(endKey),
+            maxRows,
+            maxBytes);
+    mergeOlderVersions(
+        stored.rows().stream()
+            .map(row -> new Version(row.key().toByteArray(), row.value()))
+            .toList());
+    if (stored.limitReached()) {
+      truncateAt(stored.getResumeKey().toByteArray());
+    }
+  }
+
+  private void mergeOlderVersions(List<Version> olderVersions) {
+    List<Version> merged = new ArrayList<>(versions.size() + olderVersions.size());
+    int olderIndex = 0;
+    for (Version newer : versions) {
+      while (olderIndex < olderVersions.size()) {
+        Version older = olderVersions.get(olderIndex);
+        int order = Arrays.compareUnsigned(older.key(), newer.key());
+        if (order > 0) {
+          break;
+        }
+        if (order < 0) {
+          merged.add(older);
+        }
+        olderIndex++;
+      }
+      merged.add(newer);
+    }
+    merged.addAll(olderVersions.subList(olderIndex, olderVersions.size()));
+    versions = merged;
   }
 
   private boolean isFull(int rowCount, long sizeBytes) {
     return rowCount >= maxRows || sizeBytes >= maxBytes;
   }
 
-  private void truncateAt(ByteString key) {
+  private void truncateAt(byte[] key) {
     endKey = key;
     isTruncated = true;
+  }
+
+  private static RowKey decodeKey(byte[] key) {
+    return RowKeys.decodeKey(UnsafeByteOperations.unsafeWrap(key));
   }
 }

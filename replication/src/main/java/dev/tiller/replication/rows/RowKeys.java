@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
-import java.util.Comparator;
 
 /**
  * The encoding of row keys in log entries, write buffers, snapshots and the checkpoint store: the
@@ -12,8 +11,6 @@ import java.util.Comparator;
  * equals the order of {@link RowKey}.
  */
 public final class RowKeys {
-  /** The order of encoded keys. */
-  public static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
 
   static final int PREFIX_BYTES = 1 + Long.BYTES;
   static final int MAX_KEY_BYTES = 0xffff;

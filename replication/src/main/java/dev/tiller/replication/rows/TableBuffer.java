@@ -1,9 +1,9 @@
 package dev.tiller.replication.rows;
 
-import com.google.protobuf.ByteString;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.transport.Frames;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,7 @@ final class TableBuffer {
   private final RowRecords records = new RowRecords();
 
   /** Built by the first scan, so that only scanned tables pay for ordering. */
-  private @Nullable NavigableSet<ByteString> orderedKeys;
+  private @Nullable NavigableSet<byte[]> orderedKeys;
 
   /** Each slot holds a key's hash above its record's address. At most half are in use. */
   private long[] slots = new long[INITIAL_SLOT_COUNT];
@@ -79,12 +79,12 @@ final class TableBuffer {
     return slot != EMPTY_SLOT && !records.hasType((int) slot, MutationType.DELETE);
   }
 
-  Iterable<ByteString> listKeys(ByteString fromKey, ByteString toKey) {
+  Iterable<byte[]> listKeys(byte[] fromKey, byte[] toKey) {
     if (orderedKeys == null) {
-      orderedKeys = new TreeSet<>(RowKeys.ORDER);
+      orderedKeys = new TreeSet<>(Arrays::compareUnsigned);
       for (long slot : slots) {
         if (slot != EMPTY_SLOT) {
-          orderedKeys.add(Frames.copySlice(records.viewKey((int) slot)));
+          orderedKeys.add(records.viewKey((int) slot).toByteArray());
         }
       }
     }
@@ -117,7 +117,7 @@ final class TableBuffer {
     int address = records.addRecord(mutation.getType(), mutation);
     slots[slotIndex] = createSlot(hash, address);
     if (orderedKeys != null) {
-      orderedKeys.add(Frames.copySlice(records.viewKey(address)));
+      orderedKeys.add(records.viewKey(address).toByteArray());
     }
     if (++rowCount > slots.length / 2) {
       growSlots();
@@ -128,7 +128,7 @@ final class TableBuffer {
   private void removeRow(int slotIndex) {
     int address = (int) slots[slotIndex];
     if (orderedKeys != null) {
-      orderedKeys.remove(records.viewKey(address));
+      orderedKeys.remove(records.viewKey(address).toByteArray());
     }
     records.removeRecord(address);
     rowCount--;

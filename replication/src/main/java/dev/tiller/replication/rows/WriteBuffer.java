@@ -1,6 +1,5 @@
 package dev.tiller.replication.rows;
 
-import com.google.protobuf.ByteString;
 import dev.tiller.shard.RowKey;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import java.util.List;
@@ -64,8 +63,8 @@ public final class WriteBuffer {
   }
 
   /** Returns the keys of rows and deletions in a range of {@code fromKey}'s table, in order. */
-  Iterable<ByteString> listKeys(ByteString fromKey, ByteString toKey) {
-    TableBuffer table = tables[fromKey.byteAt(0)];
+  Iterable<byte[]> listKeys(byte[] fromKey, byte[] toKey) {
+    TableBuffer table = tables[fromKey[0]];
     return table == null ? List.of() : table.listKeys(fromKey, toKey);
   }
 }

@@ -30,7 +30,7 @@ public final class WriteBufferBenchmark {
     map =
         switch (kind) {
           case "hash" -> new HashMap<>();
-          case "tree" -> new TreeMap<>(RowKeys.ORDER);
+          case "tree" -> new TreeMap<>(ByteString.unsignedLexicographicalComparator());
           default -> null;
         };
   }
