@@ -1,6 +1,7 @@
 package dev.tiller.broker;
 
 import dev.tiller.broker.connection.AcceptedConnection;
+import dev.tiller.broker.connection.Relays;
 import dev.tiller.broker.connection.ReplicationLinks;
 import dev.tiller.broker.request.HostedService;
 import dev.tiller.broker.request.RequestDispatcher;
@@ -122,7 +123,14 @@ public final class Broker {
             host,
             this::onBrokerCall,
             settings.maxPendingSendBytes());
-    HelloHandler helloHandler = new HelloHandler(identity.credential(), agent, host, dispatcher);
+    Relays relays =
+        new Relays(
+            environment.network(),
+            agent::findBrokerAddress,
+            settings.router().connectTimeoutMs(),
+            environment.meterRegistry());
+    HelloHandler helloHandler =
+        new HelloHandler(identity.credential(), agent, host, dispatcher, relays);
     environment
         .network()
         .listen(

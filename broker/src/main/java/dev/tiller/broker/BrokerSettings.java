@@ -14,12 +14,16 @@ import dev.tiller.storage.wal.WalSettings;
  * @param readThreadCount the number of concurrent disk reads
  * @param maxPendingSendBytes the size of all unanswered sends at which further ones are refused
  * @param queueMemoryBytes the heap for the keys, leases, states and sessions of the shards led here
+ * @param bufferedWal writes the log through the page cache on every file system. It is off because
+ *     direct I/O flushes faster (journal/write-ahead-log.md). Turn it on to test power loss with a
+ *     tool that discards only cached writes.
  */
 public record BrokerSettings(
     int loopCount,
     int readThreadCount,
     long maxPendingSendBytes,
     long queueMemoryBytes,
+    boolean bufferedWal,
     QueueServiceSettings queue,
     ControlSettings control,
     ReplicationSettings replication,
@@ -33,6 +37,7 @@ public record BrokerSettings(
           8,
           128L << 20,
           Runtime.getRuntime().maxMemory() / 100 * 45,
+          false,
           QueueServiceSettings.DEFAULT,
           ControlSettings.DEFAULT,
           ReplicationSettings.DEFAULTS,

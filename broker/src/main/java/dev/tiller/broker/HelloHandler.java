@@ -1,6 +1,7 @@
 package dev.tiller.broker;
 
 import dev.tiller.broker.connection.AcceptedConnection;
+import dev.tiller.broker.connection.Relays;
 import dev.tiller.broker.connection.ReplicationReceiver;
 import dev.tiller.broker.request.RequestDispatcher;
 import dev.tiller.broker.security.BuiltInPrincipal;
@@ -20,18 +21,19 @@ record HelloHandler(
     ClusterCredential credential,
     ControlAgent agent,
     ReplicaHost host,
-    RequestDispatcher dispatcher) {
+    RequestDispatcher dispatcher,
+    Relays relays) {
 
   void onHello(AcceptedConnection connection, Hello hello) {
     if (hello.getFromBroker()) {
       onBrokerHello(connection, hello);
     } else if (!credential.isEnabled() || credential.matchesRootToken(hello.getToken())) {
-      serveRequests(connection, BuiltInPrincipal.ROOT);
+      serveRequests(connection, hello, BuiltInPrincipal.ROOT);
     } else {
       EventLoop loop = connection.getConnection().getLoop();
       agent.authenticateToken(
           hello.getToken(),
-          principal -> loop.execute(() -> serveRequests(connection, principal)),
+          principal -> loop.execute(() -> serveRequests(connection, hello, principal)),
           failure ->
               loop.execute(
                   () -> connection.closeWithFailure(failure.getCode(), failure.getDetail())));
@@ -48,7 +50,7 @@ record HelloHandler(
     } else if (hello.hasReplication()) {
       serveReplication(connection, hello.getReplication());
     } else {
-      serveRequests(connection, BuiltInPrincipal.BROKER);
+      serveRequests(connection, hello, BuiltInPrincipal.BROKER);
     }
   }
 
@@ -70,9 +72,14 @@ record HelloHandler(
     connection.getConnection().moveToLoop(host.getReceivingLoop(hello.getSourceLoopIndex()));
   }
 
-  private void serveRequests(AcceptedConnection connection, Principal principal) {
-    connection.completeHandshake(
-        dispatcher.acceptConnection(connection.getConnection(), principal),
-        principal.isBroker() ? Connection.MAX_FRAME_BYTES : Limits.MAX_REQUEST_FRAME_BYTES);
+  private void serveRequests(AcceptedConnection connection, Hello hello, Principal principal) {
+    int maxFrameBytes =
+        principal.isBroker() ? Connection.MAX_FRAME_BYTES : Limits.MAX_REQUEST_FRAME_BYTES;
+    if (hello.getRelayTargetId() != 0) {
+      relays.startRelay(connection, hello, maxFrameBytes);
+    } else {
+      connection.completeHandshake(
+          dispatcher.acceptConnection(connection.getConnection(), principal), maxFrameBytes);
+    }
   }
 }

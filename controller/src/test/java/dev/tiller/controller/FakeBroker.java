@@ -229,6 +229,11 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   }
 
   @Override
+  public long getFlushDelayMs() {
+    return 0;
+  }
+
+  @Override
   public long getFreeDiskBytes() {
     return 1L << 40;
   }

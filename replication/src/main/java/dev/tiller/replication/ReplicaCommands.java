@@ -143,6 +143,11 @@ final class ReplicaCommands implements ReplicaManager {
   }
 
   @Override
+  public long getFlushDelayMs() {
+    return host.loops.stream().mapToLong(ReplicaLoop::getFlushDelayMs).max().orElse(0);
+  }
+
+  @Override
   public long getFreeDiskBytes() {
     return host.disk.getFreeBytes();
   }

@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
  * loop unless a method says otherwise.
  */
 final class ReplicaLoop {
-  private record PendingWrite(long position, Replica replica, long writeSequence) {}
+  private record PendingWrite(long position, Replica replica, long writeSequence, long tick) {}
 
   final HostContext host;
   final EventLoop eventLoop;
@@ -36,9 +36,11 @@ final class ReplicaLoop {
   private final Runnable flushTask = this::flushIteration;
   private boolean isFlushScheduled;
   private int brokerId;
+  private long tickCount;
   private volatile long unreplicatedPosition = EntryPositions.NO_POSITION;
   private volatile boolean isReady;
   private volatile int replicaCount;
+  private volatile long flushDelayMs;
 
   ReplicaLoop(HostContext host, int loopIndex, RandomGenerator random) {
     this.host = host;
@@ -76,6 +78,11 @@ final class ReplicaLoop {
     return replicaCount;
   }
 
+  /** Returns the age of the oldest unflushed write at the last tick. Callable from any thread. */
+  long getFlushDelayMs() {
+    return flushDelayMs;
+  }
+
   void sendMessage(int receiverId, PeerMessage message) {
     outbox.addMessage(receiverId, message);
     scheduleFlush();
@@ -95,7 +102,7 @@ final class ReplicaLoop {
    * Reports {@code writeSequence} to {@code replica} once the record at the position is durable.
    */
   void trackWrite(long position, Replica replica, long writeSequence) {
-    pendingWrites.add(new PendingWrite(position, replica, writeSequence));
+    pendingWrites.add(new PendingWrite(position, replica, writeSequence, tickCount));
   }
 
   /** Continues what {@link BackPressure#shouldPauseReplication} has paused. */
@@ -117,6 +124,7 @@ final class ReplicaLoop {
   }
 
   private void onTick() {
+    tickCount++;
     drainLimits.onTick();
     eventLoop.schedule(host.settings.tickMs(), this::onTick);
     reportFlushes();
@@ -131,6 +139,11 @@ final class ReplicaLoop {
     }
     unreplicatedPosition = position;
     isReady = areAllCaughtUp;
+    // A write that was made since the previous tick may be only microseconds old.
+    flushDelayMs =
+        pendingWrites.isEmpty()
+            ? 0
+            : Math.max(0, tickCount - 1 - pendingWrites.getFirst().tick()) * host.settings.tickMs();
   }
 
   /** Reports only each replica's last durable write, so that it sends one acknowledgement. */

@@ -82,6 +82,11 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
+  /** Returns the log's directory, without direct I/O. */
+  public FileSystem openBufferedWalFileSystem() {
+    return new LocalFileSystem(resolveComponent(WAL_DIRECTORY), false);
+  }
+
   /** Opens the checkpoint store, which the caller closes before this directory. */
   public CheckpointStore openCheckpointStore(RocksDbSettings settings, MeterRegistry registry) {
     return RocksDbCheckpointStore.open(resolveComponent(CHECKPOINT_DIRECTORY), settings, registry);

@@ -43,12 +43,19 @@ public final class AcceptedConnection implements ConnectionHandler {
 
   /** Accepts the Hello and passes all further frames to {@code frameReceiver}. */
   public void completeHandshake(FrameReceiver frameReceiver, int maxFrameBytes) {
-    if (!closed) {
-      helloTimer.cancel();
-      receiver = frameReceiver;
-      connection.setMaxIncomingFrameBytes(maxFrameBytes);
-      connection.send(ResponseFrame.newBuilder().setVersion(version).build());
+    attachReceiver(frameReceiver, maxFrameBytes);
+    connection.send(ResponseFrame.newBuilder().setVersion(version).build());
+  }
+
+  /** Passes all further events to {@code frameReceiver}, without answering the Hello. */
+  void attachReceiver(FrameReceiver frameReceiver, int maxFrameBytes) {
+    if (closed) {
+      frameReceiver.onClosed();
+      return;
     }
+    helloTimer.cancel();
+    receiver = frameReceiver;
+    connection.setMaxIncomingFrameBytes(maxFrameBytes);
   }
 
   /** Tells the other side why the connection ends, and closes it. */

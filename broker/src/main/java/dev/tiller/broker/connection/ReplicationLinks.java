@@ -3,6 +3,7 @@ package dev.tiller.broker.connection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import dev.tiller.protocol.routing.HedgedConnection;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.ReplicationHello;
 import dev.tiller.protocol.wire.ResponseFrame;
@@ -82,6 +83,7 @@ public final class ReplicationLinks implements PeerLink {
     private long reconnectAtMs = Long.MIN_VALUE;
     private long confirmationDeadlineMs = Long.MAX_VALUE;
     private int refusalCount;
+    private boolean established;
 
     Link(int loopIndex, int peerId) {
       this.loopIndex = loopIndex;
@@ -111,6 +113,7 @@ public final class ReplicationLinks implements PeerLink {
 
     @Override
     public void onFrame(ByteString frame) {
+      established = true;
       confirmationDeadlineMs = Long.MAX_VALUE;
       try {
         ResponseFrame response = ResponseFrame.parseFrom(frame);
@@ -135,7 +138,7 @@ public final class ReplicationLinks implements PeerLink {
     }
 
     private void closeIfUnconfirmed(Connection openConnection, long nowMs) {
-      if (nowMs > confirmationDeadlineMs) {
+      if (established && nowMs > confirmationDeadlineMs) {
         openConnection.close();
       }
     }
@@ -150,8 +153,10 @@ public final class ReplicationLinks implements PeerLink {
               .setSourceBrokerId(directory.getBrokerId())
               .setTargetBrokerId(peerId)
               .setSourceLoopIndex(loopIndex);
-      connection = network.connect(loop, address, this);
-      connection.send(directory.createHello().toBuilder().setReplication(replication).build());
+      Hello hello = directory.createHello().toBuilder().setReplication(replication).build();
+      connection =
+          new HedgedConnection(loop, network, address, hello, CONFIRMATION_TIMEOUT_MS, this);
+      established = false;
     }
   }
 }

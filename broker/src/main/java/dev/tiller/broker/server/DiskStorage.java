@@ -23,7 +23,9 @@ record DiskStorage(
 
   @Override
   public FileSystem openWalFileSystem() {
-    return directory.openWalFileSystem();
+    return settings.bufferedWal()
+        ? directory.openBufferedWalFileSystem()
+        : directory.openWalFileSystem();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.tiller.client.internal;
 
 import dev.tiller.client.TillerException;
+import dev.tiller.client.internal.producer.RetryBudget;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.ShardRouter;
@@ -21,6 +22,7 @@ public final class ClientContext {
   private final ClientSettings settings;
   private final ShardRouter router;
   private final QueueDirectory queues;
+  private final RetryBudget retryBudget;
   private final ResourceRegistry resources = new ResourceRegistry();
   private final StampedLock stopLock = new StampedLock();
   private boolean stopped;
@@ -34,6 +36,7 @@ public final class ClientContext {
             environment.loop(), environment.network(), () -> hello, settings.router());
     router = new ShardRouter(pool, settings.bootstrapAddresses());
     queues = new QueueDirectory(router, settings.requestTimeoutMs());
+    retryBudget = new RetryBudget(environment.loop(), router.getTable());
   }
 
   public EventLoop getLoop() {
@@ -66,6 +69,10 @@ public final class ClientContext {
 
   public QueueDirectory getQueues() {
     return queues;
+  }
+
+  public RetryBudget getRetryBudget() {
+    return retryBudget;
   }
 
   public ResourceRegistry getResources() {

@@ -44,10 +44,18 @@ final class ControllerLocator {
         request.setShardId(RouteKeys.CONTROLLER_SHARD_ID),
         response -> {
           if (targetId == brokerId && Failures.isRetriable(response.getFailure().getCode())) {
+            requestRelay(response.getFailure().getLeaderId(), address);
             chooseNextTarget(response.getFailure().getLeaderId());
           }
           handler.onResponse(response);
         });
+  }
+
+  private void requestRelay(int leaderId, String followerAddress) {
+    BrokerRecord leader = metadata.findBroker(leaderId);
+    if (leader != null) {
+      pool.requestRelay(leaderId, leader.getAddress(), followerAddress);
+    }
   }
 
   private void chooseNextTarget(int hintedLeaderId) {

@@ -99,6 +99,7 @@ final class HeartbeatSender {
             .setStopping(stopping)
             .setLastSavedBrokerId(context.membership().getLastSavedBrokerId())
             .setFreeDiskBytes(context.environment().replicas().getFreeDiskBytes())
+            .setFlushDelayMs(context.environment().replicas().getFlushDelayMs())
             .setMaxProtocolVersion(ProtocolVersion.MAX);
     context
         .client()

@@ -16,10 +16,12 @@ public record BrokerView(
   /** A broker's liveness, from best to worst. */
   public enum State {
     UP,
+    /** It sends heartbeats, but is much slower than the others. */
+    SLOW,
     /** It is shutting down, or has not yet reported to a new controller leader. */
     TRANSITIONING,
     DOWN,
-    /** It has been down for the repair delay. */
+    /** It has been down for the repair delay, or slow for twice as long. */
     FAILED
   }
 

@@ -49,7 +49,10 @@ final class ProjectedShard {
   }
 
   boolean isCaughtUp(ProjectedBroker voter) {
-    return voter.view.state() == BrokerView.State.UP && !view.laggingIds().contains(voter.getId());
+    // A broker may be slow because of a shard that needs a split.
+    BrokerView.State state = voter.view.state();
+    return (state == BrokerView.State.UP || state == BrokerView.State.SLOW)
+        && !view.laggingIds().contains(voter.getId());
   }
 
   /** Returns the voters to which leadership can be transferred now. */

@@ -7,7 +7,7 @@ import java.util.List;
 
 /**
  * Gives each shard, the controller's included, the right number of voters, none of them failed or
- * draining, in as many zones as possible.
+ * draining, in as many zones as possible, and a leader that is not slow.
  */
 final class RepairPlanner {
   private final Projection projection;
@@ -21,11 +21,28 @@ final class RepairPlanner {
 
   /** Plans for the shards with the most failed voters first. */
   void planRepairs() {
+    projection.getShards().forEach(this::planSlowLeaderReplacement);
     projection.getShards().stream()
+        .filter(shard -> !shard.hasPlannedAction)
         .filter(shard -> shard.view.state() != ShardView.State.BLOCKED && needsRepair(shard))
         .sorted(Comparator.comparingLong(RepairPlanner::countFailedVoters).reversed())
         .forEachOrdered(this::planRepair);
     projection.getShards().forEach(this::planZoneSpread);
+  }
+
+  private void planSlowLeaderReplacement(ProjectedShard shard) {
+    ProjectedBroker leader = shard.leader;
+    if (leader == null || shard.isMoving() || shard.view.state() == ShardView.State.BLOCKED) {
+      return;
+    }
+    // A failed broker that still leads is slow, not down.
+    if (leader.view.state() == BrokerView.State.SLOW
+        || leader.view.state() == BrokerView.State.FAILED) {
+      String reason = "broker " + leader.getId() + " is slow";
+      shard.listTransferTargets().stream()
+          .min(Comparator.comparingDouble(target -> target.leaderLoad))
+          .ifPresent(target -> projection.planTransfer(shard, target, reason));
+    }
   }
 
   private static boolean needsRepair(ProjectedShard shard) {
@@ -121,7 +138,7 @@ final class RepairPlanner {
             voter ->
                 "broker "
                     + voter.getId()
-                    + (voter.view.draining() ? " is draining" : " stays down"))
+                    + (voter.view.draining() ? " is draining" : " stays down or slow"))
         .orElse("it should have " + shard.view.replicaCount() + " replicas");
   }
 }

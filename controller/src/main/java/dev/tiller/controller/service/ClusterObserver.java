@@ -27,6 +27,7 @@ final class ClusterObserver {
   private final EventLoop loop;
   private final ControlSettings settings;
   private final LoadEstimator estimator;
+  private final SlowBrokerDetector slowBrokers;
   private final Map<Integer, ReceivedHeartbeat> heartbeats = new HashMap<>();
   private final Map<Integer, LoadAverage> loads = new HashMap<>();
   private final Map<Integer, Long> changeTimesMs = new HashMap<>();
@@ -42,11 +43,17 @@ final class ClusterObserver {
     this.settings = settings;
     estimator =
         new LoadEstimator(settings.heartbeatIntervalMs(), settings.planner().loadWindowMs());
+    slowBrokers = new SlowBrokerDetector(loop, settings);
     initialHeartbeat =
         new ReceivedHeartbeat(Heartbeat.getDefaultInstance(), loop.getMonotonicMs(), Map.of());
   }
 
+  SlowBrokerDetector getSlowBrokers() {
+    return slowBrokers;
+  }
+
   void recordHeartbeat(Heartbeat heartbeat) {
+    slowBrokers.recordHeartbeat(heartbeat.getBrokerId(), heartbeat.getFlushDelayMs());
     Map<Integer, ReplicaReport> reportsByShard = new HashMap<>();
     for (ReplicaReport report : heartbeat.getReplicasList()) {
       ShardRoute route = report.getRoute();
@@ -65,6 +72,7 @@ final class ClusterObserver {
 
   void forgetBroker(int brokerId) {
     heartbeats.remove(brokerId);
+    slowBrokers.forgetBroker(brokerId);
     warmupStartTimesMs.remove(brokerId);
   }
 

@@ -93,7 +93,11 @@ final class HeartbeatResponder {
           .filter(observer::isDown)
           .forEach(reply::addDownBrokerIds);
     }
-    store.runWhenDurable(() -> sendReply(held.call(), reply));
+    store.runWhenDurable(
+        () -> {
+          observer.getSlowBrokers().recordReply(brokerId);
+          sendReply(held.call(), reply);
+        });
   }
 
   /**

@@ -15,6 +15,7 @@ import dev.tiller.controller.wire.QueueRecord;
 import dev.tiller.controller.wire.ReplicaCommand;
 import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.transport.EventLoop;
 import java.util.List;
 import java.util.Set;
@@ -59,6 +60,8 @@ final class PlanningLoop {
 
   private void runRound() {
     List.copyOf(metadata.getShards()).forEach(operations::retireOperations);
+    observer.getSlowBrokers().updateMedian();
+    transferControllerIfSuspect();
     LoadEstimator loads = observer.updateLoadEstimates();
     ClusterView view =
         new ClusterView(
@@ -77,6 +80,25 @@ final class PlanningLoop {
     scheduleRound();
   }
 
+  /** A slow broker cannot measure the others, so another one must lead to identify it. */
+  private void transferControllerIfSuspect() {
+    ShardRecord shard = metadata.getShardAt(RouteKeys.CONTROLLER_KEY);
+    ReplicaReport report = observer.findLeaderReport(shard);
+    if (report == null
+        || operations.isBusy(shard)
+        || !observer.getSlowBrokers().isControllerSuspect()) {
+      return;
+    }
+    shard.getRoute().getReplicaIdsList().stream()
+        .filter(id -> id != shard.getRoute().getLeaderId() && observer.isUp(id))
+        .filter(id -> !report.getLaggingFollowerIdsList().contains(id))
+        .findFirst()
+        .map(
+            id ->
+                new Action.Transfer(RouteKeys.CONTROLLER_SHARD_ID, id, "most brokers appear slow"))
+        .ifPresent(operations::startAction);
+  }
+
   private BrokerView createBrokerView(BrokerRecord broker) {
     int brokerId = broker.getBrokerId();
     Heartbeat heartbeat = observer.getHeartbeat(brokerId);
@@ -84,6 +106,9 @@ final class PlanningLoop {
     if (observer.isDown(brokerId)) {
       boolean failed = observer.getSilenceMs(brokerId) >= settings.planner().repairDelayMs();
       state = failed ? BrokerView.State.FAILED : BrokerView.State.DOWN;
+    } else if (observer.getSlowBrokers().isSlow(brokerId)) {
+      boolean failed = observer.getSlowBrokers().isPersistentlySlow(brokerId);
+      state = failed ? BrokerView.State.FAILED : BrokerView.State.SLOW;
     } else if (observer.isUp(brokerId) && !heartbeat.getStopping()) {
       state = BrokerView.State.UP;
     }

@@ -58,10 +58,14 @@ final class BrokerConnection implements ConnectionHandler {
     this.loop = loop;
     this.address = address;
     this.settings = settings;
-    connection = network.connect(loop, address, this);
+    connection =
+        new HedgedConnection(loop, network, address, hello, settings.connectTimeoutMs(), this);
     batcher = new FrameBatcher<>(loop, this::writeFrame);
-    connection.send(hello);
     scheduleCheck();
+  }
+
+  String getAddress() {
+    return address;
   }
 
   boolean isEstablished() {
@@ -207,16 +211,14 @@ final class BrokerConnection implements ConnectionHandler {
 
   /** Releases waiting requests to other brokers early, while a slow handshake may still finish. */
   private void checkConnectProgress() {
-    String reason = "not established after " + silenceMs + " ms";
-    if (silenceMs >= settings.connectTimeoutMs()) {
-      close(reason);
-      return;
-    }
     if (isConnectOverdue()) {
       failRequests(
-          Failures.create(FailureCode.UNAVAILABLE, "connection to " + address + ": " + reason));
+          Failures.create(
+              FailureCode.UNAVAILABLE,
+              "connection to " + address + ": not established after " + silenceMs + " ms"));
+    } else {
+      scheduleCheck();
     }
-    scheduleCheck();
   }
 
   boolean isConnectOverdue() {

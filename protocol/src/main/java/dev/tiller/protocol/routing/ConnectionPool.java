@@ -23,8 +23,7 @@ public final class ConnectionPool {
   private final Network network;
   private final Supplier<Hello> helloSupplier;
   private final RouterSettings settings;
-  private final Map<String, BrokerConnection> connections = new HashMap<>();
-  private final Map<String, Failure> previousFailures = new HashMap<>();
+  private final Map<String, Peer> peers = new HashMap<>();
   private boolean closed;
 
   /** Creates a pool whose connections start with the frame from {@code helloSupplier}. */
@@ -43,35 +42,46 @@ public final class ConnectionPool {
    * @param handler null asks for no response
    */
   public void send(String address, Request.Builder request, @Nullable ResponseHandler handler) {
-    BrokerConnection connection = connections.get(address);
-    if (connection != null && connection.isEstablished()) {
-      connection.send(request, handler);
-      return;
-    }
     if (closed) {
       refuseRequest(handler, Failures.create(FailureCode.UNAVAILABLE, "the client is closed"));
       return;
     }
-    connection = ensureConnection(address);
-    Failure failure = findFailure(address, connection);
-    if (failure == null) {
-      connection.send(request, handler);
+    Peer peer = peers.get(address);
+    if (peer == null) {
+      peer = new Peer(this, address);
+      peers.put(address, peer);
+    }
+    BrokerConnection connection = peer.selectConnection();
+    if (connection == null) {
+      refuseRequest(handler, peer.getFailure());
     } else {
-      refuseRequest(handler, failure);
+      connection.send(request, handler);
     }
   }
 
   /** Returns whether requests to {@code address} are being refused, and reconnects if it is due. */
   public boolean isUnreachable(String address) {
-    return closed
-        || (connections.containsKey(address)
-            && findFailure(address, ensureConnection(address)) != null);
+    Peer peer = peers.get(address);
+    return closed || (peer != null && peer.selectConnection() == null);
+  }
+
+  /**
+   * Starts to connect to an unreachable broker through a connected one. If that succeeds, {@code
+   * address} becomes reachable. The pool returns to a direct connection as soon as it has one.
+   */
+  public void requestRelay(int brokerId, String address, String relayAddress) {
+    Peer peer = peers.get(address);
+    BrokerConnection relay = findEstablished(relayAddress);
+    if (peer != null && relay != null) {
+      // If relayAddress is itself relayed, this is the address of its relay.
+      peer.requestRelay(brokerId, relay.getAddress());
+    }
   }
 
   /** Closes all connections and fails their unanswered requests. */
   public void close() {
     closed = true;
-    connections.values().forEach(connection -> connection.close("closed by this side"));
+    peers.values().forEach(peer -> peer.close("closed by this side"));
   }
 
   boolean isClosed() {
@@ -86,36 +96,20 @@ public final class ConnectionPool {
     return settings;
   }
 
-  private BrokerConnection ensureConnection(String address) {
-    BrokerConnection connection = connections.get(address);
-    if (connection != null) {
-      Failure closeCause = connection.getCloseCause();
-      if (closeCause == null) {
-        return connection;
-      }
-      previousFailures.put(address, closeCause);
-      long closedForMs = loop.getMonotonicMs() - connection.getClosedAtMs();
-      if (closedForMs < settings.maxRetryDelayMs()) {
-        return connection;
-      }
-      if (closedForMs > settings.connectTimeoutMs()) {
-        // An old failure says nothing about the broker now.
-        previousFailures.remove(address);
-      }
-    }
-    connection = new BrokerConnection(loop, network, address, helloSupplier.get(), settings);
-    connections.put(address, connection);
-    return connection;
+  /** Returns whether a request to {@code address} would need no new connection. */
+  boolean isConnected(String address) {
+    return findEstablished(address) != null;
   }
 
-  private @Nullable Failure findFailure(String address, BrokerConnection connection) {
-    if (connection.isEstablished()) {
-      return null;
-    }
-    Failure failure = previousFailures.get(address);
-    return failure == null && connection.isConnectOverdue()
-        ? Failures.create(FailureCode.UNAVAILABLE, "connection to " + address + ": no response")
-        : failure;
+  /** Connects to {@code address}, which relays to {@code relayTargetId} unless that is 0. */
+  BrokerConnection openConnection(String address, int relayTargetId) {
+    Hello hello = helloSupplier.get().toBuilder().setRelayTargetId(relayTargetId).build();
+    return new BrokerConnection(loop, network, address, hello, settings);
+  }
+
+  private @Nullable BrokerConnection findEstablished(String address) {
+    Peer peer = peers.get(address);
+    return peer == null ? null : peer.findEstablished();
   }
 
   private void refuseRequest(@Nullable ResponseHandler handler, Failure failure) {

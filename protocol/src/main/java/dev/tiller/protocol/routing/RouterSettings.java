@@ -5,7 +5,8 @@ package dev.tiller.protocol.routing;
  *
  * @param pingIntervalMs a connection with unanswered requests that is silent this long is pinged
  * @param silenceTimeoutMs such a connection is closed after this much silence
- * @param connectTimeoutMs the limit for connecting, including TLS and authentication
+ * @param connectTimeoutMs a second attempt starts if connecting, including TLS and authentication,
+ *     takes this long
  * @param maxRetryDelayMs the cap on the delay between two attempts of a request
  */
 public record RouterSettings(

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Clients and brokers both use it. Owned by one loop.
  */
 public final class ShardRouter {
+  /** One in this many refreshes may open a connection, in case all connected brokers are stale. */
+  private static final int REFRESHES_PER_NEW_CONNECTION = 4;
+
   private final ConnectionPool pool;
   private final EventLoop loop;
   private final List<String> seedAddresses;
@@ -25,7 +28,10 @@ public final class ShardRouter {
   private final List<Runnable> rangeListeners = new ArrayList<>();
   private int anyBrokerIndex;
   private int refreshIndex;
+  private int unconnectedRefreshIndex;
+  private int relayIndex;
   private long nextRefreshMs = Long.MIN_VALUE;
+  private long nextFailoverRefreshMs = Long.MIN_VALUE;
   private @Nullable Failure refreshFailure;
 
   /** Creates a router that first asks {@code seedAddresses}, at least one, for the routing. */
@@ -71,7 +77,13 @@ public final class ShardRouter {
   /** Asks the next broker for its view, unless one was asked very recently. */
   public void refreshRouting() {
     if (isRefreshDue()) {
-      refreshRoutingFrom(chooseAddress(refreshIndex++));
+      int round = refreshIndex / REFRESHES_PER_NEW_CONNECTION;
+      String connected =
+          refreshIndex % REFRESHES_PER_NEW_CONNECTION == 0
+              ? null
+              : findConnectedAddress(refreshIndex - round);
+      refreshIndex++;
+      refreshRoutingFrom(connected == null ? chooseAddress(unconnectedRefreshIndex++) : connected);
     }
   }
 
@@ -166,7 +178,7 @@ public final class ShardRouter {
     }
     Failure failure = response.getFailure();
     switch (failure.getCode()) {
-      case NOT_LEADER -> followLeaderHint(shard, failure.getLeaderId());
+      case NOT_LEADER -> followLeaderHint(shard, failure.getLeaderId(), address);
       case WRONG_SHARD -> {
         // The broker that split the shard is the first to know both halves.
         if (isRefreshDue()) {
@@ -175,26 +187,53 @@ public final class ShardRouter {
       }
       case UNAVAILABLE, OUTCOME_UNKNOWN -> {
         if (pool.isUnreachable(address)) {
-          followLeaderHint(shard, 0);
+          chooseNextReplica(shard);
         }
       }
       default -> {}
     }
   }
 
-  private void followLeaderHint(ShardLocation shard, int leaderId) {
+  private void followLeaderHint(ShardLocation shard, int leaderId, String followerAddress) {
     if (isUsable(leaderId)) {
       shard.redirectTarget(leaderId);
-      return;
+    } else {
+      // A follower that names a leader has recently heard from it.
+      requestRelay(leaderId, followerAddress);
+      chooseNextReplica(shard);
     }
+  }
+
+  private void requestRelay(int brokerId, @Nullable String relayAddress) {
+    String address = table.findAddress(brokerId);
+    if (address != null && relayAddress != null) {
+      pool.requestRelay(brokerId, address, relayAddress);
+    }
+  }
+
+  private void chooseNextReplica(ShardLocation shard) {
     for (int count = 0; count < shard.getReplicaCount(); count++) {
       shard.rotateTarget();
       if (isUsable(shard.getTargetId())) {
         break;
       }
     }
-    // The shard may have moved away from all the replicas that the table lists.
-    refreshRouting();
+    // The shard may have moved away from all the replicas that the table lists. An election is far
+    // more likely, and makes every router of the cluster arrive here, so this refresh is rare.
+    if (loop.getMonotonicMs() >= nextFailoverRefreshMs) {
+      nextFailoverRefreshMs = loop.getMonotonicMs() + getSettings().pingIntervalMs();
+      refreshRouting();
+    }
+    if (!isUsable(shard.getTargetId())) {
+      requestRelay(shard.getTargetId(), findConnectedAddress(relayIndex++));
+    }
+  }
+
+  /** Returns the connected broker at {@code index} modulo their count, or null. */
+  private @Nullable String findConnectedAddress(int index) {
+    List<String> addresses =
+        table.getAddresses().values().stream().filter(pool::isConnected).toList();
+    return addresses.isEmpty() ? null : addresses.get(Math.floorMod(index, addresses.size()));
   }
 
   private boolean isUsable(int brokerId) {

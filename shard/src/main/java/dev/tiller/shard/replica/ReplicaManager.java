@@ -71,4 +71,7 @@ public interface ReplicaManager {
 
   /** Returns the last measured free space of the data volume. */
   long getFreeDiskBytes();
+
+  /** Returns the age of the oldest unflushed log write at the last tick, or 0. */
+  long getFlushDelayMs();
 }

@@ -110,6 +110,16 @@ public final class SimulatedBroker {
     disk.applyCrash(powerLost);
   }
 
+  /** Delays every further disk operation of the current process. */
+  public void setDiskDelayMs(int delayMs) {
+    diskThreads.forEach(thread -> thread.setDelayMs(delayMs));
+  }
+
+  /** Delays everything that this machine sends to others. */
+  public void setNetworkDelayMs(int delayMs) {
+    shared.network().setSendDelayMs(process.getHost(), delayMs);
+  }
+
   /** Blocks one of the threads that use the disk. */
   public void stallDisk(long durationMs) {
     scheduler.drawElement(diskThreads).stallForMs(durationMs);

@@ -13,6 +13,7 @@ import dev.tiller.simulator.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +23,12 @@ import java.util.stream.Stream;
 public final class FaultInjector {
   private static final int MAX_FAULT_MS = 4000;
 
+  /** Outlasts the progress check. */
+  private static final int PERMANENT_FAULT_MS = 86_400_000;
+
+  /** Relays, hedged connects and the detection of slow brokers start only after some seconds. */
+  private static final int LONG_FAULT_EXTENSION_MS = 6000;
+
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
@@ -30,6 +37,7 @@ public final class FaultInjector {
   private final List<Fault> enabledFaults;
   private boolean diskDamaged;
   private boolean bitFlipped;
+  private boolean clientLinkFailed;
   private long lastRepairMs;
 
   public FaultInjector(SimulatedCluster cluster, Workload workload) {
@@ -57,8 +65,7 @@ public final class FaultInjector {
       Fault fault = scheduler.drawElement(enabledFaults);
       if (isAllowed(fault)) {
         SimulatedBroker broker = scheduler.drawElement(cluster.listBrokers());
-        int faultMs =
-            1 + scheduler.getRandom().nextInt(scheduler.drawValue(100, 1000, MAX_FAULT_MS));
+        int faultMs = drawDurationMs(fault);
         scheduler.writeTrace(() -> "fault " + fault + " " + broker + " " + faultMs + " ms");
         scheduler.addCount("fault." + fault.name().toLowerCase(Locale.ROOT).replace('_', '-'), 1);
         lastRepairMs = Math.max(lastRepairMs, scheduler.getNowMs() + faultMs);
@@ -68,7 +75,21 @@ public final class FaultInjector {
     scheduler.runForMs(Math.max(0, lastRepairMs - scheduler.getNowMs()));
   }
 
+  private int drawDurationMs(Fault fault) {
+    int durationMs =
+        1 + scheduler.getRandom().nextInt(scheduler.drawValue(100, 1000, MAX_FAULT_MS));
+    return switch (fault) {
+      case BROKER_LINK_CUT, SLOW_CONNECTS, SLOW_BROKER ->
+          durationMs + scheduler.drawValue(0, LONG_FAULT_EXTENSION_MS);
+      default -> durationMs;
+    };
+  }
+
   private boolean isAllowed(Fault fault) {
+    if (fault == Fault.PERMANENT_CLIENT_LINK_FAILURE) {
+      // The client must be left with a broker that can relay.
+      return cluster.getReplicaCount() > 1 && !clientLinkFailed;
+    }
     if (fault != Fault.EMPTY_DISK && fault != Fault.ROLLED_BACK_DISK && fault != Fault.BIT_FLIP) {
       return true;
     }
@@ -97,6 +118,11 @@ public final class FaultInjector {
               scheduler.drawElement(listProcesses()),
               scheduler.drawElement(listProcesses()),
               durationMs);
+      case PERMANENT_CLIENT_LINK_FAILURE -> cutClientLink(broker);
+      case BROKER_LINK_CUT ->
+          cutLink(scheduler.drawElement(cluster.listBrokers()).getProcess(), broker, durationMs);
+      case SLOW_CONNECTS -> applyDelay(network::setConnectDelayMs, durationMs, durationMs);
+      case SLOW_BROKER -> slowDownBroker(broker, durationMs);
       case CONNECTION_RESET -> resetConnections(durationMs);
       case UNRELIABLE_FRAMES -> {
         network.setFrameFaultProbability(scheduler.drawValue(2, 10, 40) / 100.0);
@@ -168,6 +194,27 @@ public final class FaultInjector {
     }
     restartBroker(broker, scheduler.drawChance(0.5), downtimeMs);
     damage.run();
+  }
+
+  private void cutClientLink(SimulatedBroker broker) {
+    clientLinkFailed = true;
+    cutLink(scheduler.drawElement(workload.listProcesses()), broker, PERMANENT_FAULT_MS);
+  }
+
+  private void cutLink(SimulatedProcess process, SimulatedBroker broker, int durationMs) {
+    blockPath(process, broker.getProcess(), durationMs);
+    blockPath(broker.getProcess(), process, durationMs);
+  }
+
+  private void slowDownBroker(SimulatedBroker broker, int durationMs) {
+    List<IntConsumer> delaySetters =
+        List.of(broker.getProcess()::setDelayMs, broker::setDiskDelayMs, broker::setNetworkDelayMs);
+    applyDelay(scheduler.drawElement(delaySetters), scheduler.drawValue(50, 300, 700), durationMs);
+  }
+
+  private void applyDelay(IntConsumer delaySetter, int delayMs, int durationMs) {
+    delaySetter.accept(delayMs);
+    scheduler.scheduleAfterMs(durationMs, () -> delaySetter.accept(0));
   }
 
   private void resetConnections(int durationMs) {

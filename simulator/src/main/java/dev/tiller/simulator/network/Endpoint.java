@@ -85,6 +85,10 @@ final class Endpoint implements Connection {
     other.peer = this;
   }
 
+  void delayTransmissions(int delayMs) {
+    lastArrivalNanos = scheduler.getNowNanos() + delayMs * Scheduler.NANOS_PER_MS;
+  }
+
   void resetConnection() {
     markClosed();
     closePeer();

@@ -23,7 +23,14 @@ public final class SimulatedNetwork implements Network {
 
   /** One direction between two hosts. */
   static final class Path {
+    private final String sourceHost;
+    private final boolean loopback;
     private long blockedUntilNanos;
+
+    Path(String sourceHost, String targetHost) {
+      this.sourceHost = sourceHost;
+      loopback = sourceHost.equals(targetHost);
+    }
   }
 
   private final Scheduler scheduler;
@@ -31,6 +38,8 @@ public final class SimulatedNetwork implements Network {
   private final Map<String, Binding> bindings = new HashMap<>();
   private final Map<List<String>, Path> paths = new HashMap<>();
   private final Set<Endpoint> openEndpoints = new LinkedHashSet<>();
+  private final Map<String, Integer> sendDelaysMs = new HashMap<>();
+  private int connectDelayMs;
   private double frameFaultProbability;
 
   public SimulatedNetwork(Scheduler scheduler) {
@@ -43,6 +52,7 @@ public final class SimulatedNetwork implements Network {
     SimulatedThread thread = (SimulatedThread) loop;
     String host = address.substring(0, address.indexOf(':'));
     Endpoint client = openEndpoint(thread, host, unused -> handler);
+    client.delayTransmissions(connectDelayMs);
     client.transmit(() -> acceptConnection(client, address));
     return client;
   }
@@ -58,6 +68,16 @@ public final class SimulatedNetwork implements Network {
   public void blockPath(String sourceHost, String targetHost, long durationMs) {
     getPath(sourceHost, targetHost).blockedUntilNanos =
         scheduler.getNowNanos() + durationMs * Scheduler.NANOS_PER_MS;
+  }
+
+  /** Delays the handshake of every further connection. */
+  public void setConnectDelayMs(int delayMs) {
+    connectDelayMs = delayMs;
+  }
+
+  /** Delays everything that {@code host} sends to other hosts from now on. */
+  public void setSendDelayMs(String host, int delayMs) {
+    sendDelaysMs.put(host, delayMs);
   }
 
   /** Sets how often a frame is dropped, repeated or delayed, where its protocol must allow that. */
@@ -95,7 +115,9 @@ public final class SimulatedNetwork implements Network {
   }
 
   long drawArrivalNanos(Path path) {
+    int delayMs = path.loopback ? 0 : sendDelaysMs.getOrDefault(path.sourceHost, 0);
     return Math.max(scheduler.getNowNanos(), path.blockedUntilNanos)
+        + delayMs * Scheduler.NANOS_PER_MS
         + scheduler.getRandom().nextLong(maxLatencyNanos);
   }
 
@@ -128,6 +150,7 @@ public final class SimulatedNetwork implements Network {
   }
 
   private Path getPath(String sourceHost, String targetHost) {
-    return paths.computeIfAbsent(List.of(sourceHost, targetHost), unused -> new Path());
+    return paths.computeIfAbsent(
+        List.of(sourceHost, targetHost), unused -> new Path(sourceHost, targetHost));
   }
 }

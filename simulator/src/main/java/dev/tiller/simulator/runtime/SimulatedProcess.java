@@ -40,6 +40,11 @@ public final class SimulatedProcess {
     alive = false;
   }
 
+  /** Delays every further wakeup of each thread. */
+  public void setDelayMs(int delayMs) {
+    threads.forEach(thread -> thread.setDelayMs(delayMs));
+  }
+
   public void pauseForMs(long durationMs) {
     threads.forEach(thread -> thread.stallForMs(durationMs));
   }

@@ -13,6 +13,7 @@ public final class SimulatedThread implements EventLoop {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private boolean wakeupScheduled;
   private long stalledUntilNanos;
+  private long delayNanos;
 
   SimulatedThread(Scheduler scheduler, SimulatedProcess process, long maxWakeupNanos) {
     this.scheduler = scheduler;
@@ -22,6 +23,11 @@ public final class SimulatedThread implements EventLoop {
 
   public SimulatedProcess getProcess() {
     return process;
+  }
+
+  /** Delays every further wakeup, as a shortage of CPU or a slow device does. */
+  public void setDelayMs(int delayMs) {
+    delayNanos = delayMs * Scheduler.NANOS_PER_MS;
   }
 
   public void stallForMs(long durationMs) {
@@ -57,7 +63,7 @@ public final class SimulatedThread implements EventLoop {
   private void scheduleWakeup() {
     if (!wakeupScheduled) {
       wakeupScheduled = true;
-      long startNanos = Math.max(scheduler.getNowNanos(), stalledUntilNanos);
+      long startNanos = Math.max(scheduler.getNowNanos() + delayNanos, stalledUntilNanos);
       scheduler.scheduleAt(
           startNanos + 1 + scheduler.getRandom().nextLong(maxWakeupNanos), this::runQueuedTasks);
     }

@@ -14,6 +14,7 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.Transaction;
 import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.QueueStats;
 import dev.tiller.client.internal.ClientEnvironment;
@@ -23,6 +24,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.simulator.cluster.ReplicaInspector;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.cluster.SimulatedCluster;
+import dev.tiller.simulator.network.SimulatedNetwork;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.SimulatedProcess;
 import dev.tiller.simulator.runtime.SimulatedThread;
@@ -125,18 +127,30 @@ final class Pipeline {
     return cluster.listBrokers();
   }
 
-  /** Returns the brokers, starting with the leader of the shard of {@link #KEY} in a queue. */
-  List<SimulatedBroker> listReplicas(String queue) {
+  SimulatedNetwork getNetwork() {
+    return cluster.getNetwork();
+  }
+
+  void transferLeadership(int shardId, SimulatedBroker target) {
+    int targetId = listBrokers().indexOf(target) + 1;
+    awaitResult(getAdmin().transferLeader(shardId, targetId));
+    runForMs(2 * SETTLE_MS);
+  }
+
+  /** Returns the shard of {@link #KEY} in a queue. */
+  ClusterStatus.Shard findShard(String queue) {
     int queueId = awaitResult(getAdmin().getQueue(queue)).id();
     long routeKey = RouteKeys.ofKey(queueId, ByteString.copyFromUtf8(KEY));
-    int leaderId =
-        awaitResult(getAdmin().getClusterStatus(true)).shards().stream()
-            .filter(shard -> shard.startKey() <= routeKey && routeKey < shard.endKey())
-            .findFirst()
-            .orElseThrow()
-            .leaderId();
+    return awaitResult(getAdmin().getClusterStatus(true)).shards().stream()
+        .filter(shard -> shard.startKey() <= routeKey && routeKey < shard.endKey())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns the brokers, starting with the leader of the shard of {@link #KEY} in a queue. */
+  List<SimulatedBroker> listReplicas(String queue) {
     List<SimulatedBroker> brokers = new ArrayList<>(listBrokers());
-    Collections.swap(brokers, 0, leaderId - 1);
+    Collections.swap(brokers, 0, findShard(queue).leaderId() - 1);
     return brokers;
   }
 

@@ -203,6 +203,7 @@ final class SendSession {
       batch.mayBeStored |= response.getFailure().getCode() == FailureCode.OUTCOME_UNKNOWN;
       recovering = true;
     } else {
+      context.getRetryBudget().recordSuccess(homeKey);
       window.recordSuccess();
       lastFailure = null;
       if (response.getSend().getThrottled()) {
@@ -317,7 +318,9 @@ final class SendSession {
     recovering = true;
     long delayMs =
         context.getRouter().getSettings().getRetryDelayMs(window.recordFailure(failure.getCode()));
-    context.getLoop().schedule(delayMs, this::endBackoff);
+    context
+        .getLoop()
+        .schedule(delayMs, () -> context.getRetryBudget().submitRetry(homeKey, this::endBackoff));
   }
 
   private void endBackoff() {
@@ -347,6 +350,7 @@ final class SendSession {
     inFlightCount--;
     Failure failure = response.getFailure();
     if (response.hasSessionOpened()) {
+      context.getRetryBudget().recordSuccess(homeKey);
       adoptIdentity(response.getSessionOpened());
     } else if (!response.hasFailure() || failure.getCode() == FailureCode.SESSION_EXPIRED) {
       retiredId = null;

@@ -1,0 +1,108 @@
+package dev.tiller.protocol.routing;
+
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pool's connections to one address: a direct one and, while that fails, one that another broker
+ * relays. Requests use only one of them at a time. Owned by the pool's loop.
+ */
+final class Peer {
+  private static final int NO_RELAY_TARGET = 0;
+
+  private final ConnectionPool pool;
+  private final RouterSettings settings;
+  private final String address;
+  private BrokerConnection direct;
+  private @Nullable Failure previousFailure;
+  private @Nullable BrokerConnection relayed;
+  private long relayOpenedAtMs;
+
+  Peer(ConnectionPool pool, String address) {
+    this.pool = pool;
+    this.settings = pool.getSettings();
+    this.address = address;
+    direct = pool.openConnection(address, NO_RELAY_TARGET);
+  }
+
+  /** Returns the connection for the next request, or null. Reconnects if that is due. */
+  @Nullable BrokerConnection selectConnection() {
+    if (direct.isEstablished()) {
+      closeRelayed("replaced by a direct connection");
+      return direct;
+    }
+    BrokerConnection established = findEstablished();
+    reconnectIfDue(established == null ? settings.maxRetryDelayMs() : settings.connectTimeoutMs());
+    if (established != null) {
+      return established;
+    }
+    return previousFailure == null && !direct.isConnectOverdue() ? direct : null;
+  }
+
+  /** Returns an established connection, preferably the direct one, or null. */
+  @Nullable BrokerConnection findEstablished() {
+    if (direct.isEstablished()) {
+      return direct;
+    }
+    return relayed != null && relayed.isEstablished() ? relayed : null;
+  }
+
+  /** Returns why {@link #selectConnection} returned null. */
+  Failure getFailure() {
+    return previousFailure != null
+        ? previousFailure
+        : Failures.create(FailureCode.UNAVAILABLE, "connection to " + address + ": no response");
+  }
+
+  /** Connects through {@code relayAddress}, unless that is needless or was tried recently. */
+  void requestRelay(int brokerId, String relayAddress) {
+    long nowMs = pool.getLoop().getMonotonicMs();
+    if (selectConnection() != null || isRelayRecent(nowMs)) {
+      return;
+    }
+    closeRelayed("replaced by another relay");
+    relayed = pool.openConnection(relayAddress, brokerId);
+    relayOpenedAtMs = nowMs;
+  }
+
+  void close(String reason) {
+    direct.close(reason);
+    closeRelayed(reason);
+  }
+
+  private boolean isRelayRecent(long nowMs) {
+    if (relayed == null) {
+      return false;
+    }
+    boolean connecting = relayed.getCloseCause() == null;
+    return nowMs - relayOpenedAtMs
+        < (connecting ? settings.connectTimeoutMs() : settings.silenceTimeoutMs());
+  }
+
+  private void closeRelayed(String reason) {
+    if (relayed != null) {
+      relayed.close(reason);
+      relayed = null;
+    }
+  }
+
+  private void reconnectIfDue(int delayMs) {
+    Failure closeCause = direct.getCloseCause();
+    if (closeCause == null) {
+      return;
+    }
+    previousFailure = closeCause;
+    long closedForMs = pool.getLoop().getMonotonicMs() - direct.getClosedAtMs();
+    if (closedForMs < delayMs) {
+      return;
+    }
+    if (closedForMs > settings.connectTimeoutMs() && findEstablished() == null) {
+      // An old failure says nothing about the broker now.
+      previousFailure = null;
+      closeRelayed("replaced by a direct connection");
+    }
+    direct = pool.openConnection(address, NO_RELAY_TARGET);
+  }
+}

@@ -1,0 +1,129 @@
+package dev.tiller.simulator.scenario;
+
+import static dev.tiller.simulator.scenario.Pipeline.INPUT;
+import static dev.tiller.simulator.scenario.Pipeline.KEY;
+import static dev.tiller.simulator.scenario.Pipeline.OUTPUT;
+import static dev.tiller.simulator.scenario.Pipeline.createMessage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.client.Producer;
+import dev.tiller.client.SendReceipt;
+import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.simulator.cluster.SimulatedBroker;
+import dev.tiller.simulator.runtime.SimulatedProcess;
+import dev.tiller.simulator.scenario.Pipeline.Application;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Network faults that never end, and under which the system must still make progress. */
+class ConnectivityScenarioTest {
+  private static final long DAY_MS = 86_400_000;
+  private static final int SLOW_CONNECT_MS = 12_000;
+
+  @ScenarioTest
+  void aClientThatCannotReachTheLeaderSendsAndCommits(Pipeline pipeline) {
+    Application application = pipeline.startApplication();
+    cutLink(pipeline, application.getProcess(), pipeline.listReplicas(INPUT).get(0), DAY_MS);
+
+    sendAndCommit(pipeline, application);
+
+    pipeline.verifyEffects(Map.of(KEY, "abc"));
+  }
+
+  @ScenarioTest
+  void aClientChangesItsRelayWhenThatFails(Pipeline pipeline) {
+    List<SimulatedBroker> replicas = pipeline.listReplicas(INPUT);
+    Application application = pipeline.startApplication();
+    cutLink(pipeline, application.getProcess(), replicas.get(0), DAY_MS);
+    cutLink(pipeline, application.getProcess(), replicas.get(1), DAY_MS);
+    Producer producer = sendAndCommit(pipeline, application);
+
+    cutLink(pipeline, application.getProcess(), replicas.get(1), 0);
+    cutLink(pipeline, application.getProcess(), replicas.get(2), DAY_MS);
+    pipeline.awaitResult(producer.send(createMessage(KEY, "d")));
+    pipeline.runUntil(() -> pipeline.readState(INPUT, KEY).equals("abcd"));
+
+    pipeline.verifyEffects(Map.of(KEY, "abcd"));
+  }
+
+  @ScenarioTest
+  void aClientLeavesItsRelayOnceTheLinkWorks(Pipeline pipeline) {
+    List<SimulatedBroker> replicas = pipeline.listReplicas(INPUT);
+    Application application = pipeline.startApplication();
+    cutLink(pipeline, application.getProcess(), replicas.get(0), DAY_MS);
+    Producer producer = sendAndCommit(pipeline, application);
+    cutLink(pipeline, application.getProcess(), replicas.get(0), 0);
+    for (String body : List.of("d", "e")) {
+      pipeline.runForMs(6000);
+      pipeline.awaitResult(producer.send(createMessage(KEY, body)));
+    }
+
+    cutLink(pipeline, application.getProcess(), replicas.get(1), DAY_MS);
+    cutLink(pipeline, application.getProcess(), replicas.get(2), DAY_MS);
+    CompletableFuture<SendReceipt> send = producer.send(createMessage(KEY, "f"));
+    pipeline.runForMs(500);
+
+    assertThat(send).isCompleted();
+    pipeline.verifyEffects(Map.of(KEY, "abcdef"));
+  }
+
+  @ScenarioTest
+  void outputsReachALeaderThatTheirSourceCannotReach(Pipeline pipeline) {
+    List<SimulatedBroker> replicas = pipeline.listReplicas(INPUT);
+    pipeline.transferLeadership(pipeline.findShard(OUTPUT).shardId(), replicas.get(1));
+    assertThat(pipeline.listReplicas(INPUT)).isEqualTo(replicas);
+    cutLink(pipeline, replicas.get(0).getProcess(), replicas.get(1), DAY_MS);
+
+    sendAndCommit(pipeline, pipeline.startApplication());
+    pipeline.drainQueue(OUTPUT);
+
+    assertThat(pipeline.readState(OUTPUT, KEY)).isEqualTo("abc");
+  }
+
+  @ScenarioTest
+  void aBrokerThatCannotReachTheControllerLeaderStaysUp(Pipeline pipeline) {
+    List<SimulatedBroker> brokers = pipeline.listBrokers();
+    pipeline.transferLeadership(0, brokers.get(0));
+    cutLink(pipeline, brokers.get(1).getProcess(), brokers.get(0), DAY_MS);
+
+    pipeline.runForMs(10_000);
+
+    assertThat(pipeline.awaitResult(pipeline.getAdmin().getClusterStatus(false)).brokers())
+        .allMatch(ClusterStatus.Broker::up);
+  }
+
+  @ScenarioTest
+  void aClusterRestartsAndServesWhenEveryHandshakeIsSlow(Pipeline pipeline) {
+    pipeline.getNetwork().setConnectDelayMs(SLOW_CONNECT_MS);
+    pipeline.listBrokers().forEach(broker -> broker.crashProcess(false));
+    pipeline.listBrokers().forEach(SimulatedBroker::startProcess);
+    Application application = pipeline.startApplication();
+    // Requests time out sooner than a handshake ends, but the connections continue.
+    pipeline.runUntil(
+        () -> pipeline.awaitErrorCode(application.client().openProducerAsync("producer")) == null);
+    pipeline.runUntil(
+        () -> pipeline.awaitErrorCode(application.getRequests().readState(INPUT, KEY)) == null);
+
+    sendAndCommit(pipeline, application);
+
+    pipeline.verifyEffects(Map.of(KEY, "abc"));
+  }
+
+  private static void cutLink(
+      Pipeline pipeline, SimulatedProcess process, SimulatedBroker broker, long durationMs) {
+    pipeline.blockPath(process, broker.getProcess(), durationMs);
+    pipeline.blockPath(broker.getProcess(), process, durationMs);
+  }
+
+  /** Saves and commits {@code a}, {@code b} and {@code c} through one client. */
+  private static Producer sendAndCommit(Pipeline pipeline, Application application) {
+    Producer producer = pipeline.awaitResult(application.client().openProducerAsync("producer"));
+    for (String body : List.of("a", "b", "c")) {
+      pipeline.awaitResult(producer.send(createMessage(KEY, body)));
+    }
+    application.client().newWorker(INPUT).start(Pipeline::stageEffects);
+    pipeline.runUntil(() -> pipeline.readState(INPUT, KEY).equals("abc"));
+    return producer;
+  }
+}
