@@ -10,12 +10,14 @@ import dev.tiller.verifier.load.LoadPlan;
 import dev.tiller.verifier.load.LoadResult;
 import dev.tiller.verifier.load.LoadRun;
 import dev.tiller.verifier.load.Part;
+import dev.tiller.verifier.load.PartCheckpoint;
 import dev.tiller.verifier.load.PartSummary;
 import dev.tiller.verifier.workload.Schedule;
 import dev.tiller.verifier.workload.Workload;
 import dev.tiller.verifier.workload.WorkloadParser;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -139,6 +141,13 @@ public final class BenchCommand implements Callable<Integer> {
         paramLabel = "FILE",
         description = "Where to write this part's summary for `bench merge`.")
     Path outputFile;
+
+    @Option(
+        names = "--checkpoint",
+        paramLabel = "FILE",
+        description =
+            "Where to save this part's progress at the end. If the file exists, the part sends nothing and continues to drain the run.")
+    @Nullable Path checkpointFile;
   }
 
   @Override
@@ -170,15 +179,8 @@ public final class BenchCommand implements Callable<Integer> {
           List<Path> files,
       @Option(names = "--json", description = "Print the result as one line of JSON.")
           boolean asJson) {
-    List<PartSummary> summaries = new ArrayList<>();
-    for (Path file : files) {
-      try {
-        summaries.add(Json.MAPPER.readValue(file.toFile(), PartSummary.class));
-      } catch (IOException e) {
-        throw new IllegalArgumentException(
-            "cannot read " + file + " as a part's summary: " + e.getMessage(), e);
-      }
-    }
+    List<PartSummary> summaries =
+        files.stream().map(file -> readJsonFile(file, PartSummary.class, "summary")).toList();
     return printResult(LoadResult.mergeParts(summaries), asJson);
   }
 
@@ -247,15 +249,32 @@ public final class BenchCommand implements Callable<Integer> {
     Instant start = Instant.ofEpochSecond(options.startEpochSeconds);
     Part part = new Part(options.index, options.count);
     try (LoadRun run = new LoadRun(plan.withRunIdFrom(start), part, clientBuilder, clientCount)) {
-      run.createQueues();
-      run.sendBacklog();
-      if (Instant.now().isAfter(start)) {
-        LOGGER.warn("Part {} was not ready at the start time {}", part.index(), start);
+      Path checkpointFile = options.checkpointFile;
+      if (checkpointFile != null && Files.exists(checkpointFile)) {
+        run.resume(readJsonFile(checkpointFile, PartCheckpoint.class, "checkpoint"), start);
+      } else {
+        run.createQueues();
+        run.sendBacklog();
+        if (Instant.now().isAfter(start)) {
+          LOGGER.warn("Part {} was not ready at the start time {}", part.index(), start);
+        }
+        run.start(start);
       }
-      run.start(start);
       Json.writeFile(options.outputFile, run.finish());
+      if (checkpointFile != null) {
+        Json.writeFile(checkpointFile, run.getCheckpoint());
+      }
     }
     return ExitCode.OK;
+  }
+
+  private static <T> T readJsonFile(Path file, Class<T> type, String description) {
+    try {
+      return Json.MAPPER.readValue(file.toFile(), type);
+    } catch (IOException e) {
+      throw new IllegalArgumentException(
+          "cannot read " + file + " as a part's " + description + ": " + e.getMessage(), e);
+    }
   }
 
   private int printResult(LoadResult result, boolean asJson) {

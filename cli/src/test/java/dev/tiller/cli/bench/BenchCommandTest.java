@@ -68,8 +68,15 @@ class BenchCommandTest {
   }
 
   @Test
-  void mergesAndVerifiesTheParts() throws IOException {
+  void mergesAndVerifiesThePartsAlsoAfterTheyResume() throws IOException {
     String startOption = "--start-at=" + Instant.now().plusSeconds(4).getEpochSecond();
+
+    assertCompleteRun(runAndMergeParts(startOption));
+    // The checkpoints now exist, so the parts only drain and read the states again.
+    assertCompleteRun(runAndMergeParts(startOption));
+  }
+
+  private String runAndMergeParts(String startOption) {
     List<String> files = List.of(directory + "/0.json", directory + "/1.json");
     IntConsumer partRunner =
         part ->
@@ -81,12 +88,13 @@ class BenchCommandTest {
                 "--clients=1",
                 "--parts=2",
                 "--part=" + part,
+                "--checkpoint=" + files.get(part) + ".checkpoint",
                 "--output=" + files.get(part));
     CompletableFuture<?> secondPart = CompletableFuture.runAsync(() -> partRunner.accept(1));
     partRunner.accept(0);
     secondPart.join();
 
-    assertCompleteRun(runCommand("bench", "merge", "--json", files.get(1), files.get(0)));
+    return runCommand("bench", "merge", "--json", files.get(1), files.get(0));
   }
 
   private static void assertCompleteRun(String output) throws IOException {

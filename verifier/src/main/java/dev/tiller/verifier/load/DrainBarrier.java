@@ -11,16 +11,15 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
 import java.util.function.LongFunction;
 
 /**
  * Lets the parts of a run wait until all its messages are committed. They communicate only through
- * the cluster: each sends its counts to a queue that part 0 consumes, and polls the state of that
- * queue's single key.
+ * the cluster: each sends its counts to a queue that part 0 consumes, and polls the state of one
+ * key of that queue.
  */
 final class DrainBarrier {
-  private static final String KEY = "drain";
+
   private static final long DRAINED = -1;
   private static final Duration MIN_REPORT_INTERVAL = Duration.ofMillis(50);
 
@@ -50,22 +49,32 @@ final class DrainBarrier {
    * Waits until the run has drained, or until no part has made progress for {@code timeout}. The
    * producer and worker end with the client.
    *
+   * @param round the number of earlier waits, which must be the same in all parts
    * @param reporter creates this part's report from the last change count seen
    */
-  boolean awaitDrained(LongFunction<DrainDetector.Report> reporter, Duration timeout) {
+  boolean awaitDrained(int round, LongFunction<DrainDetector.Report> reporter, Duration timeout) {
+    String key = "drain-" + round;
     if (part.index() == 0) {
-      client.newWorker(queue).startAsync(this::onReport);
+      client
+          .newWorker(queue)
+          .startAsync(
+              (message, transaction) -> {
+                if (key.equals(message.key())) {
+                  onReport(message, transaction);
+                }
+                return CompletableFuture.completedFuture(true);
+              });
     }
     Producer producer = client.openProducer();
     long changeCount = 0;
     long lastChangeNs = System.nanoTime();
     while (changeCount != DRAINED && System.nanoTime() - lastChangeNs < timeout.toNanos()) {
       Futures.addCallback(
-          producer.send(queue, KEY, encodeReport(reporter.apply(changeCount))),
+          producer.send(queue, key, encodeReport(reporter.apply(changeCount))),
           (receipt, failure) -> errors.recordError("progress report", failure));
-      // All parts together make at most 1,000 reports a second.
-      Waiting.sleep(MIN_REPORT_INTERVAL.plusMillis(part.count()));
-      long latest = readChangeCount().orElse(changeCount);
+      // All parts together make at most 333 reports a second, which one key must carry.
+      Waiting.sleep(MIN_REPORT_INTERVAL.plusMillis(3L * part.count()));
+      long latest = readChangeCount(key).orElse(changeCount);
       if (latest != changeCount) {
         changeCount = latest;
         lastChangeNs = System.nanoTime();
@@ -74,10 +83,10 @@ final class DrainBarrier {
     return changeCount == DRAINED;
   }
 
-  private Optional<Long> readChangeCount() {
+  private Optional<Long> readChangeCount(String key) {
     return client
         .getLowLevelClient()
-        .readState(queue, KEY)
+        .readState(queue, key)
         .exceptionally(failure -> Optional.empty())
         .join()
         .map(state -> ByteBuffer.wrap(state).getLong());
@@ -92,7 +101,7 @@ final class DrainBarrier {
         .array();
   }
 
-  private CompletionStage<?> onReport(ReceivedMessage message, Transaction transaction) {
+  private void onReport(ReceivedMessage message, Transaction transaction) {
     ByteBuffer body = message.bodyBuffer();
     if (!detector.isDrained()) {
       detector.addReport(
@@ -100,6 +109,5 @@ final class DrainBarrier {
     }
     long state = detector.isDrained() ? DRAINED : detector.getChangeCount();
     transaction.setState(ByteBuffer.allocate(Long.BYTES).putLong(state).array());
-    return CompletableFuture.completedFuture(true);
   }
 }

@@ -15,9 +15,9 @@ final class DrainDetector {
   private long changeCount;
 
   /**
-   * A part's counts after its last send was resolved.
+   * A part's counts after it started its last send.
    *
-   * @param storedCount its saved sends and committed outputs
+   * @param storedCount its saved and unresolved sends, and its committed outputs
    * @param seenChangeCount the last result of {@link #getChangeCount} that the part knew when it
    *     read the counts
    */

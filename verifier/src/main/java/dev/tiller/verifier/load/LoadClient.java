@@ -4,7 +4,6 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.protocol.Limits;
 import dev.tiller.verifier.measurement.Recorder;
 import dev.tiller.verifier.verification.EffectSummary;
-import dev.tiller.verifier.verification.ItemSketch;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Duration;
@@ -32,7 +31,7 @@ record LoadClient(
     return new LoadClient(
         client,
         new Recorder(context.plan().schedule()),
-        new EffectSummary(new ItemSketch(context.part().computeSketchBytes())),
+        context.part().createEffectSummary(),
         new LongArrayList(),
         new byte[Limits.MAX_BODY_BYTES],
         Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "handler-timer")));

@@ -1,12 +1,12 @@
 package dev.tiller.verifier.load;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.tiller.verifier.measurement.CommitBursts;
 import dev.tiller.verifier.measurement.Event;
 import dev.tiller.verifier.measurement.Measurements;
+import dev.tiller.verifier.measurement.Recorder;
 import dev.tiller.verifier.measurement.StepResult;
 import dev.tiller.verifier.verification.EffectChecker;
-import dev.tiller.verifier.verification.EffectSummary;
-import dev.tiller.verifier.verification.ItemSketch;
 import dev.tiller.verifier.verification.Verdict;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,30 +42,26 @@ public record LoadResult(
 
   /** Merges and verifies the summaries of all parts of one run, given in any order. */
   public static LoadResult mergeParts(List<PartSummary> summaries) {
-    List<PartSummary> parts = sortParts(summaries);
-    PartSummary first = parts.get(0);
-    EffectSummary effects = new EffectSummary(new ItemSketch(first.part().computeSketchBytes()));
-    Map<String, Long> errors = new TreeMap<>();
-    for (PartSummary part : parts) {
-      effects.addAll(part.effects());
-      part.errors().forEach((kind, count) -> errors.merge(kind, count, Long::sum));
-    }
-    Measurements total =
-        parts.stream().map(PartSummary::measurements).reduce(Measurements::mergeWith).orElseThrow();
+    PartSummary sum = PartSummary.sumSummaries(sortParts(summaries));
+    Recorder sharedQueueStalls = new Recorder(sum.plan().schedule());
+    sum.commitBursts()
+        .values()
+        .forEach(bursts -> CommitBursts.recordStalls(bursts, sharedQueueStalls));
+    Measurements total = sum.measurements().mergeWith(sharedQueueStalls.createSnapshot());
     List<StepResult> steps = new ArrayList<>();
     for (int index = 0; index < total.steps().size(); index++) {
       steps.add(
           StepResult.compute(
-              first.plan().schedule().steps().get(index),
+              sum.plan().schedule().steps().get(index),
               total.steps().get(index),
-              first.brokerUsage().get(index)));
+              sum.brokerUsage().get(index)));
     }
-    Verdict verdict = EffectChecker.checkEffects(effects);
+    Verdict verdict = EffectChecker.checkEffects(sum.effects());
     boolean allSendsFailed =
         total.countEvents(Event.SAVED_SEND) == 0
             && total.countEvents(Event.REFUSED_SEND) + total.countEvents(Event.UNKNOWN_OUTCOME) > 0;
     return new LoadResult(
-        first.plan().workload().name(),
+        sum.plan().workload().name(),
         verdict.violations().isEmpty()
             && total.countEvents(Event.UNDETECTED_RESEND) == 0
             && !allSendsFailed,
@@ -82,7 +78,7 @@ public record LoadResult(
         total.countEvents(Event.UNDETECTED_RESEND),
         total.countEvents(Event.OPENED_SESSION),
         total.backlogDrainUs() / 1e6,
-        errors,
+        sum.errors(),
         steps,
         total.seconds());
   }

@@ -6,30 +6,35 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.Worker;
 import dev.tiller.verifier.Waiting;
 import dev.tiller.verifier.measurement.BrokerMonitor;
+import dev.tiller.verifier.measurement.CommitBursts;
 import dev.tiller.verifier.measurement.Event;
 import dev.tiller.verifier.measurement.Measurements;
 import dev.tiller.verifier.measurement.StallTracker;
 import dev.tiller.verifier.verification.EffectSummary;
 import dev.tiller.verifier.verification.Hashing;
-import dev.tiller.verifier.verification.ItemSketch;
 import dev.tiller.verifier.workload.Workload.Stage;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs one part of a workload against a cluster. One thread calls {@link #createQueues}, {@link
  * #sendBacklog}, {@link #start} and {@link #finish} in this order. The load runs in the background
- * between the last two, so the caller can inject faults.
+ * between the last two, so the caller can inject faults. {@link #resume} replaces the first three.
  */
 public final class LoadRun implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LoadRun.class);
@@ -59,6 +64,7 @@ public final class LoadRun implements AutoCloseable {
   private final ScheduledExecutorService executor =
       Executors.newScheduledThreadPool(2, task -> new Thread(task, "load-generator"));
   private CompletableFuture<?> sending = new CompletableFuture<>();
+  private @Nullable PartCheckpoint checkpoint;
   private long loggedSendCount;
   private long loggedCommitCount;
 
@@ -80,7 +86,11 @@ public final class LoadRun implements AutoCloseable {
     }
     stallTrackers =
         plan.workload().stages().stream()
-            .map(stage -> new StallTracker(plan.workload().queues().count()))
+            .map(
+                stage ->
+                    new StallTracker(
+                        plan.workload().queues().count(),
+                        context.listSharedQueues(stage.workers())))
             .toList();
     sendTracker = new SendTracker(part);
     generator = new SendGenerator(context, clients, sendTracker, random.split());
@@ -142,6 +152,19 @@ public final class LoadRun implements AutoCloseable {
     }
     startWorkers();
     sending = CompletableFuture.runAsync(generator::runSchedule, executor);
+  }
+
+  /** Starts only the workers, to drain a run that had started at {@code startTime}. */
+  public void resume(PartCheckpoint previous, Instant startTime) {
+    if (!previous.summary().plan().equals(context.plan())
+        || !previous.summary().part().equals(context.part())) {
+      throw new IllegalArgumentException(
+          "the checkpoint differs in its start time, workload, rates or part");
+    }
+    checkpoint = previous;
+    context.clock().setStart(startTime);
+    startWorkers();
+    sending = CompletableFuture.completedFuture(true);
   }
 
   /** Starts the workers of every stage. */
@@ -230,34 +253,38 @@ public final class LoadRun implements AutoCloseable {
     sending.join();
     long sendingEndUs = context.clock().getElapsedUs();
     generator.closeSessions();
-    if (!awaitSendsResolved()
-        || !drainBarrier.awaitDrained(this::createReport, computeDrainTimeout())) {
+    int round = checkpoint == null ? 0 : checkpoint.drainCount();
+    if (!drainBarrier.awaitDrained(round, this::createReport, computeDrainTimeout())) {
       LOGGER.warn("The run has stopped making progress before all its messages were committed");
     }
+    // Resends may still be unresolved.
+    Waiting.waitUntil(() -> sendTracker.getUnresolvedBytes() == 0, CLOSE_TIMEOUT);
     monitor.awaitSamplesAfter(sendingEndUs);
     monitor.close();
     closeWorkers(CLOSE_TIMEOUT).join();
 
-    EffectSummary effects = new EffectSummary(new ItemSketch(context.part().computeSketchBytes()));
+    long[] createdKeys = listCreatedKeys();
+    EffectSummary readBack = context.part().createEffectSummary();
     try {
-      new StateReadBack(context, clients, effects).readStates();
+      new StateReadBack(context, clients, readBack).readStates(createdKeys);
     } catch (TillerException e) {
       // The states that were not read fail the verification.
       context.errors().recordError("read-back", e);
     }
     clients.forEach(LoadClient::close);
-    sendTracker.addEffectsTo(effects);
-    clients.forEach(client -> effects.addAll(client.commits()));
-    return new PartSummary(
-        context.plan(),
-        context.part(),
-        effects,
-        clients.stream()
-            .map(client -> client.recorder().createSnapshot())
-            .reduce(Measurements::mergeWith)
-            .orElseThrow(),
-        context.part().index() == 0 ? monitor.createSnapshot() : List.of(),
-        context.errors().createSnapshot());
+    List<PartSummary> summaries =
+        checkpoint == null
+            ? List.of(createSummary())
+            : List.of(checkpoint.summary(), createSummary());
+    checkpoint = new PartCheckpoint(PartSummary.sumSummaries(summaries), createdKeys, round + 1);
+    PartSummary summary = PartSummary.sumSummaries(summaries);
+    summary.effects().addAll(readBack);
+    return summary;
+  }
+
+  /** Returns the argument for {@link #resume} in another process. Call it after {@link #finish}. */
+  public PartCheckpoint getCheckpoint() {
+    return Objects.requireNonNull(checkpoint, "the run has not finished");
   }
 
   /** Calls {@link #finish} and verifies the run, which must consist of this part alone. */
@@ -280,24 +307,52 @@ public final class LoadRun implements AutoCloseable {
     controlClient.close(Duration.ZERO);
   }
 
-  private boolean awaitSendsResolved() {
-    while (true) {
-      long unresolvedBytes = sendTracker.getUnresolvedBytes();
-      if (unresolvedBytes == 0) {
-        return true;
-      }
-      if (!Waiting.waitUntil(
-          () -> sendTracker.getUnresolvedBytes() < unresolvedBytes, PROGRESS_TIMEOUT)) {
-        return false;
-      }
+  private long[] listCreatedKeys() {
+    return LongStream.concat(
+            checkpoint == null ? LongStream.empty() : LongStream.of(checkpoint.createdKeys()),
+            clients.stream().flatMapToLong(client -> client.createdKeys().longStream()))
+        .toArray();
+  }
+
+  /** Summarizes the sends and commits of this process, whose clients must be closed. */
+  private PartSummary createSummary() {
+    Map<String, List<CommitBursts.Burst>> commitBursts = new TreeMap<>();
+    for (int index = 0; index < stallTrackers.size(); index++) {
+      int stage = index;
+      stallTrackers
+          .get(stage)
+          .forEachSharedQueue(
+              (queue, bursts) ->
+                  commitBursts.put(context.plan().formatQueueName(stage, queue), bursts));
     }
+    EffectSummary effects = context.part().createEffectSummary();
+    sendTracker.addEffectsTo(effects);
+    clients.forEach(client -> effects.addAll(client.commits()));
+    return new PartSummary(
+        context.plan(),
+        context.part(),
+        effects,
+        clients.stream()
+            .map(client -> client.recorder().createSnapshot())
+            .reduce(Measurements::mergeWith)
+            .orElseThrow(),
+        context.part().index() == 0 ? monitor.createSnapshot() : List.of(),
+        commitBursts,
+        context.errors().createSnapshot());
   }
 
   private DrainDetector.Report createReport(long seenChangeCount) {
     return new DrainDetector.Report(
-        countEvents(Event.SAVED_SEND) + countEvents(Event.COMMITTED_OUTPUT),
-        countEvents(Event.COMMIT),
+        sendTracker.getUnfailedCount()
+            + countEvents(Event.COMMITTED_OUTPUT)
+            + countEarlierEvents(Event.SAVED_SEND)
+            + countEarlierEvents(Event.COMMITTED_OUTPUT),
+        countEvents(Event.COMMIT) + countEarlierEvents(Event.COMMIT),
         seenChangeCount);
+  }
+
+  private long countEarlierEvents(Event event) {
+    return checkpoint == null ? 0 : checkpoint.summary().measurements().countEvents(event);
   }
 
   private Duration computeDrainTimeout() {

@@ -1,5 +1,8 @@
 package dev.tiller.verifier.load;
 
+import dev.tiller.verifier.verification.EffectSummary;
+import dev.tiller.verifier.verification.ItemSketch;
+
 /**
  * One of the processes among which a run is divided. It runs a contiguous range of the producers,
  * and of each stage's workers.
@@ -38,7 +41,8 @@ public record Part(int index, int count) {
     return counter * count + index;
   }
 
-  int computeSketchBytes() {
-    return Math.min(MAX_SKETCH_BYTES, MAX_TOTAL_SKETCH_BYTES / count);
+  EffectSummary createEffectSummary() {
+    return new EffectSummary(
+        new ItemSketch(Math.min(MAX_SKETCH_BYTES, MAX_TOTAL_SKETCH_BYTES / count)));
   }
 }

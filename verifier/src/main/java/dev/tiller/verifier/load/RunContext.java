@@ -3,6 +3,8 @@ package dev.tiller.verifier.load;
 import dev.tiller.verifier.measurement.RunClock;
 import dev.tiller.verifier.workload.TrafficModel;
 import dev.tiller.verifier.workload.Workload;
+import java.util.List;
+import java.util.stream.LongStream;
 
 /** What the producers and workers of one part share. All components are thread-safe. */
 public record RunContext(
@@ -21,6 +23,23 @@ public record RunContext(
         new TrafficModel(plan.workload()),
         new MessageFactory(plan),
         new ErrorLog());
+  }
+
+  /** Returns the queues that this part consumes together with another, in a stage of that size. */
+  List<Integer> listSharedQueues(int workerCount) {
+    return LongStream.of(part.computeRangeStart(workerCount), part.computeRangeEnd(workerCount))
+        .filter(boundary -> boundary > 0 && boundary < workerCount)
+        .mapToInt(Math::toIntExact)
+        .flatMap(
+            boundary -> {
+              int lastQueue =
+                  traffic.listAssignedQueues(boundary - 1, workerCount).max().orElseThrow();
+              return traffic
+                  .listAssignedQueues(boundary, workerCount)
+                  .filter(queue -> queue <= lastQueue);
+            })
+        .boxed()
+        .toList();
   }
 
   public Workload getWorkload() {

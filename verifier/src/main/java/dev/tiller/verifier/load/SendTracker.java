@@ -3,7 +3,6 @@ package dev.tiller.verifier.load;
 import dev.tiller.verifier.load.MessageFactory.IdentifiedMessage;
 import dev.tiller.verifier.verification.EffectSummary;
 import dev.tiller.verifier.verification.Item;
-import dev.tiller.verifier.verification.ItemSketch;
 import dev.tiller.verifier.verification.Operation;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,21 +19,28 @@ final class SendTracker {
   private static final int MESSAGE_OVERHEAD_BYTES = 512;
 
   private final AtomicLong unresolvedBytes = new AtomicLong();
+  private final AtomicLong unfailedCount = new AtomicLong();
   private final EffectSummary startedSends;
   private final EffectSummary failedSends;
 
   SendTracker(Part part) {
-    startedSends = new EffectSummary(new ItemSketch(part.computeSketchBytes()));
-    failedSends = new EffectSummary(new ItemSketch(part.computeSketchBytes()));
+    startedSends = part.createEffectSummary();
+    failedSends = part.createEffectSummary();
   }
 
   long getUnresolvedBytes() {
     return unresolvedBytes.get();
   }
 
+  /** Returns the number of sends that are saved or unresolved. */
+  long getUnfailedCount() {
+    return unfailedCount.get();
+  }
+
   /** Only the generator's thread may call this. */
   void onStarted(IdentifiedMessage message) {
     unresolvedBytes.addAndGet(computeSizeBytes(message));
+    unfailedCount.incrementAndGet();
     startedSends.recordOperation(Operation.ofSend(message.item()));
   }
 
@@ -43,6 +49,7 @@ final class SendTracker {
   }
 
   synchronized void onFailed(Item message, boolean refused) {
+    unfailedCount.decrementAndGet();
     failedSends.recordOperation(new Operation(List.of(message), List.of()));
     if (!refused) {
       failedSends.recordUncertainOperation(Operation.ofSend(message));

@@ -18,26 +18,27 @@ final class StateReadBack {
   private static final Logger LOGGER = LoggerFactory.getLogger(StateReadBack.class);
   private static final int MAX_READS_IN_FLIGHT = 2048;
 
+  /** More reads from all parts together would only queue at the brokers until they time out. */
+  private static final int MAX_TOTAL_READS_IN_FLIGHT = 65_536;
+
   private final RunContext context;
   private final List<LoadClient> clients;
   private final EffectSummary effects;
 
-  /** The clients' workers must be closed. */
   StateReadBack(RunContext context, List<LoadClient> clients, EffectSummary effects) {
     this.context = context;
     this.clients = clients;
     this.effects = effects;
   }
 
-  void readStates() {
-    long[] addresses =
-        clients.stream().flatMapToLong(client -> client.createdKeys().longStream()).toArray();
+  /** Sorts {@code addresses} and reads the state of each. */
+  void readStates(long[] addresses) {
     // An address repeats if the outcome of the key's first commit was unknown.
     Arrays.parallelSort(addresses);
     LOGGER.info("Reading back the state of {} keys", addresses.length);
     RequestPipeline.runAll(
         addresses.length,
-        MAX_READS_IN_FLIGHT,
+        Math.min(MAX_READS_IN_FLIGHT, MAX_TOTAL_READS_IN_FLIGHT / context.part().count()),
         index ->
             index > 0 && addresses[(int) index] == addresses[(int) index - 1]
                 ? CompletableFuture.completedFuture(true)

@@ -59,14 +59,16 @@ public record Measurements(
    *
    * @param timed the last-stage commits, which have a latency
    * @param slow those with a latency above {@link Recorder#SLOW_LATENCY_US}
+   * @param stallMs the longest stall that began in this second
    */
-  public record Second(long commits, long timed, long slow, long maxMs) {
+  public record Second(long commits, long timed, long slow, long maxMs, long stallMs) {
     private Second mergeWith(Second other) {
       return new Second(
           commits + other.commits,
           timed + other.timed,
           slow + other.slow,
-          Math.max(maxMs, other.maxMs));
+          Math.max(maxMs, other.maxMs),
+          Math.max(stallMs, other.stallMs));
     }
   }
 

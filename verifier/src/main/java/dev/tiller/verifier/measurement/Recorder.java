@@ -78,6 +78,8 @@ public final class Recorder {
 
   /** Records an interval without a commit in every step that it overlaps. */
   void recordStall(long startUs, long endUs) {
+    SecondCounters second = getSecond(startUs);
+    second.maxStallUs = Math.max(second.maxStallUs, endUs - startUs);
     for (int index = schedule.findLatestStep(endUs);
         index >= 0 && startUs < schedule.steps().get(index).endUs();
         index--) {
@@ -121,9 +123,11 @@ public final class Recorder {
     long timedCount;
     long slowCount;
     long maxLatencyUs;
+    long maxStallUs;
 
     Measurements.Second createSnapshot() {
-      return new Measurements.Second(commitCount, timedCount, slowCount, maxLatencyUs / 1000);
+      return new Measurements.Second(
+          commitCount, timedCount, slowCount, maxLatencyUs / 1000, maxStallUs / 1000);
     }
   }
 }

@@ -1,7 +1,10 @@
 package dev.tiller.verifier.measurement;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the intervals in which a queue had deliverable work but no commit. Thread-safe.
@@ -20,11 +23,30 @@ public final class StallTracker {
   private final AtomicLongArray lastCommitsUs;
   private final AtomicReferenceArray<Gap> recentGaps;
 
+  private final @Nullable CommitBursts[] sharedQueueBursts;
+
   private record Gap(long startUs, long endUs) {}
 
   public StallTracker(int queueCount) {
+    this(queueCount, List.of());
+  }
+
+  /** Creates a tracker that only collects the {@link CommitBursts} of {@code sharedQueues}. */
+  public StallTracker(int queueCount, List<Integer> sharedQueues) {
+    sharedQueueBursts = new CommitBursts[queueCount];
+    sharedQueues.forEach(queue -> sharedQueueBursts[queue] = new CommitBursts());
     lastCommitsUs = new AtomicLongArray(queueCount);
     recentGaps = new AtomicReferenceArray<>(queueCount);
+  }
+
+  /** Passes the index and the bursts of each shared queue to {@code consumer}. */
+  public void forEachSharedQueue(BiConsumer<Integer, List<CommitBursts.Burst>> consumer) {
+    for (int queue = 0; queue < sharedQueueBursts.length; queue++) {
+      CommitBursts bursts = sharedQueueBursts[queue];
+      if (bursts != null) {
+        consumer.accept(queue, bursts.createSnapshot());
+      }
+    }
   }
 
   /**
@@ -33,6 +55,11 @@ public final class StallTracker {
    * @param committableUs when the message was sent, plus the time that its handler took
    */
   public void recordCommit(int queue, long committableUs, long nowUs, Recorder recorder) {
+    CommitBursts bursts = sharedQueueBursts[queue];
+    if (bursts != null) {
+      bursts.recordCommit(committableUs / 1000, nowUs / 1000);
+      return;
+    }
     Gap gap = recentGaps.get(queue);
     if (gap != null && committableUs < gap.endUs) {
       recorder.recordStall(Math.max(gap.startUs, committableUs), gap.endUs);

@@ -13,7 +13,7 @@ public final class EffectSummary {
   static final int MAX_EXAMPLE_COUNT = 20;
 
   /** An uncertain operation beyond this count is treated as if it had not taken effect. */
-  private static final int MAX_UNCERTAIN_OPERATIONS = 100;
+  private static final int MAX_UNCERTAIN_OPERATIONS = 2000;
 
   @JsonProperty final ItemSketch sketch;
   @JsonProperty final List<Operation> uncertainOperations = new ArrayList<>();

@@ -9,9 +9,7 @@ import dev.tiller.verifier.Json;
 import dev.tiller.verifier.measurement.BrokerUsage;
 import dev.tiller.verifier.measurement.MetricNames;
 import dev.tiller.verifier.measurement.Recorder;
-import dev.tiller.verifier.verification.EffectSummary;
 import dev.tiller.verifier.verification.Item;
-import dev.tiller.verifier.verification.ItemSketch;
 import dev.tiller.verifier.verification.Operation;
 import dev.tiller.verifier.workload.WorkloadParser;
 import java.io.IOException;
@@ -99,9 +97,10 @@ class LoadResultTest {
         new PartSummary(
             plan,
             part,
-            new EffectSummary(new ItemSketch(part.computeSketchBytes())),
+            part.createEffectSummary(),
             recorder.createSnapshot(),
             List.of(new BrokerUsage(Map.of(MetricNames.CPU_TIME_NS, 600_000.0), Map.of(), 0)),
+            Map.of(),
             Map.of());
     return Json.MAPPER.readValue(Json.formatLine(summary), PartSummary.class);
   }

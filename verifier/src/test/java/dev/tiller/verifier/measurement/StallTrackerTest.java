@@ -3,6 +3,7 @@ package dev.tiller.verifier.measurement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.verifier.workload.Schedule;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +36,25 @@ class StallTrackerTest {
     recordCommit(0, 12_000, 15_004);
 
     assertThat(getMaxStallMs()).isEqualTo(3000);
+  }
+
+  @Test
+  void aSharedQueueStallsOnlyWhileNoPartCommits() {
+    CommitBursts first = new CommitBursts();
+    first.recordCommit(11_000, 11_002);
+    first.recordCommit(11_500, 19_000);
+    CommitBursts second = new CommitBursts();
+    for (long nowMs = 11_000; nowMs <= 16_000; nowMs += 100) {
+      second.recordCommit(nowMs, nowMs);
+    }
+    second.recordCommit(17_990, 18_000);
+    List<CommitBursts.Burst> bursts = new ArrayList<>(first.createSnapshot());
+    bursts.addAll(second.createSnapshot());
+
+    CommitBursts.recordStalls(bursts, recorder);
+
+    assertThat(getMaxStallMs()).isEqualTo(2000);
+    assertThat(recorder.createSnapshot().seconds().get(16).stallMs()).isEqualTo(2000);
   }
 
   private void recordCommit(int queue, long committableMs, long nowMs) {
