@@ -146,6 +146,12 @@ final class Replica {
     advance();
   }
 
+  /** Does nothing unless this replica leads and another voter is caught up. */
+  void transferLeadershipToAnyVoter() {
+    membershipDriver.transferLeadership(node.getMembership().getVotersList());
+    advance();
+  }
+
   void onTick() {
     if (shard.log.completeRelocation()) {
       host.metrics.relocations.increment();

@@ -29,6 +29,7 @@ final class ReplicaLoop {
 
   private final PeerOutbox outbox;
   private final ReadBatcher reads;
+  private final StarvationDetector starvation;
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
   private final List<Replica> flushedReplicas = new ArrayList<>();
   private final ArrayDeque<LeaderSession> unsealedSessions = new ArrayDeque<>();
@@ -50,6 +51,7 @@ final class ReplicaLoop {
     shards = new ShardTable(this);
     drainLimits = new DrainLimits(host.settings.raft().electionTicks());
     outbox = new PeerOutbox(host, loopIndex);
+    starvation = new StarvationDetector(host.settings.tickMs(), eventLoop.getMonotonicMs());
     reads = new ReadBatcher(host.storage, eventLoop);
   }
 
@@ -128,6 +130,9 @@ final class ReplicaLoop {
     drainLimits.onTick();
     eventLoop.schedule(host.settings.tickMs(), this::onTick);
     reportFlushes();
+    if (starvation.recordTick(eventLoop.getMonotonicMs())) {
+      shards.listReplicas().forEach(Replica::transferLeadershipToAnyVoter);
+    }
     shards.listShards().forEach(LocalShard::onTick);
     long position = EntryPositions.NO_POSITION;
     boolean areAllCaughtUp = true;

@@ -36,6 +36,7 @@ final class PlanningLoop {
   private final EventLoop loop;
   private final ControlSettings settings;
   private Plan plan = Plan.EMPTY;
+  private int controllerTransferCount;
 
   PlanningLoop(
       ClusterMetadata metadata,
@@ -83,20 +84,18 @@ final class PlanningLoop {
   /** A slow broker cannot measure the others, so another one must lead to identify it. */
   private void transferControllerIfSuspect() {
     ShardRecord shard = metadata.getShardAt(RouteKeys.CONTROLLER_KEY);
-    ReplicaReport report = observer.findLeaderReport(shard);
-    if (report == null
-        || operations.isBusy(shard)
-        || !observer.getSlowBrokers().isControllerSuspect()) {
+    if (operations.isBusy(shard) || !observer.getSlowBrokers().isControllerSuspect()) {
       return;
     }
-    shard.getRoute().getReplicaIdsList().stream()
-        .filter(id -> id != shard.getRoute().getLeaderId() && observer.isUp(id))
-        .filter(id -> !report.getLaggingFollowerIdsList().contains(id))
-        .findFirst()
-        .map(
-            id ->
-                new Action.Transfer(RouteKeys.CONTROLLER_SHARD_ID, id, "most brokers appear slow"))
-        .ifPresent(operations::startAction);
+    List<Integer> targetIds =
+        shard.getRoute().getReplicaIdsList().stream()
+            .filter(id -> id != shard.getRoute().getLeaderId() && observer.isUp(id))
+            .toList();
+    if (!targetIds.isEmpty()) {
+      int targetId = targetIds.get(controllerTransferCount++ % targetIds.size());
+      operations.startAction(
+          new Action.Transfer(RouteKeys.CONTROLLER_SHARD_ID, targetId, "most brokers appear slow"));
+    }
   }
 
   private BrokerView createBrokerView(BrokerRecord broker) {

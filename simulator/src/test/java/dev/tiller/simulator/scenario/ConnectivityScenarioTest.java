@@ -4,17 +4,17 @@ import static dev.tiller.simulator.scenario.Pipeline.INPUT;
 import static dev.tiller.simulator.scenario.Pipeline.KEY;
 import static dev.tiller.simulator.scenario.Pipeline.OUTPUT;
 import static dev.tiller.simulator.scenario.Pipeline.createMessage;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.Producer;
-import dev.tiller.client.SendReceipt;
 import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.runtime.SimulatedProcess;
 import dev.tiller.simulator.scenario.Pipeline.Application;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 
 /** Network faults that never end, and under which the system must still make progress. */
 class ConnectivityScenarioTest {
@@ -58,13 +58,14 @@ class ConnectivityScenarioTest {
       pipeline.runForMs(6000);
       pipeline.awaitResult(producer.send(createMessage(KEY, body)));
     }
+    pipeline.runUntil(() -> pipeline.readState(INPUT, KEY).equals("abcde"));
 
     cutLink(pipeline, application.getProcess(), replicas.get(1), DAY_MS);
     cutLink(pipeline, application.getProcess(), replicas.get(2), DAY_MS);
-    CompletableFuture<SendReceipt> send = producer.send(createMessage(KEY, "f"));
+    pipeline.saveMessages(KEY, "f");
     pipeline.runForMs(500);
 
-    assertThat(send).isCompleted();
+    assertThat(pipeline.readState(INPUT, KEY)).isEqualTo("abcdef");
     pipeline.verifyEffects(Map.of(KEY, "abcdef"));
   }
 
@@ -107,6 +108,9 @@ class ConnectivityScenarioTest {
 
     sendAndCommit(pipeline, application);
 
+    // The operator's client, which verifies, does not repeat a request that timed out.
+    pipeline.getNetwork().setConnectDelayMs(0);
+
     pipeline.verifyEffects(Map.of(KEY, "abc"));
   }
 
@@ -123,7 +127,16 @@ class ConnectivityScenarioTest {
       pipeline.awaitResult(producer.send(createMessage(KEY, body)));
     }
     application.client().newWorker(INPUT).start(Pipeline::stageEffects);
-    pipeline.runUntil(() -> pipeline.readState(INPUT, KEY).equals("abc"));
+    pipeline.runUntil(
+        () ->
+            pipeline
+                .awaitResult(
+                    application
+                        .getRequests()
+                        .readState(INPUT, KEY)
+                        .exceptionally(failure -> Optional.empty()))
+                .filter(state -> new String(state, UTF_8).equals("abc"))
+                .isPresent());
     return producer;
   }
 }
