@@ -3,7 +3,9 @@ package dev.tiller.client;
 import static dev.tiller.client.ScriptedCluster.QUEUE_A;
 import static dev.tiller.client.ScriptedCluster.createGrant;
 import static dev.tiller.protocol.wire.Request.BodyCase.COMMIT;
+import static dev.tiller.protocol.wire.Request.BodyCase.LOOKUP_QUEUE;
 import static dev.tiller.protocol.wire.Request.BodyCase.NACK;
+import static dev.tiller.protocol.wire.Request.BodyCase.READ_STATE;
 import static dev.tiller.protocol.wire.Request.BodyCase.SEND;
 import static dev.tiller.protocol.wire.Request.BodyCase.SUBSCRIBE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -68,6 +70,28 @@ class LowLevelClientTest {
   void receiveFromMissingQueueFails() {
     assertThat(cluster.getErrorCode(operations.receive("missing", ReceiveOptions.DEFAULT)))
         .isEqualTo(ErrorCode.QUEUE_NOT_FOUND);
+  }
+
+  @Test
+  void operationAfterAQueueWasCreatedIgnoresAnEarlierLookupThatMissedIt() {
+    cluster.manualLookups = true;
+    operations.readState("new", "before");
+    Call earlierLookup = cluster.takeCall(LOOKUP_QUEUE);
+    cluster.manualLookups = false;
+    cluster.queueIds.put("new", QUEUE_A + 1);
+
+    var read = operations.readState("new", "after");
+    cluster.loop.runUntilIdle();
+    cluster.refuseCall(earlierLookup, FailureCode.QUEUE_NOT_FOUND);
+    cluster.takeCalls(READ_STATE).forEach(cluster::acceptCall);
+
+    assertThat(read).isCompleted();
+  }
+
+  @Test
+  void refusesKeyThatWouldShareItsEncodingWithAnother() {
+    assertThat(cluster.getErrorCode(operations.readState("a", "k" + Character.MIN_HIGH_SURROGATE)))
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
   }
 
   @Test

@@ -58,6 +58,10 @@ final class ScriptedCluster {
       new HashMap<>(Map.of("a", QUEUE_A, "b", QUEUE_B, "c", QUEUE_C));
   final List<SessionId> closedSessions = new ArrayList<>();
   final TillerClient client;
+
+  /** Leaves lookups for the test to answer. */
+  boolean manualLookups;
+
   private final InMemoryNetwork network = new InMemoryNetwork();
   private final TreeMap<Long, Integer> shardIdsByStartKey =
       new TreeMap<>(Map.of(0L, 1, RouteKeys.getQueueStart(QUEUE_C), 2));
@@ -205,8 +209,10 @@ final class ScriptedCluster {
     }
   }
 
-  private static void answerLookup(Call call, Integer queueId) {
-    if (queueId == null) {
+  private void answerLookup(Call call, Integer queueId) {
+    if (manualLookups) {
+      calls.add(call);
+    } else if (queueId == null) {
       call.fail(FailureCode.QUEUE_NOT_FOUND, "no such queue");
     } else {
       call.respond(

@@ -35,7 +35,7 @@ public final class ClientContext {
         new ConnectionPool(
             environment.loop(), environment.network(), () -> hello, settings.router());
     router = new ShardRouter(pool, settings.bootstrapAddresses());
-    queues = new QueueDirectory(router, settings.requestTimeoutMs());
+    queues = new QueueDirectory(environment.loop(), router, settings.requestTimeoutMs());
     retryBudget = new RetryBudget(environment.loop(), router.getTable());
   }
 

@@ -10,6 +10,7 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.LookupQueue;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ public final class QueueDirectory {
   /** A full cache is cleared. */
   private static final int MAX_CACHED_QUEUES = 1 << 20;
 
+  private final EventLoop loop;
   private final ShardRouter router;
   private final long timeoutMs;
   private final Map<String, Lookup> resolvedLookups = new HashMap<>();
@@ -32,6 +34,9 @@ public final class QueueDirectory {
     private @Nullable List<Consumer<Lookup>> listeners = new ArrayList<>(1);
     private int queueId = RouteKeys.MISSING_QUEUE_ID;
     private @Nullable TillerException failure;
+
+    /** A caller has joined after the request was sent, so the response may predate its call. */
+    private boolean joined;
 
     private Lookup() {}
 
@@ -73,7 +78,8 @@ public final class QueueDirectory {
     }
   }
 
-  QueueDirectory(ShardRouter router, long timeoutMs) {
+  QueueDirectory(EventLoop loop, ShardRouter router, long timeoutMs) {
+    this.loop = loop;
     this.router = router;
     this.timeoutMs = timeoutMs;
   }
@@ -88,6 +94,7 @@ public final class QueueDirectory {
   public Lookup refreshName(String name) {
     Lookup pendingLookup = pendingLookups.get(name);
     if (pendingLookup != null) {
+      pendingLookup.joined = true;
       return pendingLookup;
     }
     Lookup lookup = new Lookup();
@@ -98,10 +105,7 @@ public final class QueueDirectory {
       return lookup;
     }
     pendingLookups.put(name, lookup);
-    router.callAnyBroker(
-        Request.newBuilder().setLookupQueue(LookupQueue.newBuilder().setName(name)),
-        timeoutMs,
-        (response, earlierOutcomeUnknown) -> onResponse(name, lookup, response));
+    sendLookup(name, lookup, loop.getMonotonicMs() + timeoutMs);
     return lookup;
   }
 
@@ -110,8 +114,23 @@ public final class QueueDirectory {
     resolvedLookups.remove(name);
   }
 
-  private void onResponse(String name, Lookup lookup, Response response) {
-    pendingLookups.remove(name);
+  private void sendLookup(String name, Lookup lookup, long deadlineMs) {
+    router.callAnyBroker(
+        Request.newBuilder().setLookupQueue(LookupQueue.newBuilder().setName(name)),
+        Math.max(1, deadlineMs - loop.getMonotonicMs()),
+        (response, earlierOutcomeUnknown) -> {
+          pendingLookups.remove(name, lookup);
+          if (lookup.joined && response.getFailure().getCode() == FailureCode.QUEUE_NOT_FOUND) {
+            // That caller may have created the queue since. No caller can join this second request.
+            lookup.joined = false;
+            sendLookup(name, lookup, deadlineMs);
+          } else {
+            finishLookup(name, lookup, response);
+          }
+        });
+  }
+
+  private void finishLookup(String name, Lookup lookup, Response response) {
     if (response.hasFailure()) {
       lookup.failure = Errors.toReadException(response.getFailure());
       if (response.getFailure().getCode() == FailureCode.QUEUE_NOT_FOUND) {

@@ -44,7 +44,13 @@ public record StagedMessage(String queue, OutgoingMessage content) {
       throw new TillerException(
           ErrorCode.INVALID_REQUEST, "key must not be empty; an unkeyed message has a null key");
     }
-    return ByteString.copyFromUtf8(key);
+    ByteString encoded = ByteString.copyFromUtf8(key);
+    // Encoding replaces an unpaired surrogate by "?", so two keys would share one state.
+    if (!encoded.toStringUtf8().equals(key)) {
+      throw new TillerException(
+          ErrorCode.INVALID_REQUEST, "key has an unpaired surrogate, which is not Unicode text");
+    }
+    return encoded;
   }
 
   /** Returns an upper bound on the bytes that the message adds to a request. */
