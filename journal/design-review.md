@@ -1,8 +1,8 @@
 # Design review
 
-A review by a language model that wrote none of the code. No person took part. It covers assumptions about libraries and the
-kernel, the structure of the code, and fault tests that were changed after they failed. It does not cover the logic of the
-queue and controller services.
+Two reviews, each by a language model that wrote none of the code. No person took part. The first covers assumptions about
+libraries and the kernel, the structure of the code, and fault tests that were changed after they failed. The
+[second](#second-review) covers the logic of the queue service, the controller and the client, and what the first left.
 
 ## Assumptions about libraries and the kernel
 
@@ -78,3 +78,47 @@ scenario keeps a bug covered.
 
 The history of `simulator/` up to this review shows no other relaxation. The planted bug `reply-before-fsync` was replaced: it now
 omits the sync, where it used to acknowledge before the flush. The earlier variant is no longer run.
+
+## Second review
+
+The reviewer read all production code of `queue` and `controller`, and `client.internal` apart from its conversions, against the
+[guarantees](../docs/guarantees.md).
+
+### Bugs
+
+Each has a test that failed before its fix.
+
+| Where | Bug | Fix |
+|---|---|---|
+| `Outbox.onAwaitCompletion` | **P3.** A deposed leader reported a commit as complete if no group of its own started at the hold's position. Its uncommitted group could span that position while its successor started one there. The destination then delivered one output before its sibling was stored. The 100,000 simulator seeds had not shown it. | An answer about a position at or above the oldest incomplete group waits for a log entry, unless that group is there to wait for. |
+| `RaftNode` | A former sole voter verified itself after installing a snapshot from before its group grew. See [raft-core.md](raft-core.md). | A log behind its tombstone is not trusted. |
+| `QueueDirectory` | An operation could join a lookup that was answered before its caller created the queue, and fail with `QUEUE_NOT_FOUND`. | A shared lookup that misses is repeated once. |
+| `StagedMessage` | A Java key with an unpaired surrogate was encoded with `?`, so two keys shared one state. Only HTTP refused it. | The client refuses it. |
+
+The comment on the first, "completion is permanent, so even a deposed leader's answer is true", was right about completion and wrong
+about absence. The other answers that skip the log were checked for the same mistake: `completed_below`, `WRONG_SHARD`, a
+transfer's `SEQUENCE_GAP`, backlog hints and heartbeat replies. Each is either permanent or only causes a retry.
+
+No bug was found in the controller. Left, by reasoning:
+
+- `ListQueues` counts all matches for every page, so a page costs time in proportion to the catalog, on a loop that also serves shards.
+- A retried `split-shard` without a key can split twice, and a delayed `token revoke` can revoke a new token of the same name.
+
+### Structure
+
+| Finding | Action |
+|---|---|
+| `gateway` imported `client.internal` | It uses `client.proxy.ClientGroup`. The simulator still constructs clients, because it injects their environment. |
+| The Raft simulation installed snapshots through a method that no broker called | It follows the broker's path, which found the second bug. Four production methods went. |
+| Two unused accessors in `verifier` | Removed |
+| Rotation of the certificate and the cluster credential was untested | `RotationTest` follows the documented steps, and passed unchanged code. |
+| Repeated code | The 25 highest-ranked matches are schemas, option declarations and request builders. None is in the Java code of `queue` or `controller`. |
+
+### Tests that were changed after they failed
+
+| Change | Judgement | Action |
+|---|---|---|
+| Failover with five voters: p99 limit of 100 ms | Not as strict | The system was fixed: p99 36 ms. The limit is 50 ms again, and the successor must now last for a tick. |
+| Simulated clients get the current brokers as seeds | Justified, since a client needs one running seed. Not as strict: none started with a removed broker in its list. | The list keeps the removed brokers. |
+| Three scenario scripts were corrected | The earlier versions were never committed, so only the final ones could be compared with the failure cases. Two lease scripts accepted `OUTCOME_UNKNOWN` although nothing can be trimmed in them. | They require the definite answer, and pass on 100 seeds. |
+| The HTTP full-queue test repeats a send after a 503 | As strict. It repeats the same sequence, still requires a 429, and compares the depth with the confirmed sends exactly. | None |
