@@ -21,9 +21,8 @@ no mismatch that can lose data.
 | A queued task runs after the input that is already readable | `SingleThreadIoEventLoop` | **Wrong for a task queued by a task.** Netty drains tasks for up to 1 s before it polls again. |
 | `ByteBuf.internalNioBuffer` may be called | `ByteBuf` Javadoc | It is public but marked for internal use. Left; check it at each Netty upgrade. |
 
-The Javadoc of `EventLoop.execute` now states the real order. One consequence remains: the dispatcher's `MAX_STEPS_PER_TASK`
-yields to other tasks, but not to input or timers. Credit and the delivery memory limit bound that work, so by reasoning it costs
-latency only.
+The reviewer reasoned that this costs little latency, because credit and memory limits bound such chains. That was wrong: a new
+leader's scan of its leases used the whole second. `TimeSlicedLoopGroup` now polls after 2 ms of tasks.
 
 Also left: closing any descriptor of a file drops the process's lock on it (`fcntl(2)`), so a refused second
 `DataDirectory.open` in one process unlocks the first. RocksDB's own lock is unaffected.

@@ -13,8 +13,8 @@ public interface EventLoop extends Executor {
   /**
    * Queues a task from any thread. Tasks from one thread run in order and never inline. A task
    * queued by a connection handler runs after the input of the current poll, which makes this the
-   * way to flush a batch. A task queued by another task may run before the next poll, so a chain of
-   * tasks does not yield to input or timers; {@link #scheduleNanos} does.
+   * way to flush a batch. A task queued by another task may run before the next poll, but a chain
+   * of tasks yields to input and timers within milliseconds.
    */
   @Override
   void execute(Runnable task);
