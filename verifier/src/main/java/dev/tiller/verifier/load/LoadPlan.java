@@ -25,10 +25,14 @@ public record LoadPlan(String runId, Workload workload, Schedule schedule, boole
     return new LoadPlan(runId, workload, newSchedule, declareRates);
   }
 
-  /** Returns a copy whose ID is the same in every process that uses the same {@code start}. */
+  /**
+   * Returns a copy whose ID is the same in every process with this {@code start} and workload name.
+   */
   public LoadPlan withRunIdFrom(Instant start) {
+    long id =
+        start.getEpochSecond() << Integer.SIZE | Integer.toUnsignedLong(workload.name().hashCode());
     return new LoadPlan(
-        Long.toString(start.toEpochMilli(), Character.MAX_RADIX), workload, schedule, declareRates);
+        Long.toUnsignedString(id, Character.MAX_RADIX), workload, schedule, declareRates);
   }
 
   /** Returns a copy whose queues are not split in advance. */
