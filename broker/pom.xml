@@ -26,5 +26,11 @@
       <artifactId>tiller-controller</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.tiller</groupId>
+      <artifactId>tiller-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * own. Shared by all loops.
  */
 public final class Relays {
-  private static final int MAX_RELAY_COUNT = 4096;
+  static final int MAX_RELAY_COUNT = 4096;
 
   /** The bytes that all relays together may write to connections that are not writable. */
   private static final long MAX_EXCESS_BYTES = 64 << 20;
