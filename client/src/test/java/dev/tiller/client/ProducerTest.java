@@ -85,6 +85,22 @@ class ProducerTest {
   }
 
   @Test
+  void retriesOfClosedProducersDoNotDelayThatOfAnOpenOne() {
+    for (int count = 0; count < 1000; count++) {
+      Producer shortLived = cluster.client.openProducer();
+      shortLived.send("a", "k", new byte[0]);
+      cluster.refuseCall(cluster.takeCall(SEND), FailureCode.OVERLOADED);
+      shortLived.closeAsync(Duration.ZERO);
+    }
+    cluster.skipBackoff();
+
+    cluster.refuseCall(sendAndTake("a", "1"), FailureCode.OVERLOADED);
+    cluster.skipBackoff();
+
+    assertThat(cluster.takeCalls(SEND)).hasSize(1);
+  }
+
+  @Test
   void overloadHalvesThePipeline() {
     cluster.refuseCall(sendAndTake("a", "1"), FailureCode.OVERLOADED);
     cluster.skipBackoff();

@@ -14,6 +14,12 @@ import java.util.Queue;
  * it overloaded. Beyond a burst, retries follow the shard's successes. Owned by the loop.
  */
 public final class RetryBudget {
+  /** A session's retry. */
+  interface Retry {
+    /** Returns false, and so costs no token, if the session has nothing left to send. */
+    boolean tryResend();
+  }
+
   static final int MAX_TOKEN_COUNT = 256;
   static final int REFILL_INTERVAL_MS = 20;
 
@@ -32,11 +38,11 @@ public final class RetryBudget {
   }
 
   /** Runs {@code retry}, possibly inline, after the earlier retries at the same shard. */
-  void submitRetry(long routeKey, Runnable retry) {
+  void submitRetry(long routeKey, Retry retry) {
     ShardLocation shard = table.findShard(routeKey);
     if (shard == null) {
       // The router refuses the retry without a request to any shard.
-      retry.run();
+      retry.tryResend();
       return;
     }
     TokenBucket bucket = bucketsByShard.computeIfAbsent(shard.getShardId(), TokenBucket::new);
@@ -54,7 +60,7 @@ public final class RetryBudget {
 
   private final class TokenBucket {
     /** At most one per session. */
-    final Queue<Runnable> waitingRetries = new ArrayDeque<>();
+    final Queue<Retry> waitingRetries = new ArrayDeque<>();
 
     private final int shardId;
     private int tokenCount = MAX_TOKEN_COUNT;
@@ -67,8 +73,9 @@ public final class RetryBudget {
     void addTokens(int count) {
       tokenCount = Math.min(MAX_TOKEN_COUNT, tokenCount + count);
       while (tokenCount > 0 && !waitingRetries.isEmpty()) {
-        tokenCount--;
-        waitingRetries.remove().run();
+        if (waitingRetries.remove().tryResend()) {
+          tokenCount--;
+        }
       }
     }
 

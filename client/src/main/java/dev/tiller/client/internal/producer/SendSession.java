@@ -128,7 +128,7 @@ final class SendSession {
     if (terminalFailure != null) {
       failWaitingSends(terminalFailure);
     }
-    boolean hasWork = peekWaitingSend() != null || !batches.isEmpty() || retiredId != null;
+    boolean hasWork = hasWork();
     barriers.removeIf(barrier -> !barrier.predecessor().hasSendBelow(barrier.ordinal()));
     successors.removeIf(successor -> successor.barriers.isEmpty());
     successors.forEach(SendSession::scheduleTransmit);
@@ -175,6 +175,10 @@ final class SendSession {
       tracker.releaseSend(waitingSends.removeFirst());
     }
     return waitingSends.peekFirst();
+  }
+
+  private boolean hasWork() {
+    return peekWaitingSend() != null || !batches.isEmpty() || retiredId != null;
   }
 
   private boolean hasSendBelow(long ordinal) {
@@ -323,13 +327,15 @@ final class SendSession {
         .schedule(delayMs, () -> context.getRetryBudget().submitRetry(homeKey, this::endBackoff));
   }
 
-  private void endBackoff() {
+  /** Returns whether a request follows. */
+  private boolean endBackoff() {
     PendingSend oldest = peekWaitingSend();
     while (oldest != null && tracker.failIfNearDeadline(oldest)) {
       oldest = peekWaitingSend();
     }
     recovering = false;
     scheduleTransmit();
+    return !closed && hasWork();
   }
 
   private void requestIdentity() {
