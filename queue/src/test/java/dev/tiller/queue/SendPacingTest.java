@@ -21,7 +21,7 @@ class SendPacingTest {
 
   @BeforeEach
   void shrinkWindow() {
-    commitBatches(4 * TIMING.targetQueueingDelayMs());
+    commitBatches(10 * TIMING.targetQueueingDelayMs());
   }
 
   @Test
@@ -38,8 +38,8 @@ class SendPacingTest {
   }
 
   @Test
-  void fastBatchesEndThePacing() {
-    commitBatches(1);
+  void latencyAboveTheTargetEndsThePacingWhileNoSendsWait() {
+    commitBatches(TIMING.targetQueueingDelayMs() + 1);
 
     floodingProducer.send(1, LARGE_MESSAGE, LARGE_MESSAGE);
 

@@ -23,9 +23,6 @@ public final class SendScheduler {
 
   private static final int RESERVED_SMALL_SENDS = 4;
 
-  /** A send that has waited this many target latencies asks its producer for a shorter pipeline. */
-  private static final int THROTTLED_LATENCY_COUNT = 4;
-
   /** Executes the sends. */
   public interface Handler {
     /**
@@ -86,6 +83,7 @@ public final class SendScheduler {
       lastTagsBySession.put(session, finishTag);
       waitingSends.add(
           new WaitingSend(call, session, sizeBytes, finishTag, runtime.loop.getMonotonicMs()));
+      window.setHasWaitingSends(true);
       timer.scheduleWithin(window.getPacingDelayMs());
       runtime.sendMemory.addBytes(sizeBytes);
       runtime.metrics.throttledSends.increment();
@@ -140,13 +138,14 @@ public final class SendScheduler {
       }
       WaitingSend send = takeWaitingSend();
       long waitMs = runtime.loop.getMonotonicMs() - send.arrivalMs();
-      boolean throttled = waitMs > THROTTLED_LATENCY_COUNT * window.getTargetLatencyMs();
+      boolean throttled = waitMs > window.getMaxUsefulWaitMs();
       startSend(send.call(), send.sizeBytes(), 0, throttled);
     }
   }
 
   private WaitingSend takeWaitingSend() {
     WaitingSend send = waitingSends.remove();
+    window.setHasWaitingSends(!waitingSends.isEmpty());
     virtualTime = send.finishTag();
     lastTagsBySession.remove(send.session(), send.finishTag());
     runtime.sendMemory.releaseBytes(send.sizeBytes());

@@ -28,12 +28,29 @@ final class SendWindow {
   /** How far sends may run ahead of the rate, which makes up for timers that fire late. */
   private static final long BURST_MS = 3;
 
+  /**
+   * A shard whose sends rarely wait tolerates this multiple of the target queueing delay, so that a
+   * load that the broker can carry is not throttled.
+   */
+  private static final double UNFLOODED_DELAY_FACTOR = 3;
+
+  /** The share of the time with waiting sends from which the target applies without that factor. */
+  private static final double FLOODED_WAITING_FRACTION = 0.5;
+
+  private static final double WAITING_AVERAGING_MS = 2000;
+
+  /** Sends that wait this many target latencies are enough to keep the window in use. */
+  private static final int USEFUL_WAIT_LATENCY_COUNT = 4;
+
   private static final double NANOS_PER_MS = 1e6;
 
   private final ShardRuntime runtime;
   private double windowBytes;
   private boolean probing;
   private double smoothedLatencyMs;
+  private double waitingFraction;
+  private long waitingUpdatedMs;
+  private boolean hasWaitingSends;
   private double nextStartMs = Double.NEGATIVE_INFINITY;
   private long periodEndMs = Long.MIN_VALUE;
   private double periodMinLatencyMs = Double.POSITIVE_INFINITY;
@@ -42,6 +59,7 @@ final class SendWindow {
   SendWindow(ShardRuntime runtime) {
     this.runtime = runtime;
     windowBytes = runtime.sizes.maxWindowBytes();
+    waitingUpdatedMs = runtime.loop.getMonotonicMs();
   }
 
   long getSizeBytes() {
@@ -53,10 +71,14 @@ final class SendWindow {
     return (long) Math.max(0, Math.ceil(nextStartMs - runtime.loop.getMonotonicMs()));
   }
 
-  /** Returns the batch latency at which the window keeps its size; infinite before any batch. */
-  double getTargetLatencyMs() {
-    return 2 * Math.min(periodMinLatencyMs, previousMinLatencyMs)
-        + runtime.timing.targetQueueingDelayMs();
+  /** Returns the wait of a send beyond which its producer should shorten its pipeline. */
+  double getMaxUsefulWaitMs() {
+    return USEFUL_WAIT_LATENCY_COUNT * getTargetLatencyMs(1);
+  }
+
+  void setHasWaitingSends(boolean hasWaitingSends) {
+    updateWaitingFraction();
+    this.hasWaitingSends = hasWaitingSends;
   }
 
   void onSendStarted(long sizeBytes) {
@@ -77,8 +99,22 @@ final class SendWindow {
     }
   }
 
+  /** Returns the batch latency at which the window keeps its size; infinite before any batch. */
+  private double getTargetLatencyMs(double delayFactor) {
+    return 2 * Math.min(periodMinLatencyMs, previousMinLatencyMs)
+        + delayFactor * runtime.timing.targetQueueingDelayMs();
+  }
+
+  private void updateWaitingFraction() {
+    long nowMs = runtime.loop.getMonotonicMs();
+    double weight = Math.min(1, (nowMs - waitingUpdatedMs) / WAITING_AVERAGING_MS);
+    waitingFraction += weight * ((hasWaitingSends ? 1 : 0) - waitingFraction);
+    waitingUpdatedMs = nowMs;
+  }
+
   private void onBatchCommitted(double latencyMs) {
     probing = false;
+    updateWaitingFraction();
     long nowMs = runtime.loop.getMonotonicMs();
     if (nowMs >= periodEndMs) {
       periodEndMs = nowMs + BASE_LATENCY_PERIOD_MS;
@@ -87,7 +123,9 @@ final class SendWindow {
     }
     periodMinLatencyMs = Math.min(periodMinLatencyMs, latencyMs);
     smoothedLatencyMs += LATENCY_SAMPLE_WEIGHT * (latencyMs - smoothedLatencyMs);
-    double targetMs = getTargetLatencyMs();
+    double floodLevel = Math.min(1, waitingFraction / FLOODED_WAITING_FRACTION);
+    double targetMs =
+        getTargetLatencyMs(UNFLOODED_DELAY_FACTOR - floodLevel * (UNFLOODED_DELAY_FACTOR - 1));
     double error = (targetMs - latencyMs) / Math.max(1, Math.max(targetMs, latencyMs));
     double nextBytes = windowBytes * (1 + GAIN * error) + INCREMENT_BYTES;
     nextBytes = Math.max(nextBytes, MIN_BYTES_PER_MS * smoothedLatencyMs);

@@ -17,8 +17,8 @@ public record QueueServiceSettings(Timing timing, Sizes sizes, Staging staging) 
    * @param revocationRetentionMs how long a retried commit gets a definite answer, at least
    * @param sessionRetentionMs how long an idle anonymous session is kept, at least
    * @param splitTimeoutMs how long a split may pause requests while the outbox drains
-   * @param targetQueueingDelayMs the commit latency above twice its recent minimum at which sends
-   *     are throttled
+   * @param targetQueueingDelayMs the commit latency above twice its recent minimum at which a
+   *     flooded shard's sends are throttled
    */
   public record Timing(
       long reconnectGraceMs,
