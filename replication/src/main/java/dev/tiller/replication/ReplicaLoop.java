@@ -52,7 +52,11 @@ final class ReplicaLoop {
     drainLimits = new DrainLimits(host.settings.raft().electionTicks());
     outbox = new PeerOutbox(host, loopIndex);
     starvation = new StarvationDetector(host.settings.tickMs(), eventLoop.getMonotonicMs());
-    reads = new ReadBatcher(host.storage, eventLoop);
+    reads =
+        new ReadBatcher(
+            (keys, callback) ->
+                host.storage.submitRead(
+                    () -> host.storage.getStore().multiGet(keys), eventLoop, callback));
   }
 
   void start(int localBrokerId, List<RecoveredShard> recoveredShards) {
