@@ -45,6 +45,9 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     void run() throws RocksDBException;
   }
 
+  /** Covers an operation's tag and two varint lengths, or the header of a batch. */
+  private static final int OPERATION_OVERHEAD_BYTES = 12;
+
   private final Path directory;
   private final RocksDbOptions options;
   private final RocksDB database;
@@ -99,7 +102,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     runUpdate(
         "write",
         () -> {
-          try (WriteBatch nativeBatch = new WriteBatch();
+          try (WriteBatch nativeBatch = new WriteBatch(estimateEncodedBytes(batch));
               WriteOptions writeOptions = new WriteOptions()) {
             for (CheckpointBatch.Operation operation : batch.getOperations()) {
               addOperation(nativeBatch, operation);
@@ -108,6 +111,13 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
             database.write(writeOptions, nativeBatch);
           }
         });
+  }
+
+  /** Reserving this size saves the copies and page faults of a growing native buffer. */
+  private static int estimateEncodedBytes(CheckpointBatch batch) {
+    long sizeBytes =
+        batch.getSizeBytes() + (batch.getOperations().size() + 1L) * OPERATION_OVERHEAD_BYTES;
+    return (int) Math.min(sizeBytes, Integer.MAX_VALUE);
   }
 
   private static void addOperation(WriteBatch nativeBatch, CheckpointBatch.Operation operation)

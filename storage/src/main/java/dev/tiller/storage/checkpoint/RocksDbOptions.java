@@ -12,6 +12,8 @@ import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RateLimiterMode;
 import org.rocksdb.Statistics;
 import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.TickerType;
@@ -28,6 +30,10 @@ final class RocksDbOptions implements AutoCloseable {
   private static final double BLOB_GARBAGE_FRACTION = 0.5;
   private static final int MAX_OPEN_FILE_COUNT = 4096;
   private static final long MIB = 1 << 20;
+  private static final long REFILL_PERIOD_US = 3000;
+
+  /** RocksDB tunes the rate between its maximum and that divided by this. */
+  private static final long AUTO_TUNE_RANGE_FACTOR = 20;
 
   /**
    * Bounds what a cache miss reads. The whole filter of a file of tombstones has several MiB, so
@@ -48,12 +54,22 @@ final class RocksDbOptions implements AutoCloseable {
           (long) (TOMBSTONE_WINDOW_ROW_COUNT * TOMBSTONE_FRACTION),
           TOMBSTONE_FRACTION);
   private final Cache cache;
+  private final RateLimiter rateLimiter;
   private final Options options = new Options();
 
   RocksDbOptions(RocksDbSettings settings) {
     cache = new LRUCache(settings.cacheBytes(), CACHE_SHARD_BITS, false, CACHE_METADATA_FRACTION);
+    rateLimiter =
+        new RateLimiter(
+            AUTO_TUNE_RANGE_FACTOR * settings.minWriteBytesPerS(),
+            REFILL_PERIOD_US,
+            RateLimiter.DEFAULT_FAIRNESS,
+            RateLimiterMode.WRITES_ONLY,
+            /* autoTune= */ true);
     options
         .setStatistics(statistics)
+        // A memtable that is written at the disk's full speed delays the log's flushes.
+        .setRateLimiter(rateLimiter)
         .setStatsDumpPeriodSec(0)
         .setStatsPersistPeriodSec(0)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
@@ -110,6 +126,7 @@ final class RocksDbOptions implements AutoCloseable {
   public void close() {
     options.close();
     cache.close();
+    rateLimiter.close();
     tombstoneCollector.close();
     filter.close();
     statistics.close();

@@ -8,17 +8,27 @@ package dev.tiller.storage.checkpoint;
  * @param memtableBytes the size at which a memtable is flushed
  * @param minBlobBytes the size from which values are stored in blob files, outside compaction
  * @param backgroundJobCount the number of concurrent flushes and compactions
+ * @param minWriteBytesPerS the rate to which their writes are smoothed; it rises while they use it
+ *     fully
  */
 public record RocksDbSettings(
-    long cacheBytes, long memtableBytes, int minBlobBytes, int backgroundJobCount) {
+    long cacheBytes,
+    long memtableBytes,
+    int minBlobBytes,
+    int backgroundJobCount,
+    long minWriteBytesPerS) {
   public static final RocksDbSettings DEFAULTS =
-      new RocksDbSettings(128L << 20, 64L << 20, 1024, 4);
+      new RocksDbSettings(128L << 20, 64L << 20, 1024, 4, 192L << 20);
 
   public RocksDbSettings {
     if (cacheBytes <= 0 || memtableBytes <= 0 || minBlobBytes <= 0 || backgroundJobCount <= 0) {
       throw new IllegalArgumentException(
           "cacheBytes=%d, memtableBytes=%d, minBlobBytes=%d, backgroundJobCount=%d must be positive"
               .formatted(cacheBytes, memtableBytes, minBlobBytes, backgroundJobCount));
+    }
+    if (minWriteBytesPerS < 1L << 20 || minWriteBytesPerS > 1L << 36) {
+      throw new IllegalArgumentException(
+          "minWriteBytesPerS=" + minWriteBytesPerS + " must be from 1 MiB to 64 GiB");
     }
   }
 }

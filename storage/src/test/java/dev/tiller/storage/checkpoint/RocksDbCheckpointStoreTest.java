@@ -87,7 +87,8 @@ class RocksDbCheckpointStoreTest {
     store.flush();
     store.close();
     store =
-        RocksDbCheckpointStore.open(directory, new RocksDbSettings(1, 1 << 20, 1024, 2), registry);
+        RocksDbCheckpointStore.open(
+            directory, new RocksDbSettings(1, 1 << 20, 1024, 2, 1 << 30), registry);
     store.reclaimSpace(START_KEY, createKey(rowCount));
     FunctionCounter fillBytes =
         registry.get("tiller.checkpoint.cache.fill.bytes").functionCounter();
