@@ -17,7 +17,11 @@ class StagingPolicyTest {
 
   private final TestCluster cluster =
       new TestCluster(
-          new QueueServiceSettings(TIMING, QueueServiceSettings.DEFAULT.sizes(), STAGING),
+          new QueueServiceSettings(
+              TIMING,
+              QueueServiceSettings.DEFAULT.sizes(),
+              STAGING,
+              QueueServiceSettings.DEFAULT.bulkLoad()),
           16 << 20);
   private final TestWorker worker = cluster.subscribeWorker(DISPATCH, 10);
 

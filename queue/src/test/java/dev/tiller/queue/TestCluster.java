@@ -76,7 +76,9 @@ final class TestCluster {
   }
 
   TestCluster(QueueServiceSettings.Sizes sizes, long memoryBytes) {
-    this(new QueueServiceSettings(TIMING, sizes, STAGING), memoryBytes);
+    this(
+        new QueueServiceSettings(TIMING, sizes, STAGING, QueueServiceSettings.DEFAULT.bulkLoad()),
+        memoryBytes);
   }
 
   TestCluster(QueueServiceSettings settings, long memoryBytes) {

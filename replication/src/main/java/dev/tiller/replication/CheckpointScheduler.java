@@ -23,6 +23,8 @@ final class CheckpointScheduler {
   /** Ticks between attempts to free space on a full disk. */
   private static final int RECLAIM_INTERVAL_TICKS = 20;
 
+  private static final double UTILIZATION_AVERAGING_TICKS = 20;
+
   private final HostContext host;
   private final EventLoop eventLoop;
   private final WriteAheadLog wal;
@@ -41,6 +43,7 @@ final class CheckpointScheduler {
   private int awaitedLoopCount;
   private long neededPosition;
   private long unappliedBytes;
+  private volatile double utilization;
 
   CheckpointScheduler(HostContext host) {
     this.host = host;
@@ -62,8 +65,17 @@ final class CheckpointScheduler {
     }
   }
 
+  /** Returns the recent fraction of ticks with a checkpoint running. Callable from any loop. */
+  double getUtilization() {
+    return utilization;
+  }
+
   private void onTick() {
     tickCount++;
+    double previousUtilization = utilization;
+    utilization =
+        previousUtilization
+            + ((isRunning.get() ? 1 : 0) - previousUtilization) / UTILIZATION_AVERAGING_TICKS;
     eventLoop.schedule(host.settings.tickMs(), this::onTick);
     host.disk.startMeasurement();
     long durablePosition = wal.getDurablePosition();

@@ -146,6 +146,11 @@ final class LeaderSession implements RowStore {
   }
 
   @Override
+  public double getCheckpointUtilization() {
+    return host.checkpoints.getUtilization();
+  }
+
+  @Override
   public boolean isOverloaded() {
     long uncommittedBytes = encoder.getSizeBytes() + sealedBytes + proposedBytes;
     return uncommittedBytes >= host.settings.maxUncommittedBytes()

@@ -62,6 +62,9 @@ public interface RowStore {
   /** Returns whether the log, a majority or checkpoints lag so far that sends should be refused. */
   boolean isOverloaded();
 
+  /** Returns the fraction of the last few seconds in which this broker was writing checkpoints. */
+  double getCheckpointUtilization();
+
   /** Returns whether only the disk space reserved for draining the backlog is left. */
   default boolean isDiskFull() {
     return getDrainBytesPerMs() > 0;

@@ -133,6 +133,11 @@ public final class InMemoryRowStore implements RowStore {
   }
 
   @Override
+  public double getCheckpointUtilization() {
+    return 0;
+  }
+
+  @Override
   public boolean isOverloaded() {
     return overloaded;
   }

@@ -80,6 +80,11 @@ final class VolatileRowStore implements RowStore {
   }
 
   @Override
+  public double getCheckpointUtilization() {
+    return 0;
+  }
+
+  @Override
   public boolean isOverloaded() {
     return false;
   }

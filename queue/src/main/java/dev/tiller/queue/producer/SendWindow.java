@@ -45,6 +45,7 @@ final class SendWindow {
   private static final double NANOS_PER_MS = 1e6;
 
   private final ShardRuntime runtime;
+  private final BulkLoadThrottle bulkLoad;
   private double windowBytes;
   private boolean probing;
   private double smoothedLatencyMs;
@@ -58,6 +59,7 @@ final class SendWindow {
 
   SendWindow(ShardRuntime runtime) {
     this.runtime = runtime;
+    bulkLoad = new BulkLoadThrottle(runtime.bulkLoad, sampleBroker(runtime));
     windowBytes = runtime.sizes.maxWindowBytes();
     waitingUpdatedMs = runtime.loop.getMonotonicMs();
   }
@@ -82,10 +84,14 @@ final class SendWindow {
   }
 
   void onSendStarted(long sizeBytes) {
-    if (windowBytes < runtime.sizes.maxWindowBytes()) {
+    bulkLoad.onSendStarted(sizeBytes);
+    double windowMsPerByte =
+        windowBytes < runtime.sizes.maxWindowBytes() ? smoothedLatencyMs / windowBytes : 0;
+    double msPerByte = Math.max(windowMsPerByte, 1 / bulkLoad.getLimitBytesPerMs());
+    if (msPerByte > 0) {
       nextStartMs =
           Math.max(nextStartMs, (double) (runtime.loop.getMonotonicMs() - BURST_MS))
-              + sizeBytes * smoothedLatencyMs / windowBytes;
+              + sizeBytes * msPerByte;
     }
   }
 
@@ -105,6 +111,14 @@ final class SendWindow {
         + delayFactor * runtime.timing.targetQueueingDelayMs();
   }
 
+  private static BulkLoadThrottle.Sample sampleBroker(ShardRuntime runtime) {
+    return new BulkLoadThrottle.Sample(
+        runtime.loop.getMonotonicMs(),
+        runtime.metrics.storedMessages.count(),
+        runtime.metrics.committedMessages.count(),
+        runtime.store.getCheckpointUtilization());
+  }
+
   private void updateWaitingFraction() {
     long nowMs = runtime.loop.getMonotonicMs();
     double weight = Math.min(1, (nowMs - waitingUpdatedMs) / WAITING_AVERAGING_MS);
@@ -116,6 +130,9 @@ final class SendWindow {
     probing = false;
     updateWaitingFraction();
     long nowMs = runtime.loop.getMonotonicMs();
+    if (nowMs - bulkLoad.getLastSampleMs() >= runtime.timing.tickMs()) {
+      bulkLoad.updateLimit(sampleBroker(runtime));
+    }
     if (nowMs >= periodEndMs) {
       periodEndMs = nowMs + BASE_LATENCY_PERIOD_MS;
       previousMinLatencyMs = periodMinLatencyMs;

@@ -1,12 +1,13 @@
 package dev.tiller.queue.runtime;
 
 /** The intervals and sizes of the queue service. */
-public record QueueServiceSettings(Timing timing, Sizes sizes, Staging staging) {
+public record QueueServiceSettings(Timing timing, Sizes sizes, Staging staging, BulkLoad bulkLoad) {
   public static final QueueServiceSettings DEFAULT =
       new QueueServiceSettings(
           new Timing(500, 500, 600_000, 3_600_000, 250, 5),
           new Sizes(256, 1 << 20, 100_000, 1 << 20, 1 << 20, 8 << 20, 16 << 10, 2_000_000),
-          new Staging(768, 24 << 20, 500, 60_000));
+          new Staging(768, 24 << 20, 500, 60_000),
+          new BulkLoad(50, 4 << 20));
 
   /**
    * Intervals.
@@ -63,4 +64,13 @@ public record QueueServiceSettings(Timing timing, Sizes sizes, Staging staging) 
    */
   public record Staging(
       int minBodyBytes, long minBytesPerS, long timeoutMs, long orphanScanIntervalMs) {}
+
+  /**
+   * How fast a backlog may grow on a broker that also delivers messages. See journal/bulk-load.md.
+   *
+   * @param targetCheckpointPercent the share of the time in checkpoints to which sends are
+   *     throttled; 100 disables the throttle
+   * @param minBytesPerS the send rate of one shard that is never throttled
+   */
+  public record BulkLoad(int targetCheckpointPercent, long minBytesPerS) {}
 }

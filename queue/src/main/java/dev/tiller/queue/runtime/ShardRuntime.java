@@ -36,6 +36,7 @@ public final class ShardRuntime {
   public final QueueServiceSettings.Timing timing;
   public final QueueServiceSettings.Sizes sizes;
   public final QueueServiceSettings.Staging staging;
+  public final QueueServiceSettings.BulkLoad bulkLoad;
   public final RandomGenerator random;
   public final QueueMetrics metrics;
   public final StateCache stateCache;
@@ -58,6 +59,7 @@ public final class ShardRuntime {
     timing = dependencies.settings().timing();
     sizes = dependencies.settings().sizes();
     staging = dependencies.settings().staging();
+    bulkLoad = dependencies.settings().bulkLoad();
     random = dependencies.random();
     metrics = dependencies.metrics();
     QueueMemory memory = dependencies.memory();
