@@ -41,7 +41,11 @@ final class RowRecords {
   }
 
   boolean hasType(int address, MutationType type) {
-    return arena.getChunk(address)[Arena.getOffset(address) + TYPE_OFFSET] == type.getCode();
+    return getTypeCode(address) == type.getCode();
+  }
+
+  byte getTypeCode(int address) {
+    return arena.getChunk(address)[Arena.getOffset(address) + TYPE_OFFSET];
   }
 
   boolean hasKey(int address, byte[] key, int keyOffset, int keyLength) {
