@@ -23,6 +23,13 @@ public record ReplicationSettings(
     Snapshots snapshots) {
   private static final int MIB = 1 << 20;
 
+  /**
+   * Messages in flight that exceed the buffers are written to the store, which slows the broker
+   * further. The upper limit bounds the duration of one checkpoint.
+   */
+  private static final long BUFFER_BYTES =
+      Math.min(256L * MIB, Math.max(64L * MIB, Runtime.getRuntime().maxMemory() / 16));
+
   /** Production values, for a heap of at least 1 GiB. */
   public static final ReplicationSettings DEFAULTS =
       new ReplicationSettings(
@@ -31,7 +38,7 @@ public record ReplicationSettings(
           4 * MIB,
           16L * MIB,
           MIB,
-          new Checkpoints(64L * MIB, 256L * MIB, 1024L * MIB, 30_000),
+          new Checkpoints(BUFFER_BYTES, 4 * BUFFER_BYTES, 1024L * MIB, 30_000),
           new Disk(5_000, 3072L * MIB, 1024L * MIB),
           new Snapshots(MIB, 128L * MIB, 4));
 
