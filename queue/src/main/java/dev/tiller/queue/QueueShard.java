@@ -81,7 +81,7 @@ final class QueueShard implements KeyListener {
     stagedBodies = new StagedBodyReceiver(runtime, metadata);
     transferReceiver =
         new TransferReceiver(runtime, sources, outbox, writer, admission, stager, stagedBodies);
-    producers = new Producers(runtime, metadata, outbox, writer, admission);
+    producers = new Producers(runtime, metadata, outbox, writer, admission, stager);
 
     leases = new LeaseTable(runtime, metadata, keys, editor);
     leaseHandler = new LeaseHandler(runtime, keys, leases);

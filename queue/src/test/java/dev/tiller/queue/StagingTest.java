@@ -105,6 +105,24 @@ class StagingTest {
   }
 
   @Test
+  void forwardedSendIsStagedOnceAndPrecedesItsUnstagedSuccessor() {
+    TestProducer producer = cluster.openProducer(DISPATCH);
+    producer.getOpened();
+    destination.store.setCommitsPaused(true);
+    producer.send(1, OUTPUT);
+    producer.send(2, createMessage(BILLING, "b", "small"));
+    destination.store.setCommitsPaused(false);
+    cluster.loop.advanceMs(1);
+
+    RecordingCall resend = producer.send(1, OUTPUT);
+
+    assertThat(resend.getFinalResponse().getSend().getDuplicateCount()).isEqualTo(1);
+    assertThat(destination.countRows(Tables.BODY)).isEqualTo(1);
+    assertThat(cluster.subscribeWorker(BILLING, 1).drainMessages()).containsExactly(BODY, "small");
+    assertNoBodyIsLeft();
+  }
+
+  @Test
   void purgeDeletesStagedBodies() {
     worker.commit(grant, OUTPUT, OUTPUT);
     assertThat(destination.countRows(Tables.BODY)).isEqualTo(2);

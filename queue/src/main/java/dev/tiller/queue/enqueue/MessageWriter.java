@@ -13,6 +13,7 @@ import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.staging.BodyStager;
 import dev.tiller.queue.staging.StagedOutputs;
 import dev.tiller.shard.RowKey;
 import java.util.ArrayList;
@@ -69,27 +70,44 @@ public final class MessageWriter {
     private final @Nullable KeyEntry[] entries;
     private final List<TransferRecord.Builder> remoteRecords = new ArrayList<>(0);
     private boolean hasRemoteMessages;
+    private @Nullable StagedOutputs staged;
 
     private Batch(List<OutgoingMessage> messages) {
       this.messages = messages;
       entries = new KeyEntry[messages.size()];
     }
 
+    /** Returns whether a message belongs to another shard. */
+    public boolean hasRemoteMessages() {
+      return hasRemoteMessages;
+    }
+
+    /** Makes {@code operation} wait until the bodies that are worth staging are staged. */
+    public void stageBodies(BodyStager stager, Operation operation) {
+      staged = stager.stageBodies(messages, operation);
+    }
+
     /** Stores all messages so that none is delivered before each has its position. */
-    public void storeOutputs(RowKey owner, @Nullable StagedOutputs staged) {
+    public void storeOutputs(RowKey owner) {
       Hold hold = hasRemoteMessages && entries.length > 1 ? outbox.createNextHold() : null;
       for (int index = 0; index < entries.length; index++) {
-        StagedBody stagedBody = staged == null ? null : staged.findBody(index);
         // Whether a remote output needs a hold depends on the transfer that carries it.
         storeMessage(
-            entries[index], messages.get(index), entries[index] == null ? null : hold, stagedBody);
+            entries[index],
+            messages.get(index),
+            entries[index] == null ? null : hold,
+            findStagedBody(index));
       }
       forwardRemoteMessages(owner, true);
     }
 
     /** Stores one message of a send. {@link #forwardMessages} must follow. */
     public void storeMessage(int index) {
-      storeMessage(entries[index], messages.get(index), null, null);
+      storeMessage(entries[index], messages.get(index), null, findStagedBody(index));
+    }
+
+    private @Nullable StagedBody findStagedBody(int index) {
+      return staged == null ? null : staged.findBody(index);
     }
 
     private void storeMessage(

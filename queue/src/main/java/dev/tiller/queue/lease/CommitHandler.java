@@ -18,7 +18,6 @@ import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.staging.BodyStager;
-import dev.tiller.queue.staging.StagedOutputs;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
 import dev.tiller.shard.RowKey;
@@ -75,13 +74,12 @@ public final class CommitHandler {
     }
     entry.appendOperation(operation);
     MessageWriter.Batch outputs = writer.prepareBatch(commit.getOutputsList(), operation);
-    StagedOutputs staged =
-        canStageOutputs(call, entry)
-            ? stager.stageBodies(commit.getOutputsList(), operation)
-            : null;
+    if (canStageOutputs(call, entry)) {
+      outputs.stageBodies(stager, operation);
+    }
     operation.start(
         () -> {
-          executeCommit(call, entry, outputs, staged);
+          executeCommit(call, entry, outputs);
           outputs.close();
           keys.releaseKey(entry);
         });
@@ -116,8 +114,7 @@ public final class CommitHandler {
     return failure != null ? failure : Validation.checkCommit(commit);
   }
 
-  private void executeCommit(
-      Call call, KeyEntry entry, MessageWriter.Batch outputs, @Nullable StagedOutputs staged) {
+  private void executeCommit(Call call, KeyEntry entry, MessageWriter.Batch outputs) {
     Commit commit = call.getRequest().getCommit();
     int endIndex = commit.getFirstIndex() + commit.getMessageCount();
     Lease lease = leases.findLiveLease(entry, commit.getLease());
@@ -140,7 +137,7 @@ public final class CommitHandler {
     } else if (commit.getDeleteState() && !entry.isUnkeyed()) {
       states.writeState(entry, null);
     }
-    outputs.storeOutputs(entry.rowKey, staged);
+    outputs.storeOutputs(entry.rowKey);
     outbox.answerWhenCommittedAndStored(entry.rowKey, call, createReply(call));
   }
 

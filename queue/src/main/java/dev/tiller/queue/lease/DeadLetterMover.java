@@ -109,7 +109,7 @@ public final class DeadLetterMover {
         () -> {
           if (entry.isParked() && entry.getHeadSequence() == headSequence) {
             editor.discardMessages(entry, messages);
-            batch.storeOutputs(entry.rowKey, null);
+            batch.storeOutputs(entry.rowKey);
             runtime.metrics.deadLetteredMessages.increment();
           }
           batch.close();

@@ -5,6 +5,7 @@ import dev.tiller.queue.enqueue.SendAdmission;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.staging.BodyStager;
 
 /** The parts of a shard that deal with producer sessions, over one session cache. */
 public final class Producers {
@@ -19,10 +20,11 @@ public final class Producers {
       ShardMetadata metadata,
       Outbox outbox,
       MessageWriter writer,
-      SendAdmission admission) {
+      SendAdmission admission,
+      BodyStager stager) {
     SessionTable sessions = new SessionTable(runtime);
     sessionHandler = new SessionHandler(runtime, metadata, sessions, outbox);
-    sendHandler = new SendHandler(runtime, sessions, outbox, writer, admission);
+    sendHandler = new SendHandler(runtime, sessions, outbox, writer, admission, stager);
     admin = new ProducerAdmin(runtime, metadata, sessions, outbox);
     trimmer = new SessionTrimmer(runtime, metadata, sessions);
   }

@@ -15,8 +15,10 @@ import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.rows.SessionRow;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.staging.BodyStager;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
+import dev.tiller.shard.RowKey;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,18 +32,21 @@ public final class SendHandler {
   private final Outbox outbox;
   private final MessageWriter writer;
   private final SendAdmission admission;
+  private final BodyStager stager;
 
   SendHandler(
       ShardRuntime runtime,
       SessionTable sessions,
       Outbox outbox,
       MessageWriter writer,
-      SendAdmission admission) {
+      SendAdmission admission,
+      BodyStager stager) {
     this.runtime = runtime;
     this.sessions = sessions;
     this.outbox = outbox;
     this.writer = writer;
     this.admission = admission;
+    this.stager = stager;
   }
 
   /** Handles a {@link Send}, and runs {@code onReleased} once its messages have left memory. */
@@ -55,8 +60,12 @@ public final class SendHandler {
     }
     Operation operation = new Operation();
     MessageWriter.Batch batch = writer.prepareBatch(send.getMessagesList(), operation);
+    RowKey sessionKey = Session.getRowKey(send.getSession());
+    if (batch.hasRemoteMessages() && isLikelyToBeStored(call, sessions.findCachedRow(sessionKey))) {
+      batch.stageBodies(stager, operation);
+    }
     sessions.runOperation(
-        Session.getRowKey(send.getSession()),
+        sessionKey,
         operation,
         session -> {
           Response.Builder response = executeSend(call, session, batch);
@@ -86,6 +95,17 @@ public final class SendHandler {
       }
     }
     return failure;
+  }
+
+  /** The staged bodies of a duplicate or refused send would occupy disk until the orphan scan. */
+  private boolean isLikelyToBeStored(Call call, @Nullable SessionRow row) {
+    Send send = call.getRequest().getSend();
+    return row != null
+        && send.getFirstSequence() > row.getLastSequence()
+        && send.getEpoch() == row.getEpoch()
+        && SessionHandler.checkOwner(call, row) == null
+        && send.getMessagesList().stream()
+            .allMatch(message -> admission.findRefusalReason(message.getRouteKey()) == null);
   }
 
   private Response.Builder executeSend(Call call, Session session, MessageWriter.Batch batch) {

@@ -23,10 +23,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the bodies of remote outputs at their destinations before the commit is decided, so that
- * the outbox carries only references and each body reaches one log instead of two. It costs a
- * commit one more flush, so it is used only at high byte rates. A staged body has no position in
- * any order: if staging fails, the commit simply keeps its bodies.
+ * Stores the bodies of remote messages at their destinations before their commit or send is
+ * decided, so that the outbox carries only references and each body reaches one log instead of two.
+ * It costs one more flush, so it is used only at high byte rates. A staged body has no position in
+ * any order: if staging fails, the outbox carries the bodies.
  */
 public final class BodyStager {
   private record Slot(StagedOutputs outputs, int index, int sizeBytes, Operation operation) {}
@@ -102,8 +102,8 @@ public final class BodyStager {
 
   /**
    * Answers once no reference to a body that is staged by now can still reach its destination.
-   * Undecided commits lose their references, the commit of the open batch proves that no other
-   * leader can decide one, and the decided ones are transferred.
+   * Undecided commits and sends lose their references, the commit of the open batch proves that no
+   * other leader can decide one, and the decided ones are transferred.
    */
   public void onFenceStaging(Call call) {
     generation++;

@@ -3,7 +3,7 @@ package dev.tiller.queue.staging;
 import dev.tiller.protocol.wire.StagedBody;
 import org.jspecify.annotations.Nullable;
 
-/** The bodies of one commit's outputs that their destinations have stored in advance. */
+/** The bodies of one commit or send that their destinations have stored in advance. */
 public final class StagedOutputs {
   final @Nullable StagedBody[] bodies;
   private final BodyStager stager;
