@@ -58,12 +58,13 @@ final class HttpLoad implements AutoCloseable {
 
   void sendMessages(MessageSet messages) throws InterruptedException, ExecutionException {
     AtomicInteger nextIndex = new AtomicInteger();
-    runOnAllClients(client -> sendBatches(client, messages, nextIndex));
+    runOnClients(messages, client -> sendBatches(client, messages, nextIndex));
   }
 
   void consumeMessages(MessageSet messages, boolean batchCommits)
       throws InterruptedException, ExecutionException {
-    runOnAllClients(
+    runOnClients(
+        messages,
         client -> {
           while (messages.getRemainingCommits().getCount() > 0) {
             List<String> leases = receiveLeases(client, messages);
@@ -131,7 +132,9 @@ final class HttpLoad implements AutoCloseable {
   }
 
   private static int computeBatchSize(MessageSet messages) {
-    return Math.min(MAX_BATCH_MESSAGES, MAX_BATCH_BYTES / messages.getBodyBytes());
+    return messages.isSequential()
+        ? 1
+        : Math.min(MAX_BATCH_MESSAGES, MAX_BATCH_BYTES / messages.getBodyBytes());
   }
 
   private JsonObject postJson(HttpClient client, String path, String body) {
@@ -155,11 +158,12 @@ final class HttpLoad implements AutoCloseable {
     return reply;
   }
 
-  private void runOnAllClients(Consumer<HttpClient> task)
+  private void runOnClients(MessageSet messages, Consumer<HttpClient> task)
       throws InterruptedException, ExecutionException {
     for (Future<Object> result :
         executor.invokeAll(
             clients.stream()
+                .limit(messages.isSequential() ? 1 : THREAD_COUNT)
                 .map(client -> Executors.callable(() -> task.accept(client)))
                 .toList())) {
       result.get();

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Times each interface on one cluster. A trial fills a new queue, drains it and verifies it. */
 final class InterfaceTrials implements AutoCloseable {
+  /** A trial of one message at a time has this many times fewer messages. */
+  private static final int SEQUENTIAL_DIVISOR = 50;
+
   private interface Step {
     void run() throws InterruptedException, ExecutionException;
   }
@@ -43,27 +46,35 @@ final class InterfaceTrials implements AutoCloseable {
   Map<String, Long> runTrials(int messageCount, int bodyBytes)
       throws IOException, InterruptedException, ExecutionException {
     Map<String, Long> rates = new TreeMap<>();
-    MessageSet first = createQueue(messageCount, bodyBytes);
-    rates.put("send: Java", measureRate(first, () -> javaLoad.sendMessages(first)));
-    rates.put("consume: Java", measureRate(first, () -> javaLoad.consumeMessages(first)));
+    for (boolean sequential : List.of(false, true)) {
+      int count = sequential ? Math.max(1, messageCount / SEQUENTIAL_DIVISOR) : messageCount;
+      String suffix = sequential ? ", one at a time" : "";
+      MessageSet javaMessages = createQueue(count, bodyBytes, sequential);
+      rates.put(
+          "send: Java" + suffix,
+          measureRate(javaMessages, () -> javaLoad.sendMessages(javaMessages)));
+      rates.put(
+          "consume: Java" + suffix,
+          measureRate(javaMessages, () -> javaLoad.consumeMessages(javaMessages)));
+      verifyOutcome(javaMessages);
 
-    MessageSet second = createQueue(messageCount, bodyBytes);
-    rates.put("send: HTTP", measureRate(second, () -> httpLoad.sendMessages(second)));
-    rates.put(
-        "consume: HTTP, batched commits",
-        measureRate(second, () -> httpLoad.consumeMessages(second, true)));
+      MessageSet httpMessages = createQueue(count, bodyBytes, sequential);
+      rates.put(
+          "send: HTTP" + suffix,
+          measureRate(httpMessages, () -> httpLoad.sendMessages(httpMessages)));
+      rates.put(
+          "consume: HTTP" + suffix,
+          measureRate(httpMessages, () -> httpLoad.consumeMessages(httpMessages, !sequential)));
+      verifyOutcome(httpMessages);
+    }
 
-    MessageSet third = createQueue(messageCount, bodyBytes);
-    String[] command = buildSendCommand(writeJsonLines(third));
-    rates.put("send: CLI", measureRate(third, () -> ChildProcess.runUtility(command)));
+    MessageSet cliMessages = createQueue(messageCount, bodyBytes, false);
+    String[] command = buildSendCommand(writeJsonLines(cliMessages));
+    rates.put("send: CLI", measureRate(cliMessages, () -> ChildProcess.runUtility(command)));
     rates.put(
         "consume: HTTP, single commits",
-        measureRate(third, () -> httpLoad.consumeMessages(third, false)));
-
-    for (MessageSet messages : List.of(first, second, third)) {
-      messages.verifyOutcome(
-          client.getAdminClient().getMessageAdmin().getQueueStats(messages.getQueue()).join());
-    }
+        measureRate(cliMessages, () -> httpLoad.consumeMessages(cliMessages, false)));
+    verifyOutcome(cliMessages);
     return rates;
   }
 
@@ -73,8 +84,13 @@ final class InterfaceTrials implements AutoCloseable {
     client.close();
   }
 
-  private MessageSet createQueue(int messageCount, int bodyBytes) {
-    MessageSet messages = new MessageSet(messageCount, bodyBytes);
+  private void verifyOutcome(MessageSet messages) {
+    messages.verifyOutcome(
+        client.getAdminClient().getMessageAdmin().getQueueStats(messages.getQueue()).join());
+  }
+
+  private MessageSet createQueue(int messageCount, int bodyBytes, boolean sequential) {
+    MessageSet messages = new MessageSet(messageCount, bodyBytes, sequential);
     client.getAdminClient().createQueue(messages.getQueue(), QueueOptions.DEFAULT).join();
     return messages;
   }

@@ -15,10 +15,13 @@ record JavaLoad(TillerClient client) {
 
   void sendMessages(MessageSet messages) {
     try (Producer producer = client.openProducer()) {
-      IntStream.range(0, messages.getMessageCount())
-          .mapToObj(index -> producer.send(messages.createMessage(index)))
-          .toList()
-          .forEach(CompletableFuture::join);
+      int groupSize = messages.isSequential() ? 1 : messages.getMessageCount();
+      for (int start = 0; start < messages.getMessageCount(); start += groupSize) {
+        IntStream.range(start, start + groupSize)
+            .mapToObj(index -> producer.send(messages.createMessage(index)))
+            .toList()
+            .forEach(CompletableFuture::join);
+      }
     }
   }
 
@@ -26,7 +29,10 @@ record JavaLoad(TillerClient client) {
     try (Worker unused =
         client
             .newWorker(messages.getQueue())
-            .concurrency(Math.min(MAX_CONCURRENCY, MAX_LEASED_BYTES / messages.getBodyBytes()))
+            .concurrency(
+                messages.isSequential()
+                    ? 1
+                    : Math.min(MAX_CONCURRENCY, MAX_LEASED_BYTES / messages.getBodyBytes()))
             .onCommit(
                 (message, failure) -> {
                   if (failure == null) {

@@ -25,7 +25,10 @@ final class MessageSet {
   private final AtomicIntegerArray deliveryCounts;
   private final CountDownLatch remainingCommits;
 
-  MessageSet(int messageCount, int bodyBytes) {
+  private final boolean sequential;
+
+  MessageSet(int messageCount, int bodyBytes, boolean sequential) {
+    this.sequential = sequential;
     template = new byte[bodyBytes];
     for (int offset = 0; offset < bodyBytes; offset++) {
       template[offset] = (byte) ThreadLocalRandom.current().nextInt('a', 'z' + 1);
@@ -40,6 +43,11 @@ final class MessageSet {
 
   int getMessageCount() {
     return deliveryCounts.length();
+  }
+
+  /** Returns whether each message must be answered before the next one starts. */
+  boolean isSequential() {
+    return sequential;
   }
 
   int getBodyBytes() {

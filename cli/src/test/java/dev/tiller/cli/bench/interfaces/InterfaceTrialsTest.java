@@ -14,13 +14,13 @@ class InterfaceTrialsTest {
   @Test
   void measuresEveryInterfaceOverTls(SecuredCluster secured) throws Exception {
     try (InterfaceTrials trials = new InterfaceTrials(secured.cluster(), secured.files())) {
-      assertThat(trials.runTrials(250, 100).values()).hasSize(6).allMatch(rate -> rate > 0);
+      assertThat(trials.runTrials(250, 100).values()).hasSize(10).allMatch(rate -> rate > 0);
     }
   }
 
   @Test
   void verificationFailsForAlteredBody() {
-    MessageSet messages = new MessageSet(1, 100);
+    MessageSet messages = new MessageSet(1, 100, false);
     byte[] body = messages.createMessage(0).body();
     body[99]++;
     messages.recordDelivery(body);
