@@ -32,7 +32,6 @@ public final class KeyTable {
   private final QueueTable queues;
   private final KeyPager pager;
   private final KeyTimers timers;
-  private final OverdueLeases overdueLeases;
   private final Map<RowKey, KeyEntry> entries = new HashMap<>();
   private List<KeyEntry> dirtyEntries = new ArrayList<>();
 
@@ -44,7 +43,6 @@ public final class KeyTable {
     pager = new KeyPager(runtime, metadata, this::onRowScanned, listener);
     queues = new QueueTable(runtime, pager::requestPageIfNeeded);
     timers = new KeyTimers(runtime, metadata, this::onTimerDue);
-    overdueLeases = new OverdueLeases(runtime, this::applyDeadline);
   }
 
   public QueueTable getQueues() {
@@ -111,7 +109,6 @@ public final class KeyTable {
     entry.inReadyList = false;
     suspendKey(entry);
     queue.polledSincePage++;
-    overdueLeases.onReadyKeyTaken(queue);
     pager.requestPageIfNeeded(queue);
     return entry;
   }
@@ -299,12 +296,6 @@ public final class KeyTable {
   }
 
   private void onTimerDue(KeyEntry entry) {
-    if (!overdueLeases.tryDeferExpiry(entry)) {
-      applyDeadline(entry);
-    }
-  }
-
-  private void applyDeadline(KeyEntry entry) {
     if (entry.lease != null) {
       listener.onLeaseDue(entry);
     }

@@ -13,9 +13,6 @@ public final class Lease {
   int committedCount;
   long deadlineMs;
 
-  /** The lease has been in {@link OverdueLeases}. Not stored. */
-  boolean expiryDeferred;
-
   /** Lets a commit delete body rows without a read. Null if the key has none. */
   long @Nullable [] bodyNumbers;
 
