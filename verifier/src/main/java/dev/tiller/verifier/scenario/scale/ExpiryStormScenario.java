@@ -23,6 +23,9 @@ public final class ExpiryStormScenario implements Scenario {
   private static final int REPLACEMENT_HANDLER_MS = 100;
   private static final int REPLACEMENT_CONCURRENCY = 30;
 
+  /** Covers the other queues' warm-up. An earlier start would dilute their percentile. */
+  private static final int OTHER_QUEUES_LEAD_SECONDS = 4;
+
   @Override
   public String getName() {
     return "expiry-storm";
@@ -55,6 +58,7 @@ public final class ExpiryStormScenario implements Scenario {
           leaseCount + " deliveries",
           Duration.ofMillis(LEASE_MS),
           () -> run.countEvents(Event.DELIVERY) >= leaseCount);
+      run.sleepUntilMeasuredTime(LEASE_MS / 1000.0 - OTHER_QUEUES_LEAD_SECONDS);
       try (QuietQueues quiet = new QuietQueues(context, cluster, "other_queues")) {
         raceReplacements(run, workload, probe, report);
         quiet.finishAndCheck(report);
