@@ -122,7 +122,8 @@ public final class Broker {
             environment.controlLoop(),
             host,
             this::onBrokerCall,
-            settings.maxPendingSendBytes());
+            settings.maxPendingSendBytes(),
+            settings.router().frameSpacing());
     Relays relays =
         new Relays(
             environment.network(),

@@ -1,26 +1,39 @@
 package dev.tiller.protocol;
 
 import com.google.protobuf.MessageLite;
+import dev.tiller.protocol.wire.Response;
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Collects the messages of one loop iteration into as few frames as possible. Owned by a loop. */
+/**
+ * Collects messages into as few frames as possible: those of one loop iteration and, while requests
+ * are slow, those of the interval that {@link FrameSpacing} describes. Owned by a loop.
+ */
 public final class FrameBatcher<T extends MessageLite> {
   /** Large enough to amortize a system call, and small enough for the young generation. */
   private static final int TARGET_FRAME_BYTES = 256 << 10;
 
+  /** A frame of this weight costs several times as much as its packet, and does not wait. */
+  private static final int EFFICIENT_WEIGHT_BYTES = 32 << 10;
+
+  /** What a message adds to a frame's weight beyond its size, for the work that it causes. */
+  private static final int MESSAGE_WEIGHT_BYTES = 1 << 10;
+
   private final EventLoop loop;
+  private final FramePacer pacer;
   private final Consumer<List<T>> frameWriter;
   private List<T> messages = new ArrayList<>();
   private int byteCount;
   private boolean flushScheduled;
+  private boolean timerScheduled;
 
   /** Creates a batcher that passes each frame's messages to {@code frameWriter}, to keep. */
-  public FrameBatcher(EventLoop loop, Consumer<List<T>> frameWriter) {
+  public FrameBatcher(EventLoop loop, FrameSpacing spacing, Consumer<List<T>> frameWriter) {
     this.loop = loop;
     this.frameWriter = frameWriter;
+    pacer = new FramePacer(spacing);
   }
 
   /** Adds a message to the next frame. */
@@ -29,9 +42,19 @@ public final class FrameBatcher<T extends MessageLite> {
     byteCount += message.getSerializedSize();
     if (byteCount >= TARGET_FRAME_BYTES) {
       flush();
-    } else if (!flushScheduled) {
-      flushScheduled = true;
-      loop.execute(this::runScheduledFlush);
+    } else if (byteCount + (long) messages.size() * MESSAGE_WEIGHT_BYTES
+        >= EFFICIENT_WEIGHT_BYTES) {
+      scheduleFlush();
+    } else if (!flushScheduled && !timerScheduled) {
+      scheduleSmallFrame();
+    }
+  }
+
+  /** Reports the response to a request that started at {@code startNanos} on the loop's clock. */
+  public void recordResponse(Response response, long startNanos) {
+    // Only these measure load. Others are answered without a log entry or wait for an event.
+    if (response.hasCommit() || response.hasSend() || response.hasTransfer()) {
+      pacer.recordLatency(loop.getMonotonicNanos() - startNanos);
     }
   }
 
@@ -41,7 +64,33 @@ public final class FrameBatcher<T extends MessageLite> {
       List<T> frameMessages = messages;
       messages = new ArrayList<>();
       byteCount = 0;
+      pacer.recordFrame(loop.getMonotonicNanos());
       frameWriter.accept(frameMessages);
+    }
+  }
+
+  private void scheduleSmallFrame() {
+    long delayNanos = pacer.getDelayNanos(loop.getMonotonicNanos());
+    if (delayNanos == 0) {
+      scheduleFlush();
+    } else {
+      timerScheduled = true;
+      loop.scheduleNanos(delayNanos, this::onTimer);
+    }
+  }
+
+  /** An efficient frame may have moved the deadline since the timer was set. */
+  private void onTimer() {
+    timerScheduled = false;
+    if (!messages.isEmpty()) {
+      scheduleSmallFrame();
+    }
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      loop.execute(this::runScheduledFlush);
     }
   }
 

@@ -14,6 +14,7 @@ final class ConnectionCall implements Call {
   private final BrokerLoop handlingLoop;
   private final Request request;
   private final int reservedBytes;
+  private final long arrivalNanos;
   private @Nullable Runnable disconnectHandler;
   private @Nullable HostedService service;
   private boolean ended;
@@ -27,6 +28,7 @@ final class ConnectionCall implements Call {
     this.handlingLoop = handlingLoop;
     this.request = request;
     this.reservedBytes = reservedBytes;
+    arrivalNanos = connection.getLastFrameNanos();
   }
 
   @Override
@@ -54,7 +56,7 @@ final class ConnectionCall implements Call {
       endCall();
     }
     handlingLoop.runOn(
-        connection.getLoop(), () -> connection.sendResponse(response, reservedBytes));
+        connection.getLoop(), () -> connection.sendResponse(response, reservedBytes, arrivalNanos));
   }
 
   @Override

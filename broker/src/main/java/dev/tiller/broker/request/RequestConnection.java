@@ -33,6 +33,7 @@ final class RequestConnection implements FrameReceiver {
   private final List<Set<ConnectionCall>> disconnectListeners = new ArrayList<>();
 
   private int openCallCount;
+  private long lastFrameNanos;
   private volatile boolean backPressured;
   private volatile boolean closed;
 
@@ -42,12 +43,14 @@ final class RequestConnection implements FrameReceiver {
     this.loop = loop;
     this.principal = principal;
     this.dispatcher = dispatcher;
-    batcher = new FrameBatcher<>(loop.getEventLoop(), this::writeFrame);
+    batcher =
+        new FrameBatcher<>(loop.getEventLoop(), dispatcher.getFrameSpacing(), this::writeFrame);
     dispatcher.getLoops().forEach(unused -> disconnectListeners.add(new LinkedHashSet<>()));
   }
 
   @Override
   public void onFrame(ByteString frame) throws InvalidProtocolBufferException {
+    lastFrameNanos = loop.getEventLoop().getMonotonicNanos();
     for (Request request : Frames.parseAliased(RequestFrame.parser(), frame).getRequestsList()) {
       openCallCount++;
       admitRequest(request);
@@ -75,12 +78,18 @@ final class RequestConnection implements FrameReceiver {
     return backPressured;
   }
 
-  void sendResponse(Response response, int reservedBytes) {
+  /** Returns when the frame that is being dispatched arrived. */
+  long getLastFrameNanos() {
+    return lastFrameNanos;
+  }
+
+  void sendResponse(Response response, int reservedBytes, long arrivalNanos) {
     if (!response.getPartial()) {
       openCallCount--;
       dispatcher.getSendBudget().release(reservedBytes);
     }
     if (response.getRequestId() != 0 && !closed) {
+      batcher.recordResponse(response, arrivalNanos);
       batcher.add(response);
     }
   }
@@ -127,7 +136,7 @@ final class RequestConnection implements FrameReceiver {
 
   private void refuseRequest(Request request, FailureCode code, String detail) {
     Response.Builder response = Failures.createResponse(code, detail);
-    sendResponse(response.setRequestId(request.getRequestId()).build(), 0);
+    sendResponse(response.setRequestId(request.getRequestId()).build(), 0, lastFrameNanos);
   }
 
   private void writeFrame(List<Response> responses) {

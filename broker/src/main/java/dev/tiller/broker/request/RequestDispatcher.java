@@ -1,6 +1,7 @@
 package dev.tiller.broker.request;
 
 import dev.tiller.broker.connection.FrameReceiver;
+import dev.tiller.protocol.FrameSpacing;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request;
@@ -24,6 +25,7 @@ public final class RequestDispatcher {
   private final ReplicaHost host;
   private final Consumer<Call> brokerCallHandler;
   private final ByteBudget sendBudget;
+  private final FrameSpacing frameSpacing;
 
   /**
    * Creates a dispatcher.
@@ -36,7 +38,9 @@ public final class RequestDispatcher {
       EventLoop controlEventLoop,
       ReplicaHost host,
       Consumer<Call> brokerCallHandler,
-      long maxPendingSendBytes) {
+      long maxPendingSendBytes,
+      FrameSpacing frameSpacing) {
+    this.frameSpacing = frameSpacing;
     eventLoops =
         Stream.concat(shardLoops.stream(), Stream.of(controlEventLoop)).distinct().toList();
     this.host = host;
@@ -56,6 +60,10 @@ public final class RequestDispatcher {
 
   List<BrokerLoop> getLoops() {
     return loops;
+  }
+
+  FrameSpacing getFrameSpacing() {
+    return frameSpacing;
   }
 
   ByteBudget getSendBudget() {

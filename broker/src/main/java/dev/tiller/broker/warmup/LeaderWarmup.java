@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.controller.metadata.InitialMetadata;
+import dev.tiller.protocol.FrameSpacing;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.RouterSettings;
@@ -83,7 +84,8 @@ public final class LeaderWarmup {
     this.completion = completion;
     // A starved thread must not be taken for a silent peer.
     int timeoutMs = TIMEOUT_SECONDS * 1000;
-    RouterSettings settings = new RouterSettings(timeoutMs, timeoutMs, timeoutMs, 1);
+    RouterSettings settings =
+        new RouterSettings(timeoutMs, timeoutMs, timeoutMs, 1, FrameSpacing.DISABLED);
     Network network =
         new InProcessNetwork(call -> getService(call.getRequest().getShardId()).onCall(call));
     router =

@@ -54,7 +54,8 @@ final class ControlClient {
             base.pingIntervalMs(),
             base.silenceTimeoutMs(),
             base.connectTimeoutMs(),
-            maxRetryDelayMs);
+            maxRetryDelayMs,
+            base.frameSpacing());
     pool =
         new ConnectionPool(environment.loop(), environment.network(), this::createHello, settings);
     locator = new ControllerLocator(metadata, pool, configuration.address());

@@ -31,12 +31,14 @@ final class BrokerConnection implements ConnectionHandler {
   /** A large request delays the answer to a ping behind it. This is the slowest link allowed. */
   private static final int MIN_BYTES_PER_MS = 1024;
 
+  private record PendingRequest(ResponseHandler handler, long startNanos) {}
+
   private final EventLoop loop;
   private final String address;
   private final RouterSettings settings;
   private final Connection connection;
   private final FrameBatcher<Request> batcher;
-  private final Map<Long, ResponseHandler> handlers = new LinkedHashMap<>();
+  private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
 
   /** Held until the broker accepts the Hello, so that a failed connect is a definite refusal. */
   private final List<Request> unwrittenRequests = new ArrayList<>();
@@ -60,7 +62,7 @@ final class BrokerConnection implements ConnectionHandler {
     this.settings = settings;
     connection =
         new HedgedConnection(loop, network, address, hello, settings.connectTimeoutMs(), this);
-    batcher = new FrameBatcher<>(loop, this::writeFrame);
+    batcher = new FrameBatcher<>(loop, settings.frameSpacing(), this::writeFrame);
     scheduleCheck();
   }
 
@@ -86,7 +88,7 @@ final class BrokerConnection implements ConnectionHandler {
     long requestId = 0;
     if (handler != null) {
       requestId = nextRequestId++;
-      handlers.put(requestId, handler);
+      pendingRequests.put(requestId, new PendingRequest(handler, loop.getMonotonicNanos()));
       scheduleCheck();
     }
     Request numbered = request.setRequestId(requestId).build();
@@ -137,10 +139,13 @@ final class BrokerConnection implements ConnectionHandler {
     }
     for (Response response : frame.getResponsesList()) {
       long requestId = response.getRequestId();
-      ResponseHandler handler =
-          response.getPartial() ? handlers.get(requestId) : handlers.remove(requestId);
-      if (handler != null) {
-        handler.onResponse(response);
+      PendingRequest pending =
+          response.getPartial()
+              ? pendingRequests.get(requestId)
+              : pendingRequests.remove(requestId);
+      if (pending != null) {
+        batcher.recordResponse(response, pending.startNanos());
+        pending.handler().onResponse(response);
       }
     }
   }
@@ -169,10 +174,10 @@ final class BrokerConnection implements ConnectionHandler {
 
   private void failRequests(Failure failure) {
     Response response = Response.newBuilder().setFailure(failure).build();
-    List<ResponseHandler> failedHandlers = List.copyOf(handlers.values());
-    handlers.clear();
+    List<PendingRequest> failedRequests = List.copyOf(pendingRequests.values());
+    pendingRequests.clear();
     unwrittenRequests.clear();
-    loop.execute(() -> failedHandlers.forEach(handler -> handler.onResponse(response)));
+    loop.execute(() -> failedRequests.forEach(pending -> pending.handler().onResponse(response)));
   }
 
   private void scheduleCheck() {
@@ -196,7 +201,7 @@ final class BrokerConnection implements ConnectionHandler {
       checkConnectProgress();
     } else if (silenceMs >= settings.silenceTimeoutMs() + getUploadAllowanceMs()) {
       close("no response for " + silenceMs + " ms");
-    } else if (!handlers.isEmpty()) {
+    } else if (!pendingRequests.isEmpty()) {
       if (silenceMs == settings.pingIntervalMs()) {
         send(Request.newBuilder().setPing(Ping.getDefaultInstance()), response -> {});
       }

@@ -1,0 +1,47 @@
+package dev.tiller.protocol;
+
+/** Applies a {@link FrameSpacing} to one direction of a connection. Owned by its loop. */
+final class FramePacer {
+  private static final long NANOS_PER_MS = 1_000_000;
+
+  /** Above 1, so that latency which spacing itself has caused cannot sustain the interval. */
+  private static final int LATENCY_PER_INTERVAL = 2;
+
+  /** A sample moves the estimate by its value over this, plus {@link #MIN_STEP_NANOS}. */
+  private static final int STEP_DIVISOR = 16;
+
+  private static final long MIN_STEP_NANOS = 250_000;
+
+  private final long minLatencyNanos;
+  private final long maxLatencyNanos;
+
+  /** A median, because throttled sends and commits blocked by a failed shard are outliers. */
+  private long medianLatencyNanos;
+
+  private long nextFrameNanos = Long.MIN_VALUE;
+
+  FramePacer(FrameSpacing spacing) {
+    minLatencyNanos = spacing.minLatencyMs() * NANOS_PER_MS;
+    maxLatencyNanos =
+        minLatencyNanos + NANOS_PER_MS * LATENCY_PER_INTERVAL * spacing.maxIntervalMs();
+  }
+
+  void recordLatency(long latencyNanos) {
+    long stepNanos = medianLatencyNanos / STEP_DIVISOR + MIN_STEP_NANOS;
+    long errorNanos = Math.min(latencyNanos, maxLatencyNanos) - medianLatencyNanos;
+    medianLatencyNanos += Math.max(-stepNanos, Math.min(stepNanos, errorNanos));
+  }
+
+  void recordFrame(long nowNanos) {
+    long intervalNanos = Math.max(0, medianLatencyNanos - minLatencyNanos) / LATENCY_PER_INTERVAL;
+    // Deadlines on a common grid let one wake-up of the loop serve many connections.
+    long gridNanos =
+        Long.highestOneBit(Math.max(1, intervalNanos / NANOS_PER_MS / 4)) * NANOS_PER_MS;
+    nextFrameNanos = Math.floorDiv(nowNanos + intervalNanos, gridNanos) * gridNanos;
+  }
+
+  /** Returns how long a small frame that is started now must wait. */
+  long getDelayNanos(long nowNanos) {
+    return nextFrameNanos > nowNanos ? nextFrameNanos - nowNanos : 0;
+  }
+}
