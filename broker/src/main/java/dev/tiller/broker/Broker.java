@@ -13,6 +13,7 @@ import dev.tiller.controller.service.ControllerService;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.ConnectionPool;
+import dev.tiller.protocol.routing.PoolGroup;
 import dev.tiller.protocol.routing.ShardRouter;
 import dev.tiller.protocol.wire.BrokerMetrics;
 import dev.tiller.protocol.wire.Hello;
@@ -112,9 +113,12 @@ public final class Broker {
     QueueMetrics metrics = new QueueMetrics(environment.meterRegistry());
     List<QueueMemory> memory =
         QueueMemory.createForLoops(settings.queueMemoryBytes(), loops.size());
+    PoolGroup pools =
+        new PoolGroup(loops, environment.network(), this::createHello, settings.router());
     for (int index = 0; index < loops.size(); index++) {
-      EventLoop loop = loops.get(index);
-      queueDependencies.put(loop, createQueueDependencies(loop, metrics, memory.get(index)));
+      queueDependencies.put(
+          loops.get(index),
+          createQueueDependencies(pools.getPool(index), metrics, memory.get(index)));
     }
     RequestDispatcher dispatcher =
         new RequestDispatcher(
@@ -142,9 +146,7 @@ public final class Broker {
   }
 
   private QueueDependencies createQueueDependencies(
-      EventLoop loop, QueueMetrics metrics, QueueMemory memory) {
-    ConnectionPool pool =
-        new ConnectionPool(loop, environment.network(), this::createHello, settings.router());
+      ConnectionPool pool, QueueMetrics metrics, QueueMemory memory) {
     ShardRouter router = new ShardRouter(pool, List.of(identity.advertisedAddress()));
     return new QueueDependencies(
         agent.getCatalog(), router, settings.queue(), environment.random(), metrics, memory);

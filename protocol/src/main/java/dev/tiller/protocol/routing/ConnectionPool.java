@@ -23,16 +23,27 @@ public final class ConnectionPool {
   private final Network network;
   private final Supplier<Hello> helloSupplier;
   private final RouterSettings settings;
-  private final Map<String, Peer> peers = new HashMap<>();
+  private final @Nullable PoolGroup group;
+  private final Map<String, Destination> destinations = new HashMap<>();
   private boolean closed;
 
   /** Creates a pool whose connections start with the frame from {@code helloSupplier}. */
   public ConnectionPool(
       EventLoop loop, Network network, Supplier<Hello> helloSupplier, RouterSettings settings) {
+    this(loop, network, helloSupplier, settings, null);
+  }
+
+  ConnectionPool(
+      EventLoop loop,
+      Network network,
+      Supplier<Hello> helloSupplier,
+      RouterSettings settings,
+      @Nullable PoolGroup group) {
     this.loop = loop;
     this.network = network;
     this.helloSupplier = helloSupplier;
     this.settings = settings;
+    this.group = group;
   }
 
   /**
@@ -46,23 +57,13 @@ public final class ConnectionPool {
       refuseRequest(handler, Failures.create(FailureCode.UNAVAILABLE, "the client is closed"));
       return;
     }
-    Peer peer = peers.get(address);
-    if (peer == null) {
-      peer = new Peer(this, address);
-      peers.put(address, peer);
-    }
-    BrokerConnection connection = peer.selectConnection();
-    if (connection == null) {
-      refuseRequest(handler, peer.getFailure());
-    } else {
-      connection.send(request, handler);
-    }
+    destinations.computeIfAbsent(address, this::createDestination).sendRequest(request, handler);
   }
 
   /** Returns whether requests to {@code address} are being refused, and reconnects if it is due. */
   public boolean isUnreachable(String address) {
-    Peer peer = peers.get(address);
-    return closed || (peer != null && peer.selectConnection() == null);
+    Destination destination = destinations.get(address);
+    return closed || (destination != null && destination.isUnreachable());
   }
 
   /**
@@ -70,18 +71,17 @@ public final class ConnectionPool {
    * address} becomes reachable. The pool returns to a direct connection as soon as it has one.
    */
   public void requestRelay(int brokerId, String address, String relayAddress) {
-    Peer peer = peers.get(address);
-    BrokerConnection relay = findEstablished(relayAddress);
-    if (peer != null && relay != null) {
-      // If relayAddress is itself relayed, this is the address of its relay.
-      peer.requestRelay(brokerId, relay.getAddress());
+    // If relayAddress is itself relayed, this is the address of its relay.
+    String connectedAddress = findConnectedAddress(relayAddress);
+    if (connectedAddress != null) {
+      connectThroughRelay(brokerId, address, connectedAddress);
     }
   }
 
   /** Closes all connections and fails their unanswered requests. */
   public void close() {
     closed = true;
-    peers.values().forEach(peer -> peer.close("closed by this side"));
+    destinations.values().forEach(destination -> destination.close("closed by this side"));
   }
 
   boolean isClosed() {
@@ -98,7 +98,7 @@ public final class ConnectionPool {
 
   /** Returns whether a request to {@code address} would need no new connection. */
   boolean isConnected(String address) {
-    return findEstablished(address) != null;
+    return findConnectedAddress(address) != null;
   }
 
   /** Connects to {@code address}, which relays to {@code relayTargetId} unless that is 0. */
@@ -107,12 +107,24 @@ public final class ConnectionPool {
     return new BrokerConnection(loop, network, address, hello, settings);
   }
 
-  private @Nullable BrokerConnection findEstablished(String address) {
-    Peer peer = peers.get(address);
-    return peer == null ? null : peer.findEstablished();
+  @Nullable String findConnectedAddress(String address) {
+    Destination destination = destinations.get(address);
+    return destination == null ? null : destination.findConnectedAddress();
   }
 
-  private void refuseRequest(@Nullable ResponseHandler handler, Failure failure) {
+  void connectThroughRelay(int brokerId, String address, String relayAddress) {
+    Destination destination = destinations.get(address);
+    if (destination != null && !closed) {
+      destination.requestRelay(brokerId, relayAddress);
+    }
+  }
+
+  private Destination createDestination(String address) {
+    ConnectionPool owner = group == null ? this : group.assignOwner(address);
+    return owner == this ? new Peer(this, address) : new SharedPeer(loop, owner, address);
+  }
+
+  void refuseRequest(@Nullable ResponseHandler handler, Failure failure) {
     if (handler != null) {
       loop.execute(() -> handler.onResponse(Response.newBuilder().setFailure(failure).build()));
     }

@@ -3,13 +3,14 @@ package dev.tiller.protocol.routing;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Request;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A pool's connections to one address: a direct one and, while that fails, one that another broker
  * relays. Requests use only one of them at a time. Owned by the pool's loop.
  */
-final class Peer {
+final class Peer implements Destination {
   private static final int NO_RELAY_TARGET = 0;
 
   private final ConnectionPool pool;
@@ -27,8 +28,29 @@ final class Peer {
     direct = pool.openConnection(address, NO_RELAY_TARGET);
   }
 
+  @Override
+  public void sendRequest(Request.Builder request, @Nullable ResponseHandler handler) {
+    BrokerConnection connection = selectConnection();
+    if (connection == null) {
+      pool.refuseRequest(handler, getFailure());
+    } else {
+      connection.send(request, handler);
+    }
+  }
+
+  @Override
+  public boolean isUnreachable() {
+    return selectConnection() == null;
+  }
+
+  @Override
+  public @Nullable String findConnectedAddress() {
+    BrokerConnection connection = findEstablished();
+    return connection == null ? null : connection.getAddress();
+  }
+
   /** Returns the connection for the next request, or null. Reconnects if that is due. */
-  @Nullable BrokerConnection selectConnection() {
+  private @Nullable BrokerConnection selectConnection() {
     if (direct.isEstablished()) {
       closeRelayed("replaced by a direct connection");
       return direct;
@@ -42,7 +64,7 @@ final class Peer {
   }
 
   /** Returns an established connection, preferably the direct one, or null. */
-  @Nullable BrokerConnection findEstablished() {
+  private @Nullable BrokerConnection findEstablished() {
     if (direct.isEstablished()) {
       return direct;
     }
@@ -50,14 +72,14 @@ final class Peer {
   }
 
   /** Returns why {@link #selectConnection} returned null. */
-  Failure getFailure() {
+  private Failure getFailure() {
     return previousFailure != null
         ? previousFailure
         : Failures.create(FailureCode.UNAVAILABLE, "connection to " + address + ": no response");
   }
 
-  /** Connects through {@code relayAddress}, unless that is needless or was tried recently. */
-  void requestRelay(int brokerId, String relayAddress) {
+  @Override
+  public void requestRelay(int brokerId, String relayAddress) {
     long nowMs = pool.getLoop().getMonotonicMs();
     if (selectConnection() != null || isRelayRecent(nowMs)) {
       return;
@@ -67,7 +89,8 @@ final class Peer {
     relayOpenedAtMs = nowMs;
   }
 
-  void close(String reason) {
+  @Override
+  public void close(String reason) {
     direct.close(reason);
     closeRelayed(reason);
   }

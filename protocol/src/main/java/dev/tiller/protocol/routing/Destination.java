@@ -1,0 +1,22 @@
+package dev.tiller.protocol.routing;
+
+import dev.tiller.protocol.wire.Request;
+import org.jspecify.annotations.Nullable;
+
+/** How a {@link ConnectionPool} reaches one address. Owned by the pool's loop. */
+interface Destination {
+  /** See {@link ConnectionPool#send}. */
+  void sendRequest(Request.Builder request, @Nullable ResponseHandler handler);
+
+  /** See {@link ConnectionPool#isUnreachable}. */
+  boolean isUnreachable();
+
+  /** Returns where an established connection ends, at the address or at a relay, or null. */
+  @Nullable String findConnectedAddress();
+
+  /** Connects through {@code relayAddress}, unless that is needless or was tried recently. */
+  void requestRelay(int brokerId, String relayAddress);
+
+  /** Closes the connections that belong to this pool. */
+  void close(String reason);
+}
