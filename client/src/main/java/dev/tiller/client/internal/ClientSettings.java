@@ -30,7 +30,7 @@ public record ClientSettings(
    * @param maxBatchesInFlight the unresolved batches of one producer session
    * @param targetRunMs the handler time that a run of one key's messages should take
    * @param recallDelayMs how long a shard keeps credit after reporting a backlog, and how long the
-   *     answer to a recall is awaited before other shards are asked
+   *     answer to a recall is awaited, at least, before other shards are asked
    * @param errorRetryMs the delay before a worker repeats a refused lookup or subscription
    * @param receiveLingerMs how long a receive waits for a reported backlog, or for slow shards once
    *     it has a message

@@ -15,6 +15,9 @@ import java.util.Set;
  * consumer therefore sends nothing.
  */
 final class CreditAllocator {
+  /** A recall is awaited for at most this many recall delays, however slow the answers are. */
+  private static final int MAX_RECALL_TIMEOUT_FACTOR = 10;
+
   private final int capacity;
   private final long recallDelayMs;
   private final Set<CreditAccount> activeAccounts = new LinkedHashSet<>();
@@ -34,9 +37,17 @@ final class CreditAllocator {
   /** Capacity that is neither credit nor occupied. */
   private int freeCapacity;
 
+  /**
+   * How long a recall counts as pending: about twice the recent response time. With a timeout below
+   * the response time, one backlog recalls the credit of every shard, and each of those then
+   * reports a backlog of its own.
+   */
+  private long recallTimeoutMs;
+
   CreditAllocator(int capacity, long recallDelayMs) {
     this.capacity = capacity;
     this.recallDelayMs = recallDelayMs;
+    recallTimeoutMs = recallDelayMs;
     freeCapacity = capacity;
   }
 
@@ -75,7 +86,10 @@ final class CreditAllocator {
     freeCapacity -= grantCount;
   }
 
-  void onRecallAnswered(CreditAccount account, int returnedCredit) {
+  void onRecallAnswered(CreditAccount account, int returnedCredit, long nowMs) {
+    long sampleMs =
+        Math.min(2 * (nowMs - account.recalledAtMs), MAX_RECALL_TIMEOUT_FACTOR * recallDelayMs);
+    recallTimeoutMs = Math.max(recallDelayMs, (3 * recallTimeoutMs + sampleMs) / 4);
     account.recalledCredit = 0;
     changeCredit(account, -Math.min(account.credit, returnedCredit));
   }
@@ -170,7 +184,7 @@ final class CreditAllocator {
           account.sender.sendCreditChange(0, account.recalledCredit);
         }
       }
-      if (account.recalledCredit > 0 && nowMs < account.recalledAtMs + recallDelayMs) {
+      if (account.recalledCredit > 0 && nowMs < account.recalledAtMs + recallTimeoutMs) {
         deficit -= account.recalledCredit;
         retryNeeded = true;
       }

@@ -87,6 +87,23 @@ class CreditAllocatorTest {
     assertThat(shards.get(2).readyCount).isZero();
   }
 
+  @Test
+  void slowAnswersDoNotMultiplyRecalls() {
+    startAllocator(16, 32);
+    for (int index = 16; index < 24; index++) {
+      shards.forEach(shard -> shard.silent = true);
+      shards.get(index).silent = false;
+      shards.get(index).readyCount = 1;
+      updateCount = 0;
+      advanceMs(4 * RECALL_DELAY_MS);
+      int recallCount = updateCount;
+      shards.forEach(shard -> shard.silent = false);
+      advanceMs(CONVERGENCE_MS);
+      assertThat(shards.get(index).readyCount).isZero();
+      assertThat(recallCount).isLessThanOrEqualTo(index < 20 ? 4 : 1);
+    }
+  }
+
   private void startAllocator(int newCapacity, int shardCount) {
     capacity = newCapacity;
     allocator = new CreditAllocator(capacity, RECALL_DELAY_MS);
@@ -156,7 +173,7 @@ class CreditAllocatorTest {
         int returnedCredit = Math.min(credit, recalledCredit);
         credit -= returnedCredit;
         recalledCredit = 0;
-        allocator.onRecallAnswered(account, returnedCredit);
+        allocator.onRecallAnswered(account, returnedCredit, nowMs);
       }
       hinted = readyCount > 0;
       allocator.onBacklogReported(account, readyCount, nowMs);
