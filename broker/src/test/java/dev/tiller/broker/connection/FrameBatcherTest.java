@@ -1,0 +1,115 @@
+package dev.tiller.broker.connection;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.tiller.protocol.FrameBatcher;
+import dev.tiller.protocol.FrameSpacing;
+import dev.tiller.protocol.wire.CommitResult;
+import dev.tiller.protocol.wire.Deliveries;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.testsupport.ManualEventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FrameBatcherTest {
+  private static final Response COMMITTED =
+      Response.newBuilder().setCommit(CommitResult.getDefaultInstance()).build();
+
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final List<List<Request>> frames = new ArrayList<>();
+  private FrameBatcher<Request> batcher =
+      new FrameBatcher<>(loop, new FrameSpacing(10, 32), frames::add);
+  private int requestCount;
+
+  @Test
+  void fastRequestsGetOneFramePerIteration() {
+    recordLatencies(COMMITTED, 10);
+    addRequestEachMs(20);
+    assertThat(frames).hasSize(20);
+  }
+
+  @Test
+  void slowRequestsShareFramesInOrder() {
+    recordLatencies(COMMITTED, 42);
+    addRequestEachMs(64);
+    assertThat(frames).extracting(List::size).containsExactly(1, 15, 16, 16, 16);
+    assertThat(frames.stream().flatMap(List::stream).map(Request::getRequestId)).isSorted();
+  }
+
+  @Test
+  void intervalIsCapped() {
+    recordLatencies(COMMITTED, 60_000);
+    addRequestEachMs(2);
+    loop.advanceMs(29);
+    assertThat(frames).hasSize(1);
+    loop.advanceMs(1);
+    assertThat(frames).hasSize(2);
+  }
+
+  @Test
+  void firstFrameAfterPauseAndEfficientFrameDoNotWait() {
+    recordLatencies(COMMITTED, 100);
+    addRequests(1);
+    addRequests(1);
+    addRequests(40);
+    loop.advanceMs(32);
+    addRequests(1);
+    assertThat(frames).extracting(List::size).containsExactly(1, 41, 1);
+  }
+
+  @Test
+  void slowMinorityAndSubscriptionsCauseNoSpacing() {
+    recordLatencies(COMMITTED, 2, 2, 5000);
+    recordLatencies(
+        Response.newBuilder().setDeliveries(Deliveries.getDefaultInstance()).build(), 5000);
+    addRequestEachMs(20);
+    assertThat(frames).hasSize(20);
+  }
+
+  @Test
+  void spacingEndsWhenLatencyFalls() {
+    recordLatencies(COMMITTED, 60_000);
+    recordLatencies(COMMITTED, 5);
+    addRequestEachMs(20);
+    assertThat(frames).hasSize(20);
+  }
+
+  @Test
+  void disabledSpacingIgnoresLatency() {
+    batcher = new FrameBatcher<>(loop, FrameSpacing.DISABLED, frames::add);
+    recordLatencies(COMMITTED, 100);
+    addRequestEachMs(20);
+    assertThat(frames).hasSize(20);
+  }
+
+  @Test
+  void intervalNearPingIntervalIsRefused() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new FrameSpacing(10, 101))
+        .withMessageContaining("maxIntervalMs (101)");
+  }
+
+  private void recordLatencies(Response response, long... latenciesMs) {
+    for (int index = 0; index < 60; index++) {
+      long latencyNanos = latenciesMs[index % latenciesMs.length] * 1_000_000;
+      batcher.recordResponse(response, loop.getMonotonicNanos() - latencyNanos);
+    }
+  }
+
+  private void addRequestEachMs(int durationMs) {
+    for (int index = 0; index < durationMs; index++) {
+      addRequests(1);
+      loop.advanceMs(1);
+    }
+  }
+
+  private void addRequests(int count) {
+    for (int index = 0; index < count; index++) {
+      batcher.add(Request.newBuilder().setRequestId(++requestCount).build());
+    }
+    loop.runUntilIdle();
+  }
+}
