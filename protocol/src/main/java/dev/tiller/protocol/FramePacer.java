@@ -5,7 +5,7 @@ final class FramePacer {
   private static final long NANOS_PER_MS = 1_000_000;
 
   /** Above 1, so that latency which spacing itself has caused cannot sustain the interval. */
-  private static final int LATENCY_PER_INTERVAL = 2;
+  private static final double LATENCY_PER_INTERVAL = 1.5;
 
   /** A sample moves the estimate by its value over this, plus {@link #MIN_STEP_NANOS}. */
   private static final int STEP_DIVISOR = 16;
@@ -23,7 +23,7 @@ final class FramePacer {
   FramePacer(FrameSpacing spacing) {
     minLatencyNanos = spacing.minLatencyMs() * NANOS_PER_MS;
     maxLatencyNanos =
-        minLatencyNanos + NANOS_PER_MS * LATENCY_PER_INTERVAL * spacing.maxIntervalMs();
+        minLatencyNanos + (long) (NANOS_PER_MS * LATENCY_PER_INTERVAL * spacing.maxIntervalMs());
   }
 
   void recordLatency(long latencyNanos) {
@@ -33,7 +33,7 @@ final class FramePacer {
   }
 
   void recordFrame(long nowNanos) {
-    long intervalNanos = Math.max(0, medianLatencyNanos - minLatencyNanos) / LATENCY_PER_INTERVAL;
+    long intervalNanos = (long) (Math.max(0, medianLatencyNanos - minLatencyNanos) / LATENCY_PER_INTERVAL);
     // Deadlines on a common grid let one wake-up of the loop serve many connections.
     long gridNanos =
         Long.highestOneBit(Math.max(1, intervalNanos / NANOS_PER_MS / 4)) * NANOS_PER_MS;

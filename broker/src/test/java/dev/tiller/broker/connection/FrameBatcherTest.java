@@ -33,7 +33,7 @@ class FrameBatcherTest {
 
   @Test
   void slowRequestsShareFramesInOrder() {
-    recordLatencies(COMMITTED, 42);
+    recordLatencies(COMMITTED, 34);
     addRequestEachMs(64);
     assertThat(frames).extracting(List::size).containsExactly(1, 15, 16, 16, 16);
     assertThat(frames.stream().flatMap(List::stream).map(Request::getRequestId)).isSorted();
