@@ -39,6 +39,15 @@ final class SendWindow {
 
   private static final double WAITING_AVERAGING_MS = 2000;
 
+  /**
+   * Where a batch is slow even without load, as on a slow network, latency rises far above the
+   * target before anything is saturated. Such a shard tolerates this multiple of its lowest latency.
+   */
+  private static final double UNLOADED_LATENCY_FACTOR = 10;
+
+  /** The cap on that tolerance, as a multiple of the target queueing delay. */
+  private static final double MAX_DELAY_FACTOR = 8;
+
   /** Sends that wait this many target latencies are enough to keep the window in use. */
   private static final int USEFUL_WAIT_LATENCY_COUNT = 4;
 
@@ -49,6 +58,7 @@ final class SendWindow {
   private double windowBytes;
   private boolean probing;
   private double smoothedLatencyMs;
+  private double lowestLatencyMs = Double.POSITIVE_INFINITY;
   private double waitingFraction;
   private long waitingUpdatedMs;
   private boolean hasWaitingSends;
@@ -107,8 +117,11 @@ final class SendWindow {
 
   /** Returns the batch latency at which the window keeps its size; infinite before any batch. */
   private double getTargetLatencyMs(double delayFactor) {
+    double delayMs = (double) runtime.timing.targetQueueingDelayMs();
+    double minDelayMs =
+        Math.min(UNLOADED_LATENCY_FACTOR * lowestLatencyMs, MAX_DELAY_FACTOR * delayMs);
     return 2 * Math.min(periodMinLatencyMs, previousMinLatencyMs)
-        + delayFactor * runtime.timing.targetQueueingDelayMs();
+        + Math.max(minDelayMs, delayFactor * delayMs);
   }
 
   private static BulkLoadThrottle.Sample sampleBroker(ShardRuntime runtime) {
@@ -139,6 +152,7 @@ final class SendWindow {
       periodMinLatencyMs = latencyMs;
     }
     periodMinLatencyMs = Math.min(periodMinLatencyMs, latencyMs);
+    lowestLatencyMs = Math.min(lowestLatencyMs, latencyMs);
     smoothedLatencyMs += LATENCY_SAMPLE_WEIGHT * (latencyMs - smoothedLatencyMs);
     double floodLevel = Math.min(1, waitingFraction / FLOODED_WAITING_FRACTION);
     double targetMs =
