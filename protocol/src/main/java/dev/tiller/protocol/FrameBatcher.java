@@ -26,6 +26,7 @@ public final class FrameBatcher<T extends MessageLite> {
   private final Consumer<List<T>> frameWriter;
   private List<T> messages = new ArrayList<>();
   private int byteCount;
+  private long weightBytes;
   private boolean flushScheduled;
   private boolean timerScheduled;
 
@@ -38,12 +39,17 @@ public final class FrameBatcher<T extends MessageLite> {
 
   /** Adds a message to the next frame. */
   public void add(T message) {
+    add(message, 0);
+  }
+
+  /** Adds a message that stands for {@code answeredBytes} of work beyond its own size. */
+  public void add(T message, int answeredBytes) {
     messages.add(message);
     byteCount += message.getSerializedSize();
+    weightBytes += (long) message.getSerializedSize() + MESSAGE_WEIGHT_BYTES + answeredBytes;
     if (byteCount >= TARGET_FRAME_BYTES) {
       flush();
-    } else if (byteCount + (long) messages.size() * MESSAGE_WEIGHT_BYTES
-        >= EFFICIENT_WEIGHT_BYTES) {
+    } else if (weightBytes >= EFFICIENT_WEIGHT_BYTES) {
       scheduleFlush();
     } else if (!flushScheduled && !timerScheduled) {
       scheduleSmallFrame();
@@ -64,6 +70,7 @@ public final class FrameBatcher<T extends MessageLite> {
       List<T> frameMessages = messages;
       messages = new ArrayList<>();
       byteCount = 0;
+      weightBytes = 0;
       pacer.recordFrame(loop.getMonotonicNanos());
       frameWriter.accept(frameMessages);
     }

@@ -33,7 +33,8 @@ final class FramePacer {
   }
 
   void recordFrame(long nowNanos) {
-    long intervalNanos = (long) (Math.max(0, medianLatencyNanos - minLatencyNanos) / LATENCY_PER_INTERVAL);
+    long intervalNanos =
+        (long) (Math.max(0, medianLatencyNanos - minLatencyNanos) / LATENCY_PER_INTERVAL);
     // Deadlines on a common grid let one wake-up of the loop serve many connections.
     long gridNanos =
         Long.highestOneBit(Math.max(1, intervalNanos / NANOS_PER_MS / 4)) * NANOS_PER_MS;

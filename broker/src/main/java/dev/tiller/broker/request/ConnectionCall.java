@@ -56,7 +56,8 @@ final class ConnectionCall implements Call {
       endCall();
     }
     handlingLoop.runOn(
-        connection.getLoop(), () -> connection.sendResponse(response, reservedBytes, arrivalNanos));
+        connection.getLoop(),
+        () -> connection.sendResponse(request, response, reservedBytes, arrivalNanos));
   }
 
   @Override

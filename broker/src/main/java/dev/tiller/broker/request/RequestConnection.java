@@ -83,14 +83,15 @@ final class RequestConnection implements FrameReceiver {
     return lastFrameNanos;
   }
 
-  void sendResponse(Response response, int reservedBytes, long arrivalNanos) {
+  void sendResponse(Request request, Response response, int reservedBytes, long arrivalNanos) {
     if (!response.getPartial()) {
       openCallCount--;
       dispatcher.getSendBudget().release(reservedBytes);
     }
     if (response.getRequestId() != 0 && !closed) {
       batcher.recordResponse(response, arrivalNanos);
-      batcher.add(response);
+      // One small response releases all the commits of a large transfer.
+      batcher.add(response, request.getTransfer().getSerializedSize());
     }
   }
 
@@ -136,7 +137,7 @@ final class RequestConnection implements FrameReceiver {
 
   private void refuseRequest(Request request, FailureCode code, String detail) {
     Response.Builder response = Failures.createResponse(code, detail);
-    sendResponse(response.setRequestId(request.getRequestId()).build(), 0, lastFrameNanos);
+    sendResponse(request, response.setRequestId(request.getRequestId()).build(), 0, lastFrameNanos);
   }
 
   private void writeFrame(List<Response> responses) {

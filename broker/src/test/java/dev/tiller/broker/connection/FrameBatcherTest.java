@@ -61,6 +61,15 @@ class FrameBatcherTest {
   }
 
   @Test
+  void answerToLargeRequestDoesNotWait() {
+    recordLatencies(COMMITTED, 100);
+    addRequests(1);
+    batcher.add(Request.getDefaultInstance(), 32 << 10);
+    loop.runUntilIdle();
+    assertThat(frames).hasSize(2);
+  }
+
+  @Test
   void slowMinorityAndSubscriptionsCauseNoSpacing() {
     recordLatencies(COMMITTED, 2, 2, 5000);
     recordLatencies(

@@ -31,6 +31,9 @@ class PoolGroupTest {
 
   @BeforeEach
   void sendFirstRequest() {
+    for (int index = 0; index < 4; index++) {
+      sharingPool.send("early:" + index, Request.newBuilder(), null);
+    }
     MockBroker.listen(network, loops.get(0), ADDRESS, calls::add);
     sendRequest(sharingPool);
   }
@@ -42,6 +45,14 @@ class PoolGroupTest {
     assertThat(calls)
         .extracting(call -> call.getRequest().getRequestId())
         .containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void firstAddressesNeedNoOtherLoop() {
+    MockBroker.listen(network, loops.get(0), "early:1", calls::add);
+    group.getPool(0).send("early:1", Request.newBuilder(), null);
+    loops.get(0).runUntilIdle();
+    assertThat(calls).hasSize(2);
   }
 
   @Test

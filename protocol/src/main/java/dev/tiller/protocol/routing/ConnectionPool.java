@@ -120,7 +120,7 @@ public final class ConnectionPool {
   }
 
   private Destination createDestination(String address) {
-    ConnectionPool owner = group == null ? this : group.assignOwner(address);
+    ConnectionPool owner = group == null ? this : group.assignOwner(this, address);
     return owner == this ? new Peer(this, address) : new SharedPeer(loop, owner, address);
   }
 

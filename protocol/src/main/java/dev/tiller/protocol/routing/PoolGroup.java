@@ -10,11 +10,14 @@ import java.util.function.Supplier;
 
 /**
  * One {@link ConnectionPool} per loop, which together have one connection per address, so that the
- * requests of all loops share frames. Thread-safe.
+ * requests of all loops share frames. The first few addresses are exempt. Thread-safe.
  */
 public final class PoolGroup {
+  /** With so few peers each loop fills its own frames, and passing through another adds latency. */
+  private static final int UNSHARED_ADDRESS_COUNT = 3;
+
   private final List<ConnectionPool> pools;
-  private final Map<String, ConnectionPool> ownersByAddress = new HashMap<>();
+  private final Map<String, Integer> indexesByAddress = new HashMap<>();
 
   /** Creates pools whose connections start with the frame from {@code helloSupplier}. */
   public PoolGroup(
@@ -33,9 +36,9 @@ public final class PoolGroup {
     return pools.get(loopIndex);
   }
 
-  /** Returns the pool that connects to {@code address}. New addresses go to the pools in turn. */
-  synchronized ConnectionPool assignOwner(String address) {
-    return ownersByAddress.computeIfAbsent(
-        address, unused -> pools.get(ownersByAddress.size() % pools.size()));
+  /** Returns the pool that connects {@code user} to {@code address}. The pools take turns. */
+  synchronized ConnectionPool assignOwner(ConnectionPool user, String address) {
+    int index = indexesByAddress.computeIfAbsent(address, unused -> indexesByAddress.size());
+    return index < UNSHARED_ADDRESS_COUNT ? user : pools.get(index % pools.size());
   }
 }

@@ -41,7 +41,8 @@ final class SendWindow {
 
   /**
    * Where a batch is slow even without load, as on a slow network, latency rises far above the
-   * target before anything is saturated. Such a shard tolerates this multiple of its lowest latency.
+   * target before anything is saturated. Such a shard tolerates this multiple of its lowest
+   * latency.
    */
   private static final double UNLOADED_LATENCY_FACTOR = 10;
 
