@@ -14,6 +14,12 @@ final class SendWindow {
   /** Added with each sample, so that the windows of shards that share a bottleneck converge. */
   private static final int INCREMENT_BYTES = 2048;
 
+  /**
+   * What a very slow batch leaves of the maximum window. A window grows to that maximum while it is
+   * unused, and {@link #GAIN} alone would take a second to shrink it when a flood begins.
+   */
+  private static final double CONGESTED_WINDOW_FRACTION = 1.0 / 16;
+
   private static final double LATENCY_SAMPLE_WEIGHT = 0.125;
 
   /** The base latency is the lowest of the current and the previous period of this length. */
@@ -160,6 +166,9 @@ final class SendWindow {
         getTargetLatencyMs(UNFLOODED_DELAY_FACTOR - floodLevel * (UNFLOODED_DELAY_FACTOR - 1));
     double error = (targetMs - latencyMs) / Math.max(1, Math.max(targetMs, latencyMs));
     double nextBytes = windowBytes * (1 + GAIN * error) + INCREMENT_BYTES;
+    if (latencyMs > 2 * getTargetLatencyMs(UNFLOODED_DELAY_FACTOR)) {
+      nextBytes = Math.min(nextBytes, runtime.sizes.maxWindowBytes() * CONGESTED_WINDOW_FRACTION);
+    }
     nextBytes = Math.max(nextBytes, MIN_BYTES_PER_MS * smoothedLatencyMs);
     windowBytes = Math.min(runtime.sizes.maxWindowBytes(), nextBytes);
   }
