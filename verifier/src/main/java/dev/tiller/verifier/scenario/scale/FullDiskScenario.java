@@ -16,12 +16,15 @@ import dev.tiller.verifier.scenario.ScenarioReport;
 import dev.tiller.verifier.workload.WorkloadBuilder;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 
 /** Sends without workers until small volumes are full, restarts the brokers, and starts workers. */
 public final class FullDiskScenario implements Scenario {
-  private static final long VOLUME_BYTES = 4L << 30;
+  /** The last volume never fills, so its leaders must follow the free space of their followers. */
+  private static final List<Long> VOLUME_BYTES = List.of(4L << 30, 4L << 30, 8L << 30);
+
   private static final int SENDS_PER_SECOND = 20_000;
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
   private static final Duration REFUSAL_PERIOD = Duration.ofSeconds(10);
@@ -46,7 +49,10 @@ public final class FullDiskScenario implements Scenario {
     WorkloadBuilder workload = new WorkloadBuilder("full_disk").setLoad(SENDS_PER_SECOND, 0, 3600);
     try (LocalCluster cluster =
             context.startCluster(
-                3, broker -> FaultInjector.attach(broker).setQuotaBytes(VOLUME_BYTES));
+                3,
+                broker ->
+                    FaultInjector.attach(broker)
+                        .setQuotaBytes(VOLUME_BYTES.get(broker.getIndex())));
         BrokerProbe probe = new BrokerProbe(cluster);
         LoadRun run = context.connectLoad(cluster, workload);
         TillerClient client =
