@@ -38,6 +38,34 @@ through the oldest files in passes that fit.
 20 million rows of 100 B loaded at 3.2 µs and drained at 4.3 µs per row. Compaction triggered by tombstones freed all 2.3 GB
 without a manual compaction.
 
+## Partitioned indexes and filters
+
+Late in the drain of 50 million messages, delivery fell to 1,000-4,000 a second for two minutes.
+
+**Wrong guess:** that the pager's scans stepped over tombstones. It scans only key rows, of which that run has one million, so by
+reasoning a cycle takes tens of milliseconds.
+
+The cause was the block cache. Indexes and filters take about 2.5 bytes per row, and a drain adds a tombstone per row until compaction
+catches up. Once they exceeded the 128 MiB, a point read loaded the whole filter of each file that it probed, and a 64 MiB file of
+tombstones has a filter of several MiB. A store alone reproduced it: 50 million rows of 120 bytes, then 48 checkpoints that each
+deleted a million rows across the key space, with 1,000 random reads after each. Without any deletion, a read took 9 µs up to 40 million
+rows, 37 µs at 50 million and 50 µs beyond.
+
+The figures are CPU time per read, from single runs on shared cores. The last column has 20 million states, whose metadata fits the cache.
+
+| Indexes and filters | During the drain, worst checkpoint | When the metadata is cached |
+|---|---|---|
+| Whole | 1,524 µs | 17.9 µs |
+| 4 KiB partitions, RocksDB's default size | 116 µs | 24.9 µs |
+| 16 KiB partitions | | 22.8 µs |
+| 64 KiB partitions (chosen) | 130 µs | 19.4 µs |
+
+A test keeps the bound: with no cache, a read of a store with 500,000 rows loads under 200 KB, and 677 KB with a whole filter.
+
+The live traffic stalled with the backlog for a second reason, found by reading the dispatcher. While a backlog filled a shard's
+read-ahead, every other queue could wait for only one read at a time, which is one grant per second when a read waits that long. Each
+queue may now always read 16 messages.
+
 ## Options that gained nothing
 
 10 million keys with 64-byte values, on tmpfs, four runs side by side on a busy machine:
@@ -48,6 +76,15 @@ without a manual compaction.
 | Universal compaction | 2.28 µs | 14.4 µs |
 | `multiGetAsList` of 50 keys | | 14.1 µs |
 | Memory-mapped reads | 1.86 µs | 284 µs (cause not investigated) |
+
+20 million keys, in runs side by side on shared cores. A rewritten row cost 0.44 µs to insert and about 3 µs in flushes and compactions.
+
+| Change | CPU per point read, before and after | Outcome |
+|---|---|---|
+| Admit one read in 16 to the block cache (4 KiB partitions) | 24.9, 22.5 µs | Left out: the rows of a run share blocks, and would read each several times. |
+| Also aligned blocks and interpolation search | 22.5, 23.4 µs | No gain |
+| `HyperClockCache`, no filters in the last level (64 KiB partitions) | 19.4, 19.9 µs | No gain |
+| `HyperClockCache`, no statistics (4 KiB partitions) | 23.1, 22.5 µs | Left out: the statistics supply the written bytes. |
 
 ## Reads do not use `multiGetAsList`
 

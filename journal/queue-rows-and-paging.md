@@ -42,6 +42,19 @@ while loading, and about 10% on `freight.json` at 30,000 sends/s (a1b76fc).
 Two small changes followed from the latter profile and were not timed by themselves: timers in per-millisecond buckets (the tree they
 replaced had 0.6% of the samples), and no state reads for a queue that has never had state.
 
+## The state cache overwrites recent records
+
+Reader threads took 11% of the brokers' CPU with 1 million keys, although all their states fit the cache. The ring got a new record for
+every miss and every commit, so it held mostly old states of busy keys. A record in the newest three quarters of the ring is now
+overwritten in place. These miss ratios are from replaying 5 million commits of `freight.json`, after 5 million more, against the
+caches of three 1 GiB heaps:
+
+| Keys | Always append | Overwrite |
+|---|---|---|
+| 1 million | 13.1% | 2.2% |
+| 2 million | 25.2% | 7.9% |
+| 20 million | 60.9% | 51.9% |
+
 ## Bugs that tests found
 
 - A leader that loaded a parked key while its catalog was stale never moved the message to the dead-letter queue (simulator seed

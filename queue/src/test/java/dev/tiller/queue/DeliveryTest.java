@@ -14,6 +14,7 @@ import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.protocol.wire.UpdateSubscription;
 import dev.tiller.testsupport.InMemoryRowStore;
 import dev.tiller.testsupport.RecordingCall;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,6 +61,26 @@ class DeliveryTest {
     cluster.openProducer(DISPATCH).send(1, messages);
 
     assertThat(worker.getLastDeliveries().getGrantsCount()).isEqualTo(messages.length);
+  }
+
+  @Test
+  void backlogThatFillsTheReadAheadDoesNotSerializeTheReadsOfAnotherQueue() {
+    int keyCount = 12;
+    for (int index = 0; index < keyCount; index++) {
+      cluster.sendMessages(
+          DISPATCH, "k" + index, Collections.nCopies(256, "d").toArray(String[]::new));
+      cluster.sendMessages(AUDIT, "k" + index, "a");
+    }
+    TestWorker worker =
+        cluster.subscribeWorker(
+            Subscribe.newBuilder().addQueueIds(DISPATCH).addQueueIds(AUDIT).setMaxRunLength(256));
+
+    worker.addCredit(2 * keyCount);
+
+    // Four runs of 256 messages fill the read-ahead.
+    assertThat(worker.takeGrants().subList(0, keyCount + 4))
+        .filteredOn(grant -> grant.getMessagesCount() == 1)
+        .hasSize(keyCount);
   }
 
   @Test
