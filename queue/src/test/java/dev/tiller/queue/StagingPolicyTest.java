@@ -21,7 +21,8 @@ class StagingPolicyTest {
               TIMING,
               QueueServiceSettings.DEFAULT.sizes(),
               STAGING,
-              QueueServiceSettings.DEFAULT.bulkLoad()),
+              QueueServiceSettings.DEFAULT.bulkLoad(),
+              QueueServiceSettings.DEFAULT.drain()),
           16 << 20);
   private final TestWorker worker = cluster.subscribeWorker(DISPATCH, 10);
 

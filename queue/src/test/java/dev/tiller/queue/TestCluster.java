@@ -77,7 +77,12 @@ final class TestCluster {
 
   TestCluster(QueueServiceSettings.Sizes sizes, long memoryBytes) {
     this(
-        new QueueServiceSettings(TIMING, sizes, STAGING, QueueServiceSettings.DEFAULT.bulkLoad()),
+        new QueueServiceSettings(
+            TIMING,
+            sizes,
+            STAGING,
+            QueueServiceSettings.DEFAULT.bulkLoad(),
+            QueueServiceSettings.DEFAULT.drain()),
         memoryBytes);
   }
 

@@ -31,12 +31,15 @@ final class Dispatcher {
   private final DeliveryResponder responder;
   private final BiConsumer<Subscription, Failure> accessFailureHandler;
   private final BacklogHints hints;
-  private final LowDiskPacer pacer;
+  private final LowDiskPacer lowDiskPacer;
+  private final DrainPacer drainPacer;
+  private final CoalescingTimer drainTimer;
   private final CoalescingTimer dispatchTimer;
   private final CoalescingTimer backPressureTimer;
   private final ArrayDeque<QueueSubscribers> activeQueues = new ArrayDeque<>();
   private final ArrayDeque<Subscription> activeSubscriptions = new ArrayDeque<>();
   private final Set<Subscription> backPressuredSubscriptions = new LinkedHashSet<>();
+  private final Set<QueueSubscribers> pacedQueues = new LinkedHashSet<>();
   private boolean dispatching;
 
   Dispatcher(
@@ -53,7 +56,9 @@ final class Dispatcher {
     this.responder = responder;
     this.accessFailureHandler = accessFailureHandler;
     hints = new BacklogHints(runtime, responder);
-    pacer = new LowDiskPacer(runtime);
+    lowDiskPacer = new LowDiskPacer(runtime);
+    drainPacer = new DrainPacer(runtime, keys);
+    drainTimer = runtime.createTimer(this::retryPacedQueues);
     dispatchTimer = runtime.createTimer(this::dispatchKeys);
     backPressureTimer = runtime.createTimer(this::retryBackPressuredSubscriptions);
   }
@@ -78,7 +83,7 @@ final class Dispatcher {
         stepCount++) {
       if (runtime.deliveryMemory.isExhausted()
           || runtime.pinnedMemory.isExhausted()
-          || pacer.isPaused()) {
+          || lowDiskPacer.isPaused()) {
         dispatchTimer.scheduleWithin(BACK_PRESSURE_POLL_MS);
         break;
       }
@@ -153,7 +158,21 @@ final class Dispatcher {
   }
 
   private boolean canStartGrant(QueueSubscribers subscribers) {
-    return subscribers.queue.getReadyKeyCount() > 0 && loader.canStartLoad(subscribers);
+    if (subscribers.queue.getReadyKeyCount() == 0 || !loader.canStartLoad(subscribers)) {
+      return false;
+    }
+    // A paced queue waits for its turn even if there are tokens again.
+    if (pacedQueues.contains(subscribers) || drainPacer.isPaused(subscribers.queue)) {
+      pacedQueues.add(subscribers);
+      drainTimer.scheduleWithin(BACK_PRESSURE_POLL_MS);
+      return false;
+    }
+    return true;
+  }
+
+  private void retryPacedQueues() {
+    pacedQueues.forEach(this::activateQueue);
+    pacedQueues.clear();
   }
 
   private boolean canReceiveGrant(Subscription subscription) {
@@ -176,17 +195,19 @@ final class Dispatcher {
   private void startGrant(Attachment attachment) {
     Subscription subscription = attachment.subscription;
     KeyEntry entry = keys.takeReadyKey(attachment.subscribers.queue);
-    pacer.onGrantStarted();
+    lowDiskPacer.onGrantStarted();
     subscription.credit--;
     subscription.reservedCredit++;
-    loader.loadRun(
-        attachment.subscribers,
-        entry,
-        subscription.maxRunLength,
-        run -> {
-          finishGrant(subscription, entry, run);
-          activateQueue(attachment.subscribers);
-        });
+    int messageCount =
+        loader.loadRun(
+            attachment.subscribers,
+            entry,
+            subscription.maxRunLength,
+            run -> {
+              finishGrant(subscription, entry, run);
+              activateQueue(attachment.subscribers);
+            });
+    drainPacer.onRunStarted(messageCount);
   }
 
   private void finishGrant(Subscription subscription, KeyEntry entry, RunLoader.@Nullable Run run) {
@@ -200,7 +221,7 @@ final class Dispatcher {
     if (queue == null) {
       runtime.deliveryMemory.releaseBytes(run.heapBytes);
     } else {
-      pacer.onRunGranted(run.heapBytes);
+      lowDiskPacer.onRunGranted(run.heapBytes);
       responder.addGrant(subscription, createGrant(subscription, queue, entry, run), run.heapBytes);
     }
     keys.resumeKey(entry);

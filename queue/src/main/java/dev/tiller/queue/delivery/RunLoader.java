@@ -64,8 +64,10 @@ public final class RunLoader {
    * Passes the next run of a suspended key to {@code callback}, which may run inline and must
    * resume the key. If the key has nothing deliverable, the loader passes null instead, and resumes
    * the key itself when that changes.
+   *
+   * @return the number of messages that are read
    */
-  void loadRun(
+  int loadRun(
       QueueSubscribers subscribers,
       KeyEntry entry,
       int maxRunLength,
@@ -73,7 +75,7 @@ public final class RunLoader {
     if (outbox.hasRecords(entry.rowKey)) {
       outbox.runWhenStored(entry.rowKey, () -> keys.resumeKey(entry));
       callback.accept(null);
-      return;
+      return 0;
     }
     long messageBytes = (long) entry.getMaxMessageBytes() + MESSAGE_OVERHEAD_BYTES;
     // A message that has failed travels alone, so that it spends no other message's lease.
@@ -108,6 +110,7 @@ public final class RunLoader {
                   run.messages = entry.getHeadSequence() == headSequence ? messages : List.of();
                   callback.accept(removeHeldMessages(entry, run));
                 }));
+    return count;
   }
 
   /** Returns the run up to its first held message, or null if that leaves nothing. */

@@ -34,6 +34,7 @@ public final class KeyTable {
   private final KeyTimers timers;
   private final Map<RowKey, KeyEntry> entries = new HashMap<>();
   private List<KeyEntry> dirtyEntries = new ArrayList<>();
+  private long storedMessageCount;
 
   /** Creates an empty cache. */
   public KeyTable(ShardRuntime runtime, ShardMetadata metadata, KeyListener listener) {
@@ -47,6 +48,11 @@ public final class KeyTable {
 
   public QueueTable getQueues() {
     return queues;
+  }
+
+  /** Returns the number of messages that this leader has stored. */
+  public long getStoredMessageCount() {
+    return storedMessageCount;
   }
 
   /** Returns whether a lease or a backoff depends on the progress of the shard clock. */
@@ -188,6 +194,10 @@ public final class KeyTable {
     }
     dirtyEntries = new ArrayList<>();
     queues.writeDirtyRows();
+  }
+
+  void recordStoredMessage() {
+    storedMessageCount++;
   }
 
   /** Makes the open batch store the key's row. */

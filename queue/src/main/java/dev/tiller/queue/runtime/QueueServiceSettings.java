@@ -1,13 +1,15 @@
 package dev.tiller.queue.runtime;
 
 /** The intervals and sizes of the queue service. */
-public record QueueServiceSettings(Timing timing, Sizes sizes, Staging staging, BulkLoad bulkLoad) {
+public record QueueServiceSettings(
+    Timing timing, Sizes sizes, Staging staging, BulkLoad bulkLoad, Drain drain) {
   public static final QueueServiceSettings DEFAULT =
       new QueueServiceSettings(
           new Timing(500, 500, 600_000, 3_600_000, 250, 5),
           new Sizes(256, 1 << 20, 100_000, 1 << 20, 1 << 20, 8 << 20, 16 << 10, 2_000_000),
           new Staging(768, 24 << 20, 500, 60_000),
-          new BulkLoad(50, 4 << 20));
+          new BulkLoad(40, 4 << 20),
+          new Drain(10_000, 6000, 4));
 
   /**
    * Intervals.
@@ -73,4 +75,16 @@ public record QueueServiceSettings(Timing timing, Sizes sizes, Staging staging, 
    * @param minBytesPerS the send rate of one shard that is never throttled
    */
   public record BulkLoad(int targetCheckpointPercent, long minBytesPerS) {}
+
+  /**
+   * How fast a backlog may shrink on a broker that also receives messages. See
+   * journal/bulk-load.md.
+   *
+   * @param minAgeMs the age of a queue's next message from which the queue is paced
+   * @param minMessagesPerS the rate, above that of its new messages, at which a shard may always
+   *     deliver
+   * @param targetQueueingDelayMs the commit latency above twice its minimum at which that rate
+   *     stops growing
+   */
+  public record Drain(long minAgeMs, int minMessagesPerS, long targetQueueingDelayMs) {}
 }

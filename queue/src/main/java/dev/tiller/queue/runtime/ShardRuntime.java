@@ -37,6 +37,7 @@ public final class ShardRuntime {
   public final QueueServiceSettings.Sizes sizes;
   public final QueueServiceSettings.Staging staging;
   public final QueueServiceSettings.BulkLoad bulkLoad;
+  public final QueueServiceSettings.Drain drain;
   public final RandomGenerator random;
   public final QueueMetrics metrics;
   public final StateCache stateCache;
@@ -60,6 +61,7 @@ public final class ShardRuntime {
     sizes = dependencies.settings().sizes();
     staging = dependencies.settings().staging();
     bulkLoad = dependencies.settings().bulkLoad();
+    drain = dependencies.settings().drain();
     random = dependencies.random();
     metrics = dependencies.metrics();
     QueueMemory memory = dependencies.memory();

@@ -13,7 +13,7 @@ class BulkLoadThrottleTest {
 
   private Sample sample = new Sample(0, 0, 0, 0);
   private final BulkLoadThrottle throttle =
-      new BulkLoadThrottle(QueueServiceSettings.DEFAULT.bulkLoad(), sample);
+      new BulkLoadThrottle(new QueueServiceSettings.BulkLoad(50, 4 << 20), sample);
 
   @Test
   void loadBesideConsumedTrafficSettlesAtHalfOfTheCheckpointCapacity() {
