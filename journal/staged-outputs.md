@@ -52,4 +52,31 @@ disappears. The likely reason, not verified, is that waiting messages then reach
 
 Both designs were measured with the bug that serialized each queue's reads (see `delivery.md`). It may have capped both peaks.
 
-On separate machines, see `fleet.md`.
+## On separate machines
+
+The machines and the method are those of `packets.md`. The designs alternated, three times each, and every run verified.
+
+| Brokers | Measure | Outbox | Always staged |
+|---|---|---|---|
+| 48 | p50 / p99 at 96,000 commits/s, ms | 73 / 146, 86 / 199, 74 / 158 | 114 / 231, 119 / 259, 112 / 223 |
+| | p50 / p99 at 240,000 commits/s, ms | 157 / 309, 172 / 3,457, 157 / 307 | 228 / 426, 230 / 430, 226 / 420 |
+| | Disk per commit at that rate, KB | 12.1, 12.3, 12.1 | 9.6, 9.7, 9.7 |
+| | Network per commit at that rate, KB | 11.3, 11.5, 11.3 | 10.3, 10.3, 10.3 |
+| | Commits/s at saturation, thousands | 456, 414, 463 | 457, 442, 487 |
+| 6 | p50 / p99 at 30,000 commits/s, ms | 102 / 212, 82 / 156, 83 / 150 | 128 / 242, 115 / 198, 120 / 211 |
+| | Commits/s at saturation, thousands | 64, 64, 74 | 62, 66, 69 |
+
+One more pair on 6 brokers, with 72,000 commits/s offered, gave 66,000 and 71,000.
+
+To see what failed shards block, one of 12 brokers was paused for 8 s at 36,000 commits/s. Four clusters each ran both designs, two
+in each order.
+
+| Measure | Outbox | Always staged |
+|---|---|---|
+| Commit rate in the first two seconds, % of normal | 86, 86, 85, 87 | 86, 83, 85, 84 |
+| Longest stall of a queue, s | 2.3, 2.8, 2.2, 3.4 | 2.3, 2.6, 2.2, 3.1 |
+| p99 over 28 s, ms | 631, 647, 537, 942 | 606, 868, 549, 897 |
+
+Both block the same work. Staging adds 25 to 55% to the median latency and at most 7% to the peak, so **the outbox stays the
+default** at these rates, which are below the threshold; staging remains for a disk at its limit. An earlier single pair of runs
+(`fleet.md`) had shown lower latency with staging, and did not repeat.

@@ -56,8 +56,9 @@ public record QueueServiceSettings(
       int maxNamedProducers) {}
 
   /**
-   * When the bodies of remote outputs are written only at their destination. See
-   * journal/staged-outputs.md.
+   * When the bodies of remote outputs are written only at their destination. That saves a fifth of
+   * the disk writes but adds a third or more to the latency, so it is off at low rates. Lower
+   * {@code minBytesPerS} if the disk saturates first. See journal/staged-outputs.md.
    *
    * @param minBodyBytes the size from which a body is staged
    * @param minBytesPerS the broker's rate of remote output bytes at which staging starts
