@@ -39,14 +39,6 @@ public final class MutationDecoder {
     }
   }
 
-  /** Creates an independent cursor that reads the remaining mutations of {@code source}. */
-  MutationDecoder(MutationDecoder source) {
-    array = source.array;
-    endOffset = source.endOffset;
-    split = source.split;
-    offset = source.offset;
-  }
-
   /** Returns the split that follows the mutations, if any. */
   public @Nullable Split getSplit() {
     return split;

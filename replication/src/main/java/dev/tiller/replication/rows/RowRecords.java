@@ -41,11 +41,7 @@ final class RowRecords {
   }
 
   boolean hasType(int address, MutationType type) {
-    return getTypeCode(address) == type.getCode();
-  }
-
-  byte getTypeCode(int address) {
-    return arena.getChunk(address)[Arena.getOffset(address) + TYPE_OFFSET];
+    return arena.getChunk(address)[Arena.getOffset(address) + TYPE_OFFSET] == type.getCode();
   }
 
   boolean hasKey(int address, byte[] key, int keyOffset, int keyLength) {

@@ -74,7 +74,7 @@ final class TableBuffer {
 
   boolean containsRow(MutationDecoder mutation) {
     byte[] array = mutation.getArray();
-    int hash = hashKey(mutation);
+    int hash = computeHash(array, mutation.getKeyOffset(), mutation.getKeyLength());
     long slot = slots[findSlotIndex(hash, array, mutation.getKeyOffset(), mutation.getKeyLength())];
     return slot != EMPTY_SLOT && !records.hasType((int) slot, MutationType.DELETE);
   }
@@ -91,24 +91,10 @@ final class TableBuffer {
     return orderedKeys.subSet(fromKey, toKey);
   }
 
-  int hashKey(MutationDecoder mutation) {
-    return computeHash(mutation.getArray(), mutation.getKeyOffset(), mutation.getKeyLength());
-  }
-
-  /** Loads the first slot of a probe sequence into the CPU cache. The result is arbitrary. */
-  long prefetchSlot(int hash) {
-    return slots[hash & (slots.length - 1)];
-  }
-
-  /** Loads that slot's record, if its hash matches. The result is arbitrary. */
-  int prefetchRecord(int hash) {
-    long slot = slots[hash & (slots.length - 1)];
-    return slot != EMPTY_SLOT && getHash(slot) == hash ? records.getTypeCode((int) slot) : 0;
-  }
-
   /** A record keeps the type INSERT for as long as no older version of its row exists anywhere. */
-  void applyMutation(MutationDecoder mutation, int hash) {
+  void applyMutation(MutationDecoder mutation) {
     byte[] array = mutation.getArray();
+    int hash = computeHash(array, mutation.getKeyOffset(), mutation.getKeyLength());
     int slotIndex = findSlotIndex(hash, array, mutation.getKeyOffset(), mutation.getKeyLength());
     if (slots[slotIndex] == EMPTY_SLOT) {
       addRow(slotIndex, hash, mutation);

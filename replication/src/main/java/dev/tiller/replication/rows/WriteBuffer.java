@@ -13,16 +13,9 @@ import org.jspecify.annotations.Nullable;
  * while that loop reads.
  */
 public final class WriteBuffer {
-  private static final int GROUP_SIZE = 64;
-
   private final long hashSeed;
   private final @Nullable TableBuffer[] tables = new TableBuffer[RowKey.MAX_TABLE + 1];
-  private final TableBuffer[] groupTables = new TableBuffer[GROUP_SIZE];
-  private final int[] groupHashes = new int[GROUP_SIZE];
   private long sizeBytes;
-
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching loads.
-  private long prefetchedBits;
 
   /** Creates an empty buffer. Clients choose keys, so they must not know {@code hashSeed}. */
   WriteBuffer(long hashSeed) {
@@ -43,19 +36,18 @@ public final class WriteBuffer {
     return sizeBytes;
   }
 
-  /** Works in groups whose slots and records are loaded first, so that the cache misses overlap. */
   void applyMutations(MutationDecoder decoder) {
-    MutationDecoder lookahead = new MutationDecoder(decoder);
-    int count;
-    do {
-      count = prefetchGroup(lookahead);
-      for (int index = 0; index < count && decoder.readMutation(); index++) {
-        TableBuffer table = groupTables[index];
-        sizeBytes -= table.getSizeBytes();
-        table.applyMutation(decoder, groupHashes[index]);
-        sizeBytes += table.getSizeBytes();
+    while (decoder.readMutation()) {
+      int tableNumber = decoder.getArray()[decoder.getKeyOffset()];
+      TableBuffer table = tables[tableNumber];
+      if (table == null) {
+        table = new TableBuffer(hashSeed);
+        tables[tableNumber] = table;
       }
-    } while (count == GROUP_SIZE);
+      sizeBytes -= table.getSizeBytes();
+      table.applyMutation(decoder);
+      sizeBytes += table.getSizeBytes();
+    }
   }
 
   /** Returns a copy of a row, or null if this buffer does not determine it. */
@@ -74,33 +66,5 @@ public final class WriteBuffer {
   Iterable<byte[]> listKeys(byte[] fromKey, byte[] toKey) {
     TableBuffer table = tables[fromKey[0]];
     return table == null ? List.of() : table.listKeys(fromKey, toKey);
-  }
-
-  /** Reads the tables and hashes of the next group of mutations, and returns its size. */
-  private int prefetchGroup(MutationDecoder lookahead) {
-    int count = 0;
-    for (; count < GROUP_SIZE && lookahead.readMutation(); count++) {
-      TableBuffer table = getOrAddTable(lookahead.getArray()[lookahead.getKeyOffset()]);
-      groupTables[count] = table;
-      groupHashes[count] = table.hashKey(lookahead);
-    }
-    long bits = 0;
-    for (int index = 0; index < count; index++) {
-      bits += groupTables[index].prefetchSlot(groupHashes[index]);
-    }
-    for (int index = 0; index < count; index++) {
-      bits += groupTables[index].prefetchRecord(groupHashes[index]);
-    }
-    prefetchedBits = bits;
-    return count;
-  }
-
-  private TableBuffer getOrAddTable(int tableNumber) {
-    TableBuffer table = tables[tableNumber];
-    if (table == null) {
-      table = new TableBuffer(hashSeed);
-      tables[tableNumber] = table;
-    }
-    return table;
   }
 }
