@@ -92,11 +92,20 @@ final class CheckpointScheduler {
     }
     checkBufferSize();
     recentPositions.enqueue(durablePosition);
-    if (recentPositions.size() - 1
-        > host.settings.disk().walRetentionMs() / host.settings.tickMs()) {
+    long retentionTicks = getRetentionMs() / host.settings.tickMs();
+    while (recentPositions.size() - 1 > retentionTicks) {
       recentPositions.dequeueLong();
     }
     releaseWal();
+  }
+
+  /**
+   * While all peers are present, records need only outlast the detection of a failure. The WAL then
+   * keeps its size when the write rate rises, instead of zero-filling segments on a busy disk.
+   */
+  private long getRetentionMs() {
+    long retentionMs = host.settings.disk().walRetentionMs();
+    return host.loops.stream().anyMatch(ReplicaLoop::hasAbsentPeer) ? retentionMs : retentionMs / 2;
   }
 
   private void requestCheckpoint() {

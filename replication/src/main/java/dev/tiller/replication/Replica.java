@@ -123,6 +123,15 @@ final class Replica {
         : !hasLeader;
   }
 
+  /**
+   * Returns whether the shard has no leader, or this leader has a follower that is behind or
+   * silent.
+   */
+  boolean hasAbsentPeer() {
+    return node.getLeaderId() == RaftNode.NO_REPLICA
+        || (node.getRole() == Role.LEADER && !membershipDriver.listLaggingFollowers().isEmpty());
+  }
+
   void onRaftMessage(RaftMessage message) {
     if (message.getAppendRequest().getEntriesCount() > 0 && host.backPressure.shouldDropEntries()) {
       host.metrics.droppedMessages.increment();

@@ -40,6 +40,7 @@ final class ReplicaLoop {
   private long tickCount;
   private volatile long unreplicatedPosition = EntryPositions.NO_POSITION;
   private volatile boolean isReady;
+  private volatile boolean hasAbsentPeer = true;
   private volatile int replicaCount;
   private volatile long flushDelayMs;
 
@@ -87,6 +88,14 @@ final class ReplicaLoop {
   /** Returns the age of the oldest unflushed write at the last tick. Callable from any thread. */
   long getFlushDelayMs() {
     return flushDelayMs;
+  }
+
+  /**
+   * Returns whether a shard lacked a leader or a follower at the last tick. Callable from any
+   * thread.
+   */
+  boolean hasAbsentPeer() {
+    return hasAbsentPeer;
   }
 
   void sendMessage(int receiverId, PeerMessage message) {
@@ -140,14 +149,17 @@ final class ReplicaLoop {
     shards.listShards().forEach(LocalShard::onTick);
     long position = EntryPositions.NO_POSITION;
     boolean areAllCaughtUp = true;
+    boolean isAnyPeerAbsent = false;
     List<Replica> replicas = shards.listReplicas();
     replicaCount = replicas.size();
     for (Replica replica : replicas) {
       position = Math.min(position, replica.getUnreplicatedPosition());
       areAllCaughtUp &= replica.isCaughtUp();
+      isAnyPeerAbsent |= replica.hasAbsentPeer();
     }
     unreplicatedPosition = position;
     isReady = areAllCaughtUp;
+    hasAbsentPeer = isAnyPeerAbsent;
     // A write that was made since the previous tick may be only microseconds old.
     flushDelayMs =
         pendingWrites.isEmpty()

@@ -22,8 +22,9 @@ public record WalSettings(
   private static final int MIN_SECTOR_BYTES = 32;
   private static final int MIB = 1 << 20;
 
+  /** The spare capacity exceeds what one checkpoint releases, so that every segment is reused. */
   public static final WalSettings DEFAULTS =
-      new WalSettings(512, 4096, MIB, 2 * MIB, 64 * MIB, 1024L * MIB, 32L * MIB);
+      new WalSettings(512, 4096, MIB, 2 * MIB, 64 * MIB, 1280L * MIB, 32L * MIB);
 
   public WalSettings {
     if (sectorBytes < MIN_SECTOR_BYTES || Integer.bitCount(sectorBytes) != 1) {
