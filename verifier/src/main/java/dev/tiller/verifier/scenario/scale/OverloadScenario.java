@@ -1,6 +1,7 @@
 package dev.tiller.verifier.scenario.scale;
 
 import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.verifier.load.LoadPlan;
 import dev.tiller.verifier.load.LoadResult;
 import dev.tiller.verifier.load.LoadRun;
 import dev.tiller.verifier.measurement.StepResult;
@@ -35,7 +36,9 @@ public final class OverloadScenario implements Scenario {
       double offeredRate = OVERLOAD_FACTOR * peak.commitsPerS() / COMMITS_PER_SEND;
       WorkloadBuilder workload =
           new WorkloadBuilder("overload").setLoad(offeredRate, 5, MEASURED_SECONDS);
-      try (LoadRun run = context.connectLoad(cluster, workload);
+      // As for the peak. A declared rate would split the queues for a cluster three times as large.
+      LoadPlan plan = LoadPlan.create(workload.build()).withoutDeclaredRates();
+      try (LoadRun run = LoadRun.connect(plan, cluster.getBootstrap());
           QuietQueues quiet = new QuietQueues(context, cluster, "quiet_queues")) {
         run.prepareAndStart();
         run.sleepUntilMeasuredTime(MEASURED_SECONDS);
