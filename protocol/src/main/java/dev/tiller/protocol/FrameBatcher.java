@@ -60,7 +60,7 @@ public final class FrameBatcher<T extends MessageLite> {
   public void recordResponse(Response response, long startNanos) {
     // Only these measure load. Others are answered without a log entry or wait for an event.
     if (response.hasCommit() || response.hasSend() || response.hasTransfer()) {
-      pacer.recordLatency(loop.getMonotonicNanos() - startNanos);
+      pacer.recordLatency(startNanos, loop.getMonotonicNanos());
     }
   }
 

@@ -12,12 +12,16 @@ final class FramePacer {
 
   private static final long MIN_STEP_NANOS = 250_000;
 
+  /** Without a sample for this long the estimate decays, or reads and lookups would stay spaced. */
+  private static final long SAMPLE_TIMEOUT_NANOS = 1000 * NANOS_PER_MS;
+
   private final long minLatencyNanos;
   private final long maxLatencyNanos;
 
   /** A median, because throttled sends and commits blocked by a failed shard are outliers. */
   private long medianLatencyNanos;
 
+  private long lastSampleNanos;
   private long nextFrameNanos = Long.MIN_VALUE;
 
   FramePacer(FrameSpacing spacing) {
@@ -26,13 +30,21 @@ final class FramePacer {
         minLatencyNanos + (long) (NANOS_PER_MS * LATENCY_PER_INTERVAL * spacing.maxIntervalMs());
   }
 
-  void recordLatency(long latencyNanos) {
+  void recordLatency(long startNanos, long nowNanos) {
+    lastSampleNanos = nowNanos;
+    moveEstimateTowards(nowNanos - startNanos);
+  }
+
+  private void moveEstimateTowards(long latencyNanos) {
     long stepNanos = medianLatencyNanos / STEP_DIVISOR + MIN_STEP_NANOS;
     long errorNanos = Math.min(latencyNanos, maxLatencyNanos) - medianLatencyNanos;
     medianLatencyNanos += Math.max(-stepNanos, Math.min(stepNanos, errorNanos));
   }
 
   void recordFrame(long nowNanos) {
+    if (nowNanos - lastSampleNanos > SAMPLE_TIMEOUT_NANOS) {
+      moveEstimateTowards(0);
+    }
     long intervalNanos =
         (long) (Math.max(0, medianLatencyNanos - minLatencyNanos) / LATENCY_PER_INTERVAL);
     // Deadlines on a common grid let one wake-up of the loop serve many connections.

@@ -87,6 +87,17 @@ class FrameBatcherTest {
   }
 
   @Test
+  void spacingEndsWhenOnlyUnmeasuredRequestsRemain() {
+    recordLatencies(COMMITTED, 100);
+    addRequestEachMs(3000);
+    frames.clear();
+
+    addRequestEachMs(20);
+
+    assertThat(frames).hasSize(20);
+  }
+
+  @Test
   void disabledSpacingIgnoresLatency() {
     batcher = new FrameBatcher<>(loop, FrameSpacing.DISABLED, frames::add);
     recordLatencies(COMMITTED, 100);
