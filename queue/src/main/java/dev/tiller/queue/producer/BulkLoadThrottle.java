@@ -33,6 +33,7 @@ final class BulkLoadThrottle {
   private Sample previous;
   private long consumerExpiryMs = Long.MIN_VALUE;
   private long startedBytes;
+  private boolean backlogGrowing;
   private double limitBytesPerMs = Double.POSITIVE_INFINITY;
 
   BulkLoadThrottle(QueueServiceSettings.BulkLoad settings, Sample firstSample) {
@@ -44,6 +45,11 @@ final class BulkLoadThrottle {
   /** Returns the limit, which is infinite unless a bulk load is running. */
   double getLimitBytesPerMs() {
     return limitBytesPerMs;
+  }
+
+  /** Returns whether the last sample showed a backlog growing beside consumed traffic. */
+  boolean isBacklogGrowing() {
+    return backlogGrowing;
   }
 
   long getLastSampleMs() {
@@ -64,9 +70,8 @@ final class BulkLoadThrottle {
       consumerExpiryMs = sample.timeMs() + CONSUMER_TIMEOUT_MS;
     }
     double relativeUtilization = sample.checkpointUtilization() / targetUtilization;
-    if (storedCount < 2 * committedCount
-        || sample.timeMs() >= consumerExpiryMs
-        || relativeUtilization < 0.5) {
+    backlogGrowing = storedCount >= 2 * committedCount && sample.timeMs() < consumerExpiryMs;
+    if (!backlogGrowing || relativeUtilization < 0.5) {
       limitBytesPerMs = Double.POSITIVE_INFINITY;
     } else if (Double.isFinite(limitBytesPerMs)) {
       double factor = 1 + GAIN * Math.max(-1, 1 - relativeUtilization);

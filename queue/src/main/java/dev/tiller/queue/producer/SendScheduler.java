@@ -83,7 +83,6 @@ public final class SendScheduler {
       lastTagsBySession.put(session, finishTag);
       waitingSends.add(
           new WaitingSend(call, session, sizeBytes, finishTag, runtime.loop.getMonotonicMs()));
-      window.setHasWaitingSends(true);
       timer.scheduleWithin(window.getPacingDelayMs());
       runtime.sendMemory.addBytes(sizeBytes);
       runtime.metrics.throttledSends.increment();
@@ -145,7 +144,6 @@ public final class SendScheduler {
 
   private WaitingSend takeWaitingSend() {
     WaitingSend send = waitingSends.remove();
-    window.setHasWaitingSends(!waitingSends.isEmpty());
     virtualTime = send.finishTag();
     lastTagsBySession.remove(send.session(), send.finishTag());
     runtime.sendMemory.releaseBytes(send.sizeBytes());

@@ -35,15 +35,10 @@ final class SendWindow {
   private static final long BURST_MS = 3;
 
   /**
-   * A shard whose sends rarely wait tolerates this multiple of the target queueing delay, so that a
-   * load that the broker can carry is not throttled.
+   * Unless a backlog is growing, a shard tolerates this multiple of the target queueing delay. With
+   * less, the busiest shard would be throttled well below the peak rate.
    */
-  private static final double UNFLOODED_DELAY_FACTOR = 3;
-
-  /** The share of the time with waiting sends from which the target applies without that factor. */
-  private static final double FLOODED_WAITING_FRACTION = 0.5;
-
-  private static final double WAITING_AVERAGING_MS = 2000;
+  private static final double NORMAL_DELAY_FACTOR = 3;
 
   /**
    * Where a batch is slow even without load, as on a slow network, latency rises far above the
@@ -66,9 +61,6 @@ final class SendWindow {
   private boolean probing;
   private double smoothedLatencyMs;
   private double lowestLatencyMs = Double.POSITIVE_INFINITY;
-  private double waitingFraction;
-  private long waitingUpdatedMs;
-  private boolean hasWaitingSends;
   private double nextStartMs = Double.NEGATIVE_INFINITY;
   private long periodEndMs = Long.MIN_VALUE;
   private double periodMinLatencyMs = Double.POSITIVE_INFINITY;
@@ -78,7 +70,6 @@ final class SendWindow {
     this.runtime = runtime;
     bulkLoad = new BulkLoadThrottle(runtime.bulkLoad, sampleBroker(runtime));
     windowBytes = runtime.sizes.maxWindowBytes();
-    waitingUpdatedMs = runtime.loop.getMonotonicMs();
   }
 
   long getSizeBytes() {
@@ -93,11 +84,6 @@ final class SendWindow {
   /** Returns the wait of a send beyond which its producer should shorten its pipeline. */
   double getMaxUsefulWaitMs() {
     return USEFUL_WAIT_LATENCY_COUNT * getTargetLatencyMs(1);
-  }
-
-  void setHasWaitingSends(boolean hasWaitingSends) {
-    updateWaitingFraction();
-    this.hasWaitingSends = hasWaitingSends;
   }
 
   void onSendStarted(long sizeBytes) {
@@ -139,16 +125,8 @@ final class SendWindow {
         runtime.store.getCheckpointUtilization());
   }
 
-  private void updateWaitingFraction() {
-    long nowMs = runtime.loop.getMonotonicMs();
-    double weight = Math.min(1, (nowMs - waitingUpdatedMs) / WAITING_AVERAGING_MS);
-    waitingFraction += weight * ((hasWaitingSends ? 1 : 0) - waitingFraction);
-    waitingUpdatedMs = nowMs;
-  }
-
   private void onBatchCommitted(double latencyMs) {
     probing = false;
-    updateWaitingFraction();
     long nowMs = runtime.loop.getMonotonicMs();
     if (nowMs - bulkLoad.getLastSampleMs() >= runtime.timing.tickMs()) {
       bulkLoad.updateLimit(sampleBroker(runtime));
@@ -161,12 +139,10 @@ final class SendWindow {
     periodMinLatencyMs = Math.min(periodMinLatencyMs, latencyMs);
     lowestLatencyMs = Math.min(lowestLatencyMs, latencyMs);
     smoothedLatencyMs += LATENCY_SAMPLE_WEIGHT * (latencyMs - smoothedLatencyMs);
-    double floodLevel = Math.min(1, waitingFraction / FLOODED_WAITING_FRACTION);
-    double targetMs =
-        getTargetLatencyMs(UNFLOODED_DELAY_FACTOR - floodLevel * (UNFLOODED_DELAY_FACTOR - 1));
+    double targetMs = getTargetLatencyMs(bulkLoad.isBacklogGrowing() ? 1 : NORMAL_DELAY_FACTOR);
     double error = (targetMs - latencyMs) / Math.max(1, Math.max(targetMs, latencyMs));
     double nextBytes = windowBytes * (1 + GAIN * error) + INCREMENT_BYTES;
-    if (latencyMs > 2 * getTargetLatencyMs(UNFLOODED_DELAY_FACTOR)) {
+    if (latencyMs > 2 * getTargetLatencyMs(NORMAL_DELAY_FACTOR)) {
       nextBytes = Math.min(nextBytes, runtime.sizes.maxWindowBytes() * CONGESTED_WINDOW_FRACTION);
     }
     nextBytes = Math.max(nextBytes, MIN_BYTES_PER_MS * smoothedLatencyMs);

@@ -20,8 +20,10 @@ public record QueueServiceSettings(
    * @param revocationRetentionMs how long a retried commit gets a definite answer, at least
    * @param sessionRetentionMs how long an idle anonymous session is kept, at least
    * @param splitTimeoutMs how long a split may pause requests while the outbox drains
-   * @param targetQueueingDelayMs the commit latency above twice its recent minimum at which a
-   *     flooded shard's sends are throttled
+   * @param targetQueueingDelayMs the commit latency above twice its recent minimum at which the
+   *     sends of a bulk load are throttled; other sends tolerate three times as much. At 2, quiet
+   *     queues stay fast beside a flood, but the flood commits far less than the peak, so lower it
+   *     only where isolation matters more. See journal/send-throttling.md.
    */
   public record Timing(
       long reconnectGraceMs,
