@@ -22,11 +22,51 @@ commits for the same disk, network and CPU.
 In one run each, `tiller scenario overload` kept about 60% of the peak with the first option and 97% with the second. The client's
 halving of its pipeline after a refusal landed in between, so that gain is not the window's alone.
 
-## What it does not achieve
+On 48 separate machines the window collapsed, so it has a floor; see `fleet.md`.
 
-The quiet queues' p99 in that run was 1.4 s against a target of 100 ms. Batches on the busy shards averaged 10 to 30 ms with peaks above
-100 ms, a message passes through four to seven batches in sequence, and splits and leader moves fell into the measured time. A lower
-latency target might trade throughput for it; that was not tried. The run also had the bug that serialized each queue's reads
-(see `delivery.md`).
+## Pacing
 
-On 48 separate machines the window collapsed, so it now has a floor; see `fleet.md`.
+Quiet queues beside the flood still had p99 909 ms on idle cores. A client's batch is 128 KiB and a window always admitted one, so
+nine shards could not be throttled below about the peak rate. Waiting sends also filled the heap until they were refused. Now the window
+is also a rate (window / latency), and a reply that waited long tells the client to halve its pipeline.
+
+The tables are phases of two runs, 8 s each, with parameters switched at run time: `freight.json` at 160,000 offered sends/s on three
+brokers of 4 cores and 1 GiB, on disk, beside 500 quiet sends/s. **Each cell is one sample**; the shared machine had no time for repeats.
+"Margin" is the batch latency that is tolerated above the base, and "slow" is the share of quiet messages above 100 ms.
+
+| Run 1; each row adds to the previous | Commits/s | Slow | Batch p50, p99 |
+|---|---|---|---|
+| Window only, margin 15 ms | 94,000 | 65% | 8.7, 57 ms |
+| Paced, margin 8 ms | 109,000 | 21% | 6.8, 30 ms |
+| Margin 5 ms | 108,000 | 2.9% | 5.3, 20 ms |
+| Replies halve the pipeline | 116,000 | 2.0% | 5.5, 19 ms |
+| No staged bodies | 120,000 | 0.2% | 5.6, 19 ms |
+| Checkpoint and compaction threads at nice 19 (not kept) | 121,000 | 0.1% | 5.1, 16 ms |
+
+Staging is one more round trip, so quiet queues are now exempt from it (`StagingPolicy`). Run 2 has that. Its flushes took 1.4 to 2.5 ms
+at the median, against 0.9 to 1.4 in run 1.
+
+| Run 2 | Commits/s | Slow |
+|---|---|---|
+| Margin 5 ms, two phases; the first had a flush of 231 ms | 76,000 and 108,000 | 25% and 1.8% |
+| Margin 5 ms, loop pacing 0.4 ms and flush pacing 1 ms (not kept) | 99,000 | 3.8% |
+| Margin 10 ms | 100,000 | 22% |
+| Margin 15 ms | 116,000 | 50% |
+
+Client batches of 24 KiB and a gain of 0.06 instead of 0.25 changed nothing beyond the noise, on ten shared cores.
+
+## A low margin was the wrong default
+
+| Default | Result |
+|---|---|
+| 5 ms always (cd0b8df) | On separate machines an unloaded batch takes 3 to 4 ms, and every shard sat at the floor. |
+| 15 ms, falling to 5 ms while a shard's sends wait half of the time (4680a96) | In `overload`, quiet queues had p99 162 ms, nearly all from the flood's first two seconds, but commits were 54% of the peak. The main job at 90% of its peak never recovered from one slow flush in four of six runs. |
+| 15 ms, and 5 ms only while a backlog grows | Kept. `docs/performance.md` has its figures. |
+
+**Wrong guess:** that run 1 showed both criteria to be within reach. Only two or three shards are ever throttled, their batches take almost
+twice as long as the others', and a sender's bounded buffer then holds back its traffic for all shards. Batch latency also rises
+so slowly with load that one millisecond of margin is worth tens of thousands of commits a second. The two-level rule was metastable
+besides: waiting lowered the capacity, which kept the sends waiting.
+
+A quiet message shares four or more log batches with the flood, so no scheduling of sends can make it faster than those. Meeting both
+criteria would need, by reasoning, shards and event loops that flooded queues do not use.
