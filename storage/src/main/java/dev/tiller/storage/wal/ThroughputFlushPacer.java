@@ -4,11 +4,11 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Sleeps on the flush thread so that the interval between flushes is proportional to the recent
- * write rate. A lightly loaded log is never delayed; a busy one trades up to 2 ms of latency for
+ * write rate. A lightly loaded log is never delayed; a busy one trades up to 1 ms of latency for
  * fewer syncs, wake-ups and acknowledgement packets. Requires a dedicated flush thread.
  */
 public final class ThroughputFlushPacer implements FlushPacer {
-  private static final double MAX_INTERVAL_NANOS = 2e6;
+  private static final double MAX_INTERVAL_NANOS = 1e6;
 
   /** The write rate, 200 MB/s, at which the interval reaches its maximum. */
   private static final double PEAK_BYTES_PER_NANO = 0.2;

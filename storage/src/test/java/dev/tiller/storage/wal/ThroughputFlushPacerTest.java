@@ -8,9 +8,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ThroughputFlushPacerTest {
   @ParameterizedTest
-  @CsvSource({"10000, 100000", "100000, 1000000", "600000, 2000000"})
-  void intervalIsProportionalToTheWriteRateUpToTwoMilliseconds(
-      long bytesPerMs, long expectedNanos) {
+  @CsvSource({"10000, 50000", "100000, 500000", "600000, 1000000"})
+  void intervalIsProportionalToTheWriteRateUpToOneMillisecond(long bytesPerMs, long expectedNanos) {
     ThroughputFlushPacer pacer = new ThroughputFlushPacer();
     long intervalNanos = 0;
     for (int i = 0; i < 1000; i++) {
