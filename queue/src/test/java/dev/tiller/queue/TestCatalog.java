@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A catalog that a test edits. */
-final class TestCatalog implements Catalog {
+public final class TestCatalog implements Catalog {
   static final int LEASE_MS = 5000;
 
   private final Map<Integer, QueueDescriptor> queues = new HashMap<>();
