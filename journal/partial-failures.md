@@ -5,8 +5,8 @@ The first run on 1,000 machines stopped draining (`fleet.md`). We had blamed the
 1. Hundreds of clients could never connect to four brokers that their followers could reach. The followers kept naming those
    leaders, and the clients kept failing.
 2. One shard was overloaded from the start, because balancing was off and the busiest queue had 2,300 sends/s on a 2-core broker.
-   It saved about 1,100 sends/s and was still draining when the run was ended. Every waiting session resent every 100 ms, which
-   filled the broker's memory for sends.
+   It saved about 1,100 sends/s and was still draining when the run was ended. Every waiting session resent every 100 ms, and
+   the broker refused them because its memory for sends was full.
 
 The simulator had missed the first because all its faults ended before it checked progress. A client's link can now stay cut. With the
 mechanisms below disabled, all 11 tests of `ConnectivityScenarioTest` and `SlowBrokerScenarioTest` fail.
@@ -37,7 +37,12 @@ of them. It now does so every 300 ms, and three times out of four from a broker 
 Backoff limits one session, but an open-loop load adds sessions without limit. `RetryBudget` gives each client a token bucket per shard,
 which successes refill. Three one-core brokers, one queue, 30,000 sends/s offered for 10 s in sessions of two sends:
 
-STORM
+| Three alternating runs | Bytes received per commit, during the 10 s | Seconds until drained | Sends saved |
+|---|---|---|---|
+| Backoff alone | 130, 120, 86 KB | 32, 33, 44 | 112,000, 107,000, 113,000 |
+| With the budget | 24, 23, 41 KB | 31, 24, 37 | 112,000, 124,000, 125,000 |
+
+On loopback the wasted bytes cost little time. The collapse itself was not reproduced there.
 
 ## Slow brokers
 
