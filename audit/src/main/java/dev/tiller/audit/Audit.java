@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 
 /** The entry point of {@code audit/run}. The working directory must be the repository root. */
 public final class Audit {
@@ -17,10 +18,11 @@ public final class Audit {
     Path directory = Files.createTempDirectory("tiller-audit-");
     System.err.println("A failed run leaves its history, logs and data in " + directory);
     Runtime.getRuntime().addShutdownHook(new Thread(Audit::killChildProcesses));
-    Cluster cluster = new Cluster(directory, Integer.parseInt(arguments[2]));
+    Cluster cluster = new Cluster(directory, Integer.parseInt(arguments[2]), chooseOptions(seed));
     History history = new History();
     try {
       RetryProbes.runProbes(cluster.getBootstrap(), history);
+      LimitProbes.runProbes(cluster.getBootstrap(), history);
       Load load = new Load(cluster.getBootstrap(), history, seed);
       load.startThreads();
       new FaultInjector(cluster, history, seed).injectFaults(duration);
@@ -39,6 +41,14 @@ public final class Audit {
       cluster.runCommand("rm", "-r", directory.toString());
     }
     System.exit(passed ? 0 : 1);
+  }
+
+  /** A fourth broker allows replica moves. By default, a load this light is never staged. */
+  private static List<String> chooseOptions(long seed) {
+    String brokers = "--brokers=" + (seed % 2 == 0 ? 4 : 3);
+    return seed % 3 == 0
+        ? List.of(brokers)
+        : List.of(brokers, "--set=queue.staging.min-bytes-per-s=0");
   }
 
   private static void killChildProcesses() {

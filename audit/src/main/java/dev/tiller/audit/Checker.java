@@ -39,7 +39,11 @@ final class Checker {
     history.getEvents(Send.class).forEach(checker::checkSend);
     checker.effects.commitsByLease.forEach(checker::checkCommit);
     checker.leases.forEach(checker::checkDelivery);
-    checker.leases.stream().collect(groupingBy(Lease::key)).values().forEach(checker::checkTokens);
+    checker.leases.stream()
+        .filter(lease -> !Requests.isUnkeyed(lease.key()))
+        .collect(groupingBy(Lease::key))
+        .values()
+        .forEach(checker::checkTokens);
     checker.checkMessageIds();
     history.getEvents(Outage.class).forEach(checker::checkOutage);
     checker.checkReplies();
@@ -93,6 +97,7 @@ final class Checker {
       boolean valid =
           version >= 0
               && (Requests.isMovable(lease.key())
+                  || Requests.isUnkeyed(lease.key())
                   || (version < chain.size() && chain.get(version).body().equals(lease.body())));
       report.addObservation(Promise.DELIVERED_STATE, valid, lease);
     }

@@ -16,7 +16,6 @@ import java.util.List;
 
 /** The processes of one {@code tiller dev} cluster. It signals no other process. */
 final class Cluster {
-  static final int BROKER_COUNT = 3;
 
   private final Path directory;
   private final Process launcher;
@@ -25,18 +24,18 @@ final class Cluster {
   private final HttpClient httpClient =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
-  Cluster(Path directory, int basePort) throws IOException {
+  Cluster(Path directory, int basePort, List<String> options) throws IOException {
     this.directory = directory;
-    launcher =
-        startProcess(
+    List<String> command =
+        new ArrayList<>(
             List.of(
                 "./tiller",
                 "dev",
-                "--brokers=" + BROKER_COUNT,
                 "--data-dir=" + directory,
                 "--base-port=" + basePort,
-                "--broker-jvm-flags=-Xmx1g"),
-            "dev.log");
+                "--broker-jvm-flags=-Xmx1g"));
+    command.addAll(options);
+    launcher = startProcess(command, "dev.log");
     Path description = directory.resolve("cluster.json");
     Requests.waitUntil(
         description + " exists", () -> Files.exists(description) || !launcher.isAlive());
@@ -47,6 +46,10 @@ final class Cluster {
     for (JsonNode broker : brokers) {
       processes.add(ProcessHandle.of(broker.path("pid").asLong()).orElseThrow());
     }
+  }
+
+  int getBrokerCount() {
+    return processes.size();
   }
 
   String getBootstrap() {

@@ -62,7 +62,9 @@ final class ConsumerLoad {
                     transaction.abandon();
                   } else {
                     List<Output> outputs = createOutputs(lease);
-                    transaction.setState(lease.id().getBytes(UTF_8));
+                    if (!Requests.isUnkeyed(queue)) {
+                      transaction.setState(lease.id().getBytes(UTF_8));
+                    }
                     createMessages(outputs).forEach(transaction::send);
                     long commitNs = System.nanoTime();
                     transaction.onCommit(
@@ -168,7 +170,9 @@ final class ConsumerLoad {
           Requests.awaitReply(
                   committer.commit(
                       delivery.lease(),
-                      StateChange.set(lease.id().getBytes(UTF_8)),
+                      Requests.isUnkeyed(lease.key())
+                          ? StateChange.KEEP
+                          : StateChange.set(lease.id().getBytes(UTF_8)),
                       createMessages(outputs)))
               .outcome();
       history.add(new Commit(lease.id(), outputs, startNs, System.nanoTime(), outcome));
@@ -181,7 +185,7 @@ final class ConsumerLoad {
     Lease lease =
         new Lease(
             "L" + leaseCount.incrementAndGet(),
-            new String(message.body(), UTF_8),
+            Payloads.decodeName(message.headers(), message.body()),
             message.queue() + "/" + message.key(),
             message.messageId(),
             message.fencingToken(),
@@ -203,19 +207,28 @@ final class ConsumerLoad {
   }
 
   /**
-   * A source key writes to its middle and sink keys; the middle key writes to the same sink key.
+   * A source key writes to its middle and sink keys; the middle key writes to the same sink key. A
+   * parking key writes an unkeyed message, which writes to any sink key.
    */
   private static List<Output> createOutputs(Lease lease) {
+    int separator = lease.key().indexOf('/');
     List<String> queues =
-        lease.key().startsWith(Requests.SOURCE)
-            ? List.of(Requests.MIDDLE, Requests.SINK, Requests.SINK)
-            : lease.key().startsWith(Requests.MIDDLE) ? List.of(Requests.SINK) : List.of();
-    String suffix = lease.key().substring(lease.key().indexOf('/'));
+        switch (lease.key().substring(0, separator)) {
+          case Requests.SOURCE -> List.of(Requests.MIDDLE, Requests.SINK, Requests.SINK);
+          case Requests.MIDDLE, Requests.UNKEYED -> List.of(Requests.SINK);
+          case Requests.PARKING -> List.of(Requests.UNKEYED);
+          default -> List.of();
+        };
+    String key =
+        Requests.isUnkeyed(lease.key())
+            ? Integer.toString(Math.floorMod(lease.body().hashCode(), Requests.KEY_COUNT))
+            : lease.key().substring(separator + 1);
     return IntStream.range(0, queues.size())
         .mapToObj(
             index ->
                 new Output(
-                    lease.body() + ">" + lease.id() + "." + index, queues.get(index) + suffix))
+                    lease.body() + ">" + lease.id() + "." + index,
+                    Requests.formatKey(queues.get(index), key)))
         .toList();
   }
 

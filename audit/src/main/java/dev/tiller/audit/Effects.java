@@ -14,7 +14,8 @@ import java.util.Objects;
 
 /**
  * The commits that took effect, derived without trusting any commit reply. A final state names the
- * last committed lease of its key, whose delivered state names the previous one, and so on.
+ * last committed lease of its key, whose delivered state names the previous one, and so on. An
+ * unkeyed message has no state: its commit took effect if its only output did.
  */
 final class Effects {
   final Map<String, List<Lease>> chainsByKey = new HashMap<>();
@@ -48,7 +49,17 @@ final class Effects {
       chainsByKey.put(last.key(), chain);
     }
     appliedByBody =
-        chainsByKey.values().stream().flatMap(List::stream).collect(groupingBy(Lease::body));
+        new HashMap<>(
+            chainsByKey.values().stream().flatMap(List::stream).collect(groupingBy(Lease::body)));
+    List<Lease> unkeyed = unvisited.values().stream().filter(this::isAppliedUnkeyedLease).toList();
+    unkeyed.forEach(lease -> versionsByLease.put(lease.id(), 1));
+    appliedByBody.putAll(unkeyed.stream().collect(groupingBy(Lease::body)));
+  }
+
+  private boolean isAppliedUnkeyedLease(Lease lease) {
+    return Requests.isUnkeyed(lease.key())
+        && commitsByLease.containsKey(lease.id())
+        && appliedByBody.containsKey(getFirstCommit(lease.id()).outputs().get(0).body());
   }
 
   boolean isApplied(String leaseId) {

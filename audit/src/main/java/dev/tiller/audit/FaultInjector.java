@@ -16,10 +16,10 @@ import java.util.stream.IntStream;
 final class FaultInjector {
   private enum Fault {
     KILL_ONE,
-    KILL_TWO,
+    KILL_MAJORITY,
     KILL_ALL,
     PAUSE_ONE,
-    PAUSE_TWO,
+    PAUSE_MAJORITY,
     EMPTY_DISK,
     ROLL_BACK_DISK,
     KILL_ALL_AND_ROLL_BACK_DISK
@@ -42,7 +42,7 @@ final class FaultInjector {
     long deadlineNs = System.nanoTime() + duration.toNanos();
     List<Fault> round = new ArrayList<>();
     List<Integer> brokers =
-        new ArrayList<>(IntStream.range(0, Cluster.BROKER_COUNT).boxed().toList());
+        new ArrayList<>(IntStream.range(0, cluster.getBrokerCount()).boxed().toList());
     for (int faultCount = 0;
         faultCount < Fault.values().length || System.nanoTime() < deadlineNs;
         faultCount++) {
@@ -53,6 +53,9 @@ final class FaultInjector {
       for (int index = 0; index < 4; index++) {
         Requests.sleepMs(500);
         changeShard(index == 3);
+        if (index % 2 == 1) {
+          moveReplica();
+        }
       }
       Requests.sleepMs(random.nextLong(300));
       Collections.shuffle(brokers, random);
@@ -65,13 +68,13 @@ final class FaultInjector {
 
   private void injectFault(Fault fault, List<Integer> brokers) {
     List<Integer> minority = brokers.subList(0, 1);
-    List<Integer> majority = brokers.subList(0, 2);
+    List<Integer> majority = brokers.subList(1, brokers.size()); // A majority of every shard.
     switch (fault) {
       case KILL_ONE -> killBrokers(minority, this::probeAvailability);
-      case KILL_TWO -> killBrokers(majority, this::recordOutage);
+      case KILL_MAJORITY -> killBrokers(majority, this::recordOutage);
       case KILL_ALL -> killBrokers(brokers, () -> {});
       case PAUSE_ONE -> pauseBrokers(minority, this::probeAvailability);
-      case PAUSE_TWO -> pauseBrokers(majority, this::recordOutage);
+      case PAUSE_MAJORITY -> pauseBrokers(majority, this::recordOutage);
       case EMPTY_DISK ->
           killBrokers(
               minority,
@@ -138,6 +141,23 @@ final class FaultInjector {
           "read of " + queue + "/" + key + " with one broker down: " + outcome,
           true,
           History.isSuccess(outcome));
+    }
+  }
+
+  /** Starts to move a replica of a random shard, unless every broker has one. */
+  private void moveReplica() {
+    AdminClient admin = client.getAdminClient();
+    ClusterStatus status = Requests.retryRequest(() -> admin.getClusterStatus(true));
+    ClusterStatus.Shard shard = status.shards().get(random.nextInt(status.shards().size()));
+    int sourceId = shard.replicaIds().get(random.nextInt(shard.replicaIds().size()));
+    for (ClusterStatus.Broker target : status.brokers()) {
+      if (!shard.replicaIds().contains(target.brokerId())) {
+        String outcome =
+            Requests.awaitReply(admin.moveReplica(shard.shardId(), sourceId, target.brokerId()))
+                .outcome();
+        System.err.printf("move of shard %d: %s%n", shard.shardId(), outcome);
+        return;
+      }
     }
   }
 

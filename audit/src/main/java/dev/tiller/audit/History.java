@@ -7,8 +7,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * What clients sent and received. It is thread-safe. Times come from one monotonic clock. A message
- * is named by its unique body, a key is "queue/key", and a state is the ID of the lease that wrote
- * it.
+ * has a unique name that stands for its body, a key is "queue/key", and a state is the ID of the
+ * lease that wrote it.
  */
 final class History {
   static final String OK = "OK";

@@ -71,6 +71,8 @@ final class Load {
           startLoop(() -> producing, random -> producers.runNamedEpoch(name, random)));
       producerThreads.add(startLoop(() -> producing, producers::sendAnonymousBatch));
       producerThreads.add(startLoop(() -> producing, producers::pollState));
+      StateProbe probe = new StateProbe(client, "state-" + index, history);
+      producerThreads.add(startLoop(() -> producing, probe::changeState));
     }
     producerThreads.add(
         startLoop(

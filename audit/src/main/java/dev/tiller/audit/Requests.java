@@ -3,9 +3,13 @@ package dev.tiller.audit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tiller.client.CommitReceipt;
+import dev.tiller.client.Delivery;
+import dev.tiller.client.LowLevelClient;
 import dev.tiller.client.Message;
+import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.SendReceipt;
 import dev.tiller.client.TillerException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
@@ -25,7 +29,8 @@ final class Requests {
   static final String PARKING = "parking";
   static final String FAILING = "failing";
   static final String DEAD = "dead";
-  static final List<String> QUEUES = List.of(SOURCE, MIDDLE, SINK, PARKING, DEAD, FAILING);
+  static final String UNKEYED = "unkeyed";
+  static final List<String> QUEUES = List.of(SOURCE, MIDDLE, SINK, PARKING, DEAD, FAILING, UNKEYED);
   static final int KEY_COUNT = 48;
   static final int MAX_ATTEMPTS = 2;
 
@@ -39,15 +44,37 @@ final class Requests {
     return key.startsWith(FAILING) || key.startsWith(DEAD);
   }
 
+  /** Returns whether {@code key} is in the queue whose messages have no ordering key. */
+  static boolean isUnkeyed(String key) {
+    return key.startsWith(UNKEYED);
+  }
+
+  /** Returns the history's name for a key. All unkeyed messages share one. */
+  static String formatKey(String queue, @Nullable Object key) {
+    return queue + "/" + (isUnkeyed(queue) ? null : key);
+  }
+
   static Message createMessage(String key, String body) {
     int separator = key.indexOf('/');
     return Message.of(
-        key.substring(0, separator), key.substring(separator + 1), body.getBytes(UTF_8));
+            key.substring(0, separator),
+            isUnkeyed(key) ? null : key.substring(separator + 1),
+            Payloads.createBody(body))
+        .withHeaders(Payloads.createHeaders(body));
   }
 
   static String chooseKey(Random random) {
-    List<String> queues = List.of(SOURCE, SOURCE, SOURCE, MIDDLE, SINK, SINK, PARKING, FAILING);
-    return queues.get(random.nextInt(queues.size())) + "/" + random.nextInt(KEY_COUNT);
+    List<String> queues =
+        List.of(SOURCE, SOURCE, SOURCE, MIDDLE, SINK, SINK, PARKING, FAILING, UNKEYED);
+    return formatKey(queues.get(random.nextInt(queues.size())), random.nextInt(KEY_COUNT));
+  }
+
+  /** Receives a message that is known to be in {@code queue}. The cluster must be healthy. */
+  static Delivery receiveMessage(LowLevelClient operations, String queue, Duration leaseDuration) {
+    return operations
+        .receive(queue, new ReceiveOptions(1, Duration.ofSeconds(10), leaseDuration, 1))
+        .join()
+        .get(0);
   }
 
   static String decodeState(byte @Nullable [] state) {

@@ -2,7 +2,6 @@ package dev.tiller.audit;
 
 import dev.tiller.client.LowLevelClient;
 import dev.tiller.client.Message;
-import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.StateChange;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.AdminClient;
@@ -29,7 +28,7 @@ final class RetryProbes {
       List<Message> batch = List.of(Requests.createMessage(INPUT + "/0", "input"), outputs.get(0));
       operations.send(PRODUCER, epoch, 1, batch).join();
 
-      String expired = receiveLease(operations, Duration.ofMillis(100));
+      String expired = Requests.receiveMessage(operations, INPUT, Duration.ofMillis(100)).lease();
       Requests.sleepMs(1000);
       history.addProbe(
           Promise.P3_STALE_LEASE,
@@ -37,7 +36,7 @@ final class RetryProbes {
           History.EXPIRED,
           Requests.awaitReply(operations.commit(expired, StateChange.KEEP, outputs)).outcome());
 
-      String lease = receiveLease(operations, Duration.ZERO);
+      String lease = Requests.receiveMessage(operations, INPUT, Duration.ZERO).lease();
       operations.commit(lease, StateChange.KEEP, outputs).join();
       admin.deleteQueue(DELETED).join();
       history.addProbe(
@@ -51,13 +50,5 @@ final class RetryProbes {
           History.DUPLICATE,
           Requests.awaitReply(operations.send(PRODUCER, epoch, 1, batch)).outcome());
     }
-  }
-
-  private static String receiveLease(LowLevelClient operations, Duration duration) {
-    return operations
-        .receive(INPUT, new ReceiveOptions(1, Duration.ofSeconds(10), duration, 1))
-        .join()
-        .get(0)
-        .lease();
   }
 }

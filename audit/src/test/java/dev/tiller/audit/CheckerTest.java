@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 class CheckerTest {
   private static final String KEY = "source/0";
   private static final String OUTPUT_KEY = "sink/0";
+  private static final String UNKEYED = Requests.formatKey(Requests.UNKEYED, null);
 
   private final History history = new History();
   private final Map<String, String> finalStates = new HashMap<>();
@@ -138,6 +139,29 @@ class CheckerTest {
     history.addProbe(Promise.P2_FENCED_EPOCH, "b", "FENCED_EPOCH", History.OK);
     history.addProbe(Promise.P2_SEQUENCE_GAP, "c", "SEQUENCE_GAP", History.UNKNOWN);
     assertViolations(Promise.P2_FENCED_EPOCH);
+  }
+
+  @Test
+  void acceptsUnkeyedMessageWhoseOutputApplies() {
+    addSend("b", UNKEYED, 2, 30, History.OK);
+    applyUnkeyedMessage("Lb", "b", 40);
+    assertViolations();
+  }
+
+  @Test
+  void detectsLostAndRepeatedUnkeyedMessages() {
+    addSend("b", UNKEYED, 2, 30, History.OK);
+    addSend("c", UNKEYED, 3, 30, History.OK);
+    applyUnkeyedMessage("Lb", "b", 40);
+    applyUnkeyedMessage("Lb2", "b", 50);
+    assertViolations(Promise.P1_NOT_LOST, Promise.P2_STORED_ONCE, Promise.P3_STALE_LEASE);
+  }
+
+  private void applyUnkeyedMessage(String leaseId, String body, long timeNs) {
+    Output output = new Output(body + ">" + leaseId, "sink/1");
+    applyMessage(leaseId, body, UNKEYED, timeNs, output);
+    finalStates.remove(UNKEYED);
+    applyMessage(leaseId + ".0", output.body(), output.key(), timeNs + 5);
   }
 
   private void addSend(String body, String key, long index, long startNs, String outcome) {
