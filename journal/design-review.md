@@ -121,3 +121,21 @@ No bug was found in the controller. Left, by reasoning:
 | Simulated clients get the current brokers as seeds | Justified, since a client needs one running seed. Not as strict: none started with a removed broker in its list. | The list keeps the removed brokers. |
 | Three scenario scripts were corrected | The earlier versions were never committed, so only the final ones could be compared with the failure cases. Two lease scripts accepted `OUTCOME_UNKNOWN` although nothing can be trimmed in them. | They require the definite answer, and pass on 100 seeds. |
 | The HTTP full-queue test repeats a send after a 503 | As strict. It repeats the same sequence, still requires a 429, and compares the depth with the confirmed sends exactly. | None |
+| `expiry-storm` measures the other queues only during the storm | Stricter | None |
+| `overload` floods queues without a declared rate | Justified, since the peak that it is compared with declares none. It is easier, because no splits in advance run during the flood. | None |
+| `many-queues` warms the brokers up before it measures idle CPU | Justified for idle CPU, but it also warmed up the creation of the queues | Creation is measured on cold brokers again. |
+
+### Later changes
+
+The reviewer also read the changes to production code made after the first runs on separate machines: relays, frame spacing, shared
+connections, the throttles, staged sends and the changes to the checkpoint store. None was found to break a guarantee. Two caused
+lasting delays, and each has a test that failed before its fix.
+
+| Where | Bug | Fix |
+|---|---|---|
+| `RetryBudget` | Sessions that had closed or timed out during an outage each took a token and earned none. They drained at 50 a second, ahead of the open ones. | Only a retry that sends something costs a token. |
+| `FramePacer` | Only sends, commits and transfers moved the latency estimate. After a slow period, a connection that carried only reads or lookups kept its 40 ms interval for ever. | The estimate decays after 1 s without a sample. |
+
+`TimeSlicedLoopGroup` assumes that `runScheduledAndExecutorTasks(1)` makes one bounded pass over the queued tasks and the expired
+timers. That agrees with the method's Javadoc and source in public copies of other Netty releases. Not checked against a source:
+RocksDB's partitioned filters and the range of its rate limiter's auto-tuning. Both affect only speed. No change touched a sync.
