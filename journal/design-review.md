@@ -137,5 +137,5 @@ lasting delays, and each has a test that failed before its fix.
 | `FramePacer` | Only sends, commits and transfers moved the latency estimate. After a slow period, a connection that carried only reads or lookups kept its 40 ms interval for ever. | The estimate decays after 1 s without a sample. |
 
 `TimeSlicedLoopGroup` assumes that `runScheduledAndExecutorTasks(1)` makes one bounded pass over the queued tasks and the expired
-timers. That agrees with the method's Javadoc and source in public copies of other Netty releases. Not checked against a source:
-RocksDB's partitioned filters and the range of its rate limiter's auto-tuning. Both affect only speed. No change touched a sync.
+timers. That agrees with the method's Javadoc and source in public copies of other Netty releases. Likewise for RocksDB: the
+rate limiter tunes itself within a factor of 20 (`kAllowedRangeFactor`), and partitioned filters need the two-level index, which is set.

@@ -41,9 +41,10 @@ public final class ManyQueuesScenario implements Scenario {
     try (LocalCluster cluster = context.startCluster(3);
         BrokerProbe probe = new BrokerProbe(cluster);
         LoadRun run = context.connectLoad(cluster, quietWorkload)) {
-      
+
       report.expectAtMost("creation_s", BrokerProbe.measureSeconds(run::createQueues), 60);
-      context.warmUp(cluster, report); run.startWorkers();
+      context.warmUp(cluster, report);
+      run.startWorkers();
       Waiting.sleep(ATTACH_TIME);
       report.expectAtMost("idle.busiest_broker_cores", measureBusiestBrokerCores(probe), 0.1);
       run.closeWorkers(ATTACH_TIME).join();
