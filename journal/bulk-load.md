@@ -63,3 +63,8 @@ its files.
 
 A pacer that follows latency could trap a busy cluster: after a failover its queues are old and its latency is high. The limit is
 therefore on grants beyond the shard's new messages, and is at least 6,000 a second, so a paced backlog always shrinks.
+
+## At full scale
+
+Live p99 was 55 ms during the load and 82 ms during the drain of 4 million full messages (`c58ef6e`), and 94 and 81 ms with 50 million
+small ones (`eb259a4`). The variants were not repeated alternately, so differences of under about 30% between rows may be noise.

@@ -66,6 +66,22 @@ The live traffic stalled with the backlog for a second reason, found by reading 
 read-ahead, every other queue could wait for only one read at a time, which is one grant per second when a read waits that long. Each
 queue may now always read 16 messages.
 
+## What 20 million states cost
+
+`large-state` reached 66% of the throughput with 1 million keys at `c58ef6e`, at 98 µs per commit against 61. In a profile at 60,000
+commits/s, a read cost the reader threads 33 µs, twice what it costs in a loop of reads. A quarter of that was waking threads, since a
+loop submits only a few reads per iteration. The rest was spread over `pread`, index searches and the block cache's lists.
+
+A store alone, with 8 reader threads and 18,000 reads/s, ran these variants alternately on shared cores:
+
+| CPU per read, four rounds | 4 reads per batch | 16 reads per batch |
+|---|---|---|
+| Every read fills the cache | 51, 44, 44, 36 µs | 30, 35, 31, 29 µs |
+| One read in 8 fills it | 41, 41, 38, 32 µs | 33, 31, 27, 27 µs |
+
+`read-pacer.patch` delays frequent reads by up to 4 ms to get the larger batches. It is not applied: it adds that delay to live traffic
+beside a backlog, whose p99 has only 6 ms of margin, and the backlog scenarios have not been run with it.
+
 ## Options that gained nothing
 
 10 million keys with 64-byte values, on tmpfs, four runs side by side on a busy machine:

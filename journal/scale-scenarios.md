@@ -10,6 +10,9 @@ figures are single runs on different commits. No run found a wrong effect. They 
 | `hot-key` | Other keys had p99 1.5 to 3.7 s in seven runs. The timeline showed one gap, 2 s after the load began. | The new half of a split waited for a checkpoint of the parent's whole write buffer. | Checkpoint before proposing a split. | p99 37 ms. |
 | `failover-storm` | Grants fell from 26,000/s to about 10,000/s, and the broker reached only 382,000 leases. | A queue could have only one run waiting for the disk (`delivery.md`). | One line in the dispatcher. | 527,000 leases. |
 | `overload` | Commits fell to 57% of the peak. | Sends were refused by backlog (`send-throttling.md`). | Throttle sends by commit latency. | 97% in one run, 82% in another. |
+| `deep-backlog-small` | The last 4 million messages and a quarter of the live traffic almost stopped for two minutes. | Filters no longer fitted the block cache (`checkpoint-store.md`). | Partition them. | No 5 s of the drain below 98,000 commits/s. |
+| `deep-backlog` | Live p99 was 250 ms during the load and 190 ms during the drain. | Both saturated the brokers (`bulk-load.md`). | Throttle both. | 55 and 82 ms. |
+| `dedup-state` | A steady producer waited up to 164 ms while 2 million sessions expired. | Each page of the trimmer's scan copied buffered rows into a tree on the event loop. | Merge sorted lists. | At most 45 ms, in a run with a shorter retention time. |
 
 ## Draining a full disk
 
@@ -18,9 +21,11 @@ figures are single runs on different commits. No run found a wrong effect. They 
 | Grants at full speed; 1 GiB reserved | `ENOSPC` in a checkpoint flush and in a compaction. |
 | Pace grants below half of the reserve; a collection copies a third of the free space instead of half | `ENOSPC` on one broker, which had not yet collected anything. |
 | Pace below three quarters; collect once garbage is a quarter of the free space instead of half | Drains. About 1,500 commits/s for four minutes, then up to 31,000. |
+| Pace in proportion to the free space above half of the reserve, on the voter with the least | Sends resume after 122 s instead of 326 s, at 3,600 to 11,000 commits/s. Both runs shared their cores. |
+| The same, with one volume of 8 GiB that never fills | 112 s; neither small volume ran out. |
 
 Pausing grants entirely was rejected by reasoning: only commits create garbage, so a disk filled by something else would never drain.
-Only the leader's disk paces its grants. A follower with a much smaller volume can still run out, which was not tested.
+RocksDB collects blob files by age, not by their share of garbage, so about 0.5 GB of garbage remains throughout the drain.
 
 ## Faults of the measurement
 
@@ -34,12 +39,7 @@ Only the leader's disk paces its grants. A follower with a much smaller volume c
 
 ## Open
 
-- In `deep-backlog-small`, the last 4 million messages and about a quarter of the live traffic were delivered at 1,000 to 4,000 a second
-  for about two minutes while sends were accepted normally. A guess, not examined, is that one broker's reads were scanning tombstones.
-  That run loaded with `793b829` and drained with the queue module of `975420d`.
-- `large-state` measures its peak directly after writing all 20 million states, and its search ended at the first rate. Pending
-  compaction may account for part of the miss.
-- Under overload or a bulk load, quiet queues share shards and event loops with the flood, and miss their 100 ms.
+- `large-state` reaches 66% (`checkpoint-store.md`).
+- Under overload, quiet queues share shards and event loops with the flood, and miss their 100 ms.
 - The brokers' count of trimmed sessions exceeded the sessions used by 4,164 in 11 million, presumably through retried opens. It could
   therefore hide as many untrimmed ones.
-- `deep-backlog` was measured with the serialized reads described above, so its drain rate and its peak are both too low.
