@@ -13,6 +13,10 @@ was meant to yield had the same flaw. Netty's property cannot go below 100 ms.
 
 `TimeSlicedLoopGroup` polls the sockets after 2 ms. The stall fell to 460 ms. That build also had send pacing.
 
+After a pause the stall was 2,328 ms* on that build and 2,641 ms on the final one, on a busier machine. Both runs had a collection of about
+200 ms. One partition run with the young generation limited to 30% of the heap had none above 93 ms and stalled for 1,964 ms, against
+2,304 ms without. That option is not the default, because its cost to the main job was not measured.
+
 ## Scans copied deletions sixteen times
 
 At the end of the expiry storm's drain, other queues waited up to 777 ms*. Each page put up to 4,096 buffered deletions into a tree on the

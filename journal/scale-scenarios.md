@@ -40,6 +40,7 @@ RocksDB collects blob files by age, not by their share of garbage, so about 0.5 
 ## Open
 
 - `large-state` reaches 66% (`checkpoint-store.md`).
-- Under overload, quiet queues share shards and event loops with the flood, and miss their 100 ms.
+- `overload` misses both its throughput and its latency (`send-throttling.md`).
+- `expiry-storm` misses its latency, and `failover-storm-pause` its stall in one of two runs (`lease-storms.md`).
 - The brokers' count of trimmed sessions exceeded the sessions used by 4,164 in 11 million, presumably through retried opens. It could
   therefore hide as many untrimmed ones.

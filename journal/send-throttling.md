@@ -61,7 +61,7 @@ Client batches of 24 KiB and a gain of 0.06 instead of 0.25 changed nothing beyo
 |---|---|
 | 5 ms always (cd0b8df) | On separate machines an unloaded batch takes 3 to 4 ms, and every shard sat at the floor. |
 | 15 ms, falling to 5 ms while a shard's sends wait half of the time (4680a96) | In `overload`, quiet queues had p99 162 ms, nearly all from the flood's first two seconds, but commits were 54% of the peak. The main job at 90% of its peak never recovered from one slow flush in four of six runs. |
-| 15 ms, and 5 ms only while a backlog grows | Kept. `docs/performance.md` has its figures. |
+| 15 ms, and 5 ms only while a backlog grows | Kept. In `overload`, 105,800 commits/s (75% of the peak) and quiet p99 274 ms. |
 
 **Wrong guess:** that run 1 showed both criteria to be within reach. Only two or three shards are ever throttled, their batches take almost
 twice as long as the others', and a sender's bounded buffer then holds back its traffic for all shards. Batch latency also rises
@@ -70,3 +70,7 @@ besides: waiting lowered the capacity, which kept the sends waiting.
 
 A quiet message shares four or more log batches with the flood, so no scheduling of sends can make it faster than those. Meeting both
 criteria would need, by reasoning, shards and event loops that flooded queues do not use.
+
+The scenario used to declare the flood's rate when it created the queues, although the peak's queues declared none. With that, the code
+before pacing had 91,700 commits/s (84% of a lower peak) and p99 909 ms, and the two-level rule had 103,500 (74%) and 1,720 ms, with its
+first 13 s below 90,000. By reasoning, those seconds went to splits in advance; the logs of those runs were not kept.
