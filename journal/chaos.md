@@ -39,11 +39,58 @@ skew, which hides short reorderings.
   the sends ended as unknown. The limit is now 8,192 sends per process; the next run, with five brokers and a lower offered
   rate, had under 7%.
 
-## Open observations
+## Runs on earlier commits
 
-The runs shared their cores with builds and simulator sweeps, at load averages of 60 to 160, so a broker took 10-25 s to
+These runs with `--faults all` total 98.5 minutes, 1,188 faults, 56 million saved sends and 123 million commits. None had a
+violation. They ran on successive development commits, on 8 to 10 heavily shared cores each with the data on tmpfs. The saved rate
+averages over the outages, and exceeded 10,000 sends/s in runs that total 32 minutes. The longest stalls, up to 106 s, are unexplained.
+
+| Seed | Workload | Brokers | Seconds | Offered sends/s | Saved sends/s | Faults |
+|---|---|---|---|---|---|---|
+| 5 | `freight` | 3 | 300 | 10,000 | 4,685 | 60 |
+| 10 | `freight` | 3 | 480 | 12,000 | 6,455 | 109 |
+| 12 | `chaos-small` | 3 | 480 | 20,000 | 7,505 | 84 |
+| 13 | `chaos-small` | 3 | 480 | 20,000 | 9,137 | 100 |
+| 14 | `chaos-small` | 5 | 540 | 16,000 | 11,374 | 117 |
+| 15 | `chaos` | 4 | 540 | 11,000 | 8,583 | 91 |
+| 16 | `chaos-small` | 3 | 480 | 16,000 | 15,107 | 134 |
+| 17 | `freight` | 5 | 330 | 14,000 | 11,849 | 60 |
+| 21 | `chaos-small` | 3 | 570 | 14,000 | 8,028 | 111 |
+| 22 | `chaos-small` | 3 | 570 | 14,000 | 9,077 | 109 |
+| 23 | `chaos-small` | 3 | 570 | 14,000 | 8,857 | 111 |
+| 24 | `chaos-small` | 3 | 570 | 14,000 | 10,161 | 102 |
+
+One recording, on an earlier commit, had five brokers on separate 4-core virtual machines and ran `freight` at 10,000 sends/s
+for 400 s. It had 8 power losses (2 of all brokers), 12 network cuts and 4 pauses. Its 4.0 million sends and 8.3 million
+commits had no violation. Those power losses dropped the page cache but kept `O_DIRECT` writes, so they tested the checkpoint
+store's syncs and not the WAL's.
+
+Two runs shortly before 8765867 also passed, at load averages of 40 to 60: seed 12 for 180 s (15,085 saved sends/s, longest stall
+17 s), and seed 15 for 330 s with `queue.staging.min-bytes-per-s=0` (8,656 saved sends/s, 23 s).
+
+## The long stalls
+
+The runs in the table shared their cores with builds and simulator sweeps, at load averages of 60 to 160, so a broker took 10-25 s to
 start and the cluster was often overloaded. Their latencies describe that machine. Two results were not explained:
 
 - Seeds 12 and 15 had stalls of 87 s and 82 s. Their histories were deleted when they passed. In seed 13, whose history we
   kept, every gap of over 12 s in a queue's commits began in an episode that stopped a majority, or within 3 s of its end.
 - Under sustained overload with 2 s leases, seed 15 had 2.5 million commits rejected, beside 13.7 million accepted.
+
+For the three runs in `docs/chaos.md` we kept the histories and broker logs, and compared each queue's gaps between commits with
+the fault log.
+
+- No gap extended more than 4.7 s into an interval between episodes. Client faults continue in those intervals.
+- Seed 32 killed three brokers at 196.1 s and a fourth at 197.5 s. All listened again by 206 s, and commits resumed. Sends to shard
+  13 were still refused for lack of a leader at 229 s. A snapshot of it was installed at 239.0 s on a broker that had been
+  killed first, the cluster was verified at 239.6 s, and the last three queues committed between 239.9 and 242.5 s.
+- Reasoning: that replica had fallen behind its restarted leader's log, and the enlarged quorum needs its acknowledgement, so the
+  shard was unavailable for the whole transfer. The logs do not show when the transfer started or how large it was, so we do not
+  know why it took until 34 s after the restart. A transfer has one chunk in flight, which is slow when the event loops are
+  saturated. Several chunks in flight would be the first thing to try.
+- The same mechanism could have caused the stalls of 82 to 106 s, but without their logs that is a guess.
+
+## The audit's own mistake
+
+When the audit began to verify headers, it reported 403 corrupt deliveries. All were dead letters, which have three more
+headers, as documented. It now verifies the header that it sent and ignores others.
