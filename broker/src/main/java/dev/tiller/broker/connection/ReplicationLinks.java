@@ -97,7 +97,6 @@ public final class ReplicationLinks implements PeerLink {
         openConnection();
       }
       if (connection != null) {
-        confirmationDeadlineMs = Math.min(confirmationDeadlineMs, nowMs + CONFIRMATION_TIMEOUT_MS);
         connection.send(frame);
         closeIfUnconfirmed(connection, nowMs);
       }
@@ -137,7 +136,9 @@ public final class ReplicationLinks implements PeerLink {
       reconnectAtMs = loop.getMonotonicMs() + RECONNECT_DELAY_MS;
     }
 
+    /** Also starts the timeout, since nothing more is sent on a link that stays unwritable. */
     private void closeIfUnconfirmed(Connection openConnection, long nowMs) {
+      confirmationDeadlineMs = Math.min(confirmationDeadlineMs, nowMs + CONFIRMATION_TIMEOUT_MS);
       if (established && nowMs > confirmationDeadlineMs) {
         openConnection.close();
       }
