@@ -12,6 +12,7 @@ import dev.tiller.verifier.scenario.ScenarioReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Opens millions of producer sessions, and replays their requests after each kind of recovery. */
@@ -21,6 +22,7 @@ public final class DedupStateScenario implements Scenario {
   private static final Duration PARTITION_TIME = Duration.ofSeconds(35);
   private static final Duration SHORT_RETENTION = Duration.ofSeconds(40);
   private static final double MAX_MEMORY_GROWTH_MIB = 64;
+  private static final int COMPARED_SAMPLE_COUNT = 3;
 
   @Override
   public String getName() {
@@ -94,15 +96,7 @@ public final class DedupStateScenario implements Scenario {
               cluster
                   .getBrokers()
                   .forEach(b -> b.putSetting("queue.timing.session-retention-ms", retentionMs)));
-      int earlyCount = 3 * kindCount;
-      load.openSessions(earlyCount, false);
-      double earlyMib = probe.measureLiveMemoryMib();
-      load.openSessions(TRANSIENT_FACTOR * kindCount - earlyCount, false);
-      report.addFigure("transient_sessions.early_live_memory_mib", earlyMib);
-      report.expectAtMost(
-          "transient_sessions.final_live_memory_mib",
-          probe.measureLiveMemoryMib(),
-          earlyMib + MAX_MEMORY_GROWTH_MIB);
+      openTransientSessions(kindCount);
 
       try (QuietQueues steady = new QuietQueues(context, cluster, "steady_producer")) {
         report.addFigure("mass_expiry.sessions", countUntrimmedSessions());
@@ -114,6 +108,29 @@ public final class DedupStateScenario implements Scenario {
 
     void checkReplay(String event) {
       report.expectAtMost("replay_after_" + event + ".stored_again", load.replaySample(), 0);
+    }
+
+    /**
+     * Write buffers and their scan indexes fill and empty by over 100 MiB with each checkpoint, so
+     * growth is measured between the lowest of the first and of the last samples.
+     */
+    private void openTransientSessions(int kindCount) {
+      List<Double> samplesMib = new ArrayList<>();
+      for (int round = 1; round <= TRANSIENT_FACTOR; round++) {
+        load.openSessions(kindCount, false);
+        double liveMib = probe.measureLiveMemoryMib();
+        samplesMib.add(liveMib);
+        report.addFigure("transient_sessions.round_" + round + ".live_memory_mib", liveMib);
+        report.addFigure(
+            "transient_sessions.round_" + round + ".write_buffer_mib",
+            probe.readMetric("tiller.replication.buffer.bytes").max().orElseThrow() / (1 << 20));
+      }
+      double earlyMib = Collections.min(samplesMib.subList(0, COMPARED_SAMPLE_COUNT));
+      double finalMib =
+          Collections.min(
+              samplesMib.subList(TRANSIENT_FACTOR - COMPARED_SAMPLE_COUNT, TRANSIENT_FACTOR));
+      report.expectAtMost(
+          "transient_sessions.live_memory_growth_mib", finalMib - earlyMib, MAX_MEMORY_GROWTH_MIB);
     }
 
     private double countUntrimmedSessions() {
