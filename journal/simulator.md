@@ -26,6 +26,7 @@ Seed numbers are those of the code at the time.
 | 32936 | The controller deadlocked | A new voter lost its disk before any durable cache knew its ID, so it could not rejoin, and the election needed it | A move waits until a majority has saved the new broker. |
 | 34718 | A message looked lost | Queue statistics silently omitted a queue that a stale catalog did not know, so the run ended early. Replayed with a later end, the message was delivered. | Statistics answer `STALE_METADATA`, and the run checks twice that it has drained. |
 | 37686 | Workers never returned | Test: a restarted client's only seed broker had been removed. | Clients get the current brokers. |
+| 86221, 86246 | A restarted follower never heard from its leader | The leader's link to it was unwritable when it lost power. Only a send started the link's timeout, a later confirmation cleared it, and nothing is sent on an unwritable link. | Finding the link unwritable starts the timeout too (`ReplicationLinksTest`). |
 
 A wrong turn: after seed 4065 the injector briefly refused disk damage until all first replicas were verified. A review showed that
 the condition was never true and had only shifted the schedules, so it was removed.
