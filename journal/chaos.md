@@ -77,7 +77,7 @@ start and the cluster was often overloaded. Their latencies describe that machin
   kept, every gap of over 12 s in a queue's commits began in an episode that stopped a majority, or within 3 s of its end.
 - Under sustained overload with 2 s leases, seed 15 had 2.5 million commits rejected, beside 13.7 million accepted.
 
-For the three runs in `docs/chaos.md` we kept the histories and broker logs, and compared each queue's gaps between commits with
+For seeds 31 to 33 in `docs/chaos.md` we kept the histories and broker logs, and compared each queue's gaps between commits with
 the fault log.
 
 - No gap extended more than 4.7 s into an interval between episodes. Client faults continue in those intervals.
