@@ -16,7 +16,7 @@
 
 Together the changes save 16% of the CPU, 45% of the disk bytes and 35% of the network bytes. **They also nearly double the median latency
 at moderate load**: loop pacing and staged outputs each trade latency for resources. At 100,000 commits/s the p99 is no better than the
-baseline's. The baseline was not offered more, so no gain in peak throughput has been shown.
+baseline's. The baseline was not offered more in these runs.
 
 ## Wrong guesses
 
@@ -25,7 +25,52 @@ baseline's. The baseline was not offered more, so no gain in peak throughput has
 - Short steps overstated the peak. An earlier sitting reached 140,000 commits/s at a p99 of 113 to 153 ms by steps of 20,000. In this
   one, a step from 100,000 to 140,000 fell behind or exceeded 400 ms in all three runs.
 
+## Following the bottleneck
+
+The brokers used 5.9 cores at 40,000 commits/s and 8.6 at 140,000, so a further commit costs about 27 µs and the rest is spent per loop
+iteration. 100 B messages cost almost as much as 1-4 KB ones, so copying bodies is not the cost. A dependent load took 155 ns in 16 MB
+and 269 ns in 1 GB of memory: beyond the 1 MB level 2 cache, this machine has in effect no cache.
+
+Each change below alternated with its parent three times, on the setup above, unless it says otherwise.
+
+| Change | Measure | Before | After | Kept |
+|---|---|---|---|---|
+| Write buffers of a sixteenth of the heap (192 MiB) instead of 64 MiB | Thousand commits/s of 160 offered | 131, 141, 129 | 141, 156, 156 | Yes |
+| Flushes at most 1 ms apart instead of 2 ms | p50 at 140,000, ms | 160, 57, 57 | 47, 45, 51 | Yes |
+| | p99, ms | 6,488, 126, 145 | 97, 95, 123 | |
+| | CPU per commit, µs | 72, 63, 62 | 60, 59, 63 | |
+| Staging the bodies of forwarded sends, with named producers only | Disk KB per commit at 120,000 | 11.7, 11.6, 10.9 | 8.9, 8.4, 8.3 | Yes |
+| | p99 at 120,000, ms | 3,965, 1,368, 195 | 240, 159, 120 | |
+| | p50 at 60,000, ms | 38, 37, 33 | 47, 45, 38 | |
+| A WAL that keeps its size: half the retention while all peers are present, and more spare segments | p99 in the 8 s after a rise to 124,000, ms | 159, 262, 129 | 647, 220, 127 | Yes, though no gain was shown |
+| Six batches in flight, 1 ms flushes and loop pacing only above 62% utilization, together | p50 at 100,000, ms | 45, 45, 41 | 37, 28, 32 | Only the flushes |
+| | p99 at 120,000, ms | 251, 130, 107 | 158, 114, 156 | |
+| | CPU per commit at 100,000, µs | 83, 86, 79 | 97, 98, 99 | |
+| Loading the slots and records of 64 mutations before applying them (`eb79484`); five pairs with different settings | CPU per commit at 120,000, µs | 79, 77, 71, 72, 67 | 73, 74, 74, 69, 71 | No |
+
+These had two runs each and no control on an equally quiet machine. None was kept.
+
+| Option | Result |
+|---|---|
+| ParallelGC in the brokers | p99 196 and 98 ms at 120,000 commits/s, at the same CPU time |
+| Deferring the third copy for three ticks | About 6% fewer disk bytes, with p99 92 and 124 ms. It would also lengthen leadership transfers. |
+
+Four shards per broker instead of three were timed only together with other changes. `freight-peak.json` then took up to 8% more CPU per
+commit at 100,000 commits/s, so the default stayed.
+
+- **Saturation was a feedback loop.** Once the messages in flight exceeded the write buffers, checkpoints wrote them to RocksDB, which took
+  1.4 of a broker's 4 cores and raised disk bytes per commit from 8 to 13 KB. Larger buffers move that point; they do not remove it.
+- **A trace of slow flushes and iterations** showed flushes of 30 to 74 ms in the seconds after the rate rose, when the WAL grows, and single
+  ones of up to 228 ms later. Garbage collection pauses were 5 to 7 ms in the steady state. We blamed the WAL's growth, but the change against
+  it did not show in the latencies.
+- **The total against `baseline`**, three alternating runs at `3a2a719`: the peak rose from 99, 120 and 99 to 164, 159 and 159 thousand
+  commits/s. At 100,000 offered, p99 fell from 185, 168 and 6,881 ms to 97, 79 and 92 ms, CPU from 95, 96 and 118 µs to 84, 83 and 84 µs,
+  and disk bytes from 13.3, 13.4 and 17.0 KB to 7.8 KB. p50 went from 33, 28 and 623 ms to 44, 40 and 44 ms.
+- **Two five-minute runs missed 100 ms**, while the host withheld 439 and 220 CPU seconds. At 120,000 commits/s the backlog of the cold start
+  took a minute to clear, and many later seconds were slow. At 110,000 the run fell behind in its last half minute and averaged 108,500.
+  Before these changes, one five-minute run held 100,000 commits/s at p50 41 ms and p99 84 ms; that rate has not been held again since.
+
 ## Not tried
 
-Fewer copies and allocations of each body between the socket and the log; assigning shards to loops by measured load; native epoll; and
-polling instead of sleeping at low rates.
+Assigning shards to loops by measured load; one transfer request for all shards of a destination broker; native epoll; and polling instead
+of sleeping at low rates. A broker that holds both shards of an unstaged output still writes the body twice.
