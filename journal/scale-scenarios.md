@@ -35,7 +35,8 @@ RocksDB collects blob files by age, not by their share of garbage, so about 0.5 
   and 229 and 253 MiB after 10 million. A sample after every million gave 117, 170, 363, 123, 148, 238, 126, 102, 118 and 172 MiB, with
   10 to 64 MiB of write buffers. One broker's histograms at 3 and 10 million each held 48,000 sessions, in 98 and 112 MiB. The high
   samples presumably include what trimming allocates between the collection and the reading of the metric. The scenario now compares
-  the lowest of the first three samples with the lowest of the last three, against the same limit.
+  the lowest of the first three samples with the lowest of the last three, against the same limit. The full scenario then missed it
+  again, with 139, 160, 505, 190, 385, 323, 202, 214, 310 and 468 MiB, so sampling is not the whole explanation.
 - **Sessions did not vanish.** Closing a client, even with no timeout, deleted its anonymous sessions, so nothing was left to trim.
   They now run in a process that is killed.
 - **A restarted broker is cold.** Live traffic had p99 2.6 to 3.2 s when the drain began directly after the restart. The scenario now runs
