@@ -21,9 +21,15 @@ final class RowRecords {
 
   /** Copies the key and value of the decoder's current mutation, and returns their address. */
   int addRecord(MutationType type, MutationDecoder mutation) {
+    int address =
+        arena.allocateBlock(HEADER_BYTES + mutation.getKeyLength() + mutation.getValueLength());
+    overwriteRecord(address, type, mutation);
+    return address;
+  }
+
+  void overwriteRecord(int address, MutationType type, MutationDecoder mutation) {
     int keyLength = mutation.getKeyLength();
     int valueLength = mutation.getValueLength();
-    int address = arena.allocateBlock(HEADER_BYTES + keyLength + valueLength);
     byte[] chunk = arena.getChunk(address);
     int offset = Arena.getOffset(address);
     ByteArrays.putInt(chunk, offset, valueLength);
@@ -33,7 +39,13 @@ final class RowRecords {
     byte[] source = mutation.getArray();
     System.arraycopy(source, mutation.getKeyOffset(), chunk, keyOffset, keyLength);
     System.arraycopy(source, mutation.getValueOffset(), chunk, keyOffset + keyLength, valueLength);
-    return address;
+  }
+
+  /** Returns whether {@link #overwriteRecord} may put the current mutation into this record. */
+  boolean canOverwriteRecord(int address, MutationDecoder mutation) {
+    int prefixBytes = HEADER_BYTES + mutation.getKeyLength();
+    return Arena.getBlockBytes(prefixBytes + getValueLength(address))
+        == Arena.getBlockBytes(prefixBytes + mutation.getValueLength());
   }
 
   void removeRecord(int address) {
@@ -45,9 +57,23 @@ final class RowRecords {
   }
 
   boolean hasKey(int address, byte[] key, int keyOffset, int keyLength) {
+    return compareKey(address, key, keyOffset, keyLength) == 0;
+  }
+
+  int compareKeys(int address, int otherAddress) {
+    int otherOffset = Arena.getOffset(otherAddress) + HEADER_BYTES;
+    return compareKey(
+        address, arena.getChunk(otherAddress), otherOffset, getKeyLength(otherAddress));
+  }
+
+  int compareKey(int address, byte[] key) {
+    return compareKey(address, key, 0, key.length);
+  }
+
+  private int compareKey(int address, byte[] key, int keyOffset, int keyLength) {
     int offset = Arena.getOffset(address) + HEADER_BYTES;
     int endOffset = offset + getKeyLength(address);
-    return Arrays.equals(
+    return Arrays.compareUnsigned(
         arena.getChunk(address), offset, endOffset, key, keyOffset, keyOffset + keyLength);
   }
 

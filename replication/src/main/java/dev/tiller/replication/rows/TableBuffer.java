@@ -3,9 +3,7 @@ package dev.tiller.replication.rows;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.transport.Frames;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +18,11 @@ final class TableBuffer {
   private final long hashSeed;
   private final RowRecords records = new RowRecords();
 
-  /** Built by the first scan, so that only scanned tables pay for ordering. */
-  private @Nullable NavigableSet<byte[]> orderedKeys;
+  /**
+   * Built by the first scan, so that only scanned tables pay for ordering. Its few bytes per row
+   * are not counted.
+   */
+  private @Nullable OrderedIndex orderedIndex;
 
   /** Each slot holds a key's hash above its record's address. At most half are in use. */
   private long[] slots = new long[INITIAL_SLOT_COUNT];
@@ -38,6 +39,17 @@ final class TableBuffer {
    * Rows of one route key follow in order of allocation, which is close to sequence order.
    */
   void addToBatch(CheckpointBatch batch) {
+    visitRecordsByKeyPrefix(
+        address -> {
+          if (records.hasType(address, MutationType.DELETE)) {
+            batch.delete(records.viewKey(address));
+          } else {
+            batch.put(records.viewKey(address), records.viewValue(address));
+          }
+        });
+  }
+
+  private void visitRecordsByKeyPrefix(IntConsumer visitor) {
     long[] keyPrefixes = new long[rowCount];
     long[] addresses = new long[rowCount];
     int count = 0;
@@ -49,12 +61,7 @@ final class TableBuffer {
     }
     LongArrays.radixSort(keyPrefixes, addresses);
     for (int index = 0; index < count; index++) {
-      int address = (int) addresses[index];
-      if (records.hasType(address, MutationType.DELETE)) {
-        batch.delete(records.viewKey(address));
-      } else {
-        batch.put(records.viewKey(address), records.viewValue(address));
-      }
+      visitor.accept((int) addresses[index]);
     }
   }
 
@@ -80,15 +87,12 @@ final class TableBuffer {
   }
 
   Iterable<byte[]> listKeys(byte[] fromKey, byte[] toKey) {
-    if (orderedKeys == null) {
-      orderedKeys = new TreeSet<>(Arrays::compareUnsigned);
-      for (long slot : slots) {
-        if (slot != EMPTY_SLOT) {
-          orderedKeys.add(records.viewKey((int) slot).toByteArray());
-        }
-      }
+    if (orderedIndex == null) {
+      orderedIndex = new OrderedIndex(records);
+      visitRecordsByKeyPrefix(orderedIndex::addAddress);
     }
-    return orderedKeys.subSet(fromKey, toKey);
+    OrderedIndex index = orderedIndex;
+    return () -> index.iterateKeys(fromKey, toKey);
   }
 
   /** A record keeps the type INSERT for as long as no older version of its row exists anywhere. */
@@ -108,17 +112,32 @@ final class TableBuffer {
       return;
     }
     MutationType writeType = wasInserted ? MutationType.INSERT : MutationType.PUT;
+    MutationType type = isDeletion ? MutationType.DELETE : writeType;
+    if (records.canOverwriteRecord(address, mutation)) {
+      records.overwriteRecord(address, type, mutation);
+    } else {
+      removeRecord(address);
+      slots[slotIndex] = createSlot(hash, addRecord(type, mutation));
+    }
+  }
+
+  private int addRecord(MutationType type, MutationDecoder mutation) {
+    int address = records.addRecord(type, mutation);
+    if (orderedIndex != null) {
+      orderedIndex.addAddress(address);
+    }
+    return address;
+  }
+
+  private void removeRecord(int address) {
+    if (orderedIndex != null) {
+      orderedIndex.removeAddress(address);
+    }
     records.removeRecord(address);
-    address = records.addRecord(isDeletion ? MutationType.DELETE : writeType, mutation);
-    slots[slotIndex] = createSlot(hash, address);
   }
 
   private void addRow(int slotIndex, int hash, MutationDecoder mutation) {
-    int address = records.addRecord(mutation.getType(), mutation);
-    slots[slotIndex] = createSlot(hash, address);
-    if (orderedKeys != null) {
-      orderedKeys.add(records.viewKey(address).toByteArray());
-    }
+    slots[slotIndex] = createSlot(hash, addRecord(mutation.getType(), mutation));
     if (++rowCount > slots.length / 2) {
       growSlots();
     }
@@ -126,11 +145,7 @@ final class TableBuffer {
 
   /** Shifts later slots of the probe sequence back, so that the table needs no tombstones. */
   private void removeRow(int slotIndex) {
-    int address = (int) slots[slotIndex];
-    if (orderedKeys != null) {
-      orderedKeys.remove(records.viewKey(address).toByteArray());
-    }
-    records.removeRecord(address);
+    removeRecord((int) slots[slotIndex]);
     rowCount--;
     int mask = slots.length - 1;
     int gapIndex = slotIndex;

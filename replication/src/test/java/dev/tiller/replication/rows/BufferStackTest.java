@@ -67,6 +67,34 @@ class BufferStackTest {
         .containsExactly(new Row(RowKey.of(1, 10_000), VALUE));
   }
 
+  @Test
+  void scanStaysOrderedWhileItsIndexGrowsAndShrinks() {
+    Random random = new Random(1);
+    TreeMap<RowKey, Row> model = new TreeMap<>();
+    for (int round = 0; round < 40; round++) {
+      for (int count = 0; count < 500; count++) {
+        Row row =
+            new Row(
+                RowKey.of(1, random.nextInt(5000)),
+                ByteString.copyFrom(new byte[random.nextInt(40)]));
+        boolean isNew = model.put(row.key(), row) == null;
+        applyMutation(isNew ? MutationType.INSERT : MutationType.PUT, row.key(), row.value());
+      }
+      RowKey start = RowKey.of(1, round % 8 == 7 ? 0 : random.nextInt(5000));
+      RowKey end = RowKey.of(1, round % 8 == 7 ? 5000 : start.routeKey() + 1000);
+      model
+          .subMap(start, end)
+          .keySet()
+          .forEach(key -> applyMutation(MutationType.DELETE, key, ByteString.EMPTY));
+      model.subMap(start, end).clear();
+
+      RowKey from = RowKey.of(1, random.nextInt(2500));
+      RowKey to = RowKey.of(1, from.routeKey() + 3000);
+      assertThat(scanRows(from, to, 300, 1 << 20))
+          .isEqualTo(List.copyOf(model.subMap(from, to).values()));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void readsAgreeWithASortedMapAcrossCheckpoints(int seed) {
