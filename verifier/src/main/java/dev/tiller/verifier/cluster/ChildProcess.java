@@ -144,14 +144,15 @@ public final class ChildProcess implements AutoCloseable {
     }
   }
 
-  /** Runs a short command, and throws with its output if it fails. */
-  public static void runUtility(String... command) {
+  /** Runs a short command and returns its output, or throws with that output if it fails. */
+  public static String runUtility(String... command) {
     try {
       Process utility = new ProcessBuilder(command).redirectErrorStream(true).start();
       String output = new String(utility.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
       if (utility.onExit().join().exitValue() != 0) {
         throw new IllegalStateException(String.join(" ", command) + " failed: " + output.strip());
       }
+      return output;
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }

@@ -5,7 +5,6 @@ import dev.tiller.verifier.cluster.ChildProcess;
 import dev.tiller.verifier.cluster.Directories;
 import dev.tiller.verifier.cluster.LocalBroker;
 import dev.tiller.verifier.cluster.LocalCluster;
-import dev.tiller.verifier.measurement.MetricNames;
 import dev.tiller.verifier.scenario.ScenarioReport;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,13 +40,21 @@ final class BrokerProbe implements AutoCloseable {
         .mapToDouble(metrics -> metrics.values().getOrDefault(name, Double.NaN));
   }
 
-  /** Returns the most JVM memory that a broker uses after a full garbage collection. */
-  double measureLiveMemoryMib() {
+  /**
+   * Returns the largest size of a broker's reachable objects. A histogram counts them during its
+   * garbage collection, whereas a metric would also count what is allocated before it is read.
+   */
+  double measureLiveHeapMib() {
+    long maxBytes = 0;
     String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
     for (LocalBroker broker : listRunningBrokers()) {
-      ChildProcess.runUtility(jcmd, Long.toString(broker.getProcess().getPid()), "GC.run");
+      String pid = Long.toString(broker.getProcess().getPid());
+      String histogram = ChildProcess.runUtility(jcmd, pid, "GC.class_histogram").strip();
+      // The last line is "Total <instances> <bytes>".
+      maxBytes =
+          Math.max(maxBytes, Long.parseLong(histogram.substring(histogram.lastIndexOf(' ') + 1)));
     }
-    return readMetric(MetricNames.JVM_MEMORY_BYTES).max().orElseThrow() / BYTES_PER_MIB;
+    return maxBytes / BYTES_PER_MIB;
   }
 
   /** Returns the size of the largest data directory. */

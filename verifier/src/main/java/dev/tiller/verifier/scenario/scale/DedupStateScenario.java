@@ -1,5 +1,6 @@
 package dev.tiller.verifier.scenario.scale;
 
+import com.google.common.math.Stats;
 import dev.tiller.verifier.Waiting;
 import dev.tiller.verifier.cluster.Directories;
 import dev.tiller.verifier.cluster.Leaders;
@@ -12,7 +13,6 @@ import dev.tiller.verifier.scenario.ScenarioReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 
 /** Opens millions of producer sessions, and replays their requests after each kind of recovery. */
@@ -96,7 +96,7 @@ public final class DedupStateScenario implements Scenario {
               cluster
                   .getBrokers()
                   .forEach(b -> b.putSetting("queue.timing.session-retention-ms", retentionMs)));
-      openTransientSessions(kindCount);
+      double earlyHeapMib = openTransientSessions(kindCount);
 
       try (QuietQueues steady = new QuietQueues(context, cluster, "steady_producer")) {
         report.addFigure("mass_expiry.sessions", countUntrimmedSessions());
@@ -104,6 +104,10 @@ public final class DedupStateScenario implements Scenario {
         steady.finishAndCheck(report);
       }
       report.expectAtMost("mass_expiry.remaining_sessions", countUntrimmedSessions(), 0);
+      report.expectAtMost(
+          "mass_expiry.live_heap_growth_mib",
+          probe.measureLiveHeapMib() - earlyHeapMib,
+          MAX_MEMORY_GROWTH_MIB);
     }
 
     void checkReplay(String event) {
@@ -111,26 +115,26 @@ public final class DedupStateScenario implements Scenario {
     }
 
     /**
-     * Write buffers and their scan indexes fill and empty by over 100 MiB with each checkpoint, so
-     * growth is measured between the lowest of the first and of the last samples.
+     * Write buffers fill and empty with each checkpoint, so growth is the difference between the
+     * means of the first and of the last samples.
+     *
+     * @return the mean of the first samples of the live heap, in MiB
      */
-    private void openTransientSessions(int kindCount) {
+    private double openTransientSessions(int kindCount) {
       List<Double> samplesMib = new ArrayList<>();
       for (int round = 1; round <= TRANSIENT_FACTOR; round++) {
         load.openSessions(kindCount, false);
-        double liveMib = probe.measureLiveMemoryMib();
+        double liveMib = probe.measureLiveHeapMib();
         samplesMib.add(liveMib);
-        report.addFigure("transient_sessions.round_" + round + ".live_memory_mib", liveMib);
-        report.addFigure(
-            "transient_sessions.round_" + round + ".write_buffer_mib",
-            probe.readMetric("tiller.replication.buffer.bytes").max().orElseThrow() / (1 << 20));
+        report.addFigure("transient_sessions.round_" + round + ".live_heap_mib", liveMib);
       }
-      double earlyMib = Collections.min(samplesMib.subList(0, COMPARED_SAMPLE_COUNT));
+      double earlyMib = Stats.meanOf(samplesMib.subList(0, COMPARED_SAMPLE_COUNT));
       double finalMib =
-          Collections.min(
+          Stats.meanOf(
               samplesMib.subList(TRANSIENT_FACTOR - COMPARED_SAMPLE_COUNT, TRANSIENT_FACTOR));
       report.expectAtMost(
-          "transient_sessions.live_memory_growth_mib", finalMib - earlyMib, MAX_MEMORY_GROWTH_MIB);
+          "transient_sessions.live_heap_growth_mib", finalMib - earlyMib, MAX_MEMORY_GROWTH_MIB);
+      return earlyMib;
     }
 
     private double countUntrimmedSessions() {
