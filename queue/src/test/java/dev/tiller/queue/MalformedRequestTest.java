@@ -41,6 +41,8 @@ class MalformedRequestTest {
 
   @Test
   void everyMutatedRequestIsAnsweredAndTheShardKeepsWorking() {
+    // Its worker ID is among NUMBERS, so mutated updates reach a live subscription.
+    cluster.subscribeWorker(DISPATCH, 1);
     for (int round = 0; round < 300; round++) {
       for (Request valid : createValidRequests(round)) {
         Request.Builder request = valid.toBuilder();
@@ -60,6 +62,8 @@ class MalformedRequestTest {
     cluster.sendMessages(AUDIT, "key" + round, "1");
     TestWorker worker = cluster.subscribeWorker(AUDIT, 1);
     Grant grant = worker.takeOnlyGrant();
+    // A mutated update could otherwise give this worker credit for a later round's message.
+    worker.getSubscription().disconnect();
     Request.Builder admin = Request.newBuilder();
     admin.getShardAdminBuilder().getCursorBuilder().setRouteKey(getRouteKey(DISPATCH, "k"));
     return List.of(

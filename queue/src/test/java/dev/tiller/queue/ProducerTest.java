@@ -13,6 +13,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.DeleteProducer;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.ListProducers;
+import dev.tiller.protocol.wire.OpenSession;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.ProducerDescription;
 import dev.tiller.protocol.wire.Response;
@@ -50,6 +51,20 @@ class ProducerTest {
 
     assertThat(getDuplicateCount(producer.send(1, FIRST))).isZero();
     assertThat(cluster.subscribeWorker(DISPATCH, 1).drainMessages()).containsExactly("1");
+  }
+
+  @Test
+  void delayedDuplicateOfAnOpenDoesNotFenceItsProducer() {
+    OpenSession.Builder open = OpenSession.newBuilder().setOpenId(7);
+    open.getSessionBuilder().setName("relay").setRouteKey(RouteKeys.ofProducerName("relay"));
+    TestProducer producer = new TestProducer(cluster, open);
+
+    assertThat(new TestProducer(cluster, open).getOpened()).isEqualTo(producer.getOpened());
+    assertThat(producer.send(1, FIRST).getFinalResponse().hasSend()).isTrue();
+
+    assertThat(new TestProducer(cluster, open.setOpenId(8)).getOpened().getNextSequence())
+        .isEqualTo(2);
+    assertThat(getFailureCode(producer.send(2, SECOND))).isEqualTo(FailureCode.FENCED_EPOCH);
   }
 
   @Test

@@ -18,11 +18,14 @@ final class TestProducer {
   private final TestCluster cluster;
 
   TestProducer(TestCluster cluster, SessionId.Builder id) {
+    this(cluster, OpenSession.newBuilder().setSession(id));
+  }
+
+  TestProducer(TestCluster cluster, OpenSession.Builder open) {
     this.cluster = cluster;
     openCall =
         cluster.submitRequest(
-            id.getRouteKey(),
-            Request.newBuilder().setOpenSession(OpenSession.newBuilder().setSession(id)));
+            open.getSession().getRouteKey(), Request.newBuilder().setOpenSession(open));
   }
 
   SessionOpened getOpened() {

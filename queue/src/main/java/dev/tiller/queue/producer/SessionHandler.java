@@ -97,9 +97,11 @@ public final class SessionHandler {
     SessionRow row = session.row;
     if (row != null) {
       Failure failure = checkOwner(call, row);
+      // A first attempt that arrives after its retry must not fence the producer that sent both.
+      boolean isDuplicate = row.getOpenId() != 0 && row.getOpenId() == getOpenId(call);
       return failure != null
           ? Response.newBuilder().setFailure(failure)
-          : startEpoch(call, id, session, row.getEpoch() + 1);
+          : startEpoch(call, id, session, isDuplicate ? row.getEpoch() : row.getEpoch() + 1);
     }
     ShardRow.Builder shardRow = metadata.getRow();
     if (shardRow.getNamedProducerCount() >= runtime.sizes.maxNamedProducers()) {
@@ -119,6 +121,7 @@ public final class SessionHandler {
         SessionRow.newBuilder()
             .setEpoch(epoch)
             .setLastSequence(lastSequence)
+            .setOpenId(getOpenId(call))
             .setOwner(call.getPrincipal().getName())
             .setLastUsedAtMs(runtime.loop.getWallClockMs())
             .build());
@@ -129,6 +132,10 @@ public final class SessionHandler {
                 .setSession(id)
                 .setEpoch(epoch)
                 .setNextSequence(lastSequence + 1));
+  }
+
+  private static long getOpenId(Call call) {
+    return call.getRequest().getOpenSession().getOpenId();
   }
 
   private Response.Builder closeSession(Call call, Session session) {

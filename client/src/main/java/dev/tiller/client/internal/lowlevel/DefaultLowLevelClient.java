@@ -59,13 +59,19 @@ public final class DefaultLowLevelClient implements LowLevelClient {
     return Operation.catchRefusal(
         () -> {
           SessionId session = ProducerIds.parseName(name);
-          Request.Builder request =
-              Request.newBuilder().setOpenSession(OpenSession.newBuilder().setSession(session));
-          return writeToKey(
-              session.getRouteKey(),
-              request,
-              response -> converter.apply(response.getSessionOpened()));
+          return Operation.start(context, operation -> submitOpen(operation, session, converter));
         });
+  }
+
+  private <T> void submitOpen(
+      Operation<T> operation, SessionId session, Function<SessionOpened, T> converter) {
+    OpenSession.Builder open =
+        OpenSession.newBuilder().setSession(session).setOpenId(context.getRandom().nextLong());
+    operation.callKey(
+        session.getRouteKey(),
+        Request.newBuilder().setOpenSession(open),
+        operation.afterWrite(
+            response -> operation.complete(converter.apply(response.getSessionOpened()))));
   }
 
   @Override
