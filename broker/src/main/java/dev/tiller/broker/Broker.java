@@ -126,8 +126,8 @@ public final class Broker {
             environment.controlLoop(),
             host,
             this::onBrokerCall,
-            settings.maxPendingSendBytes(),
-            settings.router().frameSpacing());
+            settings,
+            environment.meterRegistry());
     Relays relays =
         new Relays(
             environment.network(),

@@ -12,7 +12,9 @@ import dev.tiller.storage.wal.WalSettings;
  *
  * @param loopCount the number of event loops that own shards and connections
  * @param readThreadCount the number of concurrent disk reads
- * @param maxPendingSendBytes the size of all unanswered sends at which further ones are refused
+ * @param maxPendingSendBytes the size of all sends that are not yet in a log at which further ones
+ *     are refused
+ * @param maxPendingCommitBytes the same for commits with outputs or state
  * @param queueMemoryBytes the heap for the keys, leases, states and sessions of the shards led here
  * @param bufferedWal writes the log through the page cache on every file system. It is off because
  *     direct I/O flushes faster (journal/write-ahead-log.md). Turn it on to test power loss with a
@@ -22,6 +24,7 @@ public record BrokerSettings(
     int loopCount,
     int readThreadCount,
     long maxPendingSendBytes,
+    long maxPendingCommitBytes,
     long queueMemoryBytes,
     boolean bufferedWal,
     QueueServiceSettings queue,
@@ -36,6 +39,7 @@ public record BrokerSettings(
           4,
           8,
           128L << 20,
+          Runtime.getRuntime().maxMemory() / 16,
           Runtime.getRuntime().maxMemory() / 100 * 45,
           false,
           QueueServiceSettings.DEFAULT,
@@ -54,10 +58,11 @@ public record BrokerSettings(
           "loopCount (%d) and readThreadCount (%d) must be from 1 to %d"
               .formatted(loopCount, readThreadCount, MAX_THREAD_COUNT));
     }
-    if (maxPendingSendBytes < 1 || queueMemoryBytes < 1) {
+    if (maxPendingSendBytes < 1 || maxPendingCommitBytes < 1 || queueMemoryBytes < 1) {
       throw new IllegalArgumentException(
-          "maxPendingSendBytes (%d) and queueMemoryBytes (%d) must be positive"
-              .formatted(maxPendingSendBytes, queueMemoryBytes));
+          ("maxPendingSendBytes (%d), maxPendingCommitBytes (%d) and queueMemoryBytes (%d)"
+                  + " must be positive")
+              .formatted(maxPendingSendBytes, maxPendingCommitBytes, queueMemoryBytes));
     }
   }
 }

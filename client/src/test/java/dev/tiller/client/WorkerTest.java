@@ -131,6 +131,34 @@ class WorkerTest {
   }
 
   @Test
+  void largeCommitsWaitForTheWindowAndReturnAllTheirSlots() {
+    deliverRunsWithLargeOutputs(8);
+    List<Call> commits = cluster.takeCalls(COMMIT);
+    int earlyCredit = takeAddedCredit();
+
+    assertThat(commits).hasSize(2);
+    assertThat(earlyCredit).isEqualTo(3);
+    for (; !commits.isEmpty(); commits = cluster.takeCalls(COMMIT)) {
+      commits.forEach(cluster::acceptCall);
+    }
+    assertThat(outcomes).hasSize(8).containsOnly("x:committed");
+    assertThat(earlyCredit + takeAddedCredit()).isEqualTo(8);
+  }
+
+  @Test
+  void closedWorkerDoesNotSendItsWaitingCommits() {
+    Worker worker = deliverRunsWithLargeOutputs(8);
+    List<Call> commits = cluster.takeCalls(COMMIT);
+
+    var closed = worker.closeAsync(Duration.ofMillis(10));
+    cluster.loop.advanceMs(10);
+    commits.forEach(cluster::acceptCall);
+
+    assertThat(closed).isCompleted();
+    assertThat(cluster.takeCalls(COMMIT)).isEmpty();
+  }
+
+  @Test
   void refusalOfRetriedCommitIsOutcomeUnknown() {
     configureWorker("a").start((message, transaction) -> {});
     deliverRun("x");
@@ -320,6 +348,24 @@ class WorkerTest {
     Call subscription = cluster.takeCall(SUBSCRIBE);
     cluster.deliverGrants(subscription, 0, createGrant(QUEUE_A, 1, bodies));
     return subscription;
+  }
+
+  private Worker deliverRunsWithLargeOutputs(int runCount) {
+    Worker worker =
+        configureWorker("a")
+            .concurrency(runCount)
+            .start((message, transaction) -> transaction.send("b", null, new byte[600_000]));
+    Call subscription = cluster.takeCall(SUBSCRIBE);
+    for (int token = 1; token <= runCount; token++) {
+      cluster.deliverGrants(subscription, 0, createGrant(QUEUE_A, token, "x"));
+    }
+    return worker;
+  }
+
+  private int takeAddedCredit() {
+    return cluster.takeCalls(UPDATE_SUBSCRIPTION).stream()
+        .mapToInt(call -> call.getRequest().getUpdateSubscription().getAddedCredit())
+        .sum();
   }
 
   private Nack takeNack() {

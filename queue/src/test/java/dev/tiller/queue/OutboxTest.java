@@ -52,7 +52,9 @@ class OutboxTest {
     RecordingCall read = cluster.readState(DISPATCH, "k");
     cluster.sendMessages(DISPATCH, "other", "x");
 
-    assertThat(List.of(retry, read)).noneMatch(RecordingCall::isEnded);
+    assertThat(List.of(retry, read))
+        .noneMatch(RecordingCall::isEnded)
+        .allMatch(RecordingCall::isRequestReleased);
     assertThat(worker.drainMessages()).containsExactly("x");
     restoreShard(billingShard);
     assertThat(retry.getFinalResponse().getCommit().getDuplicate()).isTrue();
@@ -224,12 +226,14 @@ class OutboxTest {
   @Test
   void replyThatWaitsTooLongIsUnknownAndItsRetryIsAnswered() {
     billingShard.setReachable(false);
-    RecordingCall commit = commitOutputs("k", createMessage(BILLING, "b", "x"));
+    cluster.sendMessages(DISPATCH, "k", "input");
+    Commit.Builder request = createCommit(worker.takeOnlyGrant(), createMessage(BILLING, "b", "x"));
+    RecordingCall commit = worker.commit(request);
 
     cluster.loop.advanceMs(10_000);
 
     assertThat(getFailureCode(commit)).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
-    RecordingCall retry = worker.commit(commit.getRequest().getCommit().toBuilder());
+    RecordingCall retry = worker.commit(request);
     restoreShard(billingShard);
     assertThat(retry.getFinalResponse().getCommit().getDuplicate()).isTrue();
   }

@@ -14,6 +14,12 @@ public interface Call {
   /** Returns the request. Its {@code bytes} fields are slices of a whole frame. */
   Request getRequest();
 
+  /**
+   * Frees the request's memory before a long wait for the response. {@link #getRequest} must not be
+   * called afterwards.
+   */
+  default void releaseRequest() {}
+
   /** Returns who made the request. */
   Principal getPrincipal();
 

@@ -15,6 +15,7 @@ public final class RecordingCall implements Call {
   private final Consumer<Response> listener;
   private final List<Response> responses = new ArrayList<>();
   private Runnable disconnectHandler = () -> {};
+  private boolean requestReleased;
 
   public RecordingCall(Request request, Principal principal) {
     this(request, principal, response -> {});
@@ -29,7 +30,19 @@ public final class RecordingCall implements Call {
 
   @Override
   public Request getRequest() {
+    if (requestReleased) {
+      throw new IllegalStateException("the request was released");
+    }
     return request;
+  }
+
+  @Override
+  public void releaseRequest() {
+    requestReleased = true;
+  }
+
+  public boolean isRequestReleased() {
+    return requestReleased;
   }
 
   @Override

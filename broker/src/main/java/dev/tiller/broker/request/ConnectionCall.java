@@ -4,6 +4,7 @@ import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +13,14 @@ import org.jspecify.annotations.Nullable;
 final class ConnectionCall implements Call {
   private final RequestConnection connection;
   private final BrokerLoop handlingLoop;
-  private final Request request;
-  private final int reservedBytes;
+  private final long requestId;
+  private final int transferBytes;
   private final long arrivalNanos;
+
+  /** The budget in which the request's size is reserved until it is released or answered. */
+  private @Nullable ByteBudget budget;
+
+  private @Nullable Request request;
   private @Nullable Runnable disconnectHandler;
   private @Nullable HostedService service;
   private boolean ended;
@@ -23,17 +29,28 @@ final class ConnectionCall implements Call {
   private int openIndex;
 
   ConnectionCall(
-      RequestConnection connection, BrokerLoop handlingLoop, Request request, int reservedBytes) {
+      RequestConnection connection,
+      BrokerLoop handlingLoop,
+      Request request,
+      @Nullable ByteBudget budget) {
     this.connection = connection;
     this.handlingLoop = handlingLoop;
     this.request = request;
-    this.reservedBytes = reservedBytes;
+    this.budget = budget;
+    requestId = request.getRequestId();
+    transferBytes = request.getTransfer().getSerializedSize();
     arrivalNanos = connection.getLastFrameNanos();
   }
 
   @Override
   public Request getRequest() {
-    return request;
+    return Objects.requireNonNull(request, "the request was released");
+  }
+
+  @Override
+  public void releaseRequest() {
+    releaseBudget();
+    request = null;
   }
 
   @Override
@@ -51,13 +68,12 @@ final class ConnectionCall implements Call {
     if (ended) {
       return;
     }
-    Response response = builder.setRequestId(request.getRequestId()).build();
+    Response response = builder.setRequestId(requestId).build();
     if (!response.getPartial()) {
       endCall();
     }
     handlingLoop.runOn(
-        connection.getLoop(),
-        () -> connection.sendResponse(request, response, reservedBytes, arrivalNanos));
+        connection.getLoop(), () -> connection.sendResponse(response, transferBytes, arrivalNanos));
   }
 
   @Override
@@ -79,8 +95,16 @@ final class ConnectionCall implements Call {
     this.openIndex = openIndex;
   }
 
+  private void releaseBudget() {
+    if (budget != null) {
+      budget.release(getRequest().getSerializedSize());
+      budget = null;
+    }
+  }
+
   private void endCall() {
     ended = true;
+    releaseBudget();
     if (service != null) {
       service.removeOpenCall(openIndex);
     }

@@ -83,15 +83,14 @@ final class RequestConnection implements FrameReceiver {
     return lastFrameNanos;
   }
 
-  void sendResponse(Request request, Response response, int reservedBytes, long arrivalNanos) {
+  void sendResponse(Response response, int transferBytes, long arrivalNanos) {
     if (!response.getPartial()) {
       openCallCount--;
-      dispatcher.getSendBudget().release(reservedBytes);
     }
     if (response.getRequestId() != 0 && !closed) {
       batcher.recordResponse(response, arrivalNanos);
       // One small response releases all the commits of a large transfer.
-      batcher.add(response, request.getTransfer().getSerializedSize());
+      batcher.add(response, transferBytes);
     }
   }
 
@@ -116,7 +115,7 @@ final class RequestConnection implements FrameReceiver {
   }
 
   private void admitRequest(Request request) {
-    int reservedBytes = request.hasSend() ? request.getSerializedSize() : 0;
+    ByteBudget budget = dispatcher.findBudget(request);
     if (principal.isRevoked()) {
       refuseRequest(request, FailureCode.UNAUTHENTICATED, "the token was revoked");
     } else if (request.hasOpenSession() && !principal.hasRightOnAnyQueue(Principal.Right.SEND)) {
@@ -127,17 +126,18 @@ final class RequestConnection implements FrameReceiver {
           request,
           FailureCode.OVERLOADED,
           "the connection has " + MAX_OPEN_CALLS + " unanswered requests");
-    } else if (!dispatcher.getSendBudget().tryReserve(reservedBytes)) {
+    } else if (budget != null && !budget.tryReserve(request.getSerializedSize())) {
+      String kind = request.hasSend() ? "sends" : "commits";
       refuseRequest(
-          request, FailureCode.OVERLOADED, "the broker's memory for unanswered sends is full");
+          request, FailureCode.OVERLOADED, "the broker's memory for pending " + kind + " is full");
     } else {
-      dispatcher.dispatchRequest(this, request, reservedBytes);
+      dispatcher.dispatchRequest(this, request, budget);
     }
   }
 
   private void refuseRequest(Request request, FailureCode code, String detail) {
     Response.Builder response = Failures.createResponse(code, detail);
-    sendResponse(request, response.setRequestId(request.getRequestId()).build(), 0, lastFrameNanos);
+    sendResponse(response.setRequestId(request.getRequestId()).build(), 0, lastFrameNanos);
   }
 
   private void writeFrame(List<Response> responses) {

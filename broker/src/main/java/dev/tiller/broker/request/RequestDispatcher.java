@@ -1,5 +1,6 @@
 package dev.tiller.broker.request;
 
+import dev.tiller.broker.BrokerSettings;
 import dev.tiller.broker.connection.FrameReceiver;
 import dev.tiller.protocol.FrameSpacing;
 import dev.tiller.protocol.wire.Failure;
@@ -12,10 +13,12 @@ import dev.tiller.shard.Principal;
 import dev.tiller.shard.ShardService;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.EventLoop;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Passes each request to the loop and the service that handle it. Shared by all loops. */
 public final class RequestDispatcher {
@@ -25,6 +28,7 @@ public final class RequestDispatcher {
   private final ReplicaHost host;
   private final Consumer<Call> brokerCallHandler;
   private final ByteBudget sendBudget;
+  private final ByteBudget commitBudget;
   private final FrameSpacing frameSpacing;
 
   /**
@@ -38,9 +42,9 @@ public final class RequestDispatcher {
       EventLoop controlEventLoop,
       ReplicaHost host,
       Consumer<Call> brokerCallHandler,
-      long maxPendingSendBytes,
-      FrameSpacing frameSpacing) {
-    this.frameSpacing = frameSpacing;
+      BrokerSettings settings,
+      MeterRegistry meters) {
+    frameSpacing = settings.router().frameSpacing();
     eventLoops =
         Stream.concat(shardLoops.stream(), Stream.of(controlEventLoop)).distinct().toList();
     this.host = host;
@@ -50,7 +54,11 @@ public final class RequestDispatcher {
             .mapToObj(index -> new BrokerLoop(index, eventLoops))
             .toList();
     controlLoop = loops.get(eventLoops.indexOf(controlEventLoop));
-    sendBudget = new ByteBudget(maxPendingSendBytes);
+    sendBudget =
+        new ByteBudget(settings.maxPendingSendBytes(), meters.counter("tiller.sends.overloaded"));
+    commitBudget =
+        new ByteBudget(
+            settings.maxPendingCommitBytes(), meters.counter("tiller.commits.overloaded"));
   }
 
   /** Starts to serve an authenticated connection. Call it on the connection's loop. */
@@ -66,18 +74,24 @@ public final class RequestDispatcher {
     return frameSpacing;
   }
 
-  ByteBudget getSendBudget() {
-    return sendBudget;
+  /** Returns null for a request that is small, or that a window of its sender bounds. */
+  @Nullable ByteBudget findBudget(Request request) {
+    if (request.hasSend()) {
+      return sendBudget;
+    }
+    return request.getCommit().getOutputsCount() > 0 || request.getCommit().hasState()
+        ? commitBudget
+        : null;
   }
 
-  void dispatchRequest(RequestConnection connection, Request request, int reservedBytes) {
+  void dispatchRequest(RequestConnection connection, Request request, @Nullable ByteBudget budget) {
     BrokerLoop handlingLoop =
         switch (request.getBodyCase()) {
           case PING, BODY_NOT_SET -> connection.getLoop();
           case GET_ROUTING, LOOKUP_QUEUE, GET_METRICS, AGENT -> controlLoop;
           default -> getBrokerLoop(host.getLoop(request.getShardId()));
         };
-    ConnectionCall call = new ConnectionCall(connection, handlingLoop, request, reservedBytes);
+    ConnectionCall call = new ConnectionCall(connection, handlingLoop, request, budget);
     connection.getLoop().runOn(handlingLoop, () -> handleCall(handlingLoop, call));
   }
 

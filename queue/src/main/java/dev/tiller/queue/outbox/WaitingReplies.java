@@ -8,8 +8,9 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits how long a reply waits for the outbox. A call keeps its request's frame in memory, so the
- * calls that an unavailable destination blocks, and their retries, would otherwise fill the heap.
+ * Frees the requests of replies that wait for the outbox, and limits how long they wait. The calls
+ * that an unavailable destination blocks, and their retries, would otherwise take the memory of all
+ * others.
  */
 final class WaitingReplies {
   private static final long TIMEOUT_MS = 5000;
@@ -28,6 +29,7 @@ final class WaitingReplies {
     while (!replies.isEmpty() && replies.getFirst().call == null) {
       replies.remove();
     }
+    call.releaseRequest();
     Reply reply = new Reply(call, answer, runtime.loop.getMonotonicMs() + TIMEOUT_MS);
     replies.add(reply);
     if (replies.size() == 1) {

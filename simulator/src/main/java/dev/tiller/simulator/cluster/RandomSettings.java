@@ -19,6 +19,7 @@ final class RandomSettings {
   BrokerSettings drawSettings(Map<String, String> fixedSettings) {
     drawSetting("loop-count", 1, 1, 2);
     drawSetting("max-pending-send-bytes", 1000, 1 << 20);
+    drawSetting("max-pending-commit-bytes", 1000, 1 << 20);
     drawSetting("router.frame-spacing.min-latency-ms", 0, 10);
     drawSetting("router.frame-spacing.max-interval-ms", 0, 4, 32);
     drawQueueSettings();

@@ -16,11 +16,41 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 class DeliveryScenarioTest {
   private final List<ReceivedMessage> deliveries = new ArrayList<>();
+
+  @ScenarioTest
+  void commitsBeyondTheBrokersMemoryAreRefusedAndThenTakeEffectOnce(Pipeline pipeline) {
+    Map<String, String> expectedStates = pipeline.saveOnManyKeys(8);
+    pipeline.awaitResult(pipeline.getAdmin().createQueue("large", QueueOptions.DEFAULT));
+    CompletableFuture<Void> allDelivered = new CompletableFuture<>();
+    for (int index = 0; index < expectedStates.size(); index++) {
+      pipeline
+          .startApplication()
+          .client()
+          .newWorker(INPUT)
+          .concurrency(1)
+          .startAsync(
+              (message, transaction) -> {
+                deliveries.add(message);
+                Pipeline.stageEffects(message, transaction);
+                transaction.send("large", null, new byte[1000]);
+                return allDelivered;
+              });
+    }
+    pipeline.runUntil(() -> deliveries.size() == expectedStates.size());
+
+    allDelivered.complete(null);
+    pipeline.runUntil(() -> pipeline.getStats("large").ready() >= expectedStates.size());
+
+    assertThat(pipeline.readCounter("tiller.commits.overloaded")).isPositive();
+    pipeline.verifyEffects(expectedStates);
+    assertThat(pipeline.getStats("large").ready()).isEqualTo(expectedStates.size());
+  }
 
   @ScenarioTest
   void nackDelaysOnlyItsKeyAndKeepsItsOrderWhileAWorkerRestarts(Pipeline pipeline) {

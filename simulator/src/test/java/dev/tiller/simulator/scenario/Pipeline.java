@@ -78,6 +78,7 @@ final class Pipeline {
   }
 
   private final long seed;
+  private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
   private int applicationCount;
@@ -89,8 +90,12 @@ final class Pipeline {
     cluster =
         new SimulatedCluster(
             scheduler,
-            new SimpleMeterRegistry(),
-            Map.of("queue.timing.revocation-retention-ms", "600000"));
+            meters,
+            Map.of(
+                "queue.timing.revocation-retention-ms",
+                "600000",
+                "max-pending-commit-bytes",
+                "1000"));
   }
 
   /** Returns the pipelines of the first seeds that draw three brokers. */
@@ -125,6 +130,11 @@ final class Pipeline {
 
   List<SimulatedBroker> listBrokers() {
     return cluster.listBrokers();
+  }
+
+  /** Returns the sum of a counter over all brokers. */
+  double readCounter(String name) {
+    return meters.get(name).counter().count();
   }
 
   SimulatedNetwork getNetwork() {

@@ -23,10 +23,13 @@ import java.util.stream.Stream;
  * #enqueueEnded}.
  */
 final class DefaultWorker extends ClosingResource implements Worker, SubscriptionListener {
+  private static final int RELEASED_SLOTS_PER_RUN = 3;
+
   private final WorkerSettings settings;
   private final WorkerListeners listeners;
   private final SubscriptionSet subscriptions;
   private final RunLengthEstimator runLengthEstimator;
+  private final CommitWindow commitWindow;
   private final Set<LeasedRun> runs = new LinkedHashSet<>();
 
   /** Runs whose handlers have finished. Its size is at most the concurrency. */
@@ -34,7 +37,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
 
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
 
-  /** The origins of slots that stay occupied because too many commits are pending. */
+  /** The origins of slots that stay occupied because too many commits are pending or waiting. */
   private final Queue<CreditAccount> withheldSlots = new ArrayDeque<>(1);
 
   private int pendingCommitCount;
@@ -44,6 +47,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
     super(context);
     this.settings = settings;
     listeners = new WorkerListeners(settings);
+    commitWindow = new CommitWindow(context.getLoop(), context.getTuning().minCommitWindowBytes());
     subscriptions = new SubscriptionSet(context, this, settings.concurrency(), settings.leaseMs());
     runLengthEstimator =
         new RunLengthEstimator(context.getTuning().targetRunMs(), settings.maxRunLength());
@@ -55,6 +59,10 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
 
   WorkerListeners getListeners() {
     return listeners;
+  }
+
+  CommitWindow getCommitWindow() {
+    return commitWindow;
   }
 
   void startSubscriptions() {
@@ -104,6 +112,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   public void abortWork() {
     closing = true;
     subscriptions.cancelAll();
+    commitWindow.discardWaitingCommits();
     runs.forEach(LeasedRun::abortRun);
     runs.clear();
     markClosed();
@@ -121,12 +130,21 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   void onRunEnded(LeasedRun run) {
     runs.remove(run);
     pendingCommitCount--;
-    CreditAccount origin = withheldSlots.poll();
-    if (origin != null) {
-      subscriptions.releaseSlot(origin);
+    for (int count = countReleasableSlots(); count > 0; count--) {
+      subscriptions.releaseSlot(withheldSlots.remove());
       subscriptions.scheduleAllocation();
     }
     closeIfDrained();
+  }
+
+  /** While commits are pending, slots return gradually, so that few outputs wait in memory. */
+  private int countReleasableSlots() {
+    if (commitWindow.hasWaitingCommits()) {
+      return 0;
+    }
+    int excessCommitCount = Math.max(0, pendingCommitCount - settings.maxPendingCommits());
+    int count = withheldSlots.size() - excessCommitCount;
+    return pendingCommitCount == 0 ? count : Math.min(count, RELEASED_SLOTS_PER_RUN);
   }
 
   /** Submits commits and returns their credit in one task, so that both share a frame. */
@@ -135,7 +153,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
     for (LeasedRun run = endedExecutions.poll(); run != null; run = endedExecutions.poll()) {
       RunExecution execution = run.getExecution();
       runLengthEstimator.recordRun(execution.getSucceededCount(), execution.getElapsedNanos());
-      if (++pendingCommitCount > settings.maxPendingCommits()) {
+      if (++pendingCommitCount > settings.maxPendingCommits() || commitWindow.hasWaitingCommits()) {
         withheldSlots.add(run.getOrigin());
       } else {
         subscriptions.releaseSlot(run.getOrigin());

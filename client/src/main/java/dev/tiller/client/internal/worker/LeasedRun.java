@@ -50,9 +50,7 @@ final class LeasedRun {
     execution =
         new RunExecution(
             worker.getSettings(), context.getLoop(), queue, grant, () -> worker.enqueueEnded(this));
-    committer =
-        new RunCommitter(
-            context, worker.getListeners(), grant.getLease(), execution, this::advanceRun);
+    committer = new RunCommitter(context, worker, grant.getLease(), execution, this::advanceRun);
   }
 
   LeaseHandle getLease() {

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class RunCommitter {
   private final ClientContext context;
   private final WorkerListeners listeners;
+  private final CommitWindow window;
   private final LeaseHandle lease;
   private final RunExecution execution;
   private final Runnable idleListener;
@@ -41,12 +42,13 @@ final class RunCommitter {
   /** Creates a committer that runs {@code idleListener} whenever it stops being busy. */
   RunCommitter(
       ClientContext context,
-      WorkerListeners listeners,
+      DefaultWorker worker,
       LeaseHandle lease,
       RunExecution execution,
       Runnable idleListener) {
     this.context = context;
-    this.listeners = listeners;
+    listeners = worker.getListeners();
+    window = worker.getCommitWindow();
     this.lease = lease;
     this.execution = execution;
     this.idleListener = idleListener;
@@ -113,9 +115,11 @@ final class RunCommitter {
             .setFirstIndex(committedCount)
             .setMessageCount(endIndex - committedCount);
     QueueDirectory.Lookup unresolved = null;
+    long outputBytes = 0;
     for (int index = committedCount; index < endIndex; index++) {
       StagedTransaction transaction = execution.getTransaction(index);
       addStateChange(commit, transaction);
+      outputBytes += transaction.getOutputBytes();
       for (StagedMessage output : transaction.getOutputs()) {
         QueueDirectory.Lookup lookup = context.getQueues().resolveName(output.queue());
         if (lookup.getQueueId() != RouteKeys.MISSING_QUEUE_ID) {
@@ -132,13 +136,21 @@ final class RunCommitter {
       return;
     }
     inFlightEndIndex = endIndex;
+    window.submitCommit(
+        outputBytes + commit.getState().size(), onResult -> sendCommit(commit, onResult));
+  }
+
+  private void sendCommit(Commit.Builder commit, Runnable onResult) {
     context
         .getRouter()
         .callKey(
             lease.getRouteKey(),
             Request.newBuilder().setCommit(commit),
             context.getSettings().sendTimeoutMs(),
-            this::onCommitOutcome);
+            (response, earlierOutcomeUnknown) -> {
+              onResult.run();
+              onCommitOutcome(response, earlierOutcomeUnknown);
+            });
   }
 
   private static void addStateChange(Commit.Builder commit, StagedTransaction transaction) {
