@@ -20,7 +20,7 @@ public record RouterSettings(
     FrameSpacing frameSpacing) {
   /** Detects a silent broker in about the time that its shards need to elect new leaders. */
   public static final RouterSettings DEFAULT =
-      new RouterSettings(300, 1500, 5000, 100, FrameSpacing.DEFAULT);
+      new RouterSettings(300, 1200, 5000, 100, FrameSpacing.DEFAULT);
 
   /** Returns the delay before the next attempt after {@code failureCount} failures, from 1. */
   public long getRetryDelayMs(int failureCount) {
