@@ -2,6 +2,7 @@ package dev.tiller.raft;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a leader during one term: commits, verification, membership and transfer. */
@@ -59,6 +60,11 @@ final class Leader {
     return (currentTick >= local.getSettings().electionTicks()
             && !hasActiveQuorum(log.getMembership()))
         || (log.isDiskStalled() && log.getCommitIndex() > log.getDurableIndex());
+  }
+
+  /** Returns whether the voters that accept entries form a quorum. */
+  boolean hasReplicatingQuorum() {
+    return hasQuorum(log.getMembership(), Replicator::isReplicating);
   }
 
   void onAppendResponse(RaftMessage message) {
@@ -231,13 +237,17 @@ final class Leader {
   }
 
   private boolean hasActiveQuorum(Membership membership) {
+    return hasQuorum(membership, replicator -> replicator.getProgress().isActive());
+  }
+
+  private boolean hasQuorum(Membership membership, Predicate<Replicator> isCounted) {
     Quorum quorum = new Quorum(membership);
     if (isVoter) {
       quorum.addVoter(local.getVerification());
     }
     for (Replicator replicator : replicators) {
       FollowerProgress progress = replicator.getProgress();
-      if (progress.isActive() && Memberships.isVoter(membership, progress.getId())) {
+      if (isCounted.test(replicator) && Memberships.isVoter(membership, progress.getId())) {
         quorum.addVoter(progress.getVerification());
       }
     }

@@ -288,6 +288,12 @@ public final class RaftNode {
         : 0;
   }
 
+  /** Returns whether the group can commit entries, as far as this replica knows. */
+  public boolean isGroupAvailable() {
+    return log.getMetadata().containsEntry(getCommitIndex(), getTerm())
+        && (leader != null ? leader.hasReplicatingQuorum() : follower.getLeaderId() != NO_REPLICA);
+  }
+
   public boolean isVerified() {
     return local.isVerified();
   }

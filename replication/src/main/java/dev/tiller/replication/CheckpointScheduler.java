@@ -156,7 +156,7 @@ final class CheckpointScheduler {
     checkBufferSize();
   }
 
-  /** Keeps recent records, and those that responsive followers lack, up to the size limit. */
+  /** Keeps recent records, and those that peers may need, up to the size limit. */
   private void releaseWal() {
     long retainedPosition = recentPositions.isEmpty() ? 0 : recentPositions.firstLong();
     for (ReplicaLoop loop : host.loops) {

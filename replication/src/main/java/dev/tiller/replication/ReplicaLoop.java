@@ -70,7 +70,7 @@ final class ReplicaLoop {
     return brokerId;
   }
 
-  /** Returns the lowest WAL position that a responsive follower lacks. Callable from any thread. */
+  /** Returns the lowest WAL position that a peer may need. Callable from any thread. */
   long getUnreplicatedPosition() {
     return unreplicatedPosition;
   }

@@ -40,7 +40,7 @@ public record ReplicationSettings(
           MIB,
           new Checkpoints(BUFFER_BYTES, 4 * BUFFER_BYTES, 1024L * MIB, 30_000),
           new Disk(5_000, 3072L * MIB, 1024L * MIB),
-          new Snapshots(MIB, 128L * MIB, 4));
+          new Snapshots(MIB, 128L * MIB, 4, 8));
 
   public ReplicationSettings {
     requireAtLeast("tickMs", tickMs, 1);
@@ -83,17 +83,21 @@ public record ReplicationSettings(
   }
 
   /**
-   * How snapshots are streamed.
+   * How snapshots are streamed. A transfer is urgent while its shard is unavailable.
    *
    * @param chunkBytes the size at which a chunk takes no more rows
    * @param bytesPerSecond the limit on one broker's sent and received snapshot bytes together
-   * @param maxTransferCount the limit on one broker's concurrent transfers in each direction
+   * @param maxTransferCount the limit on one broker's concurrent transfers in each direction;
+   *     urgent ones may use twice as many
+   * @param urgentWindowChunks the unacknowledged chunks of an urgent transfer; any other has one
    */
-  public record Snapshots(int chunkBytes, long bytesPerSecond, int maxTransferCount) {
+  public record Snapshots(
+      int chunkBytes, long bytesPerSecond, int maxTransferCount, int urgentWindowChunks) {
     public Snapshots {
       requireAtLeast("chunkBytes", chunkBytes, 1);
       requireAtLeast("bytesPerSecond", bytesPerSecond, 1);
       requireAtLeast("maxTransferCount", maxTransferCount, 1);
+      requireAtLeast("urgentWindowChunks", urgentWindowChunks, 1);
     }
   }
 

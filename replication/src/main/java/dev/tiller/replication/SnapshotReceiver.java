@@ -38,13 +38,17 @@ final class SnapshotReceiver {
     final int senderId;
     final SnapshotOffer offer;
     final KeyRange range;
+    final long startMs;
+    long receivedBytes;
     long receivedSequence;
     long acknowledgedSequence;
     int idleTicks;
+    boolean hasLastChunk;
 
-    Transfer(int senderId, SnapshotOffer offer) {
+    Transfer(int senderId, SnapshotOffer offer, long startMs) {
       this.senderId = senderId;
       this.offer = offer;
+      this.startMs = startMs;
       range = Records.toKeyRange(offer.getCheckpoint().getRange());
     }
   }
@@ -65,7 +69,10 @@ final class SnapshotReceiver {
   void onOffer(int senderId, SnapshotOffer offer, Replica replica) {
     boolean isAccepted =
         (transfer != null && transfer.offer.getTransferId() == offer.getTransferId())
-            || (isNeeded(offer, replica) && startTransfer(new Transfer(senderId, offer), replica));
+            || (isNeeded(offer, replica)
+                && !shouldContinueTransfer(senderId, offer)
+                && startTransfer(
+                    new Transfer(senderId, offer, eventLoop.getMonotonicMs()), replica));
     sendReply(senderId, offer.getTransferId(), 0, isAccepted);
   }
 
@@ -75,7 +82,7 @@ final class SnapshotReceiver {
       sendReply(senderId, chunk.getTransferId(), chunk.getSequence(), false);
     } else if (chunk.getSequence() <= current.acknowledgedSequence) {
       sendReply(senderId, chunk.getTransferId(), chunk.getSequence(), true);
-    } else if (chunk.getSequence() > current.receivedSequence) {
+    } else if (chunk.getSequence() == current.receivedSequence + 1) {
       if (isValid(chunk, current) && !host.disk.isReserveLow()) {
         writeChunk(chunk, current);
       } else {
@@ -109,6 +116,17 @@ final class SnapshotReceiver {
     transfer = null;
   }
 
+  /**
+   * A former leader's transfer continues while it makes progress, if the log of the leader that
+   * sent {@code offer} has the entries that follow it.
+   */
+  private boolean shouldContinueTransfer(int senderId, SnapshotOffer offer) {
+    return transfer != null
+        && transfer.senderId != senderId
+        && transfer.offer.getCheckpoint().getApplied().getIndex() >= offer.getBaseIndex()
+        && transfer.idleTicks < host.settings.raft().electionTicks();
+  }
+
   private boolean isNeeded(SnapshotOffer offer, Replica replica) {
     SnapshotMetadata snapshot = offer.getCheckpoint().getApplied();
     return Records.isWellFormed(offer.getCheckpoint())
@@ -121,7 +139,7 @@ final class SnapshotReceiver {
 
   private boolean startTransfer(Transfer started, Replica replica) {
     abortTransfer();
-    if (!host.snapshotThrottle.receiverPermits.tryAcquire()) {
+    if (!host.snapshotThrottle.receiverPermits.tryAcquire(started.offer.getUrgent())) {
       return false;
     }
     KeyRange range = started.range;
@@ -174,7 +192,7 @@ final class SnapshotReceiver {
   private static boolean isValid(SnapshotChunk chunk, Transfer current) {
     ShardCheckpoint offered = current.offer.getCheckpoint();
     ShardCheckpoint last = chunk.hasCheckpoint() ? chunk.getCheckpoint() : offered;
-    return chunk.getSequence() == current.acknowledgedSequence + 1
+    return !current.hasLastChunk
         && Records.isWellFormed(last)
         && last.getRange().equals(offered.getRange())
         && last.getApplied().getIndex() >= offered.getApplied().getIndex()
@@ -183,11 +201,15 @@ final class SnapshotReceiver {
   }
 
   private void writeChunk(SnapshotChunk chunk, Transfer current) {
-    current.receivedSequence = chunk.getSequence();
+    long sequence = chunk.getSequence();
+    current.receivedSequence = sequence;
+    current.hasLastChunk = chunk.hasCheckpoint();
+    current.idleTicks = 0;
     CheckpointBatch batch = new CheckpointBatch();
     for (SnapshotRow row : chunk.getRowsList()) {
       batch.put(row.getKey(), row.getValue());
     }
+    current.receivedBytes += batch.getSizeBytes();
     if (chunk.hasCheckpoint()) {
       ShardCheckpoint checkpoint = chunk.getCheckpoint();
       host.shardStore.putCheckpoint(batch, shard.shardId, checkpoint);
@@ -198,7 +220,8 @@ final class SnapshotReceiver {
       long nowNanos = eventLoop.getMonotonicNanos();
       long delayNanos = host.snapshotThrottle.reserveBytes(batch.getSizeBytes(), nowNanos);
       writer.writeBatch(batch);
-      writer.submitTask(() -> eventLoop.scheduleNanos(delayNanos, () -> acknowledgeChunk(current)));
+      writer.submitTask(
+          () -> eventLoop.scheduleNanos(delayNanos, () -> acknowledgeChunk(current, sequence)));
     }
   }
 
@@ -206,7 +229,7 @@ final class SnapshotReceiver {
     if (transfer != installed) {
       return;
     }
-    acknowledgeChunk(installed);
+    acknowledgeChunk(installed, installed.receivedSequence);
     transfer = null;
     host.snapshotThrottle.receiverPermits.release();
     host.metrics.installedSnapshots.increment();
@@ -216,14 +239,17 @@ final class SnapshotReceiver {
     // With rows it is no longer empty, as it would not be after a restart.
     shard.startReplica(
         checkpoint, verification == Verification.EMPTY ? Verification.UNVERIFIED : verification);
-    LOG.info("Installed a snapshot of shard {} from broker {}", shard.shardId, installed.senderId);
+    LOG.info(
+        "Installed a snapshot of shard {} from broker {}: {} bytes in {} ms",
+        shard.shardId,
+        installed.senderId,
+        installed.receivedBytes,
+        eventLoop.getMonotonicMs() - installed.startMs);
   }
 
-  private void acknowledgeChunk(Transfer written) {
-    written.acknowledgedSequence = written.receivedSequence;
-    written.idleTicks = 0;
-    long transferId = written.offer.getTransferId();
-    sendReply(written.senderId, transferId, written.receivedSequence, transfer == written);
+  private void acknowledgeChunk(Transfer written, long sequence) {
+    written.acknowledgedSequence = Math.max(written.acknowledgedSequence, sequence);
+    sendReply(written.senderId, written.offer.getTransferId(), sequence, transfer == written);
   }
 
   private void sendReply(int senderId, long transferId, long sequence, boolean isAccepted) {

@@ -8,11 +8,17 @@ import dev.tiller.replication.format.SnapshotReply;
 import dev.tiller.replication.store.SnapshotReader;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams one snapshot with one chunk in flight, which bounds the memory of both sides. The offer
- * costs nothing; the checkpoint is taken only once it is accepted. Owned by the shard's loop.
+ * Streams one snapshot. The offer costs nothing; the checkpoint is taken only once it is accepted.
+ * The rows are committed, so the transfer then outlasts elections.
+ *
+ * <p>With one chunk in flight, a transfer slows down as the event loops get busy, and so yields to
+ * clients. While the shard is unavailable, clients wait for the transfer, and it uses a larger
+ * window. Owned by the shard's loop.
  */
 final class SnapshotSender {
   /** Election timeouts without progress after which either side ends a transfer. */
@@ -26,9 +32,16 @@ final class SnapshotSender {
   private final long transferId;
   private final long term;
   private final KeyRange range;
+  private final ArrayDeque<SnapshotChunk> throttledChunks = new ArrayDeque<>();
+  private final ArrayDeque<PeerMessage.Builder> unacknowledgedMessages = new ArrayDeque<>();
   private @Nullable SnapshotReader reader;
-  private PeerMessage.@Nullable Builder unacknowledgedMessage;
-  private long sequence;
+
+  /** The offer has sequence 0. */
+  private long acknowledgedSequence = -1;
+
+  private long readSequence;
+  private long lastSequence = Long.MAX_VALUE;
+  private boolean isReading;
   private int waitTicks;
   private boolean isClosed;
 
@@ -48,23 +61,26 @@ final class SnapshotSender {
         SnapshotOffer.newBuilder()
             .setTransferId(transferId)
             .setTerm(term)
+            .setUrgent(!replica.node.isGroupAvailable())
             .setBaseIndex(replica.node.getBaseIndex())
             .setCheckpoint(replica.rows.describeState());
     sendMessage(PeerMessage.newBuilder().setSnapshotOffer(offer));
   }
 
   void onReply(SnapshotReply reply) {
-    PeerMessage.Builder acknowledged = unacknowledgedMessage;
     if (reply.getTransferId() != transferId
-        || reply.getSequence() != sequence
-        || acknowledged == null) {
+        || reply.getSequence() <= acknowledgedSequence
+        || reply.getSequence() > acknowledgedSequence + unacknowledgedMessages.size()) {
       return;
     }
-    unacknowledgedMessage = null;
-    if (!reply.getAccepted() || acknowledged.getSnapshotChunk().hasCheckpoint()) {
+    for (; acknowledgedSequence < reply.getSequence(); acknowledgedSequence++) {
+      unacknowledgedMessages.removeFirst();
+    }
+    waitTicks = 0;
+    if (!reply.getAccepted() || acknowledgedSequence == lastSequence) {
       close();
     } else if (reader != null) {
-      readChunk(reader);
+      fillWindow(reader);
     } else if (replica.rows.getRange().equals(range)) {
       openReader();
     } else {
@@ -74,11 +90,13 @@ final class SnapshotSender {
 
   void onTick() {
     int electionTicks = host.settings.raft().electionTicks();
-    waitTicks = unacknowledgedMessage == null ? 0 : waitTicks + 1;
-    if (replica.node.getTerm() != term || waitTicks >= TIMEOUT_COUNT * electionTicks) {
+    waitTicks = unacknowledgedMessages.isEmpty() ? 0 : waitTicks + 1;
+    boolean isOfferStale = acknowledgedSequence < 0 && replica.node.getTerm() != term;
+    if (isOfferStale || waitTicks >= TIMEOUT_COUNT * electionTicks) {
       close();
-    } else if (unacknowledgedMessage != null && waitTicks % electionTicks == 0) {
-      replica.shard.sendMessage(receiverId, unacknowledgedMessage);
+    } else if (waitTicks % electionTicks == 0) {
+      // The receiver drops the chunks that follow a lost one.
+      unacknowledgedMessages.forEach(message -> replica.shard.sendMessage(receiverId, message));
     }
   }
 
@@ -107,28 +125,48 @@ final class SnapshotSender {
       host.storage.submitTask(opened::close);
     } else {
       reader = opened;
-      readChunk(opened);
+      fillWindow(opened);
     }
   }
 
-  private void readChunk(SnapshotReader source) {
-    int chunkBytes = host.settings.snapshots().chunkBytes();
-    host.storage.submitRead(() -> source.readChunk(chunkBytes), eventLoop, this::onChunkRead);
+  private void fillWindow(SnapshotReader source) {
+    ReplicationSettings.Snapshots settings = host.settings.snapshots();
+    int windowChunks = replica.node.isGroupAvailable() ? 1 : settings.urgentWindowChunks();
+    long count = acknowledgedSequence + windowChunks - readSequence;
+    if (!isReading && readSequence < lastSequence && count > 0) {
+      isReading = true;
+      host.storage.submitRead(
+          () -> source.readChunks(count, settings.chunkBytes()),
+          eventLoop,
+          chunks -> onChunksRead(source, chunks));
+    }
   }
 
-  private void onChunkRead(SnapshotChunk.Builder rows) {
-    SnapshotChunk chunk = rows.setTransferId(transferId).setSequence(++sequence).build();
+  private void onChunksRead(SnapshotReader source, List<SnapshotChunk.Builder> chunks) {
+    isReading = false;
+    if (!isClosed) {
+      chunks.forEach(this::scheduleChunk);
+      fillWindow(source);
+    }
+  }
+
+  private void scheduleChunk(SnapshotChunk.Builder rows) {
+    SnapshotChunk chunk = rows.setTransferId(transferId).setSequence(++readSequence).build();
+    if (chunk.hasCheckpoint()) {
+      lastSequence = readSequence;
+    }
     host.metrics.snapshotBytes.increment(chunk.getSerializedSize());
+    throttledChunks.add(chunk);
     eventLoop.scheduleNanos(
         host.snapshotThrottle.reserveBytes(
             chunk.getSerializedSize(), eventLoop.getMonotonicNanos()),
-        () -> sendMessage(PeerMessage.newBuilder().setSnapshotChunk(chunk)));
+        () ->
+            sendMessage(PeerMessage.newBuilder().setSnapshotChunk(throttledChunks.removeFirst())));
   }
 
   private void sendMessage(PeerMessage.Builder message) {
     if (!isClosed) {
-      unacknowledgedMessage = message;
-      waitTicks = 0;
+      unacknowledgedMessages.add(message);
       replica.shard.sendMessage(receiverId, message);
     }
   }

@@ -20,7 +20,8 @@ final class SnapshotSenders {
     if (senders.containsKey(receiverId)) {
       return;
     }
-    if (replica.node.getRole() != Role.LEADER || !getThrottle().senderPermits.tryAcquire()) {
+    if (replica.node.getRole() != Role.LEADER
+        || !getThrottle().senderPermits.tryAcquire(!replica.node.isGroupAvailable())) {
       replica.node.onSnapshotTransferEnded(receiverId);
       return;
     }

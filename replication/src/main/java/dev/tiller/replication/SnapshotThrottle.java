@@ -1,18 +1,39 @@
 package dev.tiller.replication;
 
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /** Limits the number and the total rate of one broker's snapshot transfers. Thread-safe. */
 final class SnapshotThrottle {
-  final Semaphore senderPermits;
-  final Semaphore receiverPermits;
+  /** Counts the transfers in one direction. Urgent ones have as many permits again in reserve. */
+  static final class Permits {
+    private final int maxCount;
+    private int count;
+
+    private Permits(int maxCount) {
+      this.maxCount = maxCount;
+    }
+
+    synchronized boolean tryAcquire(boolean isUrgent) {
+      if (count >= (isUrgent ? 2L * maxCount : maxCount)) {
+        return false;
+      }
+      count++;
+      return true;
+    }
+
+    synchronized void release() {
+      count--;
+    }
+  }
+
+  final Permits senderPermits;
+  final Permits receiverPermits;
   private final long bytesPerSecond;
   private long nextChunkNanos = Long.MIN_VALUE;
 
   SnapshotThrottle(ReplicationSettings.Snapshots settings) {
-    senderPermits = new Semaphore(settings.maxTransferCount());
-    receiverPermits = new Semaphore(settings.maxTransferCount());
+    senderPermits = new Permits(settings.maxTransferCount());
+    receiverPermits = new Permits(settings.maxTransferCount());
     bytesPerSecond = settings.bytesPerSecond();
   }
 

@@ -55,6 +55,25 @@ class RestartTest {
   }
 
   @Test
+  void shardThatWaitsForAnAbsentReplicaRetainsTheLogThatItLacks() {
+    follower.crash();
+    cluster.incrementCounters(1);
+    cluster.getBroker(2).restart();
+
+    assertResumesWithoutASnapshot();
+  }
+
+  @Test
+  void restartedBrokersRetainTheLogThatAnAbsentReplicaLacks() {
+    follower.crash();
+    cluster.incrementCounters(1);
+    cluster.getBroker(1).restart();
+    cluster.getBroker(2).restart();
+
+    assertResumesWithoutASnapshot();
+  }
+
+  @Test
   void unappliedEntriesOfALeaderlessShardSurviveWalReuse() {
     int otherShardId = 2;
     cluster.createShard(otherShardId, new KeyRange(100, 101), List.of(4, 3));
@@ -157,6 +176,13 @@ class RestartTest {
     CompletableFuture<Integer> count = new CompletableFuture<>();
     cluster.awaitService(shardId).incrementCounter(routeKey, count::complete);
     return cluster.await(count);
+  }
+
+  private void assertResumesWithoutASnapshot() {
+    cluster.awaitCheckpoints();
+    follower.start();
+    cluster.assertStoresConverge();
+    assertThat(follower.getMetric("snapshots.installed")).isZero();
   }
 
   private void assertRebuilt(TestBroker broker) {

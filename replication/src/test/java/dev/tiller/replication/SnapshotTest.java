@@ -10,6 +10,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class SnapshotTest {
+  /** A chunk ends with the row that reaches its size. */
+  private static final int MAX_CHUNK_BYTES = 2 * SETTINGS.snapshots().chunkBytes();
+
   private final TestCluster cluster = new TestCluster(1, 3, 3);
   private final TestBroker leader = cluster.awaitLeader(SHARD_ID);
   private final TestBroker follower = cluster.getBroker(3);
@@ -55,6 +58,40 @@ class SnapshotTest {
   }
 
   @Test
+  void transferHasOneChunkInFlightWhileTheShardIsAvailable() {
+    assertThat(measureWindowBytes()).isLessThan(2L * MAX_CHUNK_BYTES);
+  }
+
+  @Test
+  void transferFillsItsWindowWhileTheShardWaitsForIt() {
+    cluster.getBroker(2).crash();
+
+    assertThat(measureWindowBytes())
+        .isBetween(
+            4L * SETTINGS.snapshots().chunkBytes(),
+            (SETTINGS.snapshots().urgentWindowChunks() + 1L) * MAX_CHUNK_BYTES);
+  }
+
+  @Test
+  void lostAndDuplicatedChunksOfAWindowDoNotCorruptTheSnapshot() {
+    cluster.getBroker(2).crash();
+
+    lostAndDuplicatedChunksDoNotCorruptTheSnapshot();
+  }
+
+  @Test
+  void transferOutlastsAChangeOfLeader() {
+    leader.getManager().transferLeadership(SHARD_ID, 2);
+    cluster.waitUntil(() -> cluster.getBroker(2).findService(SHARD_ID) != null);
+    assertThat(follower.getMetric("snapshots.installed")).isZero();
+
+    cluster.assertStoresConverge();
+
+    assertThat(follower.getMetric("snapshots.aborted")).isZero();
+    assertThat(follower.getMetric("snapshots.installed")).isEqualTo(1);
+  }
+
+  @Test
   void recoveryDeletesAPartialSnapshot() {
     follower.disk.store().flush();
     follower.crash();
@@ -75,5 +112,15 @@ class SnapshotTest {
 
     assertThat(follower.getMetric("snapshots.aborted")).isEqualTo(1);
     assertThat(follower.getMetric("snapshots.installed")).isEqualTo(1);
+  }
+
+  /** Returns the bytes that the leader reads in response to one acknowledgement. */
+  private long measureWindowBytes() {
+    cluster.advanceMs(1);
+    long startBytes = leader.getMetric("snapshot.bytes");
+    cluster.waitUntil(() -> leader.getMetric("snapshot.bytes") > startBytes);
+    follower.checkpointThread.pause();
+    cluster.advanceMs(SETTINGS.tickMs());
+    return leader.getMetric("snapshot.bytes") - startBytes;
   }
 }

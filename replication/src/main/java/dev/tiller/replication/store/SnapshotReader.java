@@ -9,6 +9,8 @@ import dev.tiller.shard.RowKey;
 import dev.tiller.storage.checkpoint.CheckpointSnapshot;
 import dev.tiller.storage.checkpoint.KeyValue;
 import dev.tiller.storage.checkpoint.ScanResult;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Divides one shard's rows in a store snapshot into chunks. Methods block, and may be called from
@@ -28,10 +30,24 @@ public final class SnapshotReader implements AutoCloseable {
     nextKey = RowKeys.encodeBound(table, checkpoint.getRange().getStartKey());
   }
 
-  /** Returns the next rows, with the checkpoint if they are the last; nothing once closed. */
-  public synchronized SnapshotChunk.Builder readChunk(int chunkBytes) {
+  /**
+   * Returns up to {@code maxCount} chunks, and none once closed. The snapshot's last chunk has the
+   * checkpoint.
+   */
+  public synchronized List<SnapshotChunk.Builder> readChunks(long maxCount, int chunkBytes) {
+    List<SnapshotChunk.Builder> chunks = new ArrayList<>();
+    boolean hasMore = !isClosed;
+    while (hasMore && chunks.size() < maxCount) {
+      SnapshotChunk.Builder chunk = readChunk(chunkBytes);
+      chunks.add(chunk);
+      hasMore = !chunk.hasCheckpoint();
+    }
+    return chunks;
+  }
+
+  private SnapshotChunk.Builder readChunk(int chunkBytes) {
     SnapshotChunk.Builder chunk = SnapshotChunk.newBuilder();
-    long remainingBytes = isClosed ? 0 : chunkBytes;
+    long remainingBytes = chunkBytes;
     while (remainingBytes > 0) {
       ByteString endKey = RowKeys.encodeBound(table, checkpoint.getRange().getEndKey());
       ScanResult page = snapshot.scan(nextKey, endKey, Integer.MAX_VALUE, remainingBytes);

@@ -77,6 +77,7 @@ final class RandomSettings {
     drawSetting("replication.snapshots.chunk-bytes", 256, 4096);
     drawSetting("replication.snapshots.bytes-per-second", 50_000, 1 << 20);
     drawSetting("replication.snapshots.max-transfer-count", 1, 4);
+    drawSetting("replication.snapshots.urgent-window-chunks", 2, 8);
     drawSetting("wal.sector-bytes", SimulatedDisk.SECTOR_BYTES);
     drawSetting("wal.block-bytes", 64);
     drawSetting("wal.buffer-bytes", 256, 1024);
