@@ -98,10 +98,13 @@ The comment on the first, "completion is permanent, so even a deposed leader's a
 about absence. The other answers that skip the log were checked for the same mistake: `completed_below`, `WRONG_SHARD`, a
 transfer's `SEQUENCE_GAP`, backlog hints and heartbeat replies. Each is either permanent or only causes a retry.
 
-No bug was found in the controller. Left, by reasoning:
+Three defects of the controller were found by reasoning, and later reproduced by tests and fixed:
 
-- `ListQueues` counts all matches for every page, so a page costs time in proportion to the catalog, on a loop that also serves shards.
-- A retried `split-shard` without a key can split twice, and a delayed `token revoke` can revoke a new token of the same name.
+| Defect | Fix |
+|---|---|
+| A delayed duplicate of `RevokeToken` revoked a new token of the same name. | The request names the token's ID, which the client reads first. `DeleteQueue` already named the queue's ID, `DeleteProducer` an epoch that is never reissued, and each step of a purge a single-use nonce. |
+| A retried `SplitShard` without a key split twice. | The request names the shard's end key, which every split lowers. The client reads it from the controller: a broker's stale routing table would make a new request appear as a retry. |
+| `ListQueues` counted all matches for every page, so listing the catalog took quadratic time, on a loop that also serves shards. | Only the first page counts. Later pages start at their cursor and stop when full. |
 
 ### Structure
 

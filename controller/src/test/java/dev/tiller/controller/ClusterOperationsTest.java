@@ -161,6 +161,33 @@ class ClusterOperationsTest {
   }
 
   @Test
+  void retryOfASplitWithoutAKeyDoesNotSplitAgain() {
+    disableBalancing();
+    int shardCount = cluster.shards.size();
+    ControllerRequest.Builder split =
+        ControllerRequest.newBuilder()
+            .setSplitShard(
+                SplitShard.newBuilder()
+                    .setShardId(1)
+                    .setExpectedEndKey(getShard(1).getRoute().getEndKey()));
+
+    for (int attempt = 0; attempt < 3; attempt++) {
+      cluster.executeRequest(split);
+      cluster.loop.advanceMs(2000);
+    }
+
+    assertThat(cluster.shards).hasSize(shardCount + 1);
+  }
+
+  @Test
+  void refusesASplitWithNeitherAKeyNorTheExpectedEndKey() {
+    ControllerRequest.Builder split =
+        ControllerRequest.newBuilder().setSplitShard(SplitShard.newBuilder().setShardId(1));
+
+    assertThat(cluster.callController(split).getFailure().getDetail()).contains("expected_end_key");
+  }
+
+  @Test
   void routingShowsALocalSplitWithoutTheController() {
     cluster.getBroker(1).killProcess();
     cluster.getBroker(2).killProcess();

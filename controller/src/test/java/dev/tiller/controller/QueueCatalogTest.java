@@ -22,6 +22,7 @@ import dev.tiller.shard.Catalog;
 import dev.tiller.shard.Principal;
 import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -222,8 +223,40 @@ class QueueCatalogTest {
 
     assertThat(getNames(firstPage)).containsExactly("eu.Billing", "eu.billing2");
     assertThat(getNames(lastPage)).containsExactly("eu.rebill");
-    assertThat(lastPage.getMatchCount()).isEqualTo(3);
+    assertThat(firstPage.getMatchCount()).isEqualTo(3);
+    assertThat(lastPage.hasMatchCount()).isFalse();
     assertThat(lastPage.getNextPageAfter()).isEmpty();
+  }
+
+  @Test
+  void listingAllPagesVisitsEachQueueAtMostThreeTimes() {
+    List<String> names = IntStream.range(10, 28).mapToObj(number -> "q" + number).toList();
+    names.forEach(cluster::createQueue);
+    List<String> visitedNames = new ArrayList<>();
+    Principal principal =
+        new TestPrincipal("lister", false, (right, name) -> visitedNames.add(name));
+    ListQueues.Builder request = ListQueues.newBuilder().setNamePrefix("q").setPageSize(2);
+    List<String> listedNames = new ArrayList<>();
+
+    do {
+      QueuePage page = listQueues(request, principal);
+      listedNames.addAll(getNames(page));
+      request.setPageAfter(page.getNextPageAfter());
+    } while (!request.getPageAfter().isEmpty());
+
+    assertThat(listedNames).isEqualTo(names);
+    assertThat(visitedNames.size()).isLessThanOrEqualTo(3 * names.size());
+  }
+
+  @Test
+  void cursorBeforeThePrefixListsFromThePrefix() {
+    List.of("a", "b", "eu", "eu.billing").forEach(cluster::createQueue);
+    ListQueues.Builder request = ListQueues.newBuilder().setNamePrefix("eu");
+
+    assertThat(getNames(listQueues(request.setPageAfter("a"), TestPrincipal.ADMIN)))
+        .containsExactly("eu", "eu.billing");
+    assertThat(getNames(listQueues(request.setPageAfter("eu"), TestPrincipal.ADMIN)))
+        .containsExactly("eu.billing");
   }
 
   @Test

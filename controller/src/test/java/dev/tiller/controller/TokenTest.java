@@ -6,6 +6,7 @@ import dev.tiller.protocol.TokenSecrets;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.CreateToken;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.GetToken;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.RevokeToken;
 import dev.tiller.protocol.wire.TokenGrant;
@@ -70,6 +71,31 @@ class TokenTest {
   }
 
   @Test
+  void duplicateOfARevocationSucceedsAndLeavesALaterTokenOfTheSameName() {
+    createToken("first secret", SEND_TO_BILLING);
+    ControllerRequest.Builder revocation = createRevokeRequest(getTokenId());
+    cluster.executeRequest(revocation);
+    cluster.executeRequest(revocation);
+    createToken(SECRET, SEND_TO_BILLING);
+
+    cluster.executeRequest(revocation);
+
+    authenticateToken(SECRET);
+    assertThat(refusalCodes).isEmpty();
+    assertThat(principals.get(0).isRevoked()).isFalse();
+  }
+
+  @Test
+  void refusesARevocationWithoutAnIssuedTokenId() {
+    createToken(SECRET, SEND_TO_BILLING);
+
+    for (long tokenId : List.of(0L, Long.MAX_VALUE)) {
+      assertThat(cluster.callController(createRevokeRequest(tokenId)).getFailure().getDetail())
+          .contains("token_id");
+    }
+  }
+
+  @Test
   void cachedTokenWorksWithoutTheController() {
     createToken(SECRET, SEND_TO_BILLING);
     cluster.loop.advanceMs(1000);
@@ -99,9 +125,20 @@ class TokenTest {
   }
 
   private void revokeToken() {
-    cluster.executeRequest(
-        ControllerRequest.newBuilder()
-            .setRevokeToken(RevokeToken.newBuilder().setName("invoicer")));
+    cluster.executeRequest(createRevokeRequest(getTokenId()));
+  }
+
+  private long getTokenId() {
+    return cluster
+        .executeRequest(
+            ControllerRequest.newBuilder().setGetToken(GetToken.newBuilder().setName("invoicer")))
+        .getToken()
+        .getTokenId();
+  }
+
+  private static ControllerRequest.Builder createRevokeRequest(long tokenId) {
+    return ControllerRequest.newBuilder()
+        .setRevokeToken(RevokeToken.newBuilder().setName("invoicer").setTokenId(tokenId));
   }
 
   private void authenticateToken(String secret) {

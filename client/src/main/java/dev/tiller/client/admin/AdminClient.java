@@ -53,7 +53,7 @@ public interface AdminClient {
   /** Sets whether shards split and move by load. Repairs and drains continue regardless. */
   CompletableFuture<Void> setBalancingEnabled(boolean enabled);
 
-  /** Starts to split a shard into halves of equal load. */
+  /** Starts to split a shard into halves of equal load, unless it is split during this call. */
   CompletableFuture<Void> splitShard(int shardId);
 
   /** Starts to split a shard so that the new one begins at the route key {@code splitKey}. */

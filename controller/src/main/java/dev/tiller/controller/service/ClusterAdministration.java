@@ -14,6 +14,7 @@ import dev.tiller.controller.wire.JoinCluster;
 import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.controller.wire.ReplicaCommand;
 import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.ConfigureCluster;
 import dev.tiller.protocol.wire.DrainBroker;
@@ -135,12 +136,11 @@ final class ClusterAdministration {
   void splitShard(SplitShard request) {
     int shardId = request.getShardId();
     ShardRoute route = requireShard(shardId).getRoute();
-    long width = route.getEndKey() - route.getStartKey();
-    long splitKey = request.hasSplitKey() ? request.getSplitKey() : route.getStartKey() + width / 2;
-    if (splitKey >= route.getEndKey()
-        && metadata.getShardAt(splitKey).getRoute().getStartKey() == splitKey) {
+    if (isAlreadySplit(route, request)) {
       return;
     }
+    long width = route.getEndKey() - route.getStartKey();
+    long splitKey = request.hasSplitKey() ? request.getSplitKey() : route.getStartKey() + width / 2;
     if (width < 2) {
       throw createConflict("shard " + shardId + " has a single route key and cannot be split");
     }
@@ -201,6 +201,19 @@ final class ClusterAdministration {
     if (targetId != (pendingTargetId == 0 ? route.getLeaderId() : pendingTargetId)) {
       startAction(new Action.Transfer(route.getShardId(), targetId, "operator request"));
     }
+  }
+
+  private boolean isAlreadySplit(ShardRoute route, SplitShard request) {
+    if (request.hasSplitKey()) {
+      long splitKey = request.getSplitKey();
+      return splitKey >= route.getEndKey()
+          && metadata.getShardAt(splitKey).getRoute().getStartKey() == splitKey;
+    }
+    long expectedEndKey = request.getExpectedEndKey();
+    RefusalException.throwIfPresent(
+        Validation.checkRange(
+            "expected_end_key", expectedEndKey, route.getEndKey(), RouteKeys.END_KEY));
+    return expectedEndKey > route.getEndKey();
   }
 
   private void startAction(Action action) {

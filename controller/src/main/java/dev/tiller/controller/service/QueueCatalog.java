@@ -22,8 +22,10 @@ import dev.tiller.protocol.wire.QueueSettings;
 import dev.tiller.shard.Catalog;
 import dev.tiller.shard.Principal;
 import dev.tiller.transport.EventLoop;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -119,26 +121,39 @@ final class QueueCatalog {
   QueuePage listQueues(Principal principal, ListQueues request) {
     checkRange("page_size", request.getPageSize(), 0, MAX_PAGE_SIZE);
     int pageSize = request.getPageSize() == 0 ? DEFAULT_PAGE_SIZE : request.getPageSize();
-    String substring = request.getNameContains().toLowerCase(Locale.ROOT);
+    boolean isFirstPage = request.getPageAfter().isEmpty();
+    List<QueueRecord> matches =
+        findMatches(principal, request, isFirstPage ? Integer.MAX_VALUE : pageSize + 1);
     QueuePage.Builder page = QueuePage.newBuilder();
-    int matchCount = 0;
-    for (QueueRecord queue : metadata.getQueues().tailMap(request.getNamePrefix()).values()) {
+    matches.stream().limit(pageSize).forEach(queue -> page.addQueues(createEntry(queue)));
+    if (matches.size() > pageSize) {
+      page.setNextPageAfter(matches.get(pageSize - 1).getQueue().getName());
+    }
+    if (isFirstPage) {
+      page.setMatchCount(matches.size());
+    }
+    return page.build();
+  }
+
+  private List<QueueRecord> findMatches(Principal principal, ListQueues request, int maxCount) {
+    String prefix = request.getNamePrefix();
+    String substring = request.getNameContains().toLowerCase(Locale.ROOT);
+    Map<String, QueueRecord> candidates =
+        request.getPageAfter().compareTo(prefix) < 0
+            ? metadata.getQueues().tailMap(prefix, true)
+            : metadata.getQueues().tailMap(request.getPageAfter(), false);
+    List<QueueRecord> matches = new ArrayList<>();
+    for (QueueRecord queue : candidates.values()) {
       String name = queue.getQueue().getName();
-      if (!name.startsWith(request.getNamePrefix())) {
+      if (!name.startsWith(prefix) || matches.size() == maxCount) {
         break;
       }
-      if (!name.toLowerCase(Locale.ROOT).contains(substring)
-          || !RequestChecks.hasAnyRight(principal, name)) {
-        continue;
-      }
-      matchCount++;
-      if (page.getQueuesCount() == pageSize) {
-        page.setNextPageAfter(page.getQueues(pageSize - 1).getQueue().getName());
-      } else if (name.compareTo(request.getPageAfter()) > 0) {
-        page.addQueues(createEntry(queue));
+      if (name.toLowerCase(Locale.ROOT).contains(substring)
+          && RequestChecks.hasAnyRight(principal, name)) {
+        matches.add(queue);
       }
     }
-    return page.setMatchCount(matchCount).build();
+    return matches;
   }
 
   private QueueRecord createQueue(Principal principal, PutQueue request) {

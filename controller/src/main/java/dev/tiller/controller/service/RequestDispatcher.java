@@ -98,7 +98,8 @@ final class RequestDispatcher {
       case MOVE_REPLICA -> administration.moveReplica(request.getMoveReplica());
       case TRANSFER_LEADER -> administration.transferLeader(request.getTransferLeader());
       case CREATE_TOKEN -> tokens.createToken(request.getCreateToken());
-      case REVOKE_TOKEN -> tokens.revokeToken(request.getRevokeToken().getName());
+      case GET_TOKEN -> response.setToken(tokens.getToken(request.getGetToken().getName()));
+      case REVOKE_TOKEN -> tokens.revokeToken(request.getRevokeToken());
       case LIST_TOKENS -> response.setTokenList(tokens.listTokens());
       default -> throw RequestChecks.createUnknownRequestRefusal();
     }

@@ -9,6 +9,7 @@ import dev.tiller.protocol.TokenSecrets;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.CreateToken;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.RevokeToken;
 import dev.tiller.protocol.wire.TokenEntry;
 import dev.tiller.protocol.wire.TokenGrant;
 import dev.tiller.protocol.wire.TokenList;
@@ -49,7 +50,8 @@ final class TokenRegistry {
         TokenEntry.newBuilder()
             .setName(request.getName())
             .addAllGrants(request.getGrantsList())
-            .setCreatedAtMs(loop.getWallClockMs());
+            .setCreatedAtMs(loop.getWallClockMs())
+            .setTokenId(metadata.getVersion() + 1);
     // The request's hash is a slice, which would pin its frame.
     ByteString secretHash = ByteString.copyFrom(request.getSecretHash().asReadOnlyByteBuffer());
     TokenRecord token = TokenRecord.newBuilder().setSecretHash(secretHash).setEntry(entry).build();
@@ -61,13 +63,23 @@ final class TokenRegistry {
     store.putToken(token);
   }
 
-  void revokeToken(String name) {
+  TokenEntry getToken(String name) {
     RefusalException.throwIfPresent(Validation.checkName("token", name));
     TokenRecord token = metadata.getTokens().get(name);
     if (token == null) {
       throw new RefusalException(FailureCode.NOT_FOUND, "token \"" + name + "\" does not exist");
     }
-    store.deleteRecord(MetadataRecord.newBuilder().setToken(token.toBuilder().clearEntry()));
+    return token.getEntry();
+  }
+
+  void revokeToken(RevokeToken request) {
+    RefusalException.throwIfPresent(Validation.checkName("token", request.getName()));
+    RefusalException.throwIfPresent(
+        Validation.checkRange("token_id", request.getTokenId(), 1, metadata.getVersion()));
+    TokenRecord token = metadata.getTokens().get(request.getName());
+    if (token != null && token.getEntry().getTokenId() == request.getTokenId()) {
+      store.deleteRecord(MetadataRecord.newBuilder().setToken(token.toBuilder().clearEntry()));
+    }
   }
 
   TokenList listTokens() {

@@ -18,6 +18,7 @@ const COUNT_COLUMNS = {
 export function createQueuesPage(route) {
   let search = route.get("search") ?? "";
   let pageCursors = [""];
+  let matchCount = 0;
   let debounceTimer;
 
   function showPage(cursors) {
@@ -27,6 +28,7 @@ export function createQueuesPage(route) {
 
   const view = new LiveView(async () => {
     const page = await callApi("GET", "queues", { search, after: pageCursors.at(-1), limit: PAGE_SIZE });
+    matchCount = page.match_count ?? matchCount;
     const createButton = (label, disabled, cursors) =>
       createElement("button", { disabled, onclick: () => showPage(cursors) }, label);
     return [
@@ -35,7 +37,7 @@ export function createQueuesPage(route) {
         createButton("Previous", pageCursors.length === 1, pageCursors.slice(0, -1)),
         createButton("Next", !page.next_after, [...pageCursors, page.next_after]),
         createButton("Refresh", false, pageCursors),
-        createNote(`Matches: ${formatNumber(page.match_count)}`)),
+        createNote(`Matches: ${formatNumber(matchCount)}`)),
     ];
   }, { periodic: false });
 

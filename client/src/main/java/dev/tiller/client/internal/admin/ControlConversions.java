@@ -83,7 +83,7 @@ final class ControlConversions {
     return new QueuePage(
         page.getQueuesList().stream().map(ControlConversions::toQueueInfo).toList(),
         page.getNextPageAfter().isEmpty() ? null : page.getNextPageAfter(),
-        page.getMatchCount());
+        page.hasMatchCount() ? page.getMatchCount() : null);
   }
 
   static ClusterStatus toClusterStatus(ControllerResponse response) {

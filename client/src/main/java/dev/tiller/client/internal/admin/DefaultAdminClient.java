@@ -24,6 +24,7 @@ import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.RetryingRequest;
 import dev.tiller.protocol.wire.AgentRequest;
 import dev.tiller.protocol.wire.AgentResponse;
+import dev.tiller.protocol.wire.ClusterReport;
 import dev.tiller.protocol.wire.ConfigureCluster;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.ControllerResponse;
@@ -34,22 +35,24 @@ import dev.tiller.protocol.wire.GetClusterStatus;
 import dev.tiller.protocol.wire.GetMetrics;
 import dev.tiller.protocol.wire.GetQueue;
 import dev.tiller.protocol.wire.GetRouting;
+import dev.tiller.protocol.wire.GetToken;
 import dev.tiller.protocol.wire.InitCluster;
 import dev.tiller.protocol.wire.ListQueues;
 import dev.tiller.protocol.wire.ListTokens;
 import dev.tiller.protocol.wire.MoveReplica;
 import dev.tiller.protocol.wire.PutQueue;
-import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.RemoveBroker;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.RevokeToken;
+import dev.tiller.protocol.wire.ShardReport;
 import dev.tiller.protocol.wire.SplitShard;
 import dev.tiller.protocol.wire.TransferLeader;
 import dev.tiller.protocol.wire.VouchForDisk;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -99,16 +102,15 @@ public final class DefaultAdminClient implements AdminClient {
 
   @Override
   public CompletableFuture<Void> deleteQueue(String name) {
-    return Operation.start(
-        context,
-        operation ->
-            callController(
-                operation,
-                createGetQueue(name),
-                operation.afterRead(
-                    response ->
-                        deleteFoundQueue(
-                            operation, response.getController().getQueue().getQueue()))));
+    return writeAfterRead(
+        createGetQueue(name),
+        response ->
+            ControllerRequest.newBuilder()
+                .setDeleteQueue(
+                    DeleteQueue.newBuilder()
+                        .setName(name)
+                        .setQueueId(response.getQueue().getQueue().getQueueId())),
+        () -> context.getQueues().invalidateName(name));
   }
 
   @Override
@@ -166,8 +168,10 @@ public final class DefaultAdminClient implements AdminClient {
 
   @Override
   public CompletableFuture<Void> splitShard(int shardId) {
-    return writeController(
-        ControllerRequest.newBuilder().setSplitShard(SplitShard.newBuilder().setShardId(shardId)));
+    return writeAfterRead(
+        ControllerRequest.newBuilder().setGetClusterStatus(GetClusterStatus.getDefaultInstance()),
+        response -> createSplitShard(shardId, response.getClusterReport()),
+        () -> {});
   }
 
   @Override
@@ -268,8 +272,15 @@ public final class DefaultAdminClient implements AdminClient {
 
   @Override
   public CompletableFuture<Void> revokeToken(String name) {
-    return writeController(
-        ControllerRequest.newBuilder().setRevokeToken(RevokeToken.newBuilder().setName(name)));
+    return writeAfterRead(
+        ControllerRequest.newBuilder().setGetToken(GetToken.newBuilder().setName(name)),
+        response ->
+            ControllerRequest.newBuilder()
+                .setRevokeToken(
+                    RevokeToken.newBuilder()
+                        .setName(name)
+                        .setTokenId(response.getToken().getTokenId())),
+        () -> {});
   }
 
   @Override
@@ -297,17 +308,30 @@ public final class DefaultAdminClient implements AdminClient {
         });
   }
 
-  private void deleteFoundQueue(Operation<Void> operation, QueueDescriptor queue) {
-    DeleteQueue.Builder request =
-        DeleteQueue.newBuilder().setName(queue.getName()).setQueueId(queue.getQueueId());
-    callController(
-        operation,
-        ControllerRequest.newBuilder().setDeleteQueue(request),
-        operation.afterWrite(
-            response -> {
-              context.getQueues().invalidateName(queue.getName());
-              operation.complete(null);
-            }));
+  /**
+   * Reads the identity of an object and names it in the write, so that a retry or a delayed
+   * duplicate of the write cannot affect the object's successor.
+   */
+  private CompletableFuture<Void> writeAfterRead(
+      ControllerRequest.Builder readRequest,
+      Function<ControllerResponse, ControllerRequest.Builder> writeRequestFactory,
+      Runnable onWritten) {
+    return Operation.start(
+        context,
+        operation -> {
+          Consumer<Response> complete =
+              response -> {
+                onWritten.run();
+                operation.complete(null);
+              };
+          Consumer<Response> write =
+              response ->
+                  callController(
+                      operation,
+                      writeRequestFactory.apply(response.getController()),
+                      operation.afterWrite(complete));
+          callController(operation, readRequest, operation.afterRead(write));
+        });
   }
 
   private <T> CompletableFuture<T> readController(
@@ -382,6 +406,17 @@ public final class DefaultAdminClient implements AdminClient {
       RetryingRequest.Callback callback) {
     operation.callKey(
         RouteKeys.CONTROLLER_KEY, Request.newBuilder().setController(request), callback);
+  }
+
+  /** Leaves it to the controller to refuse a {@code shardId} that {@code report} lacks. */
+  private static ControllerRequest.Builder createSplitShard(int shardId, ClusterReport report) {
+    SplitShard.Builder request = SplitShard.newBuilder().setShardId(shardId);
+    for (ShardReport shard : report.getShardsList()) {
+      if (shard.getRoute().getShardId() == shardId) {
+        request.setExpectedEndKey(shard.getRoute().getEndKey());
+      }
+    }
+    return ControllerRequest.newBuilder().setSplitShard(request);
   }
 
   private static ControllerRequest.Builder createGetQueue(String name) {
