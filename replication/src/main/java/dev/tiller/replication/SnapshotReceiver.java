@@ -42,6 +42,7 @@ final class SnapshotReceiver {
     long receivedBytes;
     long receivedSequence;
     long acknowledgedSequence;
+    long throttledUntilNanos = Long.MIN_VALUE;
     int idleTicks;
     boolean hasLastChunk;
 
@@ -80,6 +81,8 @@ final class SnapshotReceiver {
     Transfer current = transfer;
     if (current == null || current.offer.getTransferId() != chunk.getTransferId()) {
       sendReply(senderId, chunk.getTransferId(), chunk.getSequence(), false);
+    } else if (chunk.getSequence() == 0) {
+      current.idleTicks = 0;
     } else if (chunk.getSequence() <= current.acknowledgedSequence) {
       sendReply(senderId, chunk.getTransferId(), chunk.getSequence(), true);
     } else if (chunk.getSequence() == current.receivedSequence + 1) {
@@ -93,9 +96,14 @@ final class SnapshotReceiver {
   }
 
   void onTick() {
+    if (transfer == null) {
+      return;
+    }
     int timeoutTicks = SnapshotSender.TIMEOUT_COUNT * host.settings.raft().electionTicks();
-    if (transfer != null
-        && transfer.receivedSequence == transfer.acknowledgedSequence
+    if (eventLoop.getMonotonicNanos() < transfer.throttledUntilNanos) {
+      sendReply(
+          transfer.senderId, transfer.offer.getTransferId(), transfer.acknowledgedSequence, true);
+    } else if (transfer.receivedSequence == transfer.acknowledgedSequence
         && ++transfer.idleTicks >= timeoutTicks) {
       abortTransfer();
     }
@@ -219,6 +227,7 @@ final class SnapshotReceiver {
     } else {
       long nowNanos = eventLoop.getMonotonicNanos();
       long delayNanos = host.snapshotThrottle.reserveBytes(batch.getSizeBytes(), nowNanos);
+      current.throttledUntilNanos = nowNanos + delayNanos;
       writer.writeBatch(batch);
       writer.submitTask(
           () -> eventLoop.scheduleNanos(delayNanos, () -> acknowledgeChunk(current, sequence)));

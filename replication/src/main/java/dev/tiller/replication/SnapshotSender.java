@@ -69,14 +69,17 @@ final class SnapshotSender {
 
   void onReply(SnapshotReply reply) {
     if (reply.getTransferId() != transferId
-        || reply.getSequence() <= acknowledgedSequence
+        || reply.getSequence() < acknowledgedSequence
         || reply.getSequence() > acknowledgedSequence + unacknowledgedMessages.size()) {
+      return;
+    }
+    waitTicks = 0;
+    if (reply.getSequence() == acknowledgedSequence) {
       return;
     }
     for (; acknowledgedSequence < reply.getSequence(); acknowledgedSequence++) {
       unacknowledgedMessages.removeFirst();
     }
-    waitTicks = 0;
     if (!reply.getAccepted() || acknowledgedSequence == lastSequence) {
       close();
     } else if (reader != null) {
@@ -89,6 +92,10 @@ final class SnapshotSender {
   }
 
   void onTick() {
+    if (!throttledChunks.isEmpty()) {
+      SnapshotChunk.Builder keepAlive = SnapshotChunk.newBuilder().setTransferId(transferId);
+      replica.shard.sendMessage(receiverId, PeerMessage.newBuilder().setSnapshotChunk(keepAlive));
+    }
     int electionTicks = host.settings.raft().electionTicks();
     waitTicks = unacknowledgedMessages.isEmpty() ? 0 : waitTicks + 1;
     boolean isOfferStale = acknowledgedSequence < 0 && replica.node.getTerm() != term;

@@ -9,8 +9,10 @@ import dev.tiller.replication.fixture.TestCluster;
 import dev.tiller.shard.KeyRange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-class SnapshotPermitsTest {
+class SnapshotThrottleTest {
   private final TestCluster cluster = new TestCluster(1, 5, 3);
 
   @Test
@@ -35,6 +37,35 @@ class SnapshotPermitsTest {
     cluster.advanceMs(12 * SETTINGS.tickMs());
 
     assertThat(countSentBytes()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void rateLimitOfEitherSideMayDelayAChunkBeyondTheTimeout(int throttledBrokerId) {
+    TestBroker receiver = cluster.getBroker(3);
+    cluster.assertStoresConverge();
+    TestBroker throttled = cluster.getBroker(throttledBrokerId);
+    throttled.settings =
+        new ReplicationSettings(
+            SETTINGS.tickMs(),
+            SETTINGS.raft(),
+            SETTINGS.maxBatchBytes(),
+            SETTINGS.maxUncommittedBytes(),
+            SETTINGS.deferralBytesPerSecond(),
+            SETTINGS.checkpoints(),
+            SETTINGS.disk(),
+            new ReplicationSettings.Snapshots(256, 64, 2, 8));
+    throttled.restart();
+    cluster.awaitReadiness();
+    cluster.awaitLeader(SHARD_ID).getManager().transferLeadership(SHARD_ID, 1);
+    cluster.waitUntil(() -> cluster.getBroker(1).findService(SHARD_ID) != null);
+
+    receiver.disk = TestBroker.Disk.createEmpty();
+    receiver.restart();
+    cluster.advanceMs(300_000);
+
+    assertThat(receiver.getMetric("snapshots.installed")).isEqualTo(1);
+    assertThat(receiver.getMetric("snapshots.aborted")).isZero();
   }
 
   private long countSentBytes() {
