@@ -93,7 +93,7 @@ final class Replica {
   void close() {
     isClosed = true;
     stopSession();
-    snapshotSenders.cancelTransfers();
+    snapshotSenders.close();
     rows.close();
   }
 
@@ -355,12 +355,7 @@ final class Replica {
 
     @Override
     public void sendSnapshot(int receiverId) {
-      loop.eventLoop.execute(
-          () -> {
-            if (!isClosed) {
-              snapshotSenders.startTransfer(receiverId);
-            }
-          });
+      loop.eventLoop.execute(() -> snapshotSenders.startTransfer(receiverId));
     }
   }
 }

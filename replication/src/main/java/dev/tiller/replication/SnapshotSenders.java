@@ -1,5 +1,6 @@
 package dev.tiller.replication;
 
+import dev.tiller.raft.Memberships;
 import dev.tiller.raft.Role;
 import dev.tiller.replication.format.SnapshotReply;
 import java.util.List;
@@ -8,20 +9,38 @@ import java.util.TreeMap;
 
 /** The snapshot transfers from one replica, at most one per receiver. Owned by the shard's loop. */
 final class SnapshotSenders {
+  /** Repeats a request when a permit is released. */
+  private record PermitWaiter(SnapshotSenders owner, int receiverId) implements Runnable {
+    @Override
+    public void run() {
+      owner.replica.shard.loop.eventLoop.execute(() -> owner.retryTransfer(receiverId));
+    }
+  }
+
   private final Replica replica;
   private final Map<Integer, SnapshotSender> senders = new TreeMap<>();
+  private boolean isClosed;
 
   SnapshotSenders(Replica replica) {
     this.replica = replica;
   }
 
-  /** Starts a transfer if the broker's limit allows. Otherwise the node asks again after a tick. */
+  /**
+   * Starts a transfer if the broker's limit allows. The node asks again after a tick, but that
+   * alone can livelock:
+   *
+   * <ol>
+   *   <li>Idle shards ask in the same order at every tick, and the first ones take all permits.
+   *   <li>Their offers are refused, because their ranges overlap a replica that missed their split.
+   *   <li>That replica's own snapshot never gets a permit.
+   * </ol>
+   */
   void startTransfer(int receiverId) {
-    if (senders.containsKey(receiverId)) {
+    if (!canStartTransfer(receiverId)) {
       return;
     }
-    if (replica.node.getRole() != Role.LEADER
-        || !getThrottle().senderPermits.tryAcquire(!replica.node.isGroupAvailable())) {
+    if (!getThrottle().senderPermits.tryAcquire(!replica.node.isGroupAvailable())) {
+      getThrottle().senderPermits.addWaiter(new PermitWaiter(this, receiverId));
       replica.node.onSnapshotTransferEnded(receiverId);
       return;
     }
@@ -43,8 +62,24 @@ final class SnapshotSenders {
     }
   }
 
-  void cancelTransfers() {
+  void close() {
+    isClosed = true;
     List.copyOf(senders.values()).forEach(SnapshotSender::close);
+  }
+
+  private boolean canStartTransfer(int receiverId) {
+    return !isClosed
+        && replica.node.getRole() == Role.LEADER
+        && Memberships.isMember(replica.node.getMembership(), receiverId)
+        && !senders.containsKey(receiverId);
+  }
+
+  private void retryTransfer(int receiverId) {
+    if (canStartTransfer(receiverId)) {
+      startTransfer(receiverId);
+    } else {
+      getThrottle().senderPermits.notifyFirstWaiter();
+    }
   }
 
   private void endTransfer(int receiverId) {

@@ -1,5 +1,7 @@
 package dev.tiller.replication;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** Limits the number and the total rate of one broker's snapshot transfers. Thread-safe. */
@@ -7,6 +9,7 @@ final class SnapshotThrottle {
   /** Counts the transfers in one direction. Urgent ones have as many permits again in reserve. */
   static final class Permits {
     private final int maxCount;
+    private final Set<Runnable> waiters = new LinkedHashSet<>();
     private int count;
 
     private Permits(int maxCount) {
@@ -23,6 +26,20 @@ final class SnapshotThrottle {
 
     synchronized void release() {
       count--;
+      notifyFirstWaiter();
+    }
+
+    /** Queues {@code waiter}, which must not block, unless an equal one is queued. */
+    synchronized void addWaiter(Runnable waiter) {
+      waiters.add(waiter);
+    }
+
+    synchronized void notifyFirstWaiter() {
+      if (!waiters.isEmpty()) {
+        Runnable waiter = waiters.iterator().next();
+        waiters.remove(waiter);
+        waiter.run();
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tiller.replication;
 
+import static dev.tiller.replication.fixture.TestCluster.KEY_COUNT;
 import static dev.tiller.replication.fixture.TestCluster.SETTINGS;
 import static dev.tiller.replication.fixture.TestCluster.SHARD_ID;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
 import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.replica.SplitPoint;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +68,44 @@ class SnapshotThrottleTest {
 
     assertThat(receiver.getMetric("snapshots.installed")).isEqualTo(1);
     assertThat(receiver.getMetric("snapshots.aborted")).isZero();
+  }
+
+  /** The receiver refuses the children until the parent's snapshot has freed their ranges. */
+  @Test
+  void refusedOffersOfChildShardsDoNotStarveTheTransferOfTheirParent() {
+    TestBroker leader = cluster.awaitLeader(SHARD_ID);
+    TestBroker receiver = cluster.getBroker(3);
+    // After a restart, shards request their permits in order of ID.
+    int parentId = 100;
+    cluster.await(
+        leader.getManager().splitShard(SHARD_ID, KEY_COUNT, parentId, new SplitPoint.AtKey(1)));
+    cluster.awaitReadiness();
+    receiver.isIsolated = true;
+    for (int endKey = KEY_COUNT; endKey > 2; endKey--) {
+      int childId = parentId - endKey;
+      cluster.await(
+          leader
+              .getManager()
+              .splitShard(parentId, endKey, childId, new SplitPoint.AtKey(endKey - 1)));
+    }
+    cluster.awaitCheckpoints();
+    cluster.incrementCounters(1);
+    cluster.awaitCheckpoints();
+
+    List<TestBroker> survivors = List.of(leader, cluster.getBroker(2));
+    survivors.forEach(TestBroker::restart);
+    survivors.forEach(
+        broker ->
+            broker
+                .listReplicas()
+                .forEach(replica -> broker.getManager().vouchForReplica(replica.shardId())));
+    cluster.incrementCounters(1);
+    receiver.isIsolated = false;
+
+    cluster.awaitReadiness();
+
+    assertThat(receiver.host.listRoutes()).hasSize(KEY_COUNT);
+    cluster.assertStoresConverge();
   }
 
   private long countSentBytes() {
