@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The entry point of {@code audit/run}. The working directory must be the repository root. */
@@ -23,7 +24,7 @@ public final class Audit {
     try {
       RetryProbes.runProbes(cluster.getBootstrap(), history);
       LimitProbes.runProbes(cluster.getBootstrap(), history);
-      Load load = new Load(cluster.getBootstrap(), history, seed);
+      Load load = new Load(cluster.getBootstrap(), cluster.listHttpUrls(), history, seed);
       load.startThreads();
       new FaultInjector(cluster, history, seed).injectFaults(duration);
       load.drainQueues();
@@ -43,12 +44,19 @@ public final class Audit {
     System.exit(passed ? 0 : 1);
   }
 
-  /** A fourth broker allows replica moves. By default, a load this light is never staged. */
+  /**
+   * A fourth broker allows replica moves and drains. With default settings, a load this light is
+   * rarely staged and never refused.
+   */
   private static List<String> chooseOptions(long seed) {
-    String brokers = "--brokers=" + (seed % 2 == 0 ? 4 : 3);
-    return seed % 3 == 0
-        ? List.of(brokers)
-        : List.of(brokers, "--set=queue.staging.min-bytes-per-s=0");
+    List<String> options = new ArrayList<>(List.of("--brokers=" + (seed % 2 == 0 ? 4 : 3)));
+    if (seed % 3 != 0) {
+      options.add("--set=queue.staging.min-bytes-per-s=0");
+    }
+    if (seed % 4 < 2) {
+      options.add("--set=max-pending-commit-bytes=262144");
+    }
+    return options;
   }
 
   private static void killChildProcesses() {

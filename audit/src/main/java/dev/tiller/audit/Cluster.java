@@ -56,6 +56,14 @@ final class Cluster {
     return String.join(",", brokers.findValuesAsText("address"));
   }
 
+  List<String> listHttpUrls() {
+    return brokers.findValuesAsText("http_url");
+  }
+
+  String getAddress(int index) {
+    return brokers.path(index).path("address").asText();
+  }
+
   String getDataDirectory(int index) {
     return brokers.path(index).path("data_dir").asText();
   }
@@ -76,8 +84,7 @@ final class Cluster {
 
   void waitUntilReady() {
     Requests.waitUntil(
-        "every /readyz returns 200",
-        () -> brokers.findValuesAsText("http_url").stream().allMatch(this::isReady));
+        "every /readyz returns 200", () -> listHttpUrls().stream().allMatch(this::isReady));
   }
 
   void runCommand(String... command) {

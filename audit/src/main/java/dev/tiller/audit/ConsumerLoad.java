@@ -8,7 +8,6 @@ import dev.tiller.audit.History.Output;
 import dev.tiller.audit.History.Release;
 import dev.tiller.audit.Requests.Reply;
 import dev.tiller.client.Delivery;
-import dev.tiller.client.LowLevelClient;
 import dev.tiller.client.Message;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.ReceivedMessage;
@@ -16,6 +15,7 @@ import dev.tiller.client.StateChange;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.Worker;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
@@ -28,16 +28,20 @@ final class ConsumerLoad {
   private static final Duration LEASE_DURATION = Duration.ofMillis(500);
 
   private final TillerClient client;
-  private final LowLevelClient committer;
+  private final Interfaces receivers;
+  private final Interfaces committers;
   private final ProducerLoad producers;
   private final History history;
   private final AtomicLong leaseCount = new AtomicLong();
 
-  /** Low-level leases are received by {@code client} and ended by {@code committer}. */
+  /**
+   * Low-level leases are received by {@code client} or over HTTP, and ended by {@code committers}.
+   */
   ConsumerLoad(
-      TillerClient client, LowLevelClient committer, ProducerLoad producers, History history) {
+      TillerClient client, Interfaces committers, ProducerLoad producers, History history) {
     this.client = client;
-    this.committer = committer;
+    this.committers = committers;
+    receivers = new Interfaces(client.getLowLevelClient(), committers.httpClient());
     this.producers = producers;
     this.history = history;
   }
@@ -87,8 +91,8 @@ final class ConsumerLoad {
     long startNs = System.nanoTime();
     List<Delivery> deliveries =
         Requests.awaitReply(
-                client
-                    .getLowLevelClient()
+                receivers
+                    .chooseClient(random)
                     .receive(
                         queue, new ReceiveOptions(1, Duration.ofMillis(500), LEASE_DURATION, 1)))
             .value();
@@ -98,7 +102,7 @@ final class ConsumerLoad {
     Delivery delivery = deliveries.get(0);
     Lease lease = recordLease(delivery, delivery.state(), false, startNs);
     long validUntilNs = prepareCommit(delivery, lease, random);
-    String outcome = commitLease(delivery, lease);
+    String outcome = commitLease(delivery, lease, random);
     if (outcome.equals(History.EXPIRED) && validUntilNs > startNs) {
       long remainingMs = TimeUnit.NANOSECONDS.toMillis(validUntilNs - System.nanoTime());
       history.addProbe(
@@ -114,7 +118,10 @@ final class ConsumerLoad {
           Promise.P6_REPEATED_COMMIT,
           lease.toString(),
           History.isSuccess(outcome) ? History.DUPLICATE : outcome,
-          Requests.awaitReply(committer.commit(delivery.lease(), StateChange.DELETE, List.of()))
+          Requests.awaitReply(
+                  committers
+                      .chooseClient(random)
+                      .commit(delivery.lease(), StateChange.DELETE, List.of()))
               .outcome());
     }
   }
@@ -123,7 +130,10 @@ final class ConsumerLoad {
   private long prepareCommit(Delivery delivery, Lease lease, Random random) {
     if (shouldNack(delivery.queue(), random)) {
       String outcome =
-          Requests.awaitReply(committer.nack(delivery.lease(), Duration.ofMillis(5), "audit"))
+          Requests.awaitReply(
+                  committers
+                      .chooseClient(random)
+                      .nack(delivery.lease(), Duration.ofMillis(5), "audit"))
               .outcome();
       if (!History.isTransient(outcome)) {
         history.add(new Release(lease.id(), "nack " + outcome));
@@ -137,7 +147,10 @@ final class ConsumerLoad {
     if (choice >= 1 && choice < 6) {
       long renewNs = System.nanoTime();
       Reply<Duration> reply =
-          Requests.awaitReply(committer.renew(delivery.lease(), LEASE_DURATION.multipliedBy(2)));
+          Requests.awaitReply(
+              committers
+                  .chooseClient(random)
+                  .renew(delivery.lease(), LEASE_DURATION.multipliedBy(2)));
       Duration remaining = reply.value();
       if (remaining != null) {
         Requests.sleepMs(choice == 2 ? 600 + random.nextLong(600) : 0);
@@ -152,7 +165,10 @@ final class ConsumerLoad {
               Requests.createMessage(Requests.SINK + "/0", "invalid " + lease.id()),
               Requests.createMessage("missing/0", ""));
       String outcome =
-          Requests.awaitReply(committer.commit(delivery.lease(), StateChange.DELETE, outputs))
+          Requests.awaitReply(
+                  committers
+                      .chooseClient(random)
+                      .commit(delivery.lease(), StateChange.DELETE, outputs))
               .outcome();
       if (!outcome.equals(History.EXPIRED)) {
         history.addProbe(Promise.INVALID_COMMIT, lease.toString(), "QUEUE_NOT_FOUND", outcome);
@@ -161,19 +177,21 @@ final class ConsumerLoad {
     return lease.startNs() + LEASE_DURATION.toNanos();
   }
 
-  private String commitLease(Delivery delivery, Lease lease) {
+  private String commitLease(Delivery delivery, Lease lease, Random random) {
     List<Output> outputs = createOutputs(lease);
     String outcome;
     do {
       long startNs = System.nanoTime();
       outcome =
           Requests.awaitReply(
-                  committer.commit(
-                      delivery.lease(),
-                      Requests.isUnkeyed(lease.key())
-                          ? StateChange.KEEP
-                          : StateChange.set(lease.id().getBytes(UTF_8)),
-                      createMessages(outputs)))
+                  committers
+                      .chooseClient(random)
+                      .commit(
+                          delivery.lease(),
+                          Requests.isUnkeyed(lease.key())
+                              ? StateChange.KEEP
+                              : StateChange.set(lease.id().getBytes(UTF_8)),
+                          createMessages(outputs)))
               .outcome();
       history.add(new Commit(lease.id(), outputs, startNs, System.nanoTime(), outcome));
     } while (History.isTransient(outcome));
@@ -208,7 +226,8 @@ final class ConsumerLoad {
 
   /**
    * A source key writes to its middle and sink keys; the middle key writes to the same sink key. A
-   * parking key writes an unkeyed message, which writes to any sink key.
+   * parking key writes an unkeyed message, which writes to any sink key. A fan-out key writes large
+   * bodies to four sink keys.
    */
   private static List<Output> createOutputs(Lease lease) {
     int separator = lease.key().indexOf('/');
@@ -217,18 +236,22 @@ final class ConsumerLoad {
           case Requests.SOURCE -> List.of(Requests.MIDDLE, Requests.SINK, Requests.SINK);
           case Requests.MIDDLE, Requests.UNKEYED -> List.of(Requests.SINK);
           case Requests.PARKING -> List.of(Requests.UNKEYED);
+          case Requests.FAN_OUT -> Collections.nCopies(4, Requests.SINK);
           default -> List.of();
         };
-    String key =
+    int firstKey =
         Requests.isUnkeyed(lease.key())
-            ? Integer.toString(Math.floorMod(lease.body().hashCode(), Requests.KEY_COUNT))
-            : lease.key().substring(separator + 1);
+            ? lease.body().hashCode()
+            : Integer.parseInt(lease.key().substring(separator + 1));
+    int keyStride = lease.key().startsWith(Requests.FAN_OUT) ? 1 : 0;
     return IntStream.range(0, queues.size())
         .mapToObj(
             index ->
                 new Output(
                     lease.body() + ">" + lease.id() + "." + index,
-                    Requests.formatKey(queues.get(index), key)))
+                    Requests.formatKey(
+                        queues.get(index),
+                        Math.floorMod(firstKey + index * keyStride, Requests.KEY_COUNT))))
         .toList();
   }
 

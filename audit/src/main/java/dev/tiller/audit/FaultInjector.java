@@ -22,8 +22,11 @@ final class FaultInjector {
     PAUSE_MAJORITY,
     EMPTY_DISK,
     ROLL_BACK_DISK,
-    KILL_ALL_AND_ROLL_BACK_DISK
+    KILL_ALL_AND_ROLL_BACK_DISK,
+    DRAIN_AND_KILL
   }
+
+  private static final int REPLICA_COUNT = 3;
 
   private final Cluster cluster;
   private final TillerClient client;
@@ -59,6 +62,7 @@ final class FaultInjector {
       }
       Requests.sleepMs(random.nextLong(300));
       Collections.shuffle(brokers, random);
+      printOverloadCounts();
       Fault fault = round.remove(0);
       System.err.printf("%d ns: %s, broker order %s%n", System.nanoTime(), fault, brokers);
       injectFault(fault, brokers);
@@ -66,14 +70,27 @@ final class FaultInjector {
     }
   }
 
+  /** Shows whether the load reaches the commit budget. A broker counts from its last start. */
+  private void printOverloadCounts() {
+    List<Double> counts =
+        IntStream.range(0, cluster.getBrokerCount())
+            .mapToObj(cluster::getAddress)
+            .map(
+                address ->
+                    Requests.retryRequest(() -> client.getAdminClient().getBrokerMetrics(address)))
+            .map(metrics -> metrics.values().getOrDefault("tiller.commits.overloaded", Double.NaN))
+            .toList();
+    System.err.println("commits refused as OVERLOADED, by broker: " + counts);
+  }
+
   private void injectFault(Fault fault, List<Integer> brokers) {
     List<Integer> minority = brokers.subList(0, 1);
     List<Integer> majority = brokers.subList(1, brokers.size()); // A majority of every shard.
     switch (fault) {
-      case KILL_ONE -> killBrokers(minority, this::probeAvailability);
+      case KILL_ONE -> killBrokers(minority, () -> probeAvailability(Promise.AVAILABILITY));
       case KILL_MAJORITY -> killBrokers(majority, this::recordOutage);
       case KILL_ALL -> killBrokers(brokers, () -> {});
-      case PAUSE_ONE -> pauseBrokers(minority, this::probeAvailability);
+      case PAUSE_ONE -> pauseBrokers(minority, () -> probeAvailability(Promise.AVAILABILITY));
       case PAUSE_MAJORITY -> pauseBrokers(majority, this::recordOutage);
       case EMPTY_DISK ->
           killBrokers(
@@ -87,7 +104,37 @@ final class FaultInjector {
                       "-delete"));
       case ROLL_BACK_DISK -> rollBackDisk(minority);
       case KILL_ALL_AND_ROLL_BACK_DISK -> rollBackDisk(brokers);
+      case DRAIN_AND_KILL -> {
+        if (brokers.size() > REPLICA_COUNT) {
+          drainAndKillBrokers(brokers.subList(0, 2));
+        }
+      }
     }
+  }
+
+  /** Drains the first of two brokers, after which every shard has a majority without both. */
+  private void drainAndKillBrokers(List<Integer> brokers) {
+    AdminClient admin = client.getAdminClient();
+    int index = brokers.get(0);
+    int brokerId = describeBroker(index).brokerId();
+    history.addProbe(
+        Promise.DRAIN,
+        "drain of broker " + brokerId,
+        History.OK,
+        Requests.awaitFinalOutcome(() -> admin.drainBroker(brokerId)));
+    Requests.waitUntil(
+        "broker " + brokerId + " is drained", () -> describeBroker(index).replicaCount() == 0);
+    killBrokers(brokers, () -> probeAvailability(Promise.DRAIN));
+    Requests.awaitFinalOutcome(() -> admin.cancelDrain(brokerId));
+  }
+
+  private ClusterStatus.Broker describeBroker(int index) {
+    return Requests.retryRequest(() -> client.getAdminClient().getClusterStatus(false))
+        .brokers()
+        .stream()
+        .filter(broker -> broker.address().equals(cluster.getAddress(index)))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Copies the first broker's directory, and later restores it while {@code brokers} are dead. */
@@ -130,15 +177,15 @@ final class FaultInjector {
     history.add(new Outage(startNs, System.nanoTime()));
   }
 
-  private void probeAvailability() {
+  private void probeAvailability(Promise promise) {
     Requests.sleepMs(500 + random.nextLong(2500));
     for (String queue : Requests.QUEUES) {
       String key = Integer.toString(random.nextInt(Requests.KEY_COUNT));
       String outcome =
           Requests.awaitReply(client.getLowLevelClient().readState(queue, key)).outcome();
       history.addProbe(
-          Promise.AVAILABILITY,
-          "read of " + queue + "/" + key + " with one broker down: " + outcome,
+          promise,
+          "read of " + queue + "/" + key + " with one replica down: " + outcome,
           true,
           History.isSuccess(outcome));
     }

@@ -32,22 +32,27 @@ final class Load {
   private volatile boolean producing = true;
   private volatile boolean consuming = true;
 
-  Load(String bootstrap, History history, long seed) {
+  Load(String bootstrap, List<String> httpUrls, History history, long seed) {
     this.history = history;
     seeds = new Random(seed);
     client = TillerClient.connect(bootstrap);
     messageAdmin = client.getAdminClient().getMessageAdmin();
+    HttpOperations httpClient = new HttpOperations(httpUrls, history);
     // A send timeout below the length of an outage produces unknown outcomes and refusals.
     producers =
         new ProducerLoad(
-            TillerClient.builder(bootstrap).sendTimeout(Duration.ofSeconds(2)).build(), history);
+            TillerClient.builder(bootstrap).sendTimeout(Duration.ofSeconds(2)).build(),
+            httpClient,
+            history);
     consumers =
         new ConsumerLoad(
             client,
-            TillerClient.builder(bootstrap)
-                .requestTimeout(Duration.ofSeconds(2))
-                .build()
-                .getLowLevelClient(),
+            new Interfaces(
+                TillerClient.builder(bootstrap)
+                    .requestTimeout(Duration.ofSeconds(2))
+                    .build()
+                    .getLowLevelClient(),
+                httpClient),
             producers,
             history);
   }
@@ -65,6 +70,11 @@ final class Load {
                   queue.equals(Requests.SINK) || queue.equals(Requests.MIDDLE) ? 100_000 : 0);
       Requests.retryRequest(() -> client.getAdminClient().createQueue(queue, options));
     }
+    DeletionProbe purgeProbe = new DeletionProbe(client, "purge", history);
+    DeletionProbe discardProbe = new DeletionProbe(client, "discard", history);
+    producerThreads.add(startLoop(() -> producing, purgeProbe::purgeMessages));
+    producerThreads.add(startLoop(() -> producing, discardProbe::discardMessage));
+    producerThreads.add(startLoop(() -> producing, producers::sendFanOutBurst));
     for (int index = 0; index < 3; index++) {
       String name = "named-" + index;
       producerThreads.add(
@@ -85,8 +95,12 @@ final class Load {
     consumerThreads.add(startLoop(() -> consuming, random -> retryParkedKeys()));
     for (String queue : Requests.QUEUES) {
       consumerThreads.add(startLoop(() -> consuming, random -> consumers.runWorker(queue, random)));
-      // Without low-level receives, dead letters accumulate for redrive between workers.
-      int receiverCount = queue.equals(Requests.DEAD) ? 0 : 12;
+      int receiverCount =
+          switch (queue) {
+            case Requests.DEAD -> 0; // Dead letters accumulate for redrive between workers.
+            case Requests.FAN_OUT -> 1; // The worker gets most of each burst.
+            default -> 12;
+          };
       for (int index = 0; index < receiverCount; index++) {
         consumerThreads.add(
             startLoop(() -> consuming, random -> consumers.receiveMessage(queue, random)));

@@ -8,16 +8,25 @@ import java.util.Random;
 
 /** Derives a message's body and headers from its name, so that each delivery can be verified. */
 final class Payloads {
+  /** Starts the name of a message whose outputs have large bodies. */
+  static final String LARGE_OUTPUTS_PREFIX = "f";
+
   private static final String NAME_HEADER = "name";
   private static final int KIB = 1024;
 
   private Payloads() {}
 
-  /** Returns {@code name} followed by random bytes: none, 1 to 4 KiB, or rarely up to 256 KiB. */
+  /**
+   * Returns {@code name} followed by random bytes: none, 1 to 4 KiB, or rarely up to 256 KiB. A
+   * large output has 8 to 128 KiB.
+   */
   static byte[] createBody(String name) {
     Random random = new Random(name.hashCode());
     int choice = random.nextInt(500);
     int paddingBytes = choice < 200 ? 0 : random.nextInt(KIB, choice < 499 ? 4 * KIB : 256 * KIB);
+    if (name.startsWith(LARGE_OUTPUTS_PREFIX) && name.contains(">")) {
+      paddingBytes = random.nextInt(8 * KIB, 128 * KIB);
+    }
     byte[] prefix = name.getBytes(UTF_8);
     byte[] body = new byte[prefix.length + paddingBytes];
     random.nextBytes(body);

@@ -23,17 +23,17 @@ final class ProducerLoad {
   private static final String NOT_STORED = "NOT_STORED";
 
   private final TillerClient client;
-  private final LowLevelClient operations;
+  private final Interfaces interfaces;
   private final History history;
   private final Producer anonymous;
   private final AtomicLong messageCount = new AtomicLong();
 
   private record PendingSend(Send send, CompletableFuture<SendReceipt> receipt) {}
 
-  ProducerLoad(TillerClient client, History history) {
+  ProducerLoad(TillerClient client, LowLevelClient httpClient, History history) {
     this.client = client;
     this.history = history;
-    operations = client.getLowLevelClient();
+    interfaces = new Interfaces(client.getLowLevelClient(), httpClient);
     anonymous = client.openProducer();
   }
 
@@ -47,12 +47,21 @@ final class ProducerLoad {
         Requests.awaitReply(sendAnonymous(Requests.chooseKey(random), 0).receipt()).value();
     if (receipt != null) {
       probeSend(
+          interfaces.javaClient(),
           Promise.P2_RESEND_IS_DUPLICATE,
           History.DUPLICATE,
           receipt.producerId(),
           receipt.epoch(),
           receipt.sequence());
     }
+  }
+
+  /** Sends to every fan-out key at once, so that their commits exceed a worker's commit window. */
+  void sendFanOutBurst(Random random) {
+    for (int key = 0; key < Requests.KEY_COUNT; key++) {
+      sendAnonymous(Requests.formatKey(Requests.FAN_OUT, key), 0);
+    }
+    Requests.sleepMs(random.nextLong(4000));
   }
 
   /** Sends to a destination of a source key's outputs, which must precede this message. */
@@ -68,7 +77,8 @@ final class ProducerLoad {
       long startNs = System.nanoTime();
       Reply<String> reply =
           Requests.awaitReply(
-              operations
+              interfaces
+                  .chooseClient(random)
                   .readState(Requests.SOURCE, key)
                   .thenApply(state -> Requests.decodeState(state.orElse(null))));
       String state = reply.value();
@@ -96,6 +106,7 @@ final class ProducerLoad {
       pending.add(
           trackSend(send, producer.send(firstSequence + pending.size(), createMessage(send))));
     }
+    LowLevelClient operations = interfaces.chooseClient(random);
     ProducerSession session = Requests.retryRequest(() -> operations.openProducer(name));
     long nextSequence = session.nextSequence();
     long storedCount = nextSequence - firstSequence;
@@ -113,17 +124,30 @@ final class ProducerLoad {
         recordOutcome(send, System.nanoTime(), NOT_STORED);
       }
     }
-    probeSend(Promise.P2_FENCED_EPOCH, "FENCED_EPOCH", name, producer.getEpoch(), nextSequence);
-    probeSend(Promise.P2_SEQUENCE_GAP, "SEQUENCE_GAP", name, session.epoch(), nextSequence + 1);
+    probeSend(
+        operations,
+        Promise.P2_FENCED_EPOCH,
+        "FENCED_EPOCH",
+        name,
+        producer.getEpoch(),
+        nextSequence);
+    probeSend(
+        operations,
+        Promise.P2_SEQUENCE_GAP,
+        "SEQUENCE_GAP",
+        name,
+        session.epoch(),
+        nextSequence + 1);
     if (nextSequence > 1) {
       probeSend(
+          operations,
           Promise.P2_RESEND_IS_DUPLICATE,
           History.DUPLICATE,
           name,
           session.epoch(),
           random.nextLong(1, nextSequence));
     }
-    sendConcurrentCopies(createSend(Requests.chooseKey(random), name, 0), session);
+    sendConcurrentCopies(createSend(Requests.chooseKey(random), name, 0), session, random);
     producer.close();
   }
 
@@ -131,15 +155,17 @@ final class ProducerLoad {
     Requests.awaitReply(anonymous.flush());
   }
 
-  private void sendConcurrentCopies(Send send, ProducerSession session) {
+  private void sendConcurrentCopies(Send send, ProducerSession session, Random random) {
     List<CompletableFuture<List<SendReceipt>>> copies =
         Stream.generate(
                 () ->
-                    operations.send(
-                        send.producer(),
-                        session.epoch(),
-                        session.nextSequence(),
-                        List.of(createMessage(send))))
+                    interfaces
+                        .chooseClient(random)
+                        .send(
+                            send.producer(),
+                            session.epoch(),
+                            session.nextSequence(),
+                            List.of(createMessage(send))))
             .limit(3)
             .toList();
     for (CompletableFuture<List<SendReceipt>> copy : copies) {
@@ -152,7 +178,12 @@ final class ProducerLoad {
 
   /** Sends a new body that must never be stored. */
   private void probeSend(
-      Promise promise, String expected, String producer, long epoch, long sequence) {
+      LowLevelClient operations,
+      Promise promise,
+      String expected,
+      String producer,
+      long epoch,
+      long sequence) {
     Send send = createSend(Requests.SINK + "/0", producer, 0);
     String outcome =
         Requests.awaitReply(
@@ -172,7 +203,7 @@ final class ProducerLoad {
   private Send createSend(String key, String producer, long delayMs) {
     long index = messageCount.incrementAndGet();
     return new Send(
-        "m" + index,
+        (key.startsWith(Requests.FAN_OUT) ? Payloads.LARGE_OUTPUTS_PREFIX : "m") + index,
         key,
         producer,
         index,

@@ -30,7 +30,9 @@ final class Requests {
   static final String FAILING = "failing";
   static final String DEAD = "dead";
   static final String UNKEYED = "unkeyed";
-  static final List<String> QUEUES = List.of(SOURCE, MIDDLE, SINK, PARKING, DEAD, FAILING, UNKEYED);
+  static final String FAN_OUT = "fan-out";
+  static final List<String> QUEUES =
+      List.of(SOURCE, MIDDLE, SINK, PARKING, DEAD, FAILING, UNKEYED, FAN_OUT);
   static final int KEY_COUNT = 48;
   static final int MAX_ATTEMPTS = 2;
 
@@ -117,6 +119,20 @@ final class Requests {
           return result.get() != null;
         });
     return Objects.requireNonNull(result.get());
+  }
+
+  /** Repeats a request until its outcome is not a transient error, and returns that outcome. */
+  static <T> String awaitFinalOutcome(Supplier<CompletableFuture<T>> request) {
+    String outcome;
+    do {
+      outcome = awaitReply(request.get()).outcome();
+    } while (History.isTransient(outcome));
+    return outcome;
+  }
+
+  /** Sleeps briefly, or rarely long enough for a checkpoint or a fault to occur. */
+  static void sleepAcrossFaults(Random random) {
+    sleepMs(random.nextInt(random.nextInt(20) == 0 ? 3000 : 20));
   }
 
   static void waitUntil(String description, BooleanSupplier condition) {

@@ -52,16 +52,12 @@ final class StateProbe {
     Delivery delivery = deliveries.get(0);
     checkState("delivery", delivery.state());
     StateChange change = chooseChange(random);
-    String outcome;
-    do {
-      outcome =
-          Requests.awaitReply(operations.commit(delivery.lease(), change, List.of())).outcome();
-    } while (History.isTransient(outcome));
+    String outcome =
+        Requests.awaitFinalOutcome(() -> operations.commit(delivery.lease(), change, List.of()));
     if (History.isSuccess(outcome) && (change.isDeletion() || change.getNewState() != null)) {
       expectedState = describeState(change.getNewState());
     }
-    // A long interval lets a checkpoint or a fault come between the change and the read.
-    Requests.sleepMs(random.nextInt(random.nextInt(20) == 0 ? 3000 : 20));
+    Requests.sleepAcrossFaults(random);
     checkState("read", Requests.retryRequest(() -> operations.readState(queue, KEY)).orElse(null));
   }
 
