@@ -1,6 +1,7 @@
 package dev.tiller.verifier.scenario.scale;
 
 import dev.tiller.client.TillerClient;
+import dev.tiller.verifier.Waiting;
 import dev.tiller.verifier.cluster.ChildProcess;
 import dev.tiller.verifier.cluster.Directories;
 import dev.tiller.verifier.cluster.LocalBroker;
@@ -57,6 +58,15 @@ final class BrokerProbe implements AutoCloseable {
     return maxBytes / BYTES_PER_MIB;
   }
 
+  /** Like {@link #measureLiveHeapMib}, once checkpoints have emptied an idle cluster's buffers. */
+  double measureIdleHeapMib() {
+    Waiting.waitUntil(
+        () ->
+            readMetric("tiller.replication.buffer.bytes").allMatch(bytes -> bytes < BYTES_PER_MIB),
+        Duration.ofMinutes(2));
+    return measureLiveHeapMib();
+  }
+
   /** Returns the size of the largest data directory. */
   double measureDiskMib() {
     return cluster.getBrokers().stream()
@@ -68,16 +78,29 @@ final class BrokerProbe implements AutoCloseable {
 
   /** Checks the highest resident memory that any running broker process has ever had. */
   void checkResidentMemory(ScenarioReport report, String namePrefix) throws IOException {
-    double peakKib = 0;
+    report.expectAtMost(
+        namePrefix + ".peak_resident_mib", readMaxStatusMib("VmHWM"), MAX_RESIDENT_MIB);
+  }
+
+  /**
+   * Returns the largest resident anonymous memory of a broker. The heap is resident from the start,
+   * so this value changes only with native memory.
+   */
+  double measureResidentMib() throws IOException {
+    return readMaxStatusMib("RssAnon");
+  }
+
+  private double readMaxStatusMib(String fieldName) throws IOException {
+    double maxKib = 0;
     for (LocalBroker broker : listRunningBrokers()) {
       Path status = Path.of("/proc", Long.toString(broker.getProcess().getPid()), "status");
       for (String line : Files.readAllLines(status)) {
-        if (line.startsWith("VmHWM:")) {
-          peakKib = Math.max(peakKib, Double.parseDouble(line.replaceAll("\\D", "")));
+        if (line.startsWith(fieldName + ":")) {
+          maxKib = Math.max(maxKib, Double.parseDouble(line.replaceAll("\\D", "")));
         }
       }
     }
-    report.expectAtMost(namePrefix + ".peak_resident_mib", peakKib / 1024, MAX_RESIDENT_MIB);
+    return maxKib / 1024;
   }
 
   /**

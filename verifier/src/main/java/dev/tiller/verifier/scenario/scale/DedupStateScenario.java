@@ -24,6 +24,15 @@ public final class DedupStateScenario implements Scenario {
   private static final double MAX_MEMORY_GROWTH_MIB = 64;
   private static final int COMPARED_SAMPLE_COUNT = 3;
 
+  /** 5 bytes for each transient session that a broker leads. */
+  private static final double MAX_IDLE_HEAP_GROWTH_MIB = 16;
+
+  /** The store's cache and memtables, which are bounded, fill during these rounds. */
+  private static final int NATIVE_WARM_UP_ROUND_COUNT = 7;
+
+  /** 11 bytes for each session of the later rounds. */
+  private static final double MAX_NATIVE_GROWTH_MIB = 32;
+
   @Override
   public String getName() {
     return "dedup-state";
@@ -89,14 +98,16 @@ public final class DedupStateScenario implements Scenario {
       probe.getClient().getAdminClient().setBalancingEnabled(true).join();
     }
 
-    void trimSessions(int kindCount) {
+    void trimSessions(int kindCount) throws IOException {
       String retentionMs = Long.toString(SHORT_RETENTION.toMillis());
       probe.restartAllBrokers(
           () ->
               cluster
                   .getBrokers()
                   .forEach(b -> b.putSetting("queue.timing.session-retention-ms", retentionMs)));
-      double earlyHeapMib = openTransientSessions(kindCount);
+      double idleHeapMib = probe.measureIdleHeapMib();
+      report.addFigure("retained_sessions.idle_heap_mib", idleHeapMib);
+      openTransientSessions(kindCount);
 
       try (QuietQueues steady = new QuietQueues(context, cluster, "steady_producer")) {
         report.addFigure("mass_expiry.sessions", countUntrimmedSessions());
@@ -105,9 +116,9 @@ public final class DedupStateScenario implements Scenario {
       }
       report.expectAtMost("mass_expiry.remaining_sessions", countUntrimmedSessions(), 0);
       report.expectAtMost(
-          "mass_expiry.live_heap_growth_mib",
-          probe.measureLiveHeapMib() - earlyHeapMib,
-          MAX_MEMORY_GROWTH_MIB);
+          "mass_expiry.idle_heap_growth_mib",
+          probe.measureIdleHeapMib() - idleHeapMib,
+          MAX_IDLE_HEAP_GROWTH_MIB);
     }
 
     void checkReplay(String event) {
@@ -117,16 +128,18 @@ public final class DedupStateScenario implements Scenario {
     /**
      * Write buffers fill and empty with each checkpoint, so growth is the difference between the
      * means of the first and of the last samples.
-     *
-     * @return the mean of the first samples of the live heap, in MiB
      */
-    private double openTransientSessions(int kindCount) {
+    private void openTransientSessions(int kindCount) throws IOException {
+      List<Double> residentSamplesMib = new ArrayList<>();
       List<Double> samplesMib = new ArrayList<>();
       for (int round = 1; round <= TRANSIENT_FACTOR; round++) {
         load.openSessions(kindCount, false);
         double liveMib = probe.measureLiveHeapMib();
         samplesMib.add(liveMib);
         report.addFigure("transient_sessions.round_" + round + ".live_heap_mib", liveMib);
+        double residentMib = probe.measureResidentMib();
+        residentSamplesMib.add(residentMib);
+        report.addFigure("transient_sessions.round_" + round + ".resident_mib", residentMib);
       }
       double earlyMib = Stats.meanOf(samplesMib.subList(0, COMPARED_SAMPLE_COUNT));
       double finalMib =
@@ -134,7 +147,11 @@ public final class DedupStateScenario implements Scenario {
               samplesMib.subList(TRANSIENT_FACTOR - COMPARED_SAMPLE_COUNT, TRANSIENT_FACTOR));
       report.expectAtMost(
           "transient_sessions.live_heap_growth_mib", finalMib - earlyMib, MAX_MEMORY_GROWTH_MIB);
-      return earlyMib;
+      report.expectAtMost(
+          "transient_sessions.native_growth_mib",
+          residentSamplesMib.get(TRANSIENT_FACTOR - 1)
+              - residentSamplesMib.get(NATIVE_WARM_UP_ROUND_COUNT - 1),
+          MAX_NATIVE_GROWTH_MIB);
     }
 
     private double countUntrimmedSessions() {
