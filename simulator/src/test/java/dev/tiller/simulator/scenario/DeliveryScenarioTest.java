@@ -38,7 +38,7 @@ class DeliveryScenarioTest {
               (message, transaction) -> {
                 deliveries.add(message);
                 Pipeline.stageEffects(message, transaction);
-                transaction.send("large", null, new byte[1000]);
+                transaction.send("large", null, new byte[300_000]);
                 return allDelivered;
               });
     }
