@@ -43,7 +43,7 @@ skew, which hides short reorderings.
 
 These runs with `--faults all` total 98.5 minutes, 1,188 faults, 56 million saved sends and 123 million commits. None had a
 violation. They ran on successive development commits, on 8 to 10 heavily shared cores each with the data on tmpfs. The saved rate
-averages over the outages, and exceeded 10,000 sends/s in runs that total 32 minutes. The longest stalls, up to 106 s, are unexplained.
+averages over the outages, and exceeded 10,000 sends/s in runs that total 32 minutes. The next section discusses their stalls of up to 106 s.
 
 | Seed | Workload | Brokers | Seconds | Offered sends/s | Saved sends/s | Faults |
 |---|---|---|---|---|---|---|
@@ -84,11 +84,36 @@ the fault log.
 - Seed 32 killed three brokers at 196.1 s and a fourth at 197.5 s. All listened again by 206 s, and commits resumed. Sends to shard
   13 were still refused for lack of a leader at 229 s. A snapshot of it was installed at 239.0 s on a broker that had been
   killed first, the cluster was verified at 239.6 s, and the last three queues committed between 239.9 and 242.5 s.
-- Reasoning: that replica had fallen behind its restarted leader's log, and the enlarged quorum needs its acknowledgement, so the
-  shard was unavailable for the whole transfer. The logs do not show when the transfer started or how large it was, so we do not
-  know why it took until 34 s after the restart. A transfer has one chunk in flight, which is slow when the event loops are
-  saturated. Several chunks in flight would be the first thing to try.
-- The same mechanism could have caused the stalls of 82 to 106 s, but without their logs that is a guess.
+
+We repeated seed 32 on 10 saturated cores, logging each shard's state and the phases of each transfer. The longest stall was 24 s, not
+45 s, but it had the same form: one shard served only 10.5 s after the last broker listened, when its snapshot ended. There were four causes.
+
+1. **The snapshot was unnecessary.** A killed replica lacks a few entries. The others released them after `walRetentionMs`, or at their
+   first checkpoint after a restart, while the shard was waiting for that very replica. An unavailable shard now retains its log.
+2. **One chunk was in flight.** Each crosses several threads, so transfers ran at about 2 to 8 MiB/s under a limit of 128. One of 39 MiB
+   took 11.0 s: 7.1 s waiting for acknowledgements, 2.9 s for reads and 0.2 s for the rate limit. An unavailable shard now has eight in flight.
+   By reasoning we kept one for repairs and moves, which should yield to clients.
+3. **An election restarted the transfer.** A leader that needs all three voters steps down when any is silent for a second. The shard above
+   lost 3.7 s of transfer to a change of term. A transfer now continues under the next leader.
+4. **Transfers waited for one of the receiver's four permits**, whether or not their shard was available: 268 offers were refused for that
+   reason in the first 170 s. Unavailable shards now have four more.
+
+Three alternating runs each of 1efc645 and 7f7a797, which also has six unrelated commits; all passed. Times are in seconds.
+
+| Episode | First fault until the last broker listens | Then until every shard serves: before | After | Snapshots: before | After |
+|---|---|---|---|---|---|
+| Power loss of all five | 12.5 to 16.3 | 1.1, 2.4, 1.3 | 1.0, 1.4, 0.7 | 1, 5, 6 | 0, 0, 0 |
+| Failed syncs on three | 7.2 to 10.2 | 10.5, 4.6, 3.7 | 0.0, 0.1, 0.5 | 3, 5, 2 | 0, 1 (a move), 0 |
+| Four killed, a full disk (the 45 s stall) | 7.8 to 9.6 | 3.6, 3.9, 4.3 | 2.4, 0.1, 1.3 | 4, 1, 14 | 0, 0, 0 |
+| One disk corrupt, all five killed | 9.6 to 12.0 | 4.4, 5.3, 3.3 | 5.6, 4.2, 4.8 | 15, 14, 13 | 13, 11, 12 |
+
+- Most of each outage is the second column: the injected downtime, and JVMs that start together on saturated cores. A run's longest stall
+  therefore hardly changed: 24.0, 19.3 and 19.7 s before, and 20.9, 20.1 and 19.4 s after.
+- The gain is that of the first change. The others have tests, but showed no gain in the last episode, the only one that still needs
+  snapshots. In the run that we examined, its shards held at most 5 MiB, and the emptied broker got its ID only 5.5 s after it listened.
+  By reasoning, it waited for the timeout of a request to the controller, whose shard needed that broker.
+- At the measured rate, 34 s corresponds to a shard of about 120 MiB, or to a smaller one with restarts. The logs of that run do not show
+  its size. The same causes could explain the stalls of 82 to 106 s, but without their logs that is a guess.
 
 ## The audit's own mistake
 

@@ -34,3 +34,10 @@ which is ahead of the receiver under load, and the receiver would discard what i
   space. Every blob file holds rows of all shards, so it freed nothing, and blob collection was off for lack of space.
   Collection now proceeds in steps that fit. A full disk also keeps half of its allocated WAL for followers; it had kept none,
   which turned any lag into a snapshot.
+- **Refused offers starved a transfer** (`RandomFaultTest`, 1 seed in 2,000). Idle shards asked for the sender's permits in the same
+  order at every tick. Two children of a split took them all and were refused, because the receiver still held their parent's
+  old range, and the parent never got one. A released permit now goes to a shard that was denied one.
+- **A low rate limit restarted a transfer for ever** (`SnapshotThrottleTest`). It delayed a chunk or its acknowledgement beyond the
+  other side's timeout. Both sides now send keep-alives, but only during that delay, so a stalled disk still ends the transfer.
+
+[chaos.md](chaos.md#the-long-stalls) explains why the transfers of an unavailable shard have a larger window and their own permits.
