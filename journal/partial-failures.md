@@ -64,4 +64,4 @@ Two cases needed more:
 - A broker does not notice that a worker is cut off, and grants to it until its credit is used up. During a cut of load machines,
   messages waited for one or two lease times of 10 s although other workers were idle.
 - Two sends of named producers were refused with `FENCED_EPOCH` in a run with a cut, although each name was opened once. We assume that a
-  delayed first attempt of the open arrived after its retry. The refusal is true, and the application must open the name again.
+  delayed first attempt of the open arrived after its retry. The attempts of one open now carry one ID and share an epoch.

@@ -146,6 +146,17 @@ class WorkerTest {
   }
 
   @Test
+  void slotsReturnWhenUnansweredCommitsLeaveTheWindow() {
+    deliverRunsWithLargeOutputs(8);
+
+    // Each commit leaves the window after 500 ms, and 8 is within maxPendingCommits.
+    cluster.loop.advanceMs(4000);
+
+    assertThat(cluster.takeCalls(COMMIT)).hasSize(8);
+    assertThat(takeAddedCredit()).isEqualTo(8);
+  }
+
+  @Test
   void closedWorkerDoesNotSendItsWaitingCommits() {
     Worker worker = deliverRunsWithLargeOutputs(8);
     List<Call> commits = cluster.takeCalls(COMMIT);

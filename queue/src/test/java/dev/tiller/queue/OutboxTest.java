@@ -188,6 +188,32 @@ class OutboxTest {
   }
 
   @Test
+  void commitsBehindAnUnavailableDestinationReleaseTheirRequests() {
+    cluster.sendMessages(AUDIT, "k", "1", "2");
+    TestWorker runWorker =
+        cluster.subscribeWorker(
+            Subscribe.newBuilder().addQueueIds(AUDIT).setCredit(1).setMaxRunLength(2));
+    Grant run = runWorker.takeOnlyGrant();
+    billingShard.setReachable(false);
+    Commit.Builder first = createCommit(run, createMessage(BILLING, "b", "x")).setMessageCount(1);
+    runWorker.commit(first);
+    RecordingCall second = runWorker.commit(first.clone().setFirstIndex(1));
+    RecordingCall retryOfFirst = runWorker.commit(first);
+
+    cluster.loop.advanceMs(5000);
+
+    assertThat(List.of(second, retryOfFirst))
+        .allMatch(call -> call.isEnded() || call.isRequestReleased());
+    assertThat(getFailureCode(second)).isEqualTo(FailureCode.UNAVAILABLE);
+    assertThat(getFailureCode(runWorker.commit(first.clone().setFirstIndex(1))))
+        .isEqualTo(FailureCode.UNAVAILABLE);
+
+    restoreShard(billingShard);
+    runWorker.commit(first.clone().setFirstIndex(1));
+    assertThat(cluster.subscribeWorker(BILLING, 1).drainMessages()).containsExactly("x", "x");
+  }
+
+  @Test
   void outputWhoseQueueWasDeletedReachesTheSystemDeadLetterQueue() {
     billingShard.setReachable(false);
     commitOutputs("k", createMessage(BILLING, "b", "x"));

@@ -15,7 +15,6 @@ final class ByteBudget {
   }
 
   boolean tryReserve(int byteCount) {
-
     if (usedBytes.get() >= maxBytes) {
       refusals.increment();
       return false;

@@ -98,7 +98,7 @@ public final class CommitHandler {
     Operation barrier = new Operation();
     entry.appendOperation(barrier);
     operation.addDependency();
-    barrier.start(() -> outbox.runWhenStored(entry.rowKey, operation::resolveDependency));
+    barrier.start(() -> outbox.runWhenStoredOrOverdue(entry.rowKey, operation::resolveDependency));
   }
 
   private @Nullable Failure checkRequest(Principal principal, Commit commit) {
@@ -124,6 +124,10 @@ public final class CommitHandler {
     }
     if (endIndex <= lease.getCommittedCount()) {
       outbox.answerWhenCommittedAndStored(entry.rowKey, call, () -> answerDuplicate(call));
+      return;
+    }
+    if (commit.getFirstIndex() > 0 && outbox.hasRecords(entry.rowKey)) {
+      call.fail(FailureCode.UNAVAILABLE, "another shard has not stored the run's earlier outputs");
       return;
     }
     Failure failure = checkNewCommit(call.getPrincipal(), commit, lease);

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,6 +113,25 @@ public final class Outbox {
   /** Runs {@code action} once the present records of {@code owner} are stored, which may be now. */
   public void runWhenStored(RowKey owner, Runnable action) {
     runWhenComplete(lastGroupsByOwner.get(owner), action);
+  }
+
+  /** Like {@link #runWhenStored}, but also runs {@code action} if those records are overdue. */
+  public void runWhenStoredOrOverdue(RowKey owner, Runnable action) {
+    OutputGroup group = lastGroupsByOwner.get(owner);
+    if (group == null || group.overdue) {
+      action.run();
+      return;
+    }
+    // The action runs once, and the timer does not retain it afterwards.
+    AtomicReference<Runnable> pendingAction = new AtomicReference<>(action);
+    Runnable finishWait = () -> pendingAction.getAndSet(() -> {}).run();
+    group.runWhenComplete(finishWait);
+    runtime.scheduleTask(
+        WaitingReplies.TIMEOUT_MS,
+        () -> {
+          group.overdue = true;
+          finishWait.run();
+        });
   }
 
   /** Runs {@code action} once all present records are stored, which may be now. */

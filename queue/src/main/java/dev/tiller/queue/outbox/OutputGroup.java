@@ -19,6 +19,10 @@ final class OutputGroup {
   final @Nullable RowKey owner;
   final List<Runnable> waiters = new ArrayList<>(1);
   int dependencyCount;
+
+  /** A wait for this group has timed out, so later ones end at once. */
+  boolean overdue;
+
   @Nullable OutputGroup successor;
 
   OutputGroup(long position, int atomicCount, @Nullable RowKey owner) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * others.
  */
 final class WaitingReplies {
-  private static final long TIMEOUT_MS = 5000;
+  static final long TIMEOUT_MS = 5000;
 
   private final ShardRuntime runtime;
   private final CoalescingTimer timer;

@@ -29,12 +29,15 @@ final class CommitWindow {
 
   private final EventLoop loop;
   private final long minWindowBytes;
+  private final Runnable timeoutListener;
   private final Queue<WaitingCommit> waitingCommits = new ArrayDeque<>(1);
   private double windowBytes;
   private long inFlightBytes;
   private long minLatencyMs = MAX_OCCUPANCY_MS / 4;
 
-  CommitWindow(EventLoop loop, long minWindowBytes) {
+  /** Creates a window that runs {@code timeoutListener} when a commit leaves it unanswered. */
+  CommitWindow(EventLoop loop, long minWindowBytes, Runnable timeoutListener) {
+    this.timeoutListener = timeoutListener;
     this.loop = loop;
     this.minWindowBytes = minWindowBytes;
     windowBytes = (double) minWindowBytes;
@@ -83,11 +86,16 @@ final class CommitWindow {
   private final class Reservation implements Runnable {
     private final long sizeBytes;
     private final long startMs = loop.getMonotonicMs();
-    private final EventLoop.Timer timer = loop.schedule(MAX_OCCUPANCY_MS, this);
+    private final EventLoop.Timer timer = loop.schedule(MAX_OCCUPANCY_MS, this::onTimeout);
     private boolean released;
 
     Reservation(long sizeBytes) {
       this.sizeBytes = sizeBytes;
+    }
+
+    private void onTimeout() {
+      run();
+      timeoutListener.run();
     }
 
     @Override

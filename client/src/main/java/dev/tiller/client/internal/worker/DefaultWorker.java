@@ -47,7 +47,11 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
     super(context);
     this.settings = settings;
     listeners = new WorkerListeners(settings);
-    commitWindow = new CommitWindow(context.getLoop(), context.getTuning().minCommitWindowBytes());
+    commitWindow =
+        new CommitWindow(
+            context.getLoop(),
+            context.getTuning().minCommitWindowBytes(),
+            () -> releaseWithheldSlots(withheldSlots.size()));
     subscriptions = new SubscriptionSet(context, this, settings.concurrency(), settings.leaseMs());
     runLengthEstimator =
         new RunLengthEstimator(context.getTuning().targetRunMs(), settings.maxRunLength());
@@ -130,21 +134,20 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   void onRunEnded(LeasedRun run) {
     runs.remove(run);
     pendingCommitCount--;
-    for (int count = countReleasableSlots(); count > 0; count--) {
-      subscriptions.releaseSlot(withheldSlots.remove());
-      subscriptions.scheduleAllocation();
-    }
+    // While commits are pending, slots return gradually, so that few outputs wait in memory.
+    releaseWithheldSlots(pendingCommitCount == 0 ? withheldSlots.size() : RELEASED_SLOTS_PER_RUN);
     closeIfDrained();
   }
 
-  /** While commits are pending, slots return gradually, so that few outputs wait in memory. */
-  private int countReleasableSlots() {
+  private void releaseWithheldSlots(int maxCount) {
     if (commitWindow.hasWaitingCommits()) {
-      return 0;
+      return;
     }
     int excessCommitCount = Math.max(0, pendingCommitCount - settings.maxPendingCommits());
-    int count = withheldSlots.size() - excessCommitCount;
-    return pendingCommitCount == 0 ? count : Math.min(count, RELEASED_SLOTS_PER_RUN);
+    for (int count = 0; count < maxCount && withheldSlots.size() > excessCommitCount; count++) {
+      subscriptions.releaseSlot(withheldSlots.remove());
+      subscriptions.scheduleAllocation();
+    }
   }
 
   /** Submits commits and returns their credit in one task, so that both share a frame. */

@@ -12,7 +12,8 @@ class CommitWindowTest {
   private static final int MIN_COMMIT_COUNT = 4;
 
   private final ManualEventLoop loop = new ManualEventLoop();
-  private final CommitWindow window = new CommitWindow(loop, MIN_COMMIT_COUNT * COMMIT_BYTES);
+  private final CommitWindow window =
+      new CommitWindow(loop, MIN_COMMIT_COUNT * COMMIT_BYTES, () -> {});
   private final List<Runnable> commitsInFlight = new ArrayList<>();
 
   @Test
