@@ -192,7 +192,11 @@ class OutboxTest {
     cluster.sendMessages(AUDIT, "k", "1", "2");
     TestWorker runWorker =
         cluster.subscribeWorker(
-            Subscribe.newBuilder().addQueueIds(AUDIT).setCredit(1).setMaxRunLength(2));
+            Subscribe.newBuilder()
+                .addQueueIds(AUDIT)
+                .setCredit(1)
+                .setMaxRunLength(2)
+                .setLeaseMs(60_000));
     Grant run = runWorker.takeOnlyGrant();
     billingShard.setReachable(false);
     Commit.Builder first = createCommit(run, createMessage(BILLING, "b", "x")).setMessageCount(1);
