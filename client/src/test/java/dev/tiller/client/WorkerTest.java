@@ -365,7 +365,7 @@ class WorkerTest {
     Worker worker =
         configureWorker("a")
             .concurrency(runCount)
-            .start((message, transaction) -> transaction.send("b", null, new byte[600_000]));
+            .start((message, transaction) -> transaction.send("b", null, new byte[1 << 20]));
     Call subscription = cluster.takeCall(SUBSCRIBE);
     for (int token = 1; token <= runCount; token++) {
       cluster.deliverGrants(subscription, 0, createGrant(QUEUE_A, token, "x"));

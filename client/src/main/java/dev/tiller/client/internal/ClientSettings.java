@@ -44,7 +44,7 @@ public record ClientSettings(
       int recallDelayMs,
       int errorRetryMs,
       int receiveLingerMs) {
-    public static final Tuning DEFAULT = new Tuning(128 << 10, 64, 1 << 20, 20, 20, 1000, 200);
+    public static final Tuning DEFAULT = new Tuning(128 << 10, 64, 2 << 20, 20, 20, 1000, 200);
   }
 
   /** Returns a copy with another token. */

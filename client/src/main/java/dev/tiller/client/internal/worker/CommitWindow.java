@@ -12,12 +12,12 @@ import java.util.function.Consumer;
  */
 final class CommitWindow {
   /** Commits up to the minimum window divided by this are sent at once and are not counted. */
-  private static final int SMALL_COMMIT_DIVISOR = 64;
+  private static final int SMALL_COMMIT_DIVISOR = 128;
 
-  private static final int MAX_WINDOW_FACTOR = 32;
+  private static final int MAX_WINDOW_FACTOR = 16;
 
   /** The latency above twice its minimum at which the window keeps its size. */
-  private static final long TARGET_QUEUEING_DELAY_MS = 80;
+  private static final long TARGET_QUEUEING_DELAY_MS = 200;
 
   /** The most that one window of results changes the window, as a fraction of its size. */
   private static final double GAIN = 0.5;

@@ -22,7 +22,7 @@ class CommitWindowTest {
     assertThat(commitsInFlight).hasSize(MIN_COMMIT_COUNT);
 
     answerRounds(20, 5);
-    assertThat(commitsInFlight).hasSize(32 * MIN_COMMIT_COUNT);
+    assertThat(commitsInFlight).hasSize(16 * MIN_COMMIT_COUNT);
 
     answerRounds(20, 400);
     assertThat(commitsInFlight).hasSize(MIN_COMMIT_COUNT);
