@@ -88,3 +88,59 @@ is 0.7 instead of 1, so that no shard needs a split while balancing is off, and 
 - The rehearsal found that two workloads with one start time shared their queues. Its first attempt was abandoned for that reason, after the
   lease workload had passed. The second drained and verified with two brokers cut off from 20 other machines.
 - Starting 1,000 machines took 11 minutes, and the run itself 10.
+
+## Failure at peak on 48 brokers
+
+Two runs of 93eabb8 with default settings, each on a new cluster on the same machines: 48 brokers in three zones, with heaps of 4-6 GiB,
+and 24 load processes with two clients each. The load rose in 36 s to 155,000 sends/s, or 310,000 commits/s. That is 70% of the saturation
+in `packets.md`, and 66% of the 473,000 commits/s that one later run of this build made on these machines. All three runs verified every
+effect. The fault runs had 25.9 and 36.2 million sends, and none was refused, skipped or of unknown outcome.
+
+- The broker was partitioned 0.3 s before it lost power, so that its peers got no TCP reset, and was restarted after 10 s. The log used
+  direct I/O, whose writes the simulated power loss keeps, so this tests failover and not fsync.
+- The zone's 16 brokers were isolated 46 s later, for 15.1 s. All load machines stayed outside. In run 1 the zone held the controller's leader.
+  UDP probes showed that the partition took effect within 0.1 s on the links that we checked.
+- `--duration 1` with a repeated rate gives the p99 of one second of sends in every three. Recovery is the time to the first such step
+  from which p99 stays within its range of the 30 s before the isolation, so it may be up to 3 s too long.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| 30 s before the power loss: p99; longest stall | 0.61-5.4 s; 4.2 s | 0.40-1.5 s; 2.5 s |
+| 30 s before the isolation: p99; longest stall | 0.34-0.54 s; 1.4 s | 0.43-1.0 s; 2.7 s |
+| **Power loss**, seconds from the start | 81 | 111 |
+| Its four shards served again after | 1.1-1.4 s | 1.4-2.2 s |
+| Longest stall (target 2.5 s) | 2.2 s | 3.0 s |
+| Highest p99 | 1.8 s | 2.2 s |
+| Recovery (target 10 s) | 5 s | 11 s, or 2 s against the range before the power loss |
+| Snapshots after the restart | 13 with 112 MB, within 8.5 s | 10 with 108 MB, within 7.7 s |
+| **Zone**: shards that lost their leader | 60 | 58 |
+| They served again after: median, maximum | 1.2, 4.2 s | 1.3, 3.4 s |
+| Longest stall (target 2.5 s) | 10.3 s | 7.3 s |
+| Highest p99; highest latency | 25 s; 48 s | 3.9 s; 21 s |
+| Recovery, from the zone's return (target 10 s) | Over 44 s: p99 was 2.5 s when the load ended | 11 s |
+| Snapshots after the return | 177 with 2.3 GB, within 12 s | 176 with 2.5 GB, within 16 s |
+
+### What the stalls consist of
+
+The sources are the brokers' debug and GC logs, and their metrics at intervals of 1 s. No broker logged an error.
+
+- **The warm-up of run 1 was too short.** Its p99 fell below 1 s only in the last step before the power loss. Run 2 waited 30 s longer, and
+  was still uneven. Its last 36 s had a p99 of 0.31-0.37 s and no stall above 0.52 s, which it reached 44 s after the zone returned.
+- **A power loss costs one election and 0.7-0.8 s more**, by reasoning for callers to find the new leader and for the backlog. The commit
+  rate fell by 6-7% for one second. The 3.0 s of run 2 is close to that run's stalls without a fault, so it may have another cause.
+- **One election in five needed a second term.** Of the zones' 118 shards, 94 served within 1.9 s, all in the next term. Of the other 24,
+  22 skipped a term and served after 2.1-3.4 s. This alone can exceed the target. The delay matches one more election timeout, but the logs do
+  not show why the first term had no serving leader. A candidate repeats pre-vote requests at every tick and vote requests never, so a lost
+  or late vote would have this effect, as might a split vote.
+- **The longest stalls are not elections.** The cluster's commit rate was back within 3 s of the isolation in both runs. In run 2, the longest
+  stall that began with the isolation lasted 4.6 s. The one of 7.3 s began about 5 s after it, when every shard had a leader. The survivors
+  led 1.5 times their usual load and throttled 8,000 sends/s, against 2,700 without a fault. We did not identify that queue or its broker.
+- **In run 1, one survivor was overloaded, and balancing did not relieve it.** It went from four leaderships to seven, stored about 10,000
+  messages/s and committed about 5,000, and accumulated a backlog of 93,000. Its mean commit latency reached 1.7 s against a median of 0.1 s,
+  and it had two GC pauses of 0.47 s. Load is counted in completed operations, so the controller saw it at 82-98% of the mean
+  throughout the isolation, and never found it slow. The first leadership left it 22 s after the isolation began. Other survivors committed
+  up to 13,000 messages/s. We guess that its busiest shards shared an event loop, but did not record CPU per thread.
+- **The zone's return is a second disturbance.** The log is retained for 5 s, so the returning replicas needed snapshots, which the loaded
+  survivors had to send. The commit rate was 5-16% low for six seconds in run 1, and 10% low for one second in run 2.
+
+Not tried: counting a broker's backlog growth or commit latency as load, repeating vote requests, and a longer log retention.
