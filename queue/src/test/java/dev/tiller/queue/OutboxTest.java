@@ -217,6 +217,33 @@ class OutboxTest {
     assertThat(cluster.subscribeWorker(BILLING, 1).drainMessages()).containsExactly("x", "x");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterPartOfARunHasNoEffectWhileEarlierOutputsAreOverdue(boolean failover) {
+    cluster.sendMessages(AUDIT, "k", "1", "2");
+    Subscribe.Builder subscribe = Subscribe.newBuilder().addQueueIds(AUDIT).setLeaseMs(60_000);
+    TestWorker runWorker = cluster.subscribeWorker(subscribe.setCredit(1).setMaxRunLength(2));
+    Grant run = runWorker.takeOnlyGrant();
+    billingShard.setReachable(false);
+    runWorker.commit(createCommit(run, createMessage(BILLING, "b", "x")).setMessageCount(1));
+    if (failover) {
+      cluster.failOver(AUDIT);
+    }
+    TestWorker trackingWorker = cluster.subscribeWorker(TRACKING, 1);
+    Commit.Builder laterPart =
+        createCommit(run, createMessage(TRACKING, "t", "y")).setFirstIndex(1).setMessageCount(1);
+    RecordingCall refused = runWorker.commit(laterPart);
+
+    cluster.loop.advanceMs(10_000);
+
+    assertThat(trackingWorker.takeGrants()).isEmpty();
+    assertThat(getFailureCode(refused)).isEqualTo(FailureCode.UNAVAILABLE);
+    restoreShard(billingShard);
+    assertThat(trackingWorker.takeGrants()).isEmpty();
+    runWorker.commit(laterPart);
+    assertThat(trackingWorker.drainMessages()).containsExactly("y");
+  }
+
   @Test
   void outputWhoseQueueWasDeletedReachesTheSystemDeadLetterQueue() {
     billingShard.setReachable(false);
