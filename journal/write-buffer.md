@@ -44,3 +44,9 @@ of a replica whose deletion is not yet durable. With one ordered writer and one 
 everything before the position noted at the start is covered, except unapplied entries.
 
 A frozen buffer is dropped when RocksDB shows its rows, not when they are flushed, because the WAL still holds them.
+
+## The order of scanned tables
+
+A scanned table kept copies of its keys in a tree. While sessions were trimmed, heap histograms showed up to 300,000 tree nodes with a key
+array each, and the buffer's size counted neither. `OrderedIndex` keeps sorted pages of record addresses instead. We expected it to
+remove the collection of about 200 ms in the pause storm, but that remained. Its effect on speed was not timed by itself.

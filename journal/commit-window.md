@@ -1,0 +1,43 @@
+# Bounding commits in flight
+
+## Problem
+
+With 49 outputs per commit, one run in three fell from 140,000 to 9,000 commits/s and wrote ten times the usual bytes. Offering more
+than the peak reproduced a collapse every time.
+
+Sends had a window in bytes, but commits were bounded only in number: by credit, and by 4,096 pending commits per worker. A backlog of
+2.5 KB messages therefore let 16 workers submit gigabytes of 122 KB commits at once. By reasoning, staging then exceeded its 500 ms, so each
+body was written when staged, again in the outbox and again at its destination, which lengthened the queue further. Nothing kept such a burst
+from filling a broker's heap either.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Queue large commits with the sends on the broker | Not built. Each refusal would resend the commit, so the client needs a window anyway. |
+| Pace grants by each queue's measured ratio of output to input | Not built. A new leader has no estimate when the largest burst arrives. |
+| Stop reading from the connection | Not built. It would also stop pings, and the client would reconnect and resend. |
+| A window in each worker, and a byte budget in the broker | Kept |
+
+Commits of up to 16 KiB bypass the window, so the main job hardly uses it.
+
+`variants/fan-out.json` on three brokers of 4 cores, with 200,000 commits/s offered for 10 s. Cells are thousands of commits/s over the last
+20 s of a 45 s run, which all had a backlog. `1efc645` and the final window alternated; the commits between them also include unrelated fixes.
+
+| Without the window | With it |
+|---|---|
+| 62, 61, 30 | 117, 114, 107 |
+
+The same pair on `freight.json` at 100,000 commits/s had p99 66, 191 and 958 ms without the window, and 68, 78 and 215 ms with it. Latency
+followed the CPU time that the host withheld (2, 8 and 50 s; 1, 4 and 13 s), so we claim no difference.
+
+## What failed
+
+- **A window of 1 MiB with a target delay of 80 ms was too tight.** With 120,000 commits/s offered it reached 98,000 and 116,000, where the
+  old code reached 123,000 before collapsing at the next step. 4 MiB and 200 ms reached 119,000, and 126,000 of 140,000. These are
+  single runs. We kept 200 ms and a floor of 2 MiB, since the floors of many workers add up.
+- **Releasing one handler slot per result kept every slot's outputs waiting in the client**, with 16,500 leases open. Slots now stay
+  occupied while any commit waits, which left 4,600 to 9,600.
+- **Review found two ways in which a failed shard starved healthy keys.** Slots returned only when a run ended, not when its commit left
+  the window unanswered. And later parts of a run waited for earlier outputs without a timeout, while holding the broker's budget.
+  A reply that waits for another shard releases its request for the same reason.
