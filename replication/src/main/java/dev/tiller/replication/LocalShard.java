@@ -54,10 +54,12 @@ final class LocalShard {
 
   /** Returns whether this broker holds, is obtaining or has held rows of the shard. */
   boolean hasHistory() {
-    return (replica != null && replica.rows.isPresent())
-        || log.getHardState().getGeneration() > 0
-        || host.directory.isBeingCreated(shardId);
-  }
+    return hasRows() || log.getHardState().getGeneration() > 0;
+}
+
+private boolean hasRows() {
+return (replica != null && replica.rows.isPresent()) || host.directory.isBeingCreated(shardId);
+}
 
   /** Starts the replica that was found on disk. One without rows starts when a peer calls on it. */
   void restoreReplica(RecoveredShard recovered) {
@@ -88,11 +90,14 @@ final class LocalShard {
 
   /** Records that a snapshot of the parent replaces the split that would have created the shard. */
   void onSplitSkipped(Verification verification) {
-    if (!hasHistory()) {
-      statelessVerification = verification;
-      if (replica != null && !replica.node.isVerified()) {
-        startReplica(ShardCheckpoint.getDefaultInstance(), verification);
-      }
+    if (hasRows() || (hasHistory() && statelessVerification != Verification.EMPTY)) {
+      return;
+    }
+    // The shard's own snapshot offer can overtake this call, and that transfer can fail. The
+    // replica then gets what a restart would give it, so that it does not count as a lost disk.
+    statelessVerification = hasHistory() ? Verification.UNVERIFIED : verification;
+    if (replica != null && !replica.node.isVerified()) {
+      startReplica(ShardCheckpoint.getDefaultInstance(), statelessVerification);
     }
   }
 
