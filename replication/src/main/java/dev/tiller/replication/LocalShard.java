@@ -55,11 +55,11 @@ final class LocalShard {
   /** Returns whether this broker holds, is obtaining or has held rows of the shard. */
   boolean hasHistory() {
     return hasRows() || log.getHardState().getGeneration() > 0;
-}
+  }
 
-private boolean hasRows() {
-return (replica != null && replica.rows.isPresent()) || host.directory.isBeingCreated(shardId);
-}
+  private boolean hasRows() {
+    return (replica != null && replica.rows.isPresent()) || host.directory.isBeingCreated(shardId);
+  }
 
   /** Starts the replica that was found on disk. One without rows starts when a peer calls on it. */
   void restoreReplica(RecoveredShard recovered) {

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
+import dev.tiller.replication.format.PeerFrame;
+import dev.tiller.replication.format.PeerMessage;
+import dev.tiller.replication.store.Records;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.shard.replica.SplitPoint;
@@ -109,6 +112,44 @@ class SplitAndMoveTest {
   }
 
   @Test
+  void replicaThatMissedTheSplitIsNoLostDiskAfterBothSnapshotsFail() throws Exception {
+    cluster.assertStoresConverge();
+    follower.crash();
+    cluster.await(startSplit(AT_KEY_10));
+    cluster.incrementCounters(4);
+    cluster.awaitCheckpoints();
+    ReplicaStatus parent = leader.listReplicas().get(0);
+    PeerMessage.Builder parentOffer = createOffer(parent);
+    parentOffer
+        .getSnapshotOfferBuilder()
+        .getCheckpointBuilder()
+        .addSplitsBuilder()
+        .setIndex(parent.appliedIndex())
+        .setChildShardId(CHILD_ID);
+    // The child's messages wait for its loop while the parent's offer is handled inline.
+    PeerMessage.Builder preVote = PeerMessage.newBuilder().setShardId(CHILD_ID);
+    preVote.getRaftBuilder().setSenderId(leader.id).getVoteRequestBuilder().setPreVote(true);
+    PeerFrame offers =
+        PeerFrame.newBuilder()
+            .addMessages(preVote)
+            .addMessages(createOffer(leader.listReplicas().get(1)))
+            .addMessages(parentOffer)
+            .build();
+    leader.crash();
+    cluster.getBroker(2).crash();
+    follower.start();
+    cluster.advanceMs(SETTINGS.tickMs());
+    follower.receiveFrame(leader.id, offers.toByteString());
+    cluster.waitUntil(() -> follower.getMetric("snapshots.aborted") == 2);
+
+    leader.disk = TestBroker.Disk.createEmpty();
+    leader.start();
+    cluster.getBroker(2).start();
+
+    assertHoldsBothHalves(follower);
+  }
+
+  @Test
   void shardMovesToDisjointBrokersAndARemovedReplicaLeavesNoRows() {
     List<Integer> targetIds = List.of(4, 5, 6);
     cluster.assertStoresConverge();
@@ -135,6 +176,23 @@ class SplitAndMoveTest {
 
   private ReplicaStatus.Members getMembers() {
     return cluster.awaitLeader(SHARD_ID).listReplicas().get(0).membership();
+  }
+
+  private static PeerMessage.Builder createOffer(ReplicaStatus status) {
+    PeerMessage.Builder message = PeerMessage.newBuilder().setShardId(status.shardId());
+    message
+        .getSnapshotOfferBuilder()
+        .setTransferId(1)
+        .setTerm(status.term())
+        .setBaseIndex(status.appliedIndex())
+        .getCheckpointBuilder()
+        .setRange(Records.toRouteRange(status.range()))
+        .getAppliedBuilder()
+        .setIndex(status.appliedIndex())
+        .setTerm(status.term())
+        .getMembershipBuilder()
+        .addAllVoters(status.membership().voterIds());
+    return message;
   }
 
   private void assertHoldsBothHalves(TestBroker broker) {
