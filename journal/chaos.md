@@ -68,16 +68,32 @@ store's syncs and not the WAL's.
 Two runs shortly before 8765867 also passed, at load averages of 40 to 60: seed 12 for 180 s (15,085 saved sends/s, longest stall
 17 s), and seed 15 for 330 s with `queue.staging.min-bytes-per-s=0` (8,656 saved sends/s, 23 s).
 
+None of the following runs with `--faults all` had a violation. Each offered 14,000 sends/s, and the saved rate averages over the outages.
+About half of the faults hit clients. Brokers and clients shared 10 saturated cores, with the data on tmpfs. The broker code of the
+two commits differs only in the timeout of a congested replication link.
+
+| Commit | Seed | Workload | Brokers | Seconds | Saved sends/s | Faults | Longest stall | Faults at its start |
+|---|---|---|---|---|---|---|---|---|
+| 8765867 | 31 | `chaos-small` | 3 | 360 | 12,679 | 110 | 13 s | A power loss and a failed sync, then a rollback of the third broker |
+| 8765867 | 32 | `freight` | 5 | 240 | 10,065 | 49 | 45 s | Four brokers killed, and a full disk |
+| 8765867 | 33 | `chaos-small` | 5 | 360 | 12,297 | 92 | 20 s | One broker wiped and another killed |
+| 10f01f1 | 34 | `chaos-small` | 3 | 240 | 11,732 | 56 | 20 s | Failed syncs on all brokers, and one wiped |
+| 10f01f1 | 35 | `chaos-small` | 5 | 210 | 12,600 | 59 | 15 s | One broker wiped and another killed |
+
+Each of these stalls began when two or more brokers stopped, and ended within 3 s of all replicas being verified. A shard with two
+restarted replicas [needs all three](../docs/recovery.md#when-a-shard-is-available), so it also waits for any snapshot that one of them
+requires. The 45 s stall ended with such a snapshot. Later commits retain the log of a waiting shard, which avoids it.
+
 ## The long stalls
 
-The runs in the table shared their cores with builds and simulator sweeps, at load averages of 60 to 160, so a broker took 10-25 s to
+The runs in the first table shared their cores with builds and simulator sweeps, at load averages of 60 to 160, so a broker took 10-25 s to
 start and the cluster was often overloaded. Their latencies describe that machine. Two results were not explained:
 
 - Seeds 12 and 15 had stalls of 87 s and 82 s. Their histories were deleted when they passed. In seed 13, whose history we
   kept, every gap of over 12 s in a queue's commits began in an episode that stopped a majority, or within 3 s of its end.
 - Under sustained overload with 2 s leases, seed 15 had 2.5 million commits rejected, beside 13.7 million accepted.
 
-For seeds 31 to 33 in `docs/chaos.md` we kept the histories and broker logs, and compared each queue's gaps between commits with
+For seeds 31 to 33 we kept the histories and broker logs, and compared each queue's gaps between commits with
 the fault log.
 
 - No gap extended more than 4.7 s into an interval between episodes. Client faults continue in those intervals.

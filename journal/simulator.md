@@ -27,6 +27,7 @@ Seed numbers are those of the code at the time.
 | 34718 | A message looked lost | Queue statistics silently omitted a queue that a stale catalog did not know, so the run ended early. Replayed with a later end, the message was delivered. | Statistics answer `STALE_METADATA`, and the run checks twice that it has drained. |
 | 37686 | Workers never returned | Test: a restarted client's only seed broker had been removed. | Clients get the current brokers. |
 | 86221, 86246 | A restarted follower never heard from its leader | The leader's link to it was unwritable when it lost power. Only a send started the link's timeout, a later confirmation cleared it, and nothing is sent on an unwritable link. | Finding the link unwritable starts the timeout too (`ReplicationLinksTest`). |
+| 8901, 91323 | A split's new half never elected a leader again | A broker that had missed the split accepted the snapshot offers of both halves before the task that reports the skipped split ran. That task then did nothing, so the new half's replica stayed empty. The sender's disk was erased during the transfer, which made two empty voters from one damaged disk. | The task marks such a replica unverified, as a restart would (`SplitAndMoveTest`). |
 
 A wrong turn: after seed 4065 the injector briefly refused disk damage until all first replicas were verified. A review showed that
 the condition was never true and had only shifted the schedules, so it was removed.
