@@ -17,6 +17,16 @@ After a pause the stall was 2,328 ms* on that build and 2,641 ms on the final on
 200 ms. One partition run with the young generation limited to 30% of the heap had none above 93 ms and stalled for 1,964 ms, against
 2,304 ms without. That option is not the default, because its cost to the main job was not measured.
 
+## Clients arrived late after a pause
+
+A trace of one pause showed new leaders after 1.0 to 1.3 s, the first commit at 1.9 s, and a first reply on every shard by 2.1 s. We lowered the
+silence timeout from 1.5 to 1.2 s. Stalls were 3.20 and 2.18 s before and 2.31, 2.505 and 2.49 s after, not alternated, so no gain is shown.
+The lease scan took 40% of the loops' time. We did not pace it, because that would delay ready keys that lie among the leases.
+
+One kill in three stalled for 1.68 s, about an election timeout more than the others, and a zone's isolation had shown second terms
+(`fleet.md`). We looked for a race with a build that logged votes. In 12 pauses of a loaded three-broker cluster, every failover
+took under 1.5 s, and that build's two kill storms stalled for 0.41 and 0.44 s. The cause is still unknown.
+
 ## Scans copied deletions sixteen times
 
 At the end of the expiry storm's drain, other queues waited up to 777 ms*. Each page put up to 4,096 buffered deletions into a tree on the

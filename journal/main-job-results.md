@@ -68,7 +68,32 @@ commit at 100,000 commits/s, so the default stayed.
   and disk bytes from 13.3, 13.4 and 17.0 KB to 7.8 KB. p50 went from 33, 28 and 623 ms to 44, 40 and 44 ms.
 - **Two five-minute runs missed 100 ms**, while the host withheld 439 and 220 CPU seconds. At 120,000 commits/s the backlog of the cold start
   took a minute to clear, and many later seconds were slow. At 110,000 the run fell behind in its last half minute and averaged 108,500.
-  Before these changes, one five-minute run held 100,000 commits/s at p50 41 ms and p99 84 ms; that rate has not been held again since.
+  Before these changes, one five-minute run held 100,000 commits/s at p50 41 ms and p99 84 ms.
+
+## Five minutes at 100,000 commits/s
+
+To exclude a regression, `ba739b5` and `bf9a071` alternated three times on a machine that ran nothing else, with 25 s of warm-up.
+
+| | `ba739b5` | `bf9a071` |
+|---|---|---|
+| Commits/s | 69,600, 78,500, 100,000 | 78,700, 102,900, 100,000 |
+| p99 | 103 s, 95 s, 73 ms | 77 s, 25 s, 59 ms |
+| CPU per commit, µs | 149, 119, 72 | 118, 73, 72 |
+
+The first four runs were 18 to 21 s behind when the warm-up ended, and their longest collection pauses were at least twice those of the last
+two. We assume contention on the host, although it reported only 8 to 26 s of waiting. The fourth run caught up after 104 s and then had
+one slow second. **A cold start at full load is the weak point**: on a slow machine it leaves a backlog that lasts minutes.
+
+## One queue, before and after the commit window
+
+The variants reached up to a quarter less than in the previous sitting, so `1efc645` and `f2480ec` alternated three times on `one-queue.json`.
+
+| | `1efc645` | `f2480ec` |
+|---|---|---|
+| Thousand commits/s of 170 offered | 129, 128, 125 | 118, 130, 136 |
+| p99 at 100,000 commits/s, ms | 206, 114, 167 | 313, 203, 125 |
+
+The lower peak belongs to the machine. The tail may be a cost of the window, since the runs of busy keys exceed 16 KiB; we did not isolate it.
 
 ## Not tried
 

@@ -36,7 +36,7 @@ RocksDB collects blob files by age, not by their share of garbage, so about 0.5 
   10 to 64 MiB of write buffers. One broker's histograms at 3 and 10 million each held 48,000 sessions, in 98 and 112 MiB. The high
   samples presumably include what trimming allocates between the collection and the reading of the metric. The scenario now compares
   the lowest of the first three samples with the lowest of the last three, against the same limit. The full scenario then missed it
-  again, with 139, 160, 505, 190, 385, 323, 202, 214, 310 and 468 MiB, so sampling is not the whole explanation.
+  again, with 139, 160, 505, 190, 385, 323, 202, 214, 310 and 468 MiB, and histograms confirmed that the probe counted garbage (`memory-measurement.md`).
 - **Sessions did not vanish.** Closing a client, even with no timeout, deleted its anonymous sessions, so nothing was left to trim.
   They now run in a process that is killed.
 - **A restarted broker is cold.** Live traffic had p99 2.6 to 3.2 s when the drain began directly after the restart. The scenario now runs
@@ -47,6 +47,6 @@ RocksDB collects blob files by age, not by their share of garbage, so about 0.5 
 
 - `large-state` reaches 66% (`checkpoint-store.md`).
 - `overload` misses both its throughput and its latency (`send-throttling.md`).
-- `expiry-storm` misses its latency, and `failover-storm-pause` its stall in one of two runs (`lease-storms.md`).
+- `expiry-storm` misses its latency, and `failover-storm-pause` and `failover-storm` their stalls in one of three runs each (`lease-storms.md`).
 - The brokers' count of trimmed sessions exceeded the sessions used by 4,164 in 11 million, presumably through retried opens. It could
   therefore hide as many untrimmed ones.
