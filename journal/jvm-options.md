@@ -19,8 +19,19 @@ a busy machine, each of three brokers had different options. Their loads differe
 The limits save about 16 s of CPU per start, and the loops' CPU in the last 16 s of the run was the same within 1%. The trap limits
 added nothing and were left out.
 
+## Each option by itself
+
+Three alternating runs of `f2480ec` at 50,000 commits/s, in seconds 10 to 16 of the load:
+
+| Options | CPU per commit, µs | p99, ms |
+|---|---|---|
+| Tiller's defaults | 149, 133, 137 | 138, 37, 61 |
+| The JVM's inlining limits | 185, 154, 150 | 90, 179, 68 |
+| No transparent huge pages | 146, 149, 133 | 168, 62, 49 |
+
+We enabled huge pages because a TLB miss is expensive on a virtual machine, but they showed no gain.
+
 ## Not measured by themselves
 
-- `UseTransparentHugePages`: a TLB miss is expensive on a virtual machine.
 - `G1HeapRegionSize=8m`: with a 1 GiB heap, a frame of 512 KiB would otherwise be a humongous allocation.
 - G1 stays the default, because a full collection by ParallelGC can outlast an election timeout.

@@ -36,6 +36,19 @@ and lowered it in one. We had expected a larger gain: an unpaced loop also batch
 Because of the latency, the range of utilization over which pacing sets in was then narrowed from 25-75% to 37.5-62.5%. A limit
 of 2 ms had been tried first, on a busy machine: 57 µs and 35 / 65 ms at 100,000 commits/s.
 
+## Pacing slowed a cold start
+
+The same two commits later alternated three times at 50,000 commits/s on disk. The warm-up of 10 s was too short for both, so these runs
+measure catching up and do not confirm the saving above.
+
+| Seconds 10 to 16 | Off | On |
+|---|---|---|
+| Commits/s | 51,400, 48,900, 50,300 | 44,900, 43,400, 45,300 |
+| p99, s | 7.0, 8.3, 5.2 | 18.4, 18.1, 19.9 |
+| CPU per commit, µs | 169, 157, 169 | 167, 164, 164 |
+
+`f2480ec` has caught up by then at this rate. Whether pacing still slows its start at higher rates was not tested.
+
 ## What is left
 
 In a profile at about 80,000 commits/s, 30% of the samples were in the kernel, 10% in write buffers and 8% in threads that read cold
