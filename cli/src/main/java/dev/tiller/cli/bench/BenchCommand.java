@@ -98,6 +98,9 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--warmup", paramLabel = "SECONDS", description = "Overrides the file's warm-up.")
   private @Nullable Double warmupSeconds;
 
+  @Option(names = "--ramp", description = "Raise the rate gradually during the warm-up.")
+  private boolean ramp;
+
   @Option(
       names = "--kill-broker-at",
       paramLabel = "SECONDS",
@@ -190,14 +193,14 @@ public final class BenchCommand implements Callable<Integer> {
           spec.commandLine(), "Missing required option: '--workload=FILE'");
     }
     Workload workload = WorkloadParser.parseFile(workloadFile);
+    Schedule schedule =
+        Schedule.create(
+            Objects.requireNonNullElse(warmupSeconds, workload.warmupSeconds()),
+            Objects.requireNonNullElse(durationSeconds, workload.durationSeconds()),
+            rates.isEmpty() ? List.of(workload.sendsPerSecond()) : rates,
+            workload.bursts());
     LoadPlan plan =
-        LoadPlan.create(workload)
-            .withSchedule(
-                Schedule.create(
-                    Objects.requireNonNullElse(warmupSeconds, workload.warmupSeconds()),
-                    Objects.requireNonNullElse(durationSeconds, workload.durationSeconds()),
-                    rates.isEmpty() ? List.of(workload.sendsPerSecond()) : rates,
-                    workload.bursts()));
+        LoadPlan.create(workload).withSchedule(ramp ? schedule.withWarmupRamp() : schedule);
     return noPresplit ? plan.withoutDeclaredRates() : plan;
   }
 

@@ -20,6 +20,8 @@ public record Schedule(List<Interval> steps, List<Interval> segments) {
   /** The unmeasured time at each rate after the first. */
   private static final long TRANSITION_US = 2_000_000;
 
+  private static final int RAMP_SEGMENT_COUNT = 10;
+
   /** A half-open interval and its send rate. */
   public record Interval(long startUs, long endUs, double sendsPerSecond) {
     public double computeDurationSeconds() {
@@ -55,6 +57,21 @@ public record Schedule(List<Interval> steps, List<Interval> segments) {
       timeUs = step.endUs();
     }
     return new Schedule(List.copyOf(steps), List.copyOf(segments));
+  }
+
+  /** Returns a copy whose warm-up rises to the first rate in equal increments. */
+  public Schedule withWarmupRamp() {
+    Interval warmup = segments.get(0);
+    List<Interval> rampedSegments = new ArrayList<>();
+    for (int index = 0; index < RAMP_SEGMENT_COUNT; index++) {
+      rampedSegments.add(
+          new Interval(
+              warmup.endUs() * index / RAMP_SEGMENT_COUNT,
+              warmup.endUs() * (index + 1) / RAMP_SEGMENT_COUNT,
+              warmup.sendsPerSecond() * (index + 1) / RAMP_SEGMENT_COUNT));
+    }
+    rampedSegments.addAll(segments.subList(1, segments.size()));
+    return new Schedule(steps, List.copyOf(rampedSegments));
   }
 
   /** Returns the index of the step that contains {@code timeUs}, or -1. */

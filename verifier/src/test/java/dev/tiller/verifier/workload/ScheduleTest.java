@@ -33,6 +33,21 @@ class ScheduleTest {
         .containsExactly(-1, 0, -1, 1, -1);
   }
 
+  @Test
+  void rampsOnlyTheWarmup() {
+    Schedule constant = Schedule.create(20, 5, List.of(100.0, 200.0), List.of());
+    Schedule ramped = constant.withWarmupRamp();
+
+    assertThat(ramped.steps()).isEqualTo(constant.steps());
+    assertThat(ramped.segments())
+        .startsWith(createInterval(0, 2, 10), createInterval(2, 4, 20))
+        .endsWith(
+            createInterval(18, 20, 100),
+            createInterval(20, 25, 100),
+            createInterval(25, 27, 200),
+            createInterval(27, 32, 200));
+  }
+
   private static Interval createInterval(int startSeconds, int endSeconds, double rate) {
     return new Interval(startSeconds * SECOND_US, endSeconds * SECOND_US, rate);
   }
