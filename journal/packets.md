@@ -64,7 +64,7 @@ seal interval changed nothing at the peak; neither was kept. CUBIC in place of t
    takes under 1 ms. Here it takes several, and the throttle held sends back with a core idle. The margin is now at least ten
    times the lowest batch latency, up to 40 ms.
 
-Each by itself, at saturation, in 5 s steps of one run. Spacing was then half of the latency above 10 ms, up to 32 ms.
+A first survey switched them at saturation, in 5 s steps of one run. Spacing was then half of the latency above 10 ms, up to 32 ms.
 
 | Changes | 48 brokers: commits/s | Segments | Recalls per commit | 6 brokers: commits/s |
 |---|---|---|---|---|
@@ -78,7 +78,27 @@ Each by itself, at saturation, in 5 s steps of one run. Spacing was then half of
 | 1, 2, 3, spacing by 0.8 up to 64 ms | 376,000 | 1.4 | 0.04 | 51,600 |
 | 1, 2, 3, and a fixed throttle margin of 35 ms | 434,000 | 1.2 | 0.17 | 64,100 |
 
-Change 3 cuts recalls but shows no gain in throughput. Change 4 was not timed without the others.
+## Each commit against its parent
+
+Six consecutive builds ran in turn, three times, each time as a new cluster on the same 24 brokers and 12 load machines. Only a commit
+of tests lies between `2a7c789` and `e99d84e`. A run had 22 s of warm-up, 4 s at 36,000 sends/s, and two steps of 4 s with 132,000
+offered, whose mean is the saturation.
+
+| Commit | Saturation, thousand commits/s | Segments per commit | CPU per commit, µs | p50 at 72,000 commits/s, ms | Gain by itself |
+|---|---|---|---|---|---|
+| `b65dbf9`, before | 175, 151, 168 | 2.31, 2.54, 2.42 | 212, 240, 216 | 109, 118, 118 | |
+| `fe9be37`, change 1 | 179, 181, 184 | 1.23, 1.26, 1.27 | 209, 212, 207 | 116, 111, 110 | 10% more commits, 48% fewer segments |
+| `222fcff`, change 2 | 179, 194, 180 | 1.06, 0.89, 1.06 | 214, 210, 222 | 134, 137, 119 | 20% fewer segments; p50 rose |
+| `2a7c789`, change 3 | 172, 179, 186 | 1.09, 0.98, 1.02 | 227, 214, 213 | 118, 138, 112 | None |
+| `e99d84e`, spacing by two thirds above 15 ms | 195, 179, 199 | 0.95, 0.97, 0.87 | 192, 219, 203 | 116, 132, 118 | 7% more commits, but the ranges overlap |
+| `001238f`, change 4 | 212, 216, 217 | 0.79, 0.75, 0.78 | 201, 195, 197 | 132, 137, 120 | 13% more commits |
+
+All 18 runs verified. In the second round, the script's time limit ended `b65dbf9` and `fe9be37` while they read back the states, so those
+two runs have no result; both were repeated at the end. The second step was faster than the first in every run, by 7 to 29%, so
+these short runs understate the saturation and serve only to compare the builds.
+
+**Wrong guess:** that throughput would rise as packets fell. Halving the segments gained a tenth. The largest gain is change 4, which
+removes a limit that we had introduced ourselves. Change 3 stays because it cut the recalls in the survey.
 
 ## Result
 
@@ -112,8 +132,9 @@ below 80% by either measure. e5f1a0b, with default settings on new machines, mad
 
 The first version lost 9% under overload. We suspected that the small response to a large transfer waited a whole interval, and that
 transfers passed through more busy loops. In e5f1a0b a response counts with its transfer's size, and the first three peers keep one
-connection per loop; the two fixes were not separated. Spacing from 10 ms had raised the p50 at 60,000 commits/s from 24 to 35 ms
-in one pair of runs.
+connection per loop; the two fixes were not separated. Against its parent, in three alternating runs with 160,000 commits/s offered, it made
+126, 110 and 110 thousand, and the parent 123, 161 and 92. The host withheld 2 to 78 CPU seconds per run, and no gain shows.
+Spacing from 10 ms had raised the p50 at 60,000 commits/s from 24 to 35 ms in one pair of runs.
 
 ## What is left
 

@@ -74,3 +74,20 @@ criteria would need, by reasoning, shards and event loops that flooded queues do
 The scenario used to declare the flood's rate when it created the queues, although the peak's queues declared none. With that, the code
 before pacing had 91,700 commits/s (84% of a lower peak) and p99 909 ms, and the two-level rule had 103,500 (74%) and 1,720 ms, with its
 first 13 s below 90,000. By reasoning, those seconds went to splits in advance; the logs of those runs were not kept.
+
+## Each commit against its parent
+
+The figures above are single samples, so every commit later alternated with its parent three times, on an otherwise idle machine. Three
+brokers of 4 cores and 1 GiB ran `freight.json` with `--no-presplit --warmup 16 --duration 8 --rate 12000,130000`. A second process sent
+500 messages a second to 20 quiet queues and measured 8 s from about the start of the flood, so its p99 includes the onset. Every run
+verified. Compare only within a row: the host withheld 0 to 109 CPU seconds per run.
+
+| Change | Thousand commits/s: before | After | Quiet p50 / p99, ms: before | After | Gain by itself |
+|---|---|---|---|---|---|
+| Delay by a window (`a1b76fc`) | 55, 51, 50 | 73, 59, 63 | 627 / 1,679, 524 / 1,245, 471 / 3,277 | 141 / 614, 165 / 1,081, 113 / 377 | 25% more commits; a quarter of the p50 |
+| Pacing, and replies that halve the pipeline (`cd0b8df`) | 70, 72, 66 | 82, 76, 72 | 184 / 647, 188 / 729, 184 / 651 | 78 / 444, 78 / 524, 83 / 465 | 11% more commits; p50 57% and p99 29% lower |
+| No staging for quiet queues (`e3fbe16`) | 82, 76, 72 | 74, 66, 72 | 78 / 444, 78 / 524, 83 / 465 | 61 / 430, 63 / 442, 75 / 442 | p50 17% lower |
+| Polling after 2 ms of tasks (`957f130`) | 74, 66, 72 | 79, 64, 59 | 61 / 430, 63 / 442, 75 / 442 | 65 / 408, 69 / 487, 72 / 573 | None here; it is for `lease-storms.md` |
+| Two levels of margin (`4680a96`) | 64, 67, 72 | 61, 69, 72 | 78 / 469, 69 / 432, 68 / 475 | 79 / 453, 73 / 467, 86 / 553 | None; replaced by `a0bbfdd` |
+| Dropping an unused window at a slow batch (`12f43d9`) | 69, 68, 62 | 74, 67, 75 | 126 / 598, 139 / 518, 191 / 590 | 148 / 315, 124 / 256, 117 / 313 | Half the p99 |
+| The low margin only while a backlog grows (`a0bbfdd`) | 98, 91, 104 | 93, 105, 116 | 72 / 283, 91 / 309, 69 / 289 | 132 / 289, 131 / 303, 115 / 365 | 7% more commits, but the ranges overlap; **p50 63% higher** |
