@@ -31,7 +31,21 @@ Three alternating runs of `f2480ec` at 50,000 commits/s, in seconds 10 to 16 of 
 
 We enabled huge pages because a TLB miss is expensive on a virtual machine, but they showed no gain.
 
-## Not measured by themselves
+## Region size and a newer JDK
 
-- `G1HeapRegionSize=8m`: with a 1 GiB heap, a frame of 512 KiB would otherwise be a humongous allocation.
-- G1 stays the default, because a full collection by ParallelGC can outlast an election timeout.
+`G1HeapRegionSize=8m` keeps a frame of 512 KiB from being a humongous allocation in a 1 GiB heap. We also hoped that JDK 25's smaller object
+headers would save cache misses. Three runs each in turn, with 3 GiB heaps and `--warmup 20 --duration 6 --rate 15000,40000,90000`, while the
+host withheld 17 to 88 CPU seconds per run:
+
+| Options | CPU per commit at 80,000 commits/s, µs | Thousand commits/s of 180 offered |
+|---|---|---|
+| Tiller's defaults on JDK 17 | 100, 104, 98 | 136, 128, 148 |
+| Regions of 2 MiB, the JVM's choice for this heap | 103, 105, 98 | 127, 125, 144 |
+| JDK 25, with `UseCompactObjectHeaders` in the brokers | 101, 102, 99 | 116, 113, 135 |
+
+Larger regions won each round by 2 to 7%, which is less than the spread between rounds. JDK 25 lost each round by 9 to 15%; we did not
+find out why.
+
+## Not measured
+
+G1 stays the default, because a full collection by ParallelGC can outlast an election timeout.

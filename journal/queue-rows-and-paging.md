@@ -39,8 +39,9 @@ One run at 975420d on 14 heavily shared cores, with three brokers of 1 GiB heap:
 47,000 to 98,000 sends/s and drained in 27.2 s, with every effect verified. The queue module took about 9% of the brokers' CPU samples
 while loading, and about 10% on `freight.json` at 30,000 sends/s (a1b76fc).
 
-Two small changes followed from the latter profile and were not timed by themselves: timers in per-millisecond buckets (the tree they
-replaced had 0.6% of the samples), and no state reads for a queue that has never had state.
+Two small changes followed from the latter profile: timers in per-millisecond buckets (the tree they replaced had 0.6% of the samples),
+and no state reads for a queue that has never had state. The main job uses only the first. In three alternating runs at 24,000
+commits/s, `a794d0f` took 262, 275 and 254 µs of CPU per commit and its parent 267, 272 and 262, so we claim no gain.
 
 ## The state cache overwrites recent records
 
@@ -54,6 +55,9 @@ caches of three 1 GiB heaps:
 | 1 million | 13.1% | 2.2% |
 | 2 million | 25.2% | 7.9% |
 | 20 million | 60.9% | 51.9% |
+
+On real brokers with those heaps, `3773ef0` alternated with its parent three times at 50,000 commits/s, measured for 10 s after 38 s. CPU
+per commit went from 140, 140 and 143 µs to 133, 135 and 146, and p99 from 81, 47 and 64 ms to 42, 45 and 55. The ranges overlap.
 
 ## Bugs that tests found
 

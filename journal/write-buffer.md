@@ -49,4 +49,5 @@ A frozen buffer is dropped when RocksDB shows its rows, not when they are flushe
 
 A scanned table kept copies of its keys in a tree. While sessions were trimmed, heap histograms showed up to 300,000 tree nodes with a key
 array each, and the buffer's size counted neither. `OrderedIndex` keeps sorted pages of record addresses instead. We expected it to
-remove the collection of about 200 ms in the pause storm, but that remained. Its effect on speed was not timed by itself.
+remove the collection of about 200 ms in the pause storm, but that remained. It does not change the main job's speed either: in three
+alternating runs at 80,000 commits/s, `1a1e2a1` took 93, 95 and 90 µs of CPU per commit, and its parent 96, 94 and 92.
