@@ -84,6 +84,13 @@ The first four runs were 18 to 21 s behind when the warm-up ended, and their lon
 two. We assume contention on the host, although it reported only 8 to 26 s of waiting. The fourth run caught up after 104 s and then had
 one slow second. **A cold start at full load is the weak point**: on a slow machine it leaves a backlog that lasts minutes.
 
+`--ramp` takes the start out of the measurement, as the Kafka benchmark's warm-up rate does; it does not make a start faster. With it, the
+five-minute p99 follows the steal time (`docs/performance.md`). Even 80,000 commits/s missed 100 ms while the host withheld three or four cores.
+
+**Five minutes of Kafka failed.** Its peak would write 270 GB, so we set a retention of 25 s. After ten minutes its brokers had written
+about 70% of the run's bytes, and we stopped it. The file system discards deleted blocks and the host was busy, so we do not count that
+against Kafka, and ran it for 55 s without retention instead.
+
 ## One queue, before and after the commit window
 
 The variants reached up to a quarter less than in the previous sitting, so `1efc645` and `f2480ec` alternated three times on `one-queue.json`.
@@ -94,6 +101,45 @@ The variants reached up to a quarter less than in the previous sitting, so `1efc
 | p99 at 100,000 commits/s, ms | 206, 114, 167 | 313, 203, 125 |
 
 The lower peak belongs to the machine. The tail may be a cost of the window, since the runs of busy keys exceed 16 KiB; we did not isolate it.
+
+## The total and its parts
+
+`baseline` and the brokers and clients of `f2480ec` alternated three times with `--warmup 20 --duration 6 --rate 15000,40000,90000`.
+The host was busier than in the comparison at `3a2a719`, which cost the baseline more: the ratio of the peaks is 2.0 here and 1.6 there.
+
+| Commits/s offered | Measure | Baseline | `f2480ec` |
+|---|---|---|---|
+| 30,000 | p50 / p99, ms | 20 / 136, 23 / 187, 10 / 27 | 18 / 33, 26 / 54, 15 / 27 |
+| 80,000 | p50 / p99, ms | 190 / 578, 137 / 696, 44 / 369 | 46 / 125, 60 / 154, 37 / 75 |
+| | CPU per commit, µs | 118, 108, 110 | 100, 104, 98 |
+| | Disk per commit, KB | 13.6, 13.3, 13.3 | 8.0, 8.3, 7.9 |
+| 180,000 | Thousand commits/s | 77, 57, 74 | 136, 128, 148 |
+| | Steal time of the run, s | 90, 84, 20 | 32, 67, 17 |
+
+Each gain below is from at least three alternating runs against the parent commit, or against the same build with the change off. The
+commit window's control is a few unrelated fixes older. The loads differ, so the gains do not add up.
+
+| Change | Gain by itself | Runs and costs |
+|---|---|---|
+| Loop pacing | 25 to 31% less CPU | `loop-pacing.md` |
+| Two uncommitted batches | 11 to 12% less CPU | `loop-pacing.md` |
+| Four loops | A steadier p99, for 15% more CPU | `loop-pacing.md` |
+| Deferring the third copy | A fifth fewer disk and network bytes | `deferred-replication.md` |
+| Staged outputs; staged forwarded sends | A quarter fewer disk bytes each | `staged-outputs.md`, above |
+| Larger write buffers | A 13% higher peak | Above |
+| Flushes 1 ms apart | Median p50 from 57 to 47 ms near the peak | Above |
+| A hash table per row table | A third less time to apply, in a microbenchmark | `write-buffer.md` |
+| Chained wake-ups of handlers | 7 to 25% less CPU on the client's I/O thread | `client-credit-allocation.md` |
+| Inlining limits | 14% less CPU after a start | `jvm-options.md` |
+| The send window; pacing it | 25% and 11% more commits under overload | `send-throttling.md` |
+| Dropping an unused window; no staging for quiet queues | Half the quiet p99; a 17% lower quiet p50 | `send-throttling.md` |
+| Frame spacing; a margin for slow networks | 10% and 13% more commits on 24 brokers | `packets.md` |
+| One transfer connection per pair | 20% fewer packets | `packets.md` |
+| The commit window | Twice the commits of an overloaded fan-out | `commit-window.md` |
+
+Timed in the same way, these showed no gain beyond the spread: connections on the owning loop, the later onset of pacing, the adaptive
+recall timeout, both retunings of frame spacing, both rules for the low throttle margin, a WAL of constant size, prefetching, timer
+buckets, overwriting the state cache, the ordered index, huge pages and larger heap regions.
 
 ## Not tried
 
