@@ -31,7 +31,7 @@ reserved queue ID, and the shard checks for a duplicate first.
 
 After a failure, one batch probes the shard. I assumed that one success could then reopen all 64 batches. Under overload,
 most bytes were then sent and refused again. `OVERLOADED` now halves the window, which grows by one per window of successes.
-That change was not timed by itself.
+By itself, that raised the commit rate under overload by 14% (`send-throttling.md`).
 
 ## Measurements
 

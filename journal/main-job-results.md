@@ -131,7 +131,7 @@ commit window's control is a few unrelated fixes older. The loads differ, so the
 | A hash table per row table | A third less time to apply, in a microbenchmark | `write-buffer.md` |
 | Chained wake-ups of handlers | 7 to 25% less CPU on the client's I/O thread | `client-credit-allocation.md` |
 | Inlining limits | 14% less CPU after a start | `jvm-options.md` |
-| The send window; pacing it | 25% and 11% more commits under overload | `send-throttling.md` |
+| Halving a refused pipeline; the send window; pacing it | 14%, 25% and 11% more commits under overload | `send-throttling.md` |
 | Dropping an unused window; no staging for quiet queues | Half the quiet p99; a 17% lower quiet p50 | `send-throttling.md` |
 | Frame spacing; a margin for slow networks | 10% and 13% more commits on 24 brokers | `packets.md` |
 | One transfer connection per pair | 20% fewer packets | `packets.md` |

@@ -84,6 +84,7 @@ verified. Compare only within a row: the host withheld 0 to 109 CPU seconds per 
 
 | Change | Thousand commits/s: before | After | Quiet p50 / p99, ms: before | After | Gain by itself |
 |---|---|---|---|---|---|
+| A refusal halves the client's pipeline (`27b28c8`) | 99, 96, 90 | 112, 109, 104 | 307 / 598, 264 / 860, 299 / 811 | 266 / 770, 283 / 598, 281 / 676 | 14% more commits |
 | Delay by a window (`a1b76fc`) | 55, 51, 50 | 73, 59, 63 | 627 / 1,679, 524 / 1,245, 471 / 3,277 | 141 / 614, 165 / 1,081, 113 / 377 | 25% more commits; a quarter of the p50 |
 | Pacing, and replies that halve the pipeline (`cd0b8df`) | 70, 72, 66 | 82, 76, 72 | 184 / 647, 188 / 729, 184 / 651 | 78 / 444, 78 / 524, 83 / 465 | 11% more commits; p50 57% and p99 29% lower |
 | No staging for quiet queues (`e3fbe16`) | 82, 76, 72 | 74, 66, 72 | 78 / 444, 78 / 524, 83 / 465 | 61 / 430, 63 / 442, 75 / 442 | p50 17% lower |
