@@ -1,5 +1,6 @@
 package dev.tiller.simulator;
 
+import dev.tiller.broker.security.ClusterCredential;
 import dev.tiller.simulator.cluster.ReplicaInspector;
 import dev.tiller.simulator.cluster.SimulatedCluster;
 import dev.tiller.simulator.fault.FaultInjector;
@@ -38,7 +39,8 @@ public final class Simulation {
     MeterRegistry meters = new SimpleMeterRegistry();
     Throwable failure = null;
     try {
-      runAndCheck(new SimulatedCluster(scheduler, meters, Map.of()));
+      runAndCheck(
+          new SimulatedCluster(scheduler, meters, Map.of(), new ClusterCredential("secret")));
     } catch (RuntimeException | AssertionError | StackOverflowError error) {
       failure = error;
     }

@@ -33,15 +33,26 @@ public final class SimulatedCluster {
   private final List<String> seedAddresses;
   private final List<SimulatedBroker> brokers = new ArrayList<>();
   private final int replicaCount;
+  private final ClusterCredential credential;
   private final TillerClient operatorClient;
+
+  /** Starts a cluster without security. */
+  public SimulatedCluster(
+      Scheduler scheduler, MeterRegistry meters, Map<String, String> fixedSettings) {
+    this(scheduler, meters, fixedSettings, ClusterCredential.NONE);
+  }
 
   /**
    * Starts and initializes a cluster with a random size and, except for {@code fixedSettings},
    * random settings.
    */
   public SimulatedCluster(
-      Scheduler scheduler, MeterRegistry meters, Map<String, String> fixedSettings) {
+      Scheduler scheduler,
+      MeterRegistry meters,
+      Map<String, String> fixedSettings,
+      ClusterCredential credential) {
     this.scheduler = scheduler;
+    this.credential = credential;
     shared =
         new SimulatedBroker.SharedEnvironment(
             scheduler,
@@ -56,8 +67,7 @@ public final class SimulatedCluster {
     while (brokers.size() < brokerCount) {
       addBroker();
     }
-    operatorClient =
-        createClient(createClientThread("operator"), ClientSettings.createDefault(seedAddresses));
+    operatorClient = createTokenClient(createClientThread("operator"), getRootToken());
     awaitResult(
         getAdmin()
             .initCluster(seedAddresses, ClusterOptions.DEFAULT.withReplicaCount(replicaCount)));
@@ -67,7 +77,7 @@ public final class SimulatedCluster {
   public void addBroker() {
     String host = "broker" + (brokers.size() + 1);
     BrokerIdentity identity =
-        new BrokerIdentity(host + ":1", host + ":1", "", seedAddresses, ClusterCredential.NONE);
+        new BrokerIdentity(host + ":1", host + ":1", "", seedAddresses, credential);
     SimulatedBroker broker = new SimulatedBroker(shared, host, identity);
     brokers.add(broker);
     broker.startProcess();
@@ -119,13 +129,18 @@ public final class SimulatedCluster {
         thread,
         new ClientSettings(
             listClientSeeds(),
-            "",
+            getRootToken(),
             scheduler.drawValue(1000, 8000),
             scheduler.drawValue(1500, 60_000, 60_000),
             scheduler.drawValue(4096, 1 << 20),
             0,
             RouterSettings.DEFAULT,
             tuning));
+  }
+
+  /** Creates a production client with default settings that presents {@code token}. */
+  public TillerClient createTokenClient(SimulatedThread thread, String token) {
+    return createClient(thread, ClientSettings.createDefault(listClientSeeds()).withToken(token));
   }
 
   /** Runs the simulation until {@code future} succeeds. */
@@ -139,6 +154,10 @@ public final class SimulatedCluster {
         new ClientEnvironment(
             thread, shared.network(), scheduler.getRandom().split(), thread, () -> true, () -> {}),
         settings);
+  }
+
+  private String getRootToken() {
+    return credential.isEnabled() ? credential.deriveRootToken() : "";
   }
 
   /** Keeps removed brokers in the list, as an application's configuration would. */
