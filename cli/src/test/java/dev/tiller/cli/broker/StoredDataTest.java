@@ -1,77 +1,120 @@
 package dev.tiller.cli.broker;
 
-import static dev.tiller.cli.broker.StoredDataGenerator.KEY;
-import static dev.tiller.cli.broker.StoredDataGenerator.receiveMessages;
+import static dev.tiller.cli.broker.StoredDataArchive.extractArchive;
+import static dev.tiller.cli.broker.StoredDataArchive.runBroker;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.tiller.client.CommitReceipt;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.LowLevelClient;
+import dev.tiller.client.Message;
 import dev.tiller.client.ProducerSession;
+import dev.tiller.client.ReceiveOptions;
+import dev.tiller.client.SendReceipt;
 import dev.tiller.client.StateChange;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.KeyInfo;
 import dev.tiller.client.admin.TokenGrant;
 import dev.tiller.client.admin.TokenInfo;
 import java.io.IOException;
+import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Properties;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
-import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Every release must open the archived data directory, so an archive is never regenerated once its
- * format is released. docs/testing.md has the command that generates it.
+ * Every release must open the archived data directories, which release 0.1.0 wrote. They are never
+ * regenerated; journal/stored-formats.md describes their contents.
  */
 class StoredDataTest {
-  private static final Path ARCHIVE =
-      Path.of("src/test/resources/dev/tiller/cli/broker/data-format-1.zip");
+  private static final String KEY = "container";
+  private static final long SPLIT_KEY = 1000;
 
   @TempDir private Path directory;
 
   @Test
   void dataOfFormatVersion1OpensWhole() throws IOException {
-    verifyArchive(ARCHIVE);
-  }
+    extractArchive("data-format-1.zip", directory);
 
-  @Test
-  void generatedDataOpensWhole() throws IOException {
-    Path dataDirectory = directory.resolve("generated");
-    Path archive = directory.resolve("generated.zip");
-    StoredDataGenerator.generateData(dataDirectory);
-    createArchive(dataDirectory, archive);
-
-    verifyArchive(archive);
-
-    if (Boolean.getBoolean("storedData.replaceArchive")) {
-      Files.copy(archive, ARCHIVE, REPLACE_EXISTING);
-    }
-  }
-
-  private void verifyArchive(Path archive) throws IOException {
-    Path dataDirectory = directory.resolve("extracted");
-    extractArchive(archive, dataDirectory);
-    StoredDataGenerator.runBroker(
-        dataDirectory,
-        Duration.ofSeconds(1),
-        (client, checkpoints) -> {
-          for (String prefix :
-              List.of(StoredDataGenerator.CHECKPOINT_PREFIX, StoredDataGenerator.WAL_PREFIX)) {
+    runBroker(
+        directory,
+        client -> {
+          for (String prefix : List.of("checkpoint.", "wal.")) {
             verifyDescriptions(client.getAdminClient(), prefix);
             verifyMessages(client.getLowLevelClient(), prefix);
           }
           assertThat(client.getAdminClient().getClusterStatus(true).join().shards())
-              .anyMatch(shard -> shard.startKey() == StoredDataGenerator.SPLIT_KEY);
+              .anyMatch(shard -> shard.startKey() == SPLIT_KEY);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoint", "wal"})
+  void inFlightWorkOfFormatVersion1TakesEffectOnce(String dataSet) throws IOException {
+    extractArchive("data-format-1-in-flight.zip", directory);
+    Path dataDirectory = directory.resolve(dataSet);
+    Properties manifest = new Properties();
+    try (Reader reader = Files.newBufferedReader(dataDirectory.resolve("manifest.properties"))) {
+      manifest.load(reader);
+    }
+
+    runBroker(
+        dataDirectory,
+        client -> {
+          LowLevelClient operations = client.getLowLevelClient();
+          verifyCommits(operations, manifest);
+          verifyAnonymousSession(operations, manifest);
+          consumeExactly(operations, "delayed", "immediate", "earlier", "later");
+          consumeExactly(operations, "purged", "after the purge");
+          consumeExactly(operations, "dead", "dead letter");
+          consumeExactly(operations, "source", "local2");
+          for (String queue : List.of("failing", "recreated", "_dead-letter")) {
+            consumeExactly(operations, queue);
+          }
+        });
+  }
+
+  /** Commit 1 of the run is complete. Commit 2 and the commit of another key are in the outbox. */
+  private static void verifyCommits(LowLevelClient operations, Properties manifest) {
+    for (String queue : List.of("first", "second")) {
+      String stored = queue + 1;
+      String pending = queue + 2;
+      consumeExactly(
+          operations, queue, stored.repeat(400), stored, "inline", pending.repeat(400), pending);
+    }
+    assertThat(operations.readState("source", KEY).join().orElseThrow())
+        .asString(UTF_8)
+        .isEqualTo("state 2");
+    assertThat(
+            List.of(
+                "local.lease",
+                "source.lease.1",
+                "source.lease.2",
+                "source.lease.3",
+                "source.lease.4"))
+        .map(name -> commitLease(operations, manifest.getProperty(name)).duplicate())
+        .containsExactly(true, true, true, false, false);
+  }
+
+  private static void verifyAnonymousSession(LowLevelClient operations, Properties manifest) {
+    List<Message> messages =
+        Stream.of("anonymous 1", "anonymous 2")
+            .map(body -> Message.of("anonymous", KEY, body.getBytes(UTF_8)))
+            .toList();
+    assertThat(operations.send(manifest.getProperty("anonymous.id"), 1, 1, messages).join())
+        .map(SendReceipt::duplicate)
+        .containsExactly(true, false);
+    consumeExactly(operations, "anonymous", "anonymous 1", "anonymous 2");
   }
 
   private static void verifyDescriptions(AdminClient admin, String prefix) {
@@ -90,7 +133,7 @@ class StoredDataTest {
     List<Delivery> deliveries = receiveMessages(operations, prefix + "ready", 10);
     assertThat(deliveries)
         .map(StoredDataTest::decodeBody)
-        .containsExactly(StoredDataGenerator.LARGE_BODY, "last");
+        .containsExactly("x".repeat(2000), "last");
     assertThat(deliveries.get(0).headers()).containsEntry("trace", "7");
     assertThat(deliveries.get(0).state()).asString(UTF_8).isEqualTo("booked");
     assertThat(operations.readState(prefix + "ready", KEY).join()).isPresent();
@@ -111,28 +154,26 @@ class StoredDataTest {
     return new String(delivery.body(), UTF_8);
   }
 
-  private static void createArchive(Path dataDirectory, Path archive) throws IOException {
-    try (Stream<Path> paths = Files.walk(dataDirectory.resolve("store"));
-        ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(archive))) {
-      for (Path file : paths.filter(StoredDataTest::isDataFile).sorted().toList()) {
-        output.putNextEntry(new ZipEntry(dataDirectory.relativize(file).toString()));
-        Files.copy(file, output);
-      }
+  /** Commits the messages of {@code queue}, which must be {@code expectedBodies} and no others. */
+  private static void consumeExactly(
+      LowLevelClient operations, String queue, String... expectedBodies) {
+    for (String expectedBody : expectedBodies) {
+      Delivery delivery = receiveMessages(operations, queue, 1).get(0);
+      assertThat(decodeBody(delivery)).as(queue).isEqualTo(expectedBody);
+      commitLease(operations, delivery.lease());
     }
+    assertThat(operations.receive(queue, ReceiveOptions.DEFAULT).join()).as(queue).isEmpty();
   }
 
-  /** Excludes RocksDB's diagnostic logs, which describe the machine. */
-  private static boolean isDataFile(Path path) {
-    return Files.isRegularFile(path) && !path.getFileName().toString().startsWith("LOG");
+  private static CommitReceipt commitLease(LowLevelClient operations, String lease) {
+    return operations.commit(lease, StateChange.KEEP, List.of()).join();
   }
 
-  private static void extractArchive(Path archive, Path dataDirectory) throws IOException {
-    try (ZipInputStream input = new ZipInputStream(Files.newInputStream(archive))) {
-      for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
-        Path file = dataDirectory.resolve(entry.getName());
-        Files.createDirectories(file.getParent());
-        Files.copy(input, file);
-      }
-    }
+  private static List<Delivery> receiveMessages(
+      LowLevelClient operations, String queue, int maxCount) {
+    return operations
+        .receive(
+            queue, new ReceiveOptions(maxCount, StoredDataArchive.TIMEOUT, Duration.ZERO, maxCount))
+        .join();
   }
 }

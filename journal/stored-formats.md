@@ -1,0 +1,34 @@
+# Archives of stored formats
+
+## Problem
+
+`data-format-1.zip` holds only work at rest. It has no anonymous session, outbox row or staged body, so a change to those rows could lose
+the outputs of a commit that was under way at the upgrade, and no test would fail. Its generator also ran with the current code, and one
+flag replaced the archive, after which the test would have compared a format with itself.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Stop a broker under load | Not built: the rows at the stop vary, so the test could not name each effect. |
+| Block transfers with `queue.sizes.max-window-bytes=0`, which 07bf5f9 accepts | Chosen. The product code is unmodified. |
+
+The first attempt stored no body marker: a shard that has just started has no routing table, and stages nothing. A preceding commit loads it.
+
+## Contents
+
+`stored-formats-generator.patch` applies to 07bf5f9 and writes `data-format-1-in-flight.zip`. The generator of `data-format-1.zip` is
+`StoredDataGenerator` in that commit. Neither exists in later code.
+
+The archive has two data directories. The generator counted the rows of queue shards in the checkpoint store of `checkpoint`. It found none in
+that of `wal`, and counted those of a copy after a replay and a checkpoint. The counts were equal.
+
+| Table | Rows | Table | Rows |
+|---|---|---|---|
+| `SHARD`, `QUEUE`, `KEY` | 3, 8, 7 | `OUTBOX` | 3 |
+| `MESSAGE`, `STATE` | 13, 1 | `WATERMARK` | 4 |
+| `REVOCATION` | 17 | `DELAYED` | 7 |
+| `ANONYMOUS_SESSION`, `NAMED_SESSION` | 1, 1 | `BODY`, `BODY_MARKER` | 2, 1 |
+
+Two delayed messages belong to a purged queue and two to a deleted one. `manifest.properties` has the lease handles, the anonymous
+producer's ID, and the last fencing tokens of a deleted and a re-created queue.
