@@ -5,8 +5,8 @@ import java.util.OptionalInt;
 
 /** The protocol versions that this release supports. */
 public final class ProtocolVersion {
-  public static final int MIN = 1;
-  public static final int MAX = 1;
+  public static final int MIN = 2;
+  public static final int MAX = 2;
 
   private ProtocolVersion() {}
 

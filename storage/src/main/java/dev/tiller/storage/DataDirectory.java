@@ -30,7 +30,8 @@ import java.util.zip.CRC32C;
  * {@code store}, which one rename creates or quarantines. Not thread-safe.
  */
 public final class DataDirectory implements AutoCloseable {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final int MIN_FORMAT_VERSION = 1;
   private static final String FORMAT_FILE = "format";
   private static final Pattern FORMAT_PATTERN = Pattern.compile("tiller (\\d{1,9}) \\w+\n");
   private static final String WAL_DIRECTORY = "wal";
@@ -132,19 +133,19 @@ public final class DataDirectory implements AutoCloseable {
       deleteRecursively(temporary);
       Files.createDirectories(temporary.resolve(WAL_DIRECTORY));
       RocksDbCheckpointStore.create(temporary.resolve(CHECKPOINT_DIRECTORY));
-      new LocalFileSystem(temporary, false)
-          .replaceFile(FORMAT_FILE, formatVersionLine(FORMAT_VERSION).getBytes(UTF_8));
+      writeFormatVersion(temporary);
       Files.move(temporary, store, StandardCopyOption.ATOMIC_MOVE);
     }
     new LocalFileSystem(root, false).syncDirectory();
   }
 
   private Path resolveComponent(String name) {
-    verifyFormatVersion();
+    upgradeFormatVersion();
     return requireExisting(store.resolve(name));
   }
 
-  private void verifyFormatVersion() {
+  /** Precedes every write, so that an earlier release refuses data that it would misread. */
+  private void upgradeFormatVersion() {
     Path path = requireExisting(store.resolve(FORMAT_FILE));
     String line = readText(path);
     Matcher matcher = FORMAT_PATTERN.matcher(line);
@@ -152,9 +153,22 @@ public final class DataDirectory implements AutoCloseable {
     if (!line.equals(formatVersionLine(version))) {
       throw new CorruptionException(path + " is damaged");
     }
-    if (version != FORMAT_VERSION) {
+    if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
       throw new StorageException(
-          root + " has format version " + version + "; this release reads " + FORMAT_VERSION);
+          "%s has format version %d; this release reads %d to %d"
+              .formatted(root, version, MIN_FORMAT_VERSION, FORMAT_VERSION));
+    }
+    if (version < FORMAT_VERSION) {
+      writeFormatVersion(store);
+    }
+  }
+
+  private static void writeFormatVersion(Path directory) {
+    try {
+      new LocalFileSystem(directory, false)
+          .replaceFile(FORMAT_FILE, formatVersionLine(FORMAT_VERSION).getBytes(UTF_8));
+    } catch (IOException e) {
+      throw new StorageException("cannot write " + directory.resolve(FORMAT_FILE), e);
     }
   }
 

@@ -43,13 +43,25 @@ class DataDirectoryTest {
   void otherFormatVersionIsRefusedButNotReportedAsCorruption() throws IOException {
     try (DataDirectory directory = DataDirectory.open(root)) {
       Path formatFile = root.resolve("store/format");
-      Files.writeString(formatFile, DataDirectory.formatVersionLine(2));
+      Files.writeString(formatFile, DataDirectory.formatVersionLine(3));
       assertThatThrownBy(directory::openWalFileSystem)
           .isExactlyInstanceOf(StorageException.class)
-          .hasMessageContaining("format version 2");
+          .hasMessageContaining("format version 3");
 
       Files.writeString(formatFile, DataDirectory.formatVersionLine(1).replace(" 1 ", " 3 "));
       assertThatThrownBy(directory::openWalFileSystem).isInstanceOf(CorruptionException.class);
+    }
+  }
+
+  @Test
+  void formatVersion1IsMarkedAsVersion2BeforeItCanBeWritten() throws IOException {
+    try (DataDirectory directory = DataDirectory.open(root)) {
+      Path formatFile = root.resolve("store/format");
+      Files.writeString(formatFile, DataDirectory.formatVersionLine(1));
+
+      directory.openWalFileSystem();
+
+      assertThat(formatFile).hasContent(DataDirectory.formatVersionLine(2));
     }
   }
 
