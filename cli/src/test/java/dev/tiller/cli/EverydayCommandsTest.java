@@ -121,6 +121,15 @@ class EverydayCommandsTest {
   }
 
   @Test
+  void receivePrintsAMessageOnceAlthoughItsLeaseExpires() throws IOException {
+    runJson("queue create expiring");
+    runJson("send expiring body");
+
+    assertThat(runCommand("receive expiring --max 3 --lease 100ms --wait 20s").output())
+        .containsOnlyOnce("Message:");
+  }
+
+  @Test
   void redriveReturnsDeadLetterWithItsOriginalHeaders() throws IOException {
     runJson("queue create dead");
     runJson("queue create source --max-attempts 1 --dead-letter-queue dead");

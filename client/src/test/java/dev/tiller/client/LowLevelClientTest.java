@@ -59,6 +59,45 @@ class LowLevelClientTest {
   }
 
   @Test
+  void receiveReturnsOnlyTheLiveLeaseOfAKeyThatWasGrantedTwice() {
+    var received = operations.receive("a", ReceiveOptions.DEFAULT.withMaxMessages(5));
+    Call subscription = cluster.takeCall(SUBSCRIBE);
+    Grant.Builder secondGrant = GRANT.toBuilder().setAttempt(2);
+    secondGrant.getLeaseBuilder().setFirstToken(6);
+
+    cluster.deliverGrants(subscription, 1, GRANT);
+    cluster.deliverGrants(subscription, 0, secondGrant.build());
+    cluster.acceptCall(subscription);
+
+    assertThat(received.getNow(null)).extracting(Delivery::attempt).containsExactly(2);
+  }
+
+  @Test
+  void receiveDoesNotLingerUntilItsFirstLeaseExpires() {
+    var received = operations.receive("a", ReceiveOptions.DEFAULT.withMaxMessages(5));
+
+    cluster.deliverGrants(
+        cluster.takeCall(SUBSCRIBE), 1, GRANT.toBuilder().setLeaseMs(100).build());
+    cluster.loop.advanceMs(25);
+
+    assertThat(received.getNow(null)).hasSize(1);
+  }
+
+  @Test
+  void receiveReturnsAnIsolatedGrantAloneOnceTheOthersAreReadyAgain() {
+    var received = operations.receive("a", ReceiveOptions.DEFAULT.withMaxMessages(2));
+    Grant isolated = createGrant(QUEUE_A, 6, "last attempt").toBuilder().setIsolated(true).build();
+
+    cluster.deliverGrants(cluster.takeCall(SUBSCRIBE), 0, GRANT, isolated);
+    Call nack = cluster.takeCall(NACK);
+    assertThat(nack.getRequest().getNack().getUnattempted()).isTrue();
+    assertThat(received).isNotDone();
+    cluster.acceptCall(nack);
+
+    assertThat(received.getNow(null)).extracting(Delivery::key).containsExactly("key-6");
+  }
+
+  @Test
   void receiveFailsInsteadOfReturningNothingWhenShardIsSilent() {
     var received = operations.receive("a", ReceiveOptions.DEFAULT);
     cluster.loop.advanceMs(ScriptedCluster.REQUEST_TIMEOUT_MS);

@@ -55,6 +55,22 @@ class WorkerTest {
   }
 
   @Test
+  void interruptStatusOfAHandlerDoesNotReachTheNextMessage() {
+    List<Boolean> statuses = new ArrayList<>();
+    configureWorker("a")
+        .start(
+            (message, transaction) -> {
+              statuses.add(Thread.currentThread().isInterrupted());
+              Thread.currentThread().interrupt();
+            });
+
+    deliverRun("x", "y");
+    statuses.add(Thread.interrupted());
+
+    assertThat(statuses).containsExactly(false, false, false);
+  }
+
+  @Test
   void handlerFailureCommitsPrefixAndNacksWithoutRunningSuccessors() {
     configureWorker("a").start(WorkerTest::appendBodyToState);
     deliverRun("x", "throw", "z");

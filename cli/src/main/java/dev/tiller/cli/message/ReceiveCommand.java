@@ -12,7 +12,9 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.gateway.json.JsonOutput;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -66,6 +68,7 @@ public final class ReceiveCommand extends ClientCommand {
     }
     LowLevelClient operations = client.getLowLevelClient();
     long receivedCount = 0;
+    Set<String> leasedIds = new HashSet<>();
     while (receivedCount < maxCount) {
       int batchSize = (int) Math.min(maxCount - receivedCount, MAX_MESSAGES_PER_RECEIVE);
       List<Delivery> deliveries =
@@ -75,11 +78,19 @@ public final class ReceiveCommand extends ClientCommand {
       if (deliveries.isEmpty()) {
         break;
       }
-      deliveries.forEach(isJson() ? this::printAsJson : this::printAsText);
+      List<Delivery> newDeliveries =
+          deliveries.stream()
+              .filter(delivery -> commit || leasedIds.add(delivery.messageId()))
+              .toList();
+      newDeliveries.forEach(isJson() ? this::printAsJson : this::printAsText);
       if (commit) {
         commitDeliveries(operations, deliveries);
       }
-      receivedCount += deliveries.size();
+      receivedCount += newDeliveries.size();
+      if (newDeliveries.size() < deliveries.size()) {
+        printNotice("Stopped because a printed lease has expired. Raise --lease or lower --wait.");
+        break;
+      }
     }
     if (receivedCount == 0) {
       printNotice("No message is ready in queue " + queue + ".");

@@ -59,8 +59,6 @@ final class HandlerPool implements Executor {
         wakeThread();
       }
       task.run();
-      // A handler that leaves its interrupt status set must not interrupt the next one.
-      Thread.interrupted();
     }
   }
 

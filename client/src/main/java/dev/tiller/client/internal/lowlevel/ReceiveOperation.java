@@ -1,5 +1,6 @@
 package dev.tiller.client.internal.lowlevel;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.TillerException;
@@ -16,7 +17,12 @@ import dev.tiller.protocol.wire.LeaseHandle;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -31,17 +37,23 @@ final class ReceiveOperation implements SubscriptionListener {
     FINISHED
   }
 
+  private record KeyId(long routeKey, ByteString key) {}
+
+  /** Collecting and unsubscribing each use at most this part of the first grant's lease. */
+  private static final int LINGER_TIMES_PER_LEASE = 8;
+
   private final ClientContext context;
   private final Operation<List<Delivery>> operation;
   private final String queue;
   private final long waitMs;
   private final int maxGrantCount;
   private final SubscriptionSet subscriptions;
-  private final List<Grant> grants = new ArrayList<>();
+  private final Map<KeyId, Grant> grants = new LinkedHashMap<>();
   private final List<EventLoop.Timer> timers = new ArrayList<>();
   private Phase phase = Phase.COLLECTING;
   private boolean waitElapsed;
   private boolean lingering;
+  private int pendingReturnCount;
 
   ReceiveOperation(
       ClientContext context,
@@ -70,9 +82,18 @@ final class ReceiveOperation implements SubscriptionListener {
   public void onGrant(String grantQueue, Grant grant, CreditAccount origin) {
     if (phase == Phase.FINISHED) {
       returnGrant(grant);
-    } else {
-      grants.add(grant);
+      return;
     }
+    int maxLingerMs = grant.getLeaseMs() / LINGER_TIMES_PER_LEASE;
+    if (grants.isEmpty() && maxLingerMs < context.getTuning().receiveLingerMs()) {
+      startTimer(maxLingerMs, this::stopCollecting);
+      startTimer(2L * maxLingerMs, this::deliverGrants);
+    }
+    // A key has one live lease, so of two grants the one with the lower token has ended.
+    grants.merge(
+        new KeyId(grant.getLease().getRouteKey(), grant.getLease().getKey()),
+        grant,
+        BinaryOperator.maxBy(Comparator.comparingLong(value -> value.getLease().getFirstToken())));
   }
 
   @Override
@@ -88,13 +109,17 @@ final class ReceiveOperation implements SubscriptionListener {
     if (phase == Phase.COLLECTING) {
       checkProgress();
     } else if (!subscriptions.hasOutstandingCredit()) {
-      deliverGrants();
+      isolateGrant();
+      // The caller's next receive must find the returned messages ready.
+      if (pendingReturnCount == 0) {
+        deliverGrants();
+      }
     }
   }
 
   @Override
   public Stream<LeaseHandle> streamHeldLeases() {
-    return grants.stream().map(Grant::getLease);
+    return grants.values().stream().map(Grant::getLease);
   }
 
   private void onWaitElapsed() {
@@ -137,18 +162,33 @@ final class ReceiveOperation implements SubscriptionListener {
     }
     phase = Phase.FINISHED;
     timers.forEach(EventLoop.Timer::cancel);
+    isolateGrant();
     List<Delivery> deliveries = new ArrayList<>();
-    for (Grant grant : grants) {
+    for (Grant grant : grants.values()) {
       for (int index = 0; index < grant.getMessagesCount(); index++) {
         deliveries.add(new GrantedMessage(queue, grant, index));
       }
     }
     if (!operation.complete(List.copyOf(deliveries))) {
-      grants.forEach(this::returnGrant);
+      grants.values().forEach(this::returnGrant);
+    }
+  }
+
+  /** If a grant must be processed alone, returns all others to their shards. */
+  private void isolateGrant() {
+    Grant isolated = grants.values().stream().filter(Grant::getIsolated).findFirst().orElse(null);
+    Iterator<Grant> iterator = grants.values().iterator();
+    while (isolated != null && iterator.hasNext()) {
+      Grant grant = iterator.next();
+      if (!grant.getLease().equals(isolated.getLease())) {
+        iterator.remove();
+        returnGrant(grant);
+      }
     }
   }
 
   private void returnGrant(Grant grant) {
+    pendingReturnCount++;
     LeaseHandle lease = grant.getLease();
     context
         .getRouter()
@@ -156,7 +196,11 @@ final class ReceiveOperation implements SubscriptionListener {
             lease.getRouteKey(),
             Request.newBuilder().setNack(new LeaseReference(lease, 0).createReturn()),
             context.getSettings().requestTimeoutMs(),
-            (response, earlierOutcomeUnknown) -> {});
+            (response, earlierOutcomeUnknown) -> {
+              if (--pendingReturnCount == 0) {
+                onSubscriptionResponse();
+              }
+            });
   }
 
   private void startTimer(long delayMs, Runnable task) {

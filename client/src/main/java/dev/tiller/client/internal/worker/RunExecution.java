@@ -117,6 +117,9 @@ final class RunExecution implements Runnable {
     } catch (Throwable error) {
       recordResult(transaction, error);
       return true;
+    } finally {
+      // A handler that leaves its interrupt status set must not interrupt the thread's next one.
+      Thread.interrupted();
     }
     // Whichever of this thread and the completion comes second continues, so that a run of stages
     // that are already complete loops instead of recursing.
