@@ -2,10 +2,8 @@ package dev.tiller.replication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
-import dev.tiller.protocol.RouteKeys;
 import dev.tiller.replication.store.CheckpointWriter;
 import dev.tiller.replication.store.MetadataKind;
-import dev.tiller.shard.KeyRange;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.wal.WriteAheadLog;
 import dev.tiller.transport.EventLoop;
@@ -24,6 +22,8 @@ final class CheckpointScheduler {
   private static final int RECLAIM_INTERVAL_TICKS = 20;
 
   private static final double UTILIZATION_AVERAGING_TICKS = 20;
+
+  private static final long MIN_BUFFER_BYTES = 1 << 20;
 
   private final HostContext host;
   private final EventLoop eventLoop;
@@ -60,7 +60,7 @@ final class CheckpointScheduler {
 
   /** Starts a checkpoint if the write buffers call for one. Callable from any loop. */
   void checkBufferSize() {
-    if (host.memory.getActiveBytes() >= limits.bufferBytes()) {
+    if (host.memory.getActiveBytes() >= getBufferBytesLimit()) {
       requestCheckpoint();
     }
   }
@@ -77,7 +77,7 @@ final class CheckpointScheduler {
         previousUtilization
             + ((isRunning.get() ? 1 : 0) - previousUtilization) / UTILIZATION_AVERAGING_TICKS;
     eventLoop.schedule(host.settings.tickMs(), this::onTick);
-    host.disk.startMeasurement();
+    host.disk.onTick();
     long durablePosition = wal.getDurablePosition();
     boolean needsSpace = host.disk.isFull() && tickCount % RECLAIM_INTERVAL_TICKS == 0;
     boolean isDue =
@@ -88,7 +88,7 @@ final class CheckpointScheduler {
       requestCheckpoint();
     }
     if (needsSpace) {
-      host.disk.reclaimRange(new KeyRange(RouteKeys.CONTROLLER_KEY, RouteKeys.END_KEY));
+      host.disk.reclaimStore();
     }
     checkBufferSize();
     recentPositions.enqueue(durablePosition);
@@ -171,6 +171,13 @@ final class CheckpointScheduler {
     if (position > wal.getReleasedPosition()) {
       wal.release(position);
     }
+  }
+
+  /** Buffered rows count as used disk space, so a small volume allows only few of them. */
+  private long getBufferBytesLimit() {
+    return Math.min(
+        limits.bufferBytes(),
+        Math.max(MIN_BUFFER_BYTES, host.disk.scaleToCapacity(Long.MAX_VALUE) / 8));
   }
 
   /** On a full disk the WAL cannot grow, so it must be reused well before it is exhausted. */

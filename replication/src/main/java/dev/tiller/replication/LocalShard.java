@@ -130,7 +130,8 @@ final class LocalShard {
     }
     host.storage.getWriter().writeBatch(batch);
     if (current.rows.isPresent()) {
-      host.storage.getWriter().submitTask(() -> host.disk.reclaimRange(range));
+      long deletedBytes = current.rows.getStoredBytes();
+      host.storage.getWriter().submitTask(() -> host.disk.reclaimRange(range, deletedBytes));
     }
   }
 

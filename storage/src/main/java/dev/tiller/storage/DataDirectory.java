@@ -90,7 +90,14 @@ public final class DataDirectory implements AutoCloseable {
 
   /** Opens the checkpoint store, which the caller closes before this directory. */
   public CheckpointStore openCheckpointStore(RocksDbSettings settings, MeterRegistry registry) {
-    return RocksDbCheckpointStore.open(resolveComponent(CHECKPOINT_DIRECTORY), settings, registry);
+    Path directory = resolveComponent(CHECKPOINT_DIRECTORY);
+    return BallastFile.runWithReleasedSpace(
+        root.resolve("ballast"), () -> RocksDbCheckpointStore.open(directory, settings, registry));
+  }
+
+  /** Returns the total size of the directory's volume. */
+  public long getVolumeBytes() {
+    return root.toFile().getTotalSpace();
   }
 
   /**

@@ -38,12 +38,14 @@ record DiskStorage(
             new ThroughputFlushPacer(),
             meterRegistry,
             fatalErrorHandler::accept);
-    return WriteAheadLog.open(settings.wal(), environment, replayHandler);
+    return WriteAheadLog.open(
+        settings.wal().scaleToVolume(directory.getVolumeBytes()), environment, replayHandler);
   }
 
   @Override
   public CheckpointStore openCheckpointStore() {
-    return directory.openCheckpointStore(settings.store(), meterRegistry);
+    return directory.openCheckpointStore(
+        settings.store().scaleToVolume(directory.getVolumeBytes()), meterRegistry);
   }
 
   @Override

@@ -1,25 +1,37 @@
 package dev.tiller.replication.store;
 
+import com.google.common.base.Suppliers;
+import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.checkpoint.CheckpointStore;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Performs all writes to the checkpoint store, in the order of submission. A crash keeps a prefix
  * of them, so a write is never durable without the earlier ones. Flushes that are requested
- * together are performed once. Thread-safe; callbacks run on the writer's executor.
+ * together are performed once. A step that fails for lack of space blocks the later ones until
+ * {@link #retryWrites} succeeds. Thread-safe; callbacks run on the writer's executor.
  */
 public final class CheckpointWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointWriter.class);
+
   private final CheckpointStore store;
   private final Executor executor;
   private final Object lock = new Object();
-  private List<Runnable> queuedTasks = new ArrayList<>();
+  private final List<Runnable> queuedTasks = new ArrayList<>();
   private boolean isRunning;
+  private final AtomicBoolean isAwaitingRetry = new AtomicBoolean();
+  private volatile boolean isOutOfSpace;
 
-  // Only the running task uses these two fields.
+  // Only the running task uses these three fields.
+  private final ArrayDeque<Runnable> currentTasks = new ArrayDeque<>();
   private final List<Runnable> flushCallbacks = new ArrayList<>();
   private boolean hasUnflushedWrites;
 
@@ -35,9 +47,10 @@ public final class CheckpointWriter {
 
   /** Writes a batch that is built on the writer's executor. */
   public void writeBatch(Supplier<CheckpointBatch> builder) {
+    Supplier<CheckpointBatch> memoizedBuilder = Suppliers.memoize(builder::get);
     submitTask(
         () -> {
-          CheckpointBatch batch = builder.get();
+          CheckpointBatch batch = memoizedBuilder.get();
           if (!batch.isEmpty()) {
             store.write(batch);
             hasUnflushedWrites = true;
@@ -62,22 +75,57 @@ public final class CheckpointWriter {
     executor.execute(this::runQueuedTasks);
   }
 
-  private void runQueuedTasks() {
-    List<Runnable> tasks;
-    synchronized (lock) {
-      tasks = queuedTasks;
-      queuedTasks = new ArrayList<>();
+  /** Returns whether the last attempted step failed for lack of space. */
+  boolean isOutOfSpace() {
+    return isOutOfSpace;
+  }
+
+  /** Repeats the step that failed for lack of space, if there is one. */
+  void retryWrites() {
+    if (isAwaitingRetry.compareAndSet(true, false)) {
+      executor.execute(this::runCurrentTasks);
     }
-    for (int index = 0; index < tasks.size(); index++) {
+  }
+
+  private void runQueuedTasks() {
+    synchronized (lock) {
+      currentTasks.addAll(queuedTasks);
+      queuedTasks.clear();
+    }
+    runCurrentTasks();
+  }
+
+  private void runCurrentTasks() {
+    while (!currentTasks.isEmpty()) {
+      if (!tryStep(currentTasks.getFirst())) {
+        return;
+      }
       // Dropping each task at once lets its write buffer be collected.
-      tasks.set(index, () -> {}).run();
+      currentTasks.removeFirst();
     }
     executor.execute(this::flushIfRequested);
   }
 
+  private boolean tryStep(Runnable step) {
+    try {
+      step.run();
+      isOutOfSpace = false;
+      return true;
+    } catch (OutOfSpaceException e) {
+      if (!isOutOfSpace) {
+        LOG.warn("Cannot write a checkpoint; retrying until the volume has space", e);
+      }
+      isOutOfSpace = true;
+      isAwaitingRetry.set(true);
+      return false;
+    }
+  }
+
   private void flushIfRequested() {
     if (!flushCallbacks.isEmpty() && hasUnflushedWrites) {
-      store.flush();
+      if (!tryStep(store::flush)) {
+        return;
+      }
       hasUnflushedWrites = false;
     }
     flushCallbacks.forEach(Runnable::run);

@@ -1,9 +1,12 @@
 package dev.tiller.replication.store;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.replication.rows.BufferMemory;
 import dev.tiller.replication.rows.RowKeys;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
+import dev.tiller.storage.OutOfSpaceException;
+import dev.tiller.storage.checkpoint.StoreUsage;
 import dev.tiller.storage.wal.WalUsage;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -29,19 +32,28 @@ public final class DiskMonitor {
   /** A drain never stops, because only commits create space to reclaim. */
   private static final long MIN_DRAIN_BYTES_PER_MS = 512;
 
+  /** A smaller range is left to background compaction. */
+  private static final long MIN_RECLAIMED_BYTES = 16 << 20;
+
   private final OpenStorage storage;
+  private final BufferMemory memory;
   private final long reserveBytes;
   private final AtomicBoolean isMeasuring = new AtomicBoolean();
 
-  /** The first range is being reclaimed. Guarded by this object's monitor. */
-  private final ArrayDeque<KeyRange> reclaimedRanges = new ArrayDeque<>();
+  /** The first task is running. Guarded by this object's monitor. */
+  private final ArrayDeque<Runnable> reclamations = new ArrayDeque<>();
 
   private volatile long freeBytes;
   private volatile long capacityBytes;
   private volatile boolean isFull;
+  private volatile boolean isReserveLow;
+
+  /** The free space that will be left once the rows in memory are written. */
+  private volatile long availableBytes;
 
   /** Takes the first measurement, which blocks. */
-  public DiskMonitor(OpenStorage storage, long reserveBytes) {
+  public DiskMonitor(OpenStorage storage, BufferMemory memory, long reserveBytes) {
+    this.memory = memory;
     this.storage = storage;
     this.reserveBytes = reserveBytes;
     measureSpace();
@@ -63,13 +75,13 @@ public final class DiskMonitor {
    * compaction.
    */
   public long computeDrainBytesPerMs(int shardCount) {
-    long headroomBytes = Math.min(freeBytes, reserveBytes) - scaleToCapacity(reserveBytes) / 2;
+    long headroomBytes = Math.min(availableBytes, reserveBytes) - scaleToCapacity(reserveBytes) / 2;
     return Math.max(MIN_DRAIN_BYTES_PER_MS, headroomBytes / DRAIN_HORIZON_MS / shardCount);
   }
 
   /** Returns whether half of the reserved space is used too. */
   public boolean isReserveLow() {
-    return freeBytes < scaleToCapacity(reserveBytes) / 2;
+    return isReserveLow;
   }
 
   /** Lowers a configured size to what suits a small volume. */
@@ -77,8 +89,10 @@ public final class DiskMonitor {
     return Math.min(configuredBytes, capacityBytes / CAPACITY_DIVISOR);
   }
 
-  /** Starts a measurement unless one is running. */
-  public void startMeasurement() {
+  /** Repeats the writes that lacked space, and starts a measurement unless one is running. */
+  public void onTick() {
+    storage.getWal().retryAllocation();
+    storage.getWriter().retryWrites();
     if (isMeasuring.compareAndSet(false, true)) {
       storage.submitTask(
           () -> {
@@ -88,40 +102,57 @@ public final class DiskMonitor {
     }
   }
 
-  /** Frees the space of the deleted rows in {@code range}, after the ranges requested earlier. */
-  public synchronized void reclaimRange(KeyRange range) {
-    if (reclaimedRanges.isEmpty()) {
-      submitReclamation(range);
-    }
-    if (!reclaimedRanges.contains(range)) {
-      reclaimedRanges.add(range);
+  /** Frees the space of {@code range}, from which about {@code deletedBytes} were deleted. */
+  public void reclaimRange(KeyRange range, long deletedBytes) {
+    if (deletedBytes >= MIN_RECLAIMED_BYTES) {
+      addReclamation(() -> StoredRanges.reclaimSpace(storage.getStore(), range));
     }
   }
 
-  private void submitReclamation(KeyRange range) {
+  /** Frees the space of all deleted rows, unless a reclamation is running. */
+  public synchronized void reclaimStore() {
+    if (reclamations.isEmpty()) {
+      addReclamation(() -> storage.getStore().reclaimSpace(FIRST_ROW_KEY, END_ROW_KEY));
+    }
+  }
+
+  private synchronized void addReclamation(Runnable reclamation) {
+    reclamations.add(reclamation);
+    if (reclamations.size() == 1) {
+      submitReclamation(reclamation);
+    }
+  }
+
+  private void submitReclamation(Runnable reclamation) {
     storage.submitTask(
         () -> {
-          StoredRanges.reclaimSpace(storage.getStore(), range);
-          onRangeReclaimed();
+          try {
+            reclamation.run();
+          } catch (OutOfSpaceException e) {
+            LOG.debug("A compaction lacked space; it is repeated while the disk is full", e);
+          }
+          onReclamationEnded();
         });
   }
 
-  private synchronized void onRangeReclaimed() {
-    reclaimedRanges.removeFirst();
-    if (!reclaimedRanges.isEmpty()) {
-      submitReclamation(reclaimedRanges.getFirst());
+  private synchronized void onReclamationEnded() {
+    reclamations.removeFirst();
+    if (!reclamations.isEmpty()) {
+      submitReclamation(reclamations.getFirst());
     }
   }
 
   private void measureSpace() {
     WalUsage walUsage = storage.getWal().getUsage();
-    long usedBytes =
-        walUsage.allocatedBytes()
-            + storage.getStore().estimateRangeBytes(FIRST_ROW_KEY, END_ROW_KEY);
+    StoreUsage storeUsage = storage.getStore().getUsage();
+    long usedBytes = walUsage.allocatedBytes() + storeUsage.fileBytes();
     freeBytes = storage.getStore().getFreeDiskBytes();
     capacityBytes = Math.min(freeBytes, Long.MAX_VALUE - usedBytes) + usedBytes;
+    availableBytes = Math.max(0, freeBytes - storeUsage.unflushedBytes() - memory.getTotalBytes());
     boolean wasFull = isFull;
-    isFull = freeBytes < scaleToCapacity(reserveBytes) || walUsage.allocationFailed();
+    boolean hasFailedWrite = walUsage.allocationFailed() || storage.getWriter().isOutOfSpace();
+    isFull = hasFailedWrite || availableBytes < scaleToCapacity(reserveBytes);
+    isReserveLow = hasFailedWrite || availableBytes < scaleToCapacity(reserveBytes) / 2;
     if (isFull && !wasFull) {
       LOG.warn("The data volume has {} bytes free; sends are refused", freeBytes);
     } else if (wasFull && !isFull) {

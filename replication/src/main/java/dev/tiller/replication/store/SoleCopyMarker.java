@@ -1,5 +1,6 @@
 package dev.tiller.replication.store;
 
+import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
 import dev.tiller.storage.file.FileSystem;
 import java.io.IOException;
@@ -42,7 +43,7 @@ public final class SoleCopyMarker {
         fileSystem.syncDirectory();
       }
     } catch (IOException e) {
-      throw new StorageException("cannot update the file " + FILE_NAME, e);
+      throw OutOfSpaceException.wrapFailure("cannot update the file " + FILE_NAME, e);
     }
     isPresent = shouldBePresent;
   }

@@ -1,6 +1,5 @@
 package dev.tiller.replication.store;
 
-import com.google.protobuf.ByteString;
 import dev.tiller.replication.rows.RowKeys;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
@@ -12,9 +11,6 @@ import java.util.OptionalLong;
 public final class StoredRanges {
   /** A split by size must leave each half at least this fraction of the bytes. */
   private static final double MIN_HALF_FRACTION = 0.1;
-
-  /** A smaller range is left to background compaction. */
-  private static final long MIN_RECLAIMED_BYTES = 16 << 20;
 
   private StoredRanges() {}
 
@@ -29,11 +25,8 @@ public final class StoredRanges {
   /** Frees the disk space of the deleted rows in {@code range}. It blocks. */
   static void reclaimSpace(CheckpointStore store, KeyRange range) {
     for (int table = 1; table <= RowKey.MAX_TABLE; table++) {
-      ByteString startKey = RowKeys.encodeBound(table, range.start());
-      ByteString endKey = RowKeys.encodeBound(table, range.end());
-      if (store.estimateRangeBytes(startKey, endKey) >= MIN_RECLAIMED_BYTES) {
-        store.reclaimSpace(startKey, endKey);
-      }
+      store.reclaimSpace(
+          RowKeys.encodeBound(table, range.start()), RowKeys.encodeBound(table, range.end()));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.tiller.simulator.disk;
 
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.file.FileSystem;
 import java.io.IOException;
@@ -27,6 +28,7 @@ public final class SimulatedDisk {
   private SimulatedFileSystem backupFiles = new SimulatedFileSystem(this);
   private SimulatedStore backupStore = new SimulatedStore(this);
   private long freeBytes = AMPLE_FREE_BYTES;
+  private long capacityBytes = Long.MAX_VALUE;
   private boolean syncFailing;
   private boolean bitFlipped;
 
@@ -88,15 +90,30 @@ public final class SimulatedDisk {
     freeBytes = byteCount;
   }
 
+  /** Makes the free space fall as the files and rows approach {@code byteCount}. */
+  public void setCapacityBytes(long byteCount) {
+    capacityBytes = byteCount;
+  }
+
   /** Returns whether an injected fault explains a broker's fatal error. */
   public boolean explainsError(Throwable error) {
+    // A full disk explains only the failure to initialize an empty one.
     return error instanceof InjectedException
+        || (error instanceof IOException failure
+            && OutOfSpaceException.isOutOfSpace(failure)
+            && files.getSizeBytes() == 0)
         || (error instanceof CorruptionException && bitFlipped)
         || (error.getCause() != null && explainsError(error.getCause()));
   }
 
-  long getFreeBytes() {
-    return freeBytes;
+  public long getFreeBytes() {
+    return Math.min(freeBytes, computeUnusedCapacityBytes());
+  }
+
+  private long computeUnusedCapacityBytes() {
+    return capacityBytes == Long.MAX_VALUE
+        ? capacityBytes
+        : Math.max(0, capacityBytes - files.getSizeBytes() - store.getUsage().fileBytes());
   }
 
   void checkSync() throws IOException {
@@ -105,9 +122,9 @@ public final class SimulatedDisk {
     }
   }
 
-  void checkFreeSpace() throws IOException {
-    if (freeBytes == 0) {
-      throw new InjectedException("no space left on device");
+  void checkFreeSpace(long requiredBytes) throws IOException {
+    if (freeBytes == 0 || computeUnusedCapacityBytes() < requiredBytes) {
+      throw new IOException("no space left on device");
     }
   }
 }

@@ -70,7 +70,7 @@ final class SimulatedFile implements BlockFile {
   public void write(ByteBuffer source, long offset) throws IOException {
     int endOffset = (int) offset + source.remaining();
     if (endOffset > content.length) {
-      disk.checkFreeSpace();
+      disk.checkFreeSpace((long) endOffset - content.length);
       content = Arrays.copyOf(content, endOffset);
     }
     source.get(content, (int) offset, source.remaining());

@@ -40,6 +40,10 @@ final class SimulatedFileSystem implements FileSystem {
     return tornCount;
   }
 
+  long getSizeBytes() {
+    return files.values().stream().mapToLong(SimulatedFile::getSizeBytes).sum();
+  }
+
   void flipBit(RandomGenerator random) {
     if (!files.isEmpty()) {
       List.copyOf(files.values()).get(random.nextInt(files.size())).flipBit(random);
@@ -78,7 +82,7 @@ final class SimulatedFileSystem implements FileSystem {
 
   @Override
   public void replaceFile(String name, byte[] content) throws IOException {
-    disk.checkFreeSpace();
+    disk.checkFreeSpace(content.length);
     disk.checkSync();
     SimulatedFile file = new SimulatedFile(disk, content);
     files.put(name, file);

@@ -2,12 +2,13 @@ package dev.tiller.simulator.disk;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
-import dev.tiller.storage.StorageException;
+import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.checkpoint.CheckpointSnapshot;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.checkpoint.KeyValue;
 import dev.tiller.storage.checkpoint.ScanResult;
+import dev.tiller.storage.checkpoint.StoreUsage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,10 +80,10 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
   @Override
   public void flush() {
     try {
-      disk.checkFreeSpace();
+      disk.checkFreeSpace(unflushedBatches.stream().mapToLong(CheckpointBatch::getSizeBytes).sum());
       disk.checkSync();
     } catch (IOException exception) {
-      throw new StorageException("cannot flush the checkpoint store", exception);
+      throw OutOfSpaceException.wrapFailure("cannot flush the checkpoint store", exception);
     }
     persistBatches(unflushedBatches.size());
   }
@@ -98,6 +99,21 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
   @Override
   public long estimateRangeBytes(ByteString startKey, ByteString endKey) {
     return rows.subMap(startKey, endKey).values().stream().mapToLong(ByteString::size).sum();
+  }
+
+  @Override
+  public StoreUsage getUsage() {
+    long fileBytes = sumRowBytes(durableRows);
+    long growthBytes = unflushedBatches.isEmpty() ? 0 : sumRowBytes(rows) - fileBytes;
+    return new StoreUsage(fileBytes, Math.max(0, growthBytes));
+  }
+
+  private static long sumRowBytes(Map<ByteString, ByteString> summedRows) {
+    long sizeBytes = 0;
+    for (Map.Entry<ByteString, ByteString> row : summedRows.entrySet()) {
+      sizeBytes += row.getKey().size() + (long) row.getValue().size();
+    }
+    return sizeBytes;
   }
 
   @Override

@@ -49,4 +49,9 @@ public final class CheckpointBatch {
   public boolean isEmpty() {
     return operations.isEmpty();
   }
+
+  void clear() {
+    operations.clear();
+    sizeBytes = 0;
+  }
 }

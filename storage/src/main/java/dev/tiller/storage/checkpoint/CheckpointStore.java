@@ -2,14 +2,17 @@ package dev.tiller.storage.checkpoint;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
 
 /**
- * An ordered key-value store for rows that outlive the write-ahead log.
+ * An ordered key-value store for rows that outlive the write-ahead log. Keys that start with the
+ * byte 0xff are reserved.
  *
  * <p>Methods are thread-safe and block, so event loops must not call them. They throw {@link
- * CorruptionException} for damaged data and {@link StorageException} for any other failure. A crash
- * leaves a prefix of the written batches that includes every flushed batch.
+ * CorruptionException} for damaged data, {@link OutOfSpaceException} on a full volume, and {@link
+ * StorageException} for any other failure. A crash leaves a prefix of the written batches that
+ * includes every flushed batch.
  */
 public interface CheckpointStore extends CheckpointReader, AutoCloseable {
   /** Applies a batch atomically. It is visible at once and durable after {@link #flush}. */
@@ -21,8 +24,11 @@ public interface CheckpointStore extends CheckpointReader, AutoCloseable {
   /** Opens a view of the batches written before this call. */
   CheckpointSnapshot openSnapshot();
 
-  /** Returns the approximate size of the rows in a range. */
+  /** Returns the approximate size of the keys and values of the live rows in a range. */
   long estimateRangeBytes(ByteString startKey, ByteString endKey);
+
+  /** Returns the space that the store occupies, deleted rows included. */
+  StoreUsage getUsage();
 
   /**
    * Frees the disk space of deleted rows in a range, in time proportional to the range's size. The

@@ -2,8 +2,10 @@ package dev.tiller.storage.checkpoint;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
+import com.google.common.math.IntMath;
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Meter;
@@ -59,7 +61,13 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   /** Shared by native calls and exclusive for {@link #close}: use after free crashes the JVM. */
   private final ReadWriteLock lifecycleLock = new ReentrantReadWriteLock();
 
+  /** Kept after a failed write, which has already changed the sample in memory. */
+  private final CheckpointBatch unwrittenSampleUpdates = new CheckpointBatch();
+
   private boolean closed;
+
+  /** Constant once {@link #open} has returned. */
+  private SizeSample sizeSample = new SizeSample();
 
   private RocksDbCheckpointStore(
       Path directory, RocksDbOptions options, RocksDB database, MeterRegistry registry) {
@@ -90,21 +98,51 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     RocksDbOptions options = new RocksDbOptions(settings);
     try {
       RocksDB database = RocksDB.open(options.getOptions(), directory.toString());
-      return new RocksDbCheckpointStore(directory, options, database, registry);
+      RocksDbCheckpointStore store =
+          new RocksDbCheckpointStore(directory, options, database, registry);
+      store.loadSizeSample();
+      return store;
     } catch (RocksDBException e) {
       options.close();
       throw translateException("cannot open checkpoint store " + directory, e);
     }
   }
 
+  private void loadSizeSample() {
+    try {
+      CheckpointBatch sampleUpdates = new CheckpointBatch();
+      sizeSample = SizeSampleLoader.loadSample(this, sampleUpdates);
+      writeBatches(new CheckpointBatch(), sampleUpdates);
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
   @Override
   public void write(CheckpointBatch batch) {
+    synchronized (unwrittenSampleUpdates) {
+      for (CheckpointBatch.Operation operation : batch.getOperations()) {
+        sizeSample.recordOperation(operation, unwrittenSampleUpdates);
+      }
+      writeBatches(batch, unwrittenSampleUpdates);
+      unwrittenSampleUpdates.clear();
+    }
+  }
+
+  private void writeBatches(CheckpointBatch batch, CheckpointBatch sampleUpdates) {
     runUpdate(
         "write",
         () -> {
-          try (WriteBatch nativeBatch = new WriteBatch(estimateEncodedBytes(batch));
+          try (WriteBatch nativeBatch =
+                  new WriteBatch(
+                      IntMath.saturatedAdd(
+                          estimateEncodedBytes(batch), estimateEncodedBytes(sampleUpdates)));
               WriteOptions writeOptions = new WriteOptions()) {
             for (CheckpointBatch.Operation operation : batch.getOperations()) {
+              addOperation(nativeBatch, operation);
+            }
+            for (CheckpointBatch.Operation operation : sampleUpdates.getOperations()) {
               addOperation(nativeBatch, operation);
             }
             writeOptions.setDisableWAL(true).setMemtableInsertHintPerBatch(true);
@@ -207,6 +245,22 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
 
   @Override
   public long estimateRangeBytes(ByteString startKey, ByteString endKey) {
+    return sizeSample.estimateRangeBytes(startKey, endKey);
+  }
+
+  @Override
+  public StoreUsage getUsage() {
+    return runQuery(
+        "usage query",
+        () ->
+            new StoreUsage(
+                database.getLongProperty("rocksdb.live-sst-files-size")
+                    + database.getLongProperty("rocksdb.live-blob-file-size"),
+                database.getLongProperty("rocksdb.cur-size-all-mem-tables")));
+  }
+
+  /** Returns the size of a range in the table files, deleted rows included and blobs excluded. */
+  private long estimateTableFileBytes(ByteString startKey, ByteString endKey) {
     return runQuery(
         "size estimate",
         () -> {
@@ -214,16 +268,16 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
               Slice end = new Slice(endKey.toByteArray())) {
             return database
                 .getApproximateSizes(
-                    List.of(new Range(start, end)),
-                    SizeApproximationFlag.INCLUDE_FILES,
-                    SizeApproximationFlag.INCLUDE_BLOB_FILES,
-                    SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+                    List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[0];
           }
         });
   }
 
   @Override
   public void reclaimSpace(ByteString startKey, ByteString endKey) {
+    if (estimateTableFileBytes(startKey, endKey) == 0) {
+      return;
+    }
     runUpdate(
         "compaction",
         () -> {
@@ -300,7 +354,9 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
         (status != null && status.getCode() == Status.Code.Corruption)
             || reason.contains("No such file or directory")
             || reason.contains("does not exist");
-    return corrupt ? new CorruptionException(message, cause) : new StorageException(message, cause);
+    return corrupt
+        ? new CorruptionException(message, cause)
+        : OutOfSpaceException.wrapFailure(message, cause);
   }
 
   /** Its monitor excludes release during a read, and is acquired after {@code lifecycleLock}. */

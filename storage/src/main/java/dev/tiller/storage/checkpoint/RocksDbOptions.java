@@ -89,6 +89,9 @@ final class RocksDbOptions implements AutoCloseable {
         .setLevel0SlowdownWritesTrigger(5 * LEVEL0_COMPACTION_FILE_COUNT)
         .setLevel0StopWritesTrigger(8 * LEVEL0_COMPACTION_FILE_COUNT)
         .setMaxBytesForLevelBase(LEVEL0_COMPACTION_FILE_COUNT * settings.memtableBytes())
+        // The output of a compaction must fit in the reserved disk space.
+        .setTargetFileSizeBase(settings.memtableBytes())
+        .setMaxCompactionBytes(LEVEL0_COMPACTION_FILE_COUNT * settings.memtableBytes())
         .setEnableBlobFiles(true)
         .setMinBlobSize(settings.minBlobBytes())
         .setBlobFileSize(settings.memtableBytes())

@@ -20,6 +20,8 @@ public record RocksDbSettings(
   public static final RocksDbSettings DEFAULTS =
       new RocksDbSettings(128L << 20, 64L << 20, 1024, 4, 192L << 20);
 
+  private static final int MIN_MEMTABLES_PER_VOLUME = 256;
+
   public RocksDbSettings {
     if (cacheBytes <= 0 || memtableBytes <= 0 || minBlobBytes <= 0 || backgroundJobCount <= 0) {
       throw new IllegalArgumentException(
@@ -30,5 +32,16 @@ public record RocksDbSettings(
       throw new IllegalArgumentException(
           "minWriteBytesPerS=" + minWriteBytesPerS + " must be from 1 MiB to 64 GiB");
     }
+  }
+
+  /** Shrinks the memtables, and so flushes and compactions, to fit a small volume's reserve. */
+  public RocksDbSettings scaleToVolume(long volumeBytes) {
+    long maxBytes = Math.max(1 << 20, volumeBytes / MIN_MEMTABLES_PER_VOLUME);
+    return new RocksDbSettings(
+        cacheBytes,
+        Math.min(memtableBytes, maxBytes),
+        minBlobBytes,
+        backgroundJobCount,
+        minWriteBytesPerS);
   }
 }

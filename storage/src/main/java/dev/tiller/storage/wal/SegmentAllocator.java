@@ -1,5 +1,6 @@
 package dev.tiller.storage.wal;
 
+import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
 import dev.tiller.storage.file.BlockFile;
 import java.io.IOException;
@@ -24,12 +25,15 @@ final class SegmentAllocator implements AutoCloseable {
   private final SegmentFiles files;
   private final Consumer<StorageException> failureHandler;
 
-  /** Held during background I/O. Guards the next three fields, and is acquired before this. */
+  /** Held during background I/O. Guards the next four fields, and is acquired before this. */
   private final Object ioLock = new Object();
 
   private @Nullable ByteBuffer zeros;
   private long nextFileId;
   private boolean closed;
+
+  /** Kept after a failed manifest commit, which may have listed it nevertheless. */
+  private @Nullable Segment unlistedSegment;
 
   /** The first batch position at or after the end of each filled segment, in ascending order. */
   private final ArrayDeque<Long> replayCandidates;
@@ -37,8 +41,13 @@ final class SegmentAllocator implements AutoCloseable {
   private long writePosition;
   private @Nullable Runnable waitingWrite;
   private boolean taskScheduled;
+
+  /** No task runs until {@link #retryAllocation} or the release of a segment. */
+  private boolean awaitingSpace;
+
   private volatile long releasedPosition;
   private volatile boolean allocationFailed;
+  private volatile boolean useMinimumSegments;
 
   SegmentAllocator(
       WalSettings settings,
@@ -88,12 +97,18 @@ final class SegmentAllocator implements AutoCloseable {
 
   synchronized void release(long position) {
     releasedPosition = Math.max(releasedPosition, position);
+    awaitingSpace &= !hasReleasedSegment();
+    scheduleTask();
+  }
+
+  synchronized void retryAllocation() {
+    awaitingSpace = false;
     scheduleTask();
   }
 
   /** Schedules the background task if it has work to do. */
   synchronized void scheduleTask() {
-    if (!taskScheduled && (hasReleasedSegment() || needsSegment())) {
+    if (!taskScheduled && !awaitingSpace && (hasReleasedSegment() || needsSegment())) {
       taskScheduled = true;
       environment.backgroundExecutor().execute(this::runTask);
     }
@@ -108,7 +123,7 @@ final class SegmentAllocator implements AutoCloseable {
     Manifest manifest = files.getManifest();
     long maxTargetBytes = Math.min(2L * settings.maxSegmentBytes(), settings.maxSpareBytes());
     long targetBytes = Math.max(1, Math.min(manifest.getAllocatedBytes() / 2, maxTargetBytes));
-    return manifest.getEndPosition() - writePosition < (allocationFailed ? 0 : targetBytes);
+    return manifest.getEndPosition() - writePosition < targetBytes;
   }
 
   private void runTask() {
@@ -117,15 +132,27 @@ final class SegmentAllocator implements AutoCloseable {
         return;
       }
       try {
-        reuseReleasedSegments();
-        if (needsSegment()) {
-          createSegment();
-        }
+        updateSegments();
       } catch (IOException | StorageException | OutOfMemoryError e) {
         failureHandler.accept(new StorageException("cannot allocate a WAL segment", e));
         return;
       }
       completeTask();
+    }
+  }
+
+  private void updateSegments() throws IOException {
+    try {
+      reuseReleasedSegments();
+      if (needsSegment()) {
+        addSegment();
+      }
+      allocationFailed = false;
+    } catch (IOException e) {
+      if (!OutOfSpaceException.isOutOfSpace(e)) {
+        throw e;
+      }
+      onOutOfSpace(e);
     }
   }
 
@@ -146,10 +173,12 @@ final class SegmentAllocator implements AutoCloseable {
       while (hasReleasedSegment()) {
         replayPosition = replayCandidates.removeFirst();
       }
+      if (replayPosition == manifest.replayPosition()) {
+        return;
+      }
+      // It stays a candidate until the manifest is committed.
+      replayCandidates.addFirst(replayPosition);
       maxEndPosition = writePosition + settings.maxSpareBytes();
-    }
-    if (replayPosition == manifest.replayPosition()) {
-      return;
     }
     List<Segment> retained = new ArrayList<>();
     List<Segment> reused = new ArrayList<>();
@@ -167,17 +196,33 @@ final class SegmentAllocator implements AutoCloseable {
     }
     retained.addAll(reused);
     files.commitManifest(manifest.withSegments(replayPosition, retained));
+    synchronized (this) {
+      replayCandidates.removeFirst();
+      useMinimumSegments = false;
+    }
     for (Segment segment : surplus) {
       files.deleteFile(segment);
     }
-    allocationFailed = false;
   }
 
-  private void createSegment() throws IOException {
+  private void addSegment() throws IOException {
     Manifest manifest = files.getManifest();
+    if (unlistedSegment == null) {
+      unlistedSegment = createSegment(manifest);
+    }
+    List<Segment> segments = new ArrayList<>(manifest.segments());
+    segments.add(
+        new Segment(
+            unlistedSegment.fileId(), manifest.getEndPosition(), unlistedSegment.sizeBytes()));
+    files.commitManifest(manifest.withSegments(manifest.replayPosition(), segments));
+    unlistedSegment = null;
+  }
+
+  private Segment createSegment(Manifest manifest) throws IOException {
     long sizeBytes =
         Math.min(
-            Math.max(manifest.getAllocatedBytes(), settings.minSegmentBytes()),
+            Math.max(
+                useMinimumSegments ? 0 : manifest.getAllocatedBytes(), settings.minSegmentBytes()),
             settings.maxSegmentBytes());
     Segment segment = new Segment(nextFileId++, manifest.getEndPosition(), (int) sizeBytes);
     if (zeros == null) {
@@ -186,25 +231,22 @@ final class SegmentAllocator implements AutoCloseable {
     BlockFile file = files.openFile(segment);
     try {
       files.writeZeros(segment, segment.startPosition(), segment.getEndPosition(), zeros);
+      file.sync();
+      environment.fileSystem().syncDirectory();
     } catch (IOException e) {
       files.deleteFile(segment);
-      onAllocationFailed(e);
-      return;
+      throw e;
     }
-    file.sync();
-    environment.fileSystem().syncDirectory();
-    List<Segment> segments = new ArrayList<>(manifest.segments());
-    segments.add(segment);
-    files.commitManifest(manifest.withSegments(manifest.replayPosition(), segments));
-    allocationFailed = false;
+    return segment;
   }
 
-  private synchronized void onAllocationFailed(IOException cause) throws IOException {
-    if (waitingWrite != null) {
-      throw cause;
+  private synchronized void onOutOfSpace(IOException cause) {
+    if (!allocationFailed) {
+      LOG.warn("Cannot allocate a WAL segment; retrying until the volume has space", cause);
     }
-    LOG.warn("Cannot preallocate a WAL segment; continuing with the existing segments", cause);
     allocationFailed = true;
+    awaitingSpace = true;
+    useMinimumSegments = true;
   }
 
   /** Waits for running background I/O and prevents any more. */

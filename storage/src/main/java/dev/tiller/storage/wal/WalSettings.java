@@ -1,5 +1,7 @@
 package dev.tiller.storage.wal;
 
+import com.google.common.primitives.Longs;
+
 /**
  * Sizes of a write-ahead log. {@code sectorBytes} and {@code blockBytes} are fixed at creation.
  *
@@ -21,6 +23,8 @@ public record WalSettings(
     long maxPendingBytes) {
   private static final int MIN_SECTOR_BYTES = 32;
   private static final int MIB = 1 << 20;
+  private static final int MIN_SEGMENTS_PER_VOLUME = 128;
+  private static final int SPARE_CAPACITY_DIVISOR = 6;
 
   /** The spare capacity exceeds what one checkpoint releases, so that every segment is reused. */
   public static final WalSettings DEFAULTS =
@@ -38,6 +42,20 @@ public record WalSettings(
     requireAtLeast("maxSegmentBytes", maxSegmentBytes, minSegmentBytes);
     requireAtLeast("maxSpareBytes", maxSpareBytes, minSegmentBytes);
     requireAtLeast("maxPendingBytes", maxPendingBytes, 1);
+  }
+
+  /** Shrinks the segments and the spare capacity to what suits a small volume. */
+  public WalSettings scaleToVolume(long volumeBytes) {
+    long segmentBytes = volumeBytes / MIN_SEGMENTS_PER_VOLUME / blockBytes * blockBytes;
+    return new WalSettings(
+        sectorBytes,
+        blockBytes,
+        bufferBytes,
+        minSegmentBytes,
+        (int) Longs.constrainToRange(segmentBytes, minSegmentBytes, maxSegmentBytes),
+        Longs.constrainToRange(
+            volumeBytes / SPARE_CAPACITY_DIVISOR, minSegmentBytes, maxSpareBytes),
+        maxPendingBytes);
   }
 
   private static void requireMultiple(String name, int value, int unit) {

@@ -5,7 +5,7 @@ package dev.tiller.storage.wal;
  *
  * @param retainedBytes the bytes from the released position to the append position
  * @param allocatedBytes the total size of the segment files
- * @param allocationFailed whether the log could not grow, usually because the disk is full; the
- *     host should release records at once, because exhausting the existing segments is fatal
+ * @param allocationFailed whether the log could not grow because the disk is full; flushes wait
+ *     once the existing segments are used up
  */
 public record WalUsage(long retainedBytes, long allocatedBytes, boolean allocationFailed) {}

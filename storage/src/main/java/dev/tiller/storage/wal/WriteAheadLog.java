@@ -133,6 +133,13 @@ public final class WriteAheadLog implements AutoCloseable {
         allocator.hasAllocationFailed());
   }
 
+  /** Repeats an allocation that failed for lack of space. The host calls this periodically. */
+  public void retryAllocation() {
+    if (!stopped) {
+      allocator.retryAllocation();
+    }
+  }
+
   /** Allows the space of all records before {@code position} to be reused. */
   public void release(long position) {
     if (position > appendPosition) {

@@ -3,6 +3,7 @@ package dev.tiller.storage.checkpoint;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
@@ -25,11 +26,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 class RocksDbCheckpointStoreTest {
   private static final int ROW_COUNT = 1000;
   private static final ByteString SMALL_VALUE = copyFromUtf8("value");
   private static final ByteString BLOB_VALUE = copyFromUtf8("x".repeat(4000));
+  private static final ByteString LARGE_VALUE = copyFromUtf8("x".repeat(1_000_000));
   private static final long BLOB_BYTES = (long) ROW_COUNT * BLOB_VALUE.size();
   private static final ByteString START_KEY = createKey(0);
   private static final ByteString END_KEY = createKey(ROW_COUNT);
@@ -140,6 +144,50 @@ class RocksDbCheckpointStoreTest {
   }
 
   @Test
+  void sizeEstimatesSeparateLargeAndSmallValuesAndSurviveReopening() {
+    store.write(createMixedRows());
+    store.flush();
+    assertMixedRowEstimates();
+
+    store.close();
+    openStore();
+
+    assertMixedRowEstimates();
+  }
+
+  @Test
+  void storeWithoutASizeSampleIsSampledWhenOpened() throws RocksDBException {
+    store.close();
+    try (RocksDbOptions options = new RocksDbOptions(RocksDbSettings.DEFAULTS);
+        RocksDB database = RocksDB.open(options.getOptions(), directory.toString())) {
+      for (CheckpointBatch.Operation operation : createMixedRows().getOperations()) {
+        CheckpointBatch.Put put = (CheckpointBatch.Put) operation;
+        database.put(put.key().toByteArray(), put.value().toByteArray());
+      }
+    }
+
+    openStore();
+
+    assertMixedRowEstimates();
+  }
+
+  @Test
+  void sizeEstimateExcludesDeletedAndReplacedValues() {
+    store.write(createMixedRows());
+    store.flush();
+    CheckpointBatch batch = new CheckpointBatch();
+    batch.delete(createKey(0));
+    batch.put(createKey(1), LARGE_VALUE);
+    batch.deleteRange(createKey(3), END_KEY);
+    store.write(batch);
+    store.flush();
+    store.close();
+
+    assertThat(openStore().estimateRangeBytes(START_KEY, END_KEY))
+        .isCloseTo(2L * LARGE_VALUE.size(), withinPercentage(1));
+  }
+
+  @Test
   void flushedDeletionsFreeDiskSpaceInTheBackground() {
     putRows(BLOB_VALUE);
     store.flush();
@@ -205,6 +253,25 @@ class RocksDbCheckpointStoreTest {
     assertThatThrownBy(() -> scanAll(store)).isExactlyInstanceOf(StorageException.class);
     assertThatThrownBy(() -> scanAll(snapshot)).isExactlyInstanceOf(StorageException.class);
     snapshot.close();
+  }
+
+  /** Returns 20 large values before {@link #END_KEY}, and 4 MB of small rows from it on. */
+  private static CheckpointBatch createMixedRows() {
+    CheckpointBatch batch = new CheckpointBatch();
+    createKeys(20).forEach(key -> batch.put(key, LARGE_VALUE));
+    for (int index = 0; index < 20_000; index++) {
+      batch.put(createKey(ROW_COUNT + index), BLOB_VALUE.substring(0, 190));
+    }
+    return batch;
+  }
+
+  private void assertMixedRowEstimates() {
+    assertThat(store.estimateRangeBytes(START_KEY, END_KEY))
+        .isCloseTo(20L * LARGE_VALUE.size(), withinPercentage(1));
+    assertThat(store.estimateRangeBytes(START_KEY, createKey(10)))
+        .isCloseTo(10L * LARGE_VALUE.size(), withinPercentage(1));
+    assertThat(store.estimateRangeBytes(END_KEY, createKey(999_999)))
+        .isCloseTo(4_000_000L, withinPercentage(40));
   }
 
   private CheckpointStore openStore() {

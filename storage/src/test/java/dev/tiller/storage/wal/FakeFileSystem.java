@@ -29,10 +29,14 @@ final class FakeFileSystem implements FileSystem {
   Interceptor interceptor = operation -> {};
 
   void failOn(Operation failing) {
+    failOn(failing, "injected " + failing + " failure");
+  }
+
+  void failOn(Operation failing, String message) {
     interceptor =
         operation -> {
           if (operation == failing) {
-            throw new IOException("injected " + operation + " failure");
+            throw new IOException(message);
           }
         };
   }

@@ -70,7 +70,7 @@ class WriteAheadLogTest {
   @Test
   void releasedSegmentsAreReusedWithoutGrowingAnyFile() {
     appendAndRelease(20);
-    fixture.fileSystem.failOn(Operation.EXTEND);
+    fixture.fileSystem.failOn(Operation.EXTEND, "No space left on device");
 
     appendAndRelease(200);
 
@@ -124,18 +124,25 @@ class WriteAheadLogTest {
     assertThat(fixture.log.getDurablePosition()).isLessThanOrEqualTo(position);
   }
 
-  @Test
-  void fullDiskIsFatalOnlyWhenTheSegmentsAreExhausted() {
-    fixture.fileSystem.failOn(Operation.EXTEND);
+  @ParameterizedTest
+  @EnumSource(names = {"EXTEND", "REPLACE"})
+  void flushWaitsForSpaceOnceTheSegmentsAreExhausted(Operation operation) {
+    fixture.fileSystem.failOn(operation, "No space left on device");
     long position = fixture.appendDurableRecord(250);
     assertThat(fixture.log.getDurablePosition()).isGreaterThan(position);
     assertThat(fixture.log.getUsage().allocationFailed()).isTrue();
-    assertThat(fixture.fatalErrors).isEmpty();
 
     fixture.appendDurableRecord(250);
-
-    assertThat(fixture.fatalErrors).hasSize(1);
+    assertThat(fixture.fatalErrors).isEmpty();
     assertThat(fixture.notifications).hasSize(1);
+
+    fixture.fileSystem.clearInterceptor();
+    fixture.log.retryAllocation();
+    fixture.runAllTasks();
+
+    assertThat(fixture.notifications).hasSize(2);
+    assertThat(fixture.log.getUsage().allocationFailed()).isFalse();
+    assertThat(fixture.reopenLog()).isEqualTo(fixture.appended);
   }
 
   private void appendAndRelease(int recordCount) {
