@@ -1,6 +1,7 @@
 package dev.tiller.broker;
 
 import dev.tiller.broker.connection.AcceptedConnection;
+import dev.tiller.broker.connection.ClientResources;
 import dev.tiller.broker.connection.Relays;
 import dev.tiller.broker.connection.ReplicationLinks;
 import dev.tiller.broker.request.HostedService;
@@ -120,6 +121,8 @@ public final class Broker {
           loops.get(index),
           createQueueDependencies(pools.getPool(index), metrics, memory.get(index)));
     }
+    ClientResources resources =
+        ClientResources.create(environment.clientLimits(), environment.meterRegistry());
     RequestDispatcher dispatcher =
         new RequestDispatcher(
             environment.loops(),
@@ -127,6 +130,7 @@ public final class Broker {
             host,
             this::onBrokerCall,
             settings,
+            resources,
             environment.meterRegistry());
     Relays relays =
         new Relays(
@@ -141,7 +145,7 @@ public final class Broker {
         .listen(
             identity.listenAddress(),
             environment.loops(),
-            connection -> new AcceptedConnection(connection, helloHandler::onHello));
+            connection -> new AcceptedConnection(connection, resources, helloHandler::onHello));
     agent.start();
   }
 

@@ -1,6 +1,7 @@
 package dev.tiller.broker;
 
 import dev.tiller.replication.store.HostStorage;
+import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.Network;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -24,6 +25,7 @@ public record BrokerEnvironment(
     List<EventLoop> loops,
     EventLoop controlLoop,
     Network network,
+    ClientLimits clientLimits,
     Executor checkpointExecutor,
     Executor readExecutor,
     HostStorage storage,

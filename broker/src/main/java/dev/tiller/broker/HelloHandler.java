@@ -73,6 +73,9 @@ record HelloHandler(
   }
 
   private void serveRequests(AcceptedConnection connection, Hello hello, Principal principal) {
+    if (!principal.isBroker() && !connection.admitClient(hello.getRelayTargetId() != 0)) {
+      return;
+    }
     int maxFrameBytes =
         principal.isBroker() ? Connection.MAX_FRAME_BYTES : Limits.MAX_REQUEST_FRAME_BYTES;
     if (hello.getRelayTargetId() != 0) {

@@ -74,6 +74,13 @@ public final class Validation {
     if (send.getMessagesCount() > Limits.MAX_MESSAGES_PER_SEND) {
       return createTooLarge("message count", send.getMessagesCount(), Limits.MAX_MESSAGES_PER_SEND);
     }
+    int headerCount = 0;
+    for (int index = 0; index < send.getMessagesCount(); index++) {
+      headerCount += send.getMessages(index).getHeadersCount();
+    }
+    if (headerCount > Limits.MAX_HEADERS_PER_SEND) {
+      return createTooLarge("header count of the send", headerCount, Limits.MAX_HEADERS_PER_SEND);
+    }
     long maxSequence = Long.MAX_VALUE - Limits.MAX_MESSAGES_PER_SEND;
     Failure failure = checkRange("first_sequence", send.getFirstSequence(), 1, maxSequence);
     return failure != null

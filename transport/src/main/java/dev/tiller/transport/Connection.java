@@ -23,6 +23,14 @@ public interface Connection {
   void setMaxIncomingFrameBytes(int maxBytes);
 
   /**
+   * Charges incomplete incoming frames to {@code inputPool} and unsent frames to {@code
+   * outputPool}. The connection stops reading while the former has no room. It closes if the latter
+   * has none, or if the peer is slow while others need its memory. Call it at most once, and not
+   * with {@link #moveToLoop}. An implementation without such buffers ignores it.
+   */
+  default void limitBuffers(MemoryPool inputPool, MemoryPool outputPool) {}
+
+  /**
    * Asks that {@code targetLoop}, a loop of the same network, own this connection after the current
    * task. It is only an optimization, which an implementation may ignore.
    */

@@ -10,6 +10,9 @@ public interface ConnectionHandler {
   /** Reports a frame above the limit. The handler may send a last frame before the close. */
   default void onOversizedFrame(long frameBytes, int maxBytes) {}
 
+  /** Reports a frame that gets no memory. The handler may send a last frame before the close. */
+  default void onOverload(String reason) {}
+
   /** Reports, exactly once, that the connection ended or could not be established. */
   void onClosed(String reason);
 }

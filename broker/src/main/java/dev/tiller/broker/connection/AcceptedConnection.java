@@ -9,7 +9,10 @@ import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.ResponseFrame;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
+import dev.tiller.transport.ConnectionSlots;
 import dev.tiller.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,23 +25,59 @@ public final class AcceptedConnection implements ConnectionHandler {
   private static final int HELLO_TIMEOUT_MS = 30_000;
 
   private final Connection connection;
+  private final ClientResources resources;
   private final BiConsumer<AcceptedConnection, Hello> helloHandler;
   private final EventLoop.Timer helloTimer;
+
+  /** One slot per socket. A broker's connection has none after its handshake. */
+  private final List<ConnectionSlots.Slot> slots = new ArrayList<>(1);
+
   private @Nullable FrameReceiver receiver;
+  private boolean fromClient;
   private int version;
   private boolean closed;
 
   /** {@code helloHandler} must call {@link #completeHandshake} or {@link #closeWithFailure}. */
   public AcceptedConnection(
-      Connection connection, BiConsumer<AcceptedConnection, Hello> helloHandler) {
+      Connection connection,
+      ClientResources resources,
+      BiConsumer<AcceptedConnection, Hello> helloHandler) {
     this.connection = connection;
+    this.resources = resources;
     this.helloHandler = helloHandler;
     connection.setMaxIncomingFrameBytes(MAX_HELLO_BYTES);
     helloTimer = connection.getLoop().schedule(HELLO_TIMEOUT_MS, connection::close);
+    tryAcquireSlot(resources.handshakes(), "unauthenticated");
   }
 
   public Connection getConnection() {
     return connection;
+  }
+
+  /**
+   * Subjects an authenticated connection to the limits on clients, or closes it and returns false.
+   *
+   * @param relayed whether it needs a second socket
+   */
+  public boolean admitClient(boolean relayed) {
+    releaseSlots();
+    for (int count = relayed ? 2 : 1; count > 0; count--) {
+      if (closed || !tryAcquireSlot(resources.connections(), "client")) {
+        return false;
+      }
+    }
+    fromClient = true;
+    limitBuffers(connection);
+    return true;
+  }
+
+  boolean isFromClient() {
+    return fromClient;
+  }
+
+  /** Charges the buffers of {@code servingConnection} to the memory of clients. */
+  void limitBuffers(Connection servingConnection) {
+    servingConnection.limitBuffers(resources.requests(), resources.output());
   }
 
   /** Accepts the Hello and passes all further frames to {@code frameReceiver}. */
@@ -52,6 +91,9 @@ public final class AcceptedConnection implements ConnectionHandler {
     if (closed) {
       frameReceiver.onClosed();
       return;
+    }
+    if (!fromClient) {
+      releaseSlots();
     }
     helloTimer.cancel();
     receiver = frameReceiver;
@@ -69,6 +111,9 @@ public final class AcceptedConnection implements ConnectionHandler {
   public void onFrame(ByteString frame) {
     try {
       if (receiver != null) {
+        for (ConnectionSlots.Slot slot : slots) {
+          slot.recordActivity(connection.getLoop().getMonotonicMs());
+        }
         receiver.onFrame(frame);
       } else if (version == 0) {
         onHello(Hello.parseFrom(frame));
@@ -76,6 +121,8 @@ public final class AcceptedConnection implements ConnectionHandler {
         closeWithFailure(
             FailureCode.INVALID_REQUEST, "a frame arrived before the Hello was accepted");
       }
+    } catch (FrameSize.ExcessException exception) {
+      closeWithFailure(FailureCode.TOO_LARGE, String.valueOf(exception.getMessage()));
     } catch (InvalidProtocolBufferException exception) {
       closeWithFailure(FailureCode.INVALID_REQUEST, "malformed frame: " + exception.getMessage());
     }
@@ -89,13 +136,48 @@ public final class AcceptedConnection implements ConnectionHandler {
   }
 
   @Override
+  public void onOverload(String reason) {
+    closeWithFailure(FailureCode.OVERLOADED, reason);
+  }
+
+  @Override
   public void onClosed(String reason) {
     closed = true;
+    releaseSlots();
     if (receiver == null) {
       helloTimer.cancel();
     } else {
       receiver.onClosed();
     }
+  }
+
+  private boolean tryAcquireSlot(ConnectionSlots source, String kind) {
+    Runnable refusal =
+        () ->
+            onOverload(
+                "the broker has reached its limit of %d %s connections"
+                    .formatted(source.getMaxCount(), kind));
+    EventLoop loop = connection.getLoop();
+    ConnectionSlots.Slot slot =
+        source.tryAcquire(
+            loop.getMonotonicMs(),
+            evicted ->
+                loop.execute(
+                    () -> {
+                      if (slots.contains(evicted)) {
+                        refusal.run();
+                      }
+                    }));
+    if (slot == null) {
+      refusal.run();
+      return false;
+    }
+    return slots.add(slot);
+  }
+
+  private void releaseSlots() {
+    slots.forEach(ConnectionSlots.Slot::release);
+    slots.clear();
   }
 
   private void onHello(Hello hello) {

@@ -2,7 +2,6 @@ package dev.tiller.broker.connection;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.MessageLite;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.RequestFrame;
@@ -11,11 +10,11 @@ import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.Frames;
+import dev.tiller.transport.MemoryPool;
 import dev.tiller.transport.Network;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -27,15 +26,15 @@ import org.jspecify.annotations.Nullable;
 public final class Relays {
   static final int MAX_RELAY_COUNT = 4096;
 
-  /** The bytes that all relays together may write to connections that are not writable. */
-  private static final long MAX_EXCESS_BYTES = 64 << 20;
+  /** The buffers of all relays between brokers, which clients cannot take. */
+  private static final long BROKER_BUFFER_BYTES = 2L * Connection.MAX_FRAME_BYTES;
 
   private final Network network;
   private final IntFunction<@Nullable String> addressFinder;
   private final int connectTimeoutMs;
   private final Counter startedRelays;
   private final Semaphore permits = new Semaphore(MAX_RELAY_COUNT);
-  private final AtomicLong totalExcessBytes = new AtomicLong();
+  private final MemoryPool brokerBuffers = new MemoryPool(BROKER_BUFFER_BYTES);
 
   /** {@code addressFinder} maps the ID of a broker of this cluster to its address. */
   public Relays(
@@ -69,32 +68,40 @@ public final class Relays {
   private final class Relay implements FrameReceiver {
     private final AcceptedConnection caller;
     private final String address;
-    private final Output callerOutput;
-    private final Output targetOutput;
+    private final Connection target;
     private final EventLoop.Timer connectTimer;
+    private boolean established;
 
     Relay(AcceptedConnection caller, String address, Hello hello) {
       this.caller = caller;
       this.address = address;
       EventLoop loop = caller.getConnection().getLoop();
-      Connection target = network.connect(loop, address, new TargetHandler());
+      target = network.connect(loop, address, new TargetHandler());
+      if (caller.isFromClient()) {
+        caller.limitBuffers(target);
+      } else {
+        caller.getConnection().limitBuffers(brokerBuffers, brokerBuffers);
+        target.limitBuffers(brokerBuffers, brokerBuffers);
+      }
       target.send(hello.toBuilder().clearRelayTargetId().build());
-      callerOutput = new Output(caller.getConnection());
-      targetOutput = new Output(target);
+
       connectTimer = loop.schedule(connectTimeoutMs, target::close);
     }
 
     @Override
     public void onFrame(ByteString frame) throws InvalidProtocolBufferException {
-      targetOutput.forwardFrame(Frames.parseAliased(RequestFrame.parser(), frame));
+      if (!established) {
+        // The connection to the target would hold it in decoded form, outside every limit.
+        throw new InvalidProtocolBufferException("it arrived before the Hello was accepted");
+      }
+      FrameSize.measureFrame(frame);
+      target.send(Frames.parseAliased(RequestFrame.parser(), frame));
     }
 
     @Override
     public void onClosed() {
       connectTimer.cancel();
-      targetOutput.connection.close();
-      callerOutput.releaseExcess();
-      targetOutput.releaseExcess();
+      target.close();
       permits.release();
     }
 
@@ -102,8 +109,9 @@ public final class Relays {
       @Override
       public void onFrame(ByteString frame) {
         connectTimer.cancel();
+        established = true;
         try {
-          callerOutput.forwardFrame(Frames.parseAliased(ResponseFrame.parser(), frame));
+          caller.getConnection().send(Frames.parseAliased(ResponseFrame.parser(), frame));
         } catch (InvalidProtocolBufferException exception) {
           onClosed("malformed frame: " + exception.getMessage());
         }
@@ -113,33 +121,6 @@ public final class Relays {
       public void onClosed(String reason) {
         caller.closeWithFailure(FailureCode.UNAVAILABLE, "relay to " + address + ": " + reason);
       }
-    }
-  }
-
-  /** One direction of a relay. A sender cannot be paused, so a slow receiver is disconnected. */
-  private final class Output {
-    final Connection connection;
-    private long excessBytes;
-
-    Output(Connection connection) {
-      this.connection = connection;
-    }
-
-    void forwardFrame(MessageLite frame) {
-      if (connection.isWritable()) {
-        releaseExcess();
-      } else {
-        excessBytes += frame.getSerializedSize();
-        if (totalExcessBytes.addAndGet(frame.getSerializedSize()) > MAX_EXCESS_BYTES) {
-          connection.close();
-        }
-      }
-      connection.send(frame);
-    }
-
-    void releaseExcess() {
-      totalExcessBytes.addAndGet(-excessBytes);
-      excessBytes = 0;
     }
   }
 }

@@ -12,10 +12,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConnectionCall implements Call {
   private final RequestConnection connection;
-  private final BrokerLoop handlingLoop;
+
   private final long requestId;
   private final int transferBytes;
   private final long arrivalNanos;
+  private final int callBytes;
+
+  /** Null for the request of a broker. */
+  private final @Nullable FrameReservation frame;
+
+  private BrokerLoop handlingLoop;
+
+  /** The memory that {@link ReadAdmission} has reserved for the response. */
+  private int responseBytes;
 
   /** The budget in which the request's size is reserved until it is released or answered. */
   private @Nullable ByteBudget budget;
@@ -23,20 +32,18 @@ final class ConnectionCall implements Call {
   private @Nullable Request request;
   private @Nullable Runnable disconnectHandler;
   private @Nullable HostedService service;
+  private boolean released;
   private boolean ended;
 
   /** The call's index among its service's open calls. */
   private int openIndex;
 
-  ConnectionCall(
-      RequestConnection connection,
-      BrokerLoop handlingLoop,
-      Request request,
-      @Nullable ByteBudget budget) {
+  ConnectionCall(RequestConnection connection, Request request, @Nullable FrameReservation frame) {
     this.connection = connection;
-    this.handlingLoop = handlingLoop;
     this.request = request;
-    this.budget = budget;
+    this.frame = frame;
+    handlingLoop = connection.getLoop();
+    callBytes = FrameReservation.getCallBytes(request);
     requestId = request.getRequestId();
     transferBytes = request.getTransfer().getSerializedSize();
     arrivalNanos = connection.getLastFrameNanos();
@@ -49,7 +56,7 @@ final class ConnectionCall implements Call {
 
   @Override
   public void releaseRequest() {
-    releaseBudget();
+    releaseMemory();
     request = null;
   }
 
@@ -72,8 +79,7 @@ final class ConnectionCall implements Call {
     if (!response.getPartial()) {
       endCall();
     }
-    handlingLoop.runOn(
-        connection.getLoop(), () -> connection.sendResponse(response, transferBytes, arrivalNanos));
+    handlingLoop.runOn(connection.getLoop(), () -> sendResponse(response));
   }
 
   @Override
@@ -82,6 +88,28 @@ final class ConnectionCall implements Call {
       disconnectHandler = handler;
       connection.addDisconnectListener(handlingLoop, this);
     }
+  }
+
+  /** Returns the loop that owns the call. */
+  BrokerLoop getLoop() {
+    return handlingLoop;
+  }
+
+  void setLoop(BrokerLoop handlingLoop) {
+    this.handlingLoop = handlingLoop;
+  }
+
+  long getArrivalNanos() {
+    return arrivalNanos;
+  }
+
+  void setResponseBytes(int responseBytes) {
+    this.responseBytes = responseBytes;
+  }
+
+  boolean tryReserve(ByteBudget requestBudget) {
+    budget = requestBudget.tryReserve(getRequest().getSerializedSize()) ? requestBudget : null;
+    return budget != null;
   }
 
   void onDisconnect() {
@@ -95,16 +123,33 @@ final class ConnectionCall implements Call {
     this.openIndex = openIndex;
   }
 
-  private void releaseBudget() {
+  /** Runs on the connection's loop. */
+  private void sendResponse(Response response) {
+    connection.sendResponse(response, transferBytes, arrivalNanos);
+    if (frame != null && !response.getPartial()) {
+      frame.releaseCall(callBytes);
+      if (responseBytes > 0) {
+        connection.getReads().releaseResponse(responseBytes);
+      }
+    }
+  }
+
+  private void releaseMemory() {
+    if (released) {
+      return;
+    }
+    released = true;
     if (budget != null) {
       budget.release(getRequest().getSerializedSize());
-      budget = null;
+    }
+    if (frame != null) {
+      frame.releaseRequest(handlingLoop);
     }
   }
 
   private void endCall() {
     ended = true;
-    releaseBudget();
+    releaseMemory();
     if (service != null) {
       service.removeOpenCall(openIndex);
     }

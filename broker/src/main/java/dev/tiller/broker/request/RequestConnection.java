@@ -2,7 +2,9 @@ package dev.tiller.broker.request;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tiller.broker.connection.ClientResources;
 import dev.tiller.broker.connection.FrameReceiver;
+import dev.tiller.broker.connection.FrameSize;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.FrameBatcher;
 import dev.tiller.protocol.wire.FailureCode;
@@ -13,6 +15,7 @@ import dev.tiller.protocol.wire.ResponseFrame;
 import dev.tiller.shard.Principal;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.Frames;
+import dev.tiller.transport.MemoryPool;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,7 +23,7 @@ import java.util.Set;
 
 /** An authenticated connection that carries requests. Owned by the connection's loop. */
 final class RequestConnection implements FrameReceiver {
-  private static final int MAX_OPEN_CALLS = 1 << 20;
+
   private static final int WRITABILITY_POLL_MS = 2;
 
   private final Connection connection;
@@ -32,17 +35,29 @@ final class RequestConnection implements FrameReceiver {
   /** One set per loop, which only that loop uses. */
   private final List<Set<ConnectionCall>> disconnectListeners = new ArrayList<>();
 
-  private int openCallCount;
+  private final MemoryPool.Account requestMemory;
+
+  /** For the requests of a refused frame that have no ID, and so cannot be refused. */
+  private final MemoryPool.Account oneWayMemory;
+
+  private final ReadAdmission reads;
   private long lastFrameNanos;
   private volatile boolean backPressured;
   private volatile boolean closed;
 
   RequestConnection(
-      Connection connection, BrokerLoop loop, Principal principal, RequestDispatcher dispatcher) {
+      Connection connection,
+      BrokerLoop loop,
+      Principal principal,
+      RequestDispatcher dispatcher,
+      ClientResources resources) {
     this.connection = connection;
     this.loop = loop;
     this.principal = principal;
     this.dispatcher = dispatcher;
+    requestMemory = resources.requests().openAccount();
+    oneWayMemory = resources.requests().openAccount();
+    reads = new ReadAdmission(loop.getEventLoop(), resources.reads(), dispatcher::dispatchCall);
     batcher =
         new FrameBatcher<>(loop.getEventLoop(), dispatcher.getFrameSpacing(), this::writeFrame);
     dispatcher.getLoops().forEach(unused -> disconnectListeners.add(new LinkedHashSet<>()));
@@ -51,15 +66,19 @@ final class RequestConnection implements FrameReceiver {
   @Override
   public void onFrame(ByteString frame) throws InvalidProtocolBufferException {
     lastFrameNanos = loop.getEventLoop().getMonotonicNanos();
-    for (Request request : Frames.parseAliased(RequestFrame.parser(), frame).getRequestsList()) {
-      openCallCount++;
-      admitRequest(request);
+    if (principal.isBroker()) {
+      // The windows of the sending broker bound its requests.
+      parseRequests(frame).forEach(request -> admitCall(new ConnectionCall(this, request, null)));
+    } else if (!tryAdmitFrame(frame, requestMemory)
+        && !tryAdmitFrame(refuseRequests(frame), oneWayMemory)) {
+      connection.close();
     }
   }
 
   @Override
   public void onClosed() {
     closed = true;
+    backPressured = true;
     for (BrokerLoop handlingLoop : dispatcher.getLoops()) {
       loop.runOn(handlingLoop, () -> notifyDisconnectListeners(handlingLoop));
     }
@@ -67,6 +86,10 @@ final class RequestConnection implements FrameReceiver {
 
   BrokerLoop getLoop() {
     return loop;
+  }
+
+  ReadAdmission getReads() {
+    return reads;
   }
 
   Principal getPrincipal() {
@@ -84,9 +107,7 @@ final class RequestConnection implements FrameReceiver {
   }
 
   void sendResponse(Response response, int transferBytes, long arrivalNanos) {
-    if (!response.getPartial()) {
-      openCallCount--;
-    }
+
     if (response.getRequestId() != 0 && !closed) {
       batcher.recordResponse(response, arrivalNanos);
       // One small response releases all the commits of a large transfer.
@@ -114,30 +135,56 @@ final class RequestConnection implements FrameReceiver {
     calls.forEach(ConnectionCall::onDisconnect);
   }
 
-  private void admitRequest(Request request) {
-    ByteBudget budget = dispatcher.findBudget(request);
-    if (principal.isRevoked()) {
-      refuseRequest(request, FailureCode.UNAUTHENTICATED, "the token was revoked");
-    } else if (request.hasOpenSession() && !principal.hasRightOnAnyQueue(Principal.Right.SEND)) {
-      refuseRequest(
-          request, FailureCode.PERMISSION_DENIED, "opening a producer needs a send right");
-    } else if (openCallCount > MAX_OPEN_CALLS && request.getRequestId() != 0) {
-      refuseRequest(
-          request,
-          FailureCode.OVERLOADED,
-          "the connection has " + MAX_OPEN_CALLS + " unanswered requests");
-    } else if (budget != null && !budget.tryReserve(request.getSerializedSize())) {
-      String kind = request.hasSend() ? "sends" : "commits";
-      refuseRequest(
-          request, FailureCode.OVERLOADED, "the broker's memory for pending " + kind + " is full");
-    } else {
-      dispatcher.dispatchRequest(this, request, budget);
-    }
+  private static List<Request> parseRequests(ByteString frame)
+      throws InvalidProtocolBufferException {
+    return Frames.parseAliased(RequestFrame.parser(), frame).getRequestsList();
   }
 
-  private void refuseRequest(Request request, FailureCode code, String detail) {
-    Response.Builder response = Failures.createResponse(code, detail);
-    sendResponse(response.setRequestId(request.getRequestId()).build(), 0, lastFrameNanos);
+  private boolean tryAdmitFrame(ByteString frame, MemoryPool.Account account)
+      throws InvalidProtocolBufferException {
+    long heapBytes = FrameSize.measureFrame(frame);
+    if (!account.tryReserve(heapBytes)) {
+      return false;
+    }
+    List<Request> requests = List.of();
+    try {
+      requests = parseRequests(frame);
+    } finally {
+      if (requests.isEmpty()) {
+        account.releaseBytes(heapBytes);
+      }
+    }
+    FrameReservation reservation = new FrameReservation(loop, account, heapBytes, requests);
+    for (Request request : requests) {
+      admitCall(new ConnectionCall(this, request, reservation));
+    }
+    return true;
+  }
+
+  /** Refuses the requests that have an ID, and returns a frame of the others. */
+  private ByteString refuseRequests(ByteString frame) throws InvalidProtocolBufferException {
+    Response.Builder refusal =
+        Failures.createResponse(FailureCode.OVERLOADED, "the broker's memory for requests is full");
+    return RequestIds.extractIds(
+        frame,
+        requestId -> sendResponse(refusal.setRequestId(requestId).build(), 0, lastFrameNanos));
+  }
+
+  private void admitCall(ConnectionCall call) {
+    Request request = call.getRequest();
+    ByteBudget budget = dispatcher.findBudget(request);
+    if (principal.isRevoked()) {
+      call.fail(FailureCode.UNAUTHENTICATED, "the token was revoked");
+    } else if (request.hasOpenSession() && !principal.hasRightOnAnyQueue(Principal.Right.SEND)) {
+      call.fail(FailureCode.PERMISSION_DENIED, "opening a producer needs a send right");
+    } else if (budget != null && !call.tryReserve(budget)) {
+      String kind = request.hasSend() ? "sends" : "commits";
+      call.fail(FailureCode.OVERLOADED, "the broker's memory for pending " + kind + " is full");
+    } else if (!principal.isBroker() && ReadAdmission.getResponseBytes(request) > 0) {
+      reads.addCall(call);
+    } else {
+      dispatcher.dispatchCall(call);
+    }
   }
 
   private void writeFrame(List<Response> responses) {

@@ -1,6 +1,7 @@
 package dev.tiller.broker.request;
 
 import dev.tiller.broker.BrokerSettings;
+import dev.tiller.broker.connection.ClientResources;
 import dev.tiller.broker.connection.FrameReceiver;
 import dev.tiller.protocol.FrameSpacing;
 import dev.tiller.protocol.wire.Failure;
@@ -30,6 +31,7 @@ public final class RequestDispatcher {
   private final ByteBudget sendBudget;
   private final ByteBudget commitBudget;
   private final FrameSpacing frameSpacing;
+  private final ClientResources resources;
 
   /**
    * Creates a dispatcher.
@@ -43,7 +45,9 @@ public final class RequestDispatcher {
       ReplicaHost host,
       Consumer<Call> brokerCallHandler,
       BrokerSettings settings,
+      ClientResources resources,
       MeterRegistry meters) {
+    this.resources = resources;
     frameSpacing = settings.router().frameSpacing();
     eventLoops =
         Stream.concat(shardLoops.stream(), Stream.of(controlEventLoop)).distinct().toList();
@@ -63,7 +67,8 @@ public final class RequestDispatcher {
 
   /** Starts to serve an authenticated connection. Call it on the connection's loop. */
   public FrameReceiver acceptConnection(Connection connection, Principal principal) {
-    return new RequestConnection(connection, getBrokerLoop(connection.getLoop()), principal, this);
+    return new RequestConnection(
+        connection, getBrokerLoop(connection.getLoop()), principal, this, resources);
   }
 
   List<BrokerLoop> getLoops() {
@@ -84,15 +89,18 @@ public final class RequestDispatcher {
         : null;
   }
 
-  void dispatchRequest(RequestConnection connection, Request request, @Nullable ByteBudget budget) {
+  /** Call it on the loop of the call's connection. */
+  void dispatchCall(ConnectionCall call) {
+    Request request = call.getRequest();
+    BrokerLoop connectionLoop = call.getLoop();
     BrokerLoop handlingLoop =
         switch (request.getBodyCase()) {
-          case PING, BODY_NOT_SET -> connection.getLoop();
+          case PING, BODY_NOT_SET -> connectionLoop;
           case GET_ROUTING, LOOKUP_QUEUE, GET_METRICS, AGENT -> controlLoop;
           default -> getBrokerLoop(host.getLoop(request.getShardId()));
         };
-    ConnectionCall call = new ConnectionCall(connection, handlingLoop, request, budget);
-    connection.getLoop().runOn(handlingLoop, () -> handleCall(handlingLoop, call));
+    call.setLoop(handlingLoop);
+    connectionLoop.runOn(handlingLoop, () -> handleCall(handlingLoop, call));
   }
 
   private void handleCall(BrokerLoop loop, ConnectionCall call) {

@@ -5,6 +5,7 @@ import dev.tiller.broker.BrokerEnvironment;
 import dev.tiller.broker.BrokerIdentity;
 import dev.tiller.broker.BrokerSettings;
 import dev.tiller.storage.DataDirectory;
+import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.netty.NettyTransport;
 import dev.tiller.transport.netty.TlsContexts;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -51,6 +52,7 @@ public final class BrokerServer implements AutoCloseable {
             transport.getLoops(),
             controlTransport.getLoops().get(0),
             transport,
+            ClientLimits.forThisProcess(),
             pools.createPool("checkpoint", 1),
             pools.createPool("read", settings.readThreadCount()),
             new DiskStorage(directory, settings, pools, registry, this::onFatalError),

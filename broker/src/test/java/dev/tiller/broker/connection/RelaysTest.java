@@ -11,6 +11,7 @@ import dev.tiller.protocol.wire.RequestFrame;
 import dev.tiller.protocol.wire.ResponseFrame;
 import dev.tiller.testsupport.InMemoryNetwork;
 import dev.tiller.testsupport.ManualEventLoop;
+import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -33,6 +34,8 @@ class RelaysTest {
 
   @BeforeEach
   void startListeners() {
+    ClientResources resources =
+        ClientResources.create(ClientLimits.forResources(0, 65_536), new SimpleMeterRegistry());
     Relays relays =
         new Relays(
             network,
@@ -44,7 +47,7 @@ class RelaysTest {
         List.of(loop),
         connection ->
             new AcceptedConnection(
-                connection, (caller, hello) -> relays.startRelay(caller, hello, 1000)));
+                connection, resources, (caller, hello) -> relays.startRelay(caller, hello, 1000)));
     network.listen(
         "target",
         List.of(loop),

@@ -162,7 +162,9 @@ final class Dispatcher {
       return false;
     }
     // A paced queue waits for its turn even if there are tokens again.
-    if (pacedQueues.contains(subscribers) || drainPacer.isPaused(subscribers.queue)) {
+    if (pacedQueues.contains(subscribers)
+        || drainPacer.isPaused(subscribers.queue)
+        || leases.isShareExhausted(subscribers.queue.queueId)) {
       pacedQueues.add(subscribers);
       drainTimer.scheduleWithin(BACK_PRESSURE_POLL_MS);
       return false;
@@ -176,7 +178,7 @@ final class Dispatcher {
   }
 
   private boolean canReceiveGrant(Subscription subscription) {
-    if (subscription.credit == 0 || subscription.closed) {
+    if (subscription.credit == 0 || subscription.closed || !subscription.byteLimit.canStartLoad()) {
       return false;
     }
     if (subscription.call.isBackPressured()) {
@@ -198,12 +200,18 @@ final class Dispatcher {
     lowDiskPacer.onGrantStarted();
     subscription.credit--;
     subscription.reservedCredit++;
+    long estimatedBytes = loader.estimateRunBytes(entry, subscription.maxRunLength);
+    subscription.byteLimit.addLoadingBytes(estimatedBytes);
     int messageCount =
         loader.loadRun(
             attachment.subscribers,
             entry,
             subscription.maxRunLength,
             run -> {
+              if (!subscription.byteLimit.canStartLoad()) {
+                activateSubscription(subscription);
+              }
+              subscription.byteLimit.addLoadingBytes(-estimatedBytes);
               finishGrant(subscription, entry, run);
               activateQueue(attachment.subscribers);
             });
@@ -218,7 +226,9 @@ final class Dispatcher {
       return;
     }
     QueueDescriptor queue = subscription.closed ? null : findPermittedQueue(subscription, entry);
-    if (queue == null) {
+    subscription.byteLimit.truncateRun(entry, run);
+    if (queue == null || run.messages.isEmpty()) {
+      subscription.credit++;
       runtime.deliveryMemory.releaseBytes(run.heapBytes);
     } else {
       lowDiskPacer.onRunGranted(run.heapBytes);

@@ -77,24 +77,19 @@ public final class RunLoader {
       callback.accept(null);
       return 0;
     }
-    long messageBytes = (long) entry.getMaxMessageBytes() + MESSAGE_OVERHEAD_BYTES;
-    // A message that has failed travels alone, so that it spends no other message's lease.
-    long maxCount =
-        entry.getFailedAttempts() > 0
-            ? 1
-            : Math.min(maxRunLength, Math.max(1, runtime.sizes.maxRunBytes() / messageBytes));
-    int count = (int) Math.min(entry.getMessageCount(), maxCount);
+    int count = chooseRunLength(entry, maxRunLength);
+    int maxStateBytes = getMaxStateBytes(entry);
     loadingMessageCount += count;
     subscribers.loadingMessageCount += count;
     Run run = new Run();
-    chargeMemory(run, count * messageBytes);
+    chargeMemory(run, count * getMessageBytes(entry) + maxStateBytes);
     Operation operation = new Operation();
     operation.addDependency();
     states.readState(
         entry,
         state -> {
           run.state = state;
-          chargeMemory(run, state == null ? 0 : state.size());
+          chargeMemory(run, (state == null ? 0L : state.size()) - maxStateBytes);
           operation.resolveDependency();
         });
     long headSequence = entry.getHeadSequence();
@@ -111,6 +106,29 @@ public final class RunLoader {
                   callback.accept(removeHeldMessages(entry, run));
                 }));
     return count;
+  }
+
+  /** Returns an upper bound on the heap of the run that {@link #loadRun} would read. */
+  long estimateRunBytes(KeyEntry entry, int maxRunLength) {
+    return chooseRunLength(entry, maxRunLength) * getMessageBytes(entry) + getMaxStateBytes(entry);
+  }
+
+  private int chooseRunLength(KeyEntry entry, int maxRunLength) {
+    // A message that has failed travels alone, so that it spends no other message's lease.
+    long maxCount =
+        entry.getFailedAttempts() > 0
+            ? 1
+            : Math.min(
+                maxRunLength, Math.max(1, runtime.sizes.maxRunBytes() / getMessageBytes(entry)));
+    return (int) Math.min(entry.getMessageCount(), maxCount);
+  }
+
+  private static long getMessageBytes(KeyEntry entry) {
+    return (long) entry.getMaxMessageBytes() + MESSAGE_OVERHEAD_BYTES;
+  }
+
+  private static int getMaxStateBytes(KeyEntry entry) {
+    return entry.isUnkeyed() ? 0 : entry.queue.getMaxStateBytes();
   }
 
   /** Returns the run up to its first held message, or null if that leaves nothing. */

@@ -16,6 +16,8 @@ final class Subscription {
   final Call call;
   final long workerId;
   final int leaseMs;
+  final ByteLimit byteLimit;
+  final SubscriptionMemory.Reservation reservation;
   final List<Attachment> attachments = new ArrayList<>();
 
   /** Served in rotation when credit arrives. Their queues may have run out of keys since. */
@@ -49,9 +51,11 @@ final class Subscription {
   private final LongSet heldTokens;
   private final long firstOwnToken;
 
-  Subscription(Call call, long nextToken) {
+  Subscription(Call call, long nextToken, SubscriptionMemory.Reservation reservation) {
     Subscribe request = call.getRequest().getSubscribe();
     this.call = call;
+    this.reservation = reservation;
+    byteLimit = new ByteLimit(Integer.toUnsignedLong(request.getMaxBytes()));
     workerId = request.getWorkerId();
     leaseMs = request.getLeaseMs();
     credit = request.getCredit();

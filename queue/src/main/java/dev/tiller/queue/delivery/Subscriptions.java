@@ -34,6 +34,7 @@ public final class Subscriptions {
   private final LeaseTable leases;
   private final DeliveryResponder responder;
   private final Dispatcher dispatcher;
+  private final SubscriptionMemory memory;
   private final Long2ObjectMap<Subscription> subscriptionsByWorker = new Long2ObjectOpenHashMap<>();
   private final Int2ObjectMap<QueueSubscribers> subscribersByQueue = new Int2ObjectOpenHashMap<>();
 
@@ -48,6 +49,8 @@ public final class Subscriptions {
     this.metadata = metadata;
     this.leases = leases;
     queues = keys.getQueues();
+    memory = new SubscriptionMemory(runtime.subscriptionPool);
+    runtime.addStopAction(memory::releaseAll);
     responder = new DeliveryResponder(runtime, leases);
     dispatcher = new Dispatcher(runtime, keys, leases, loader, responder, this::failSubscription);
   }
@@ -64,7 +67,14 @@ public final class Subscriptions {
     if (replaced != null) {
       closeSubscription(replaced, Response.newBuilder());
     }
-    Subscription subscription = new Subscription(call, metadata.getRow().getNextToken());
+    SubscriptionMemory.Reservation reservation = memory.tryReserve(request);
+    if (reservation == null) {
+      call.fail(FailureCode.OVERLOADED, "the broker's memory for subscriptions is full");
+      return;
+    }
+    Subscription subscription =
+        new Subscription(call, metadata.getRow().getNextToken(), reservation);
+    call.releaseRequest();
     subscriptionsByWorker.put(subscription.workerId, subscription);
     request.getQueueIdsList().stream()
         .distinct()
@@ -221,6 +231,7 @@ public final class Subscriptions {
     }
     responder.sendFinalResponse(subscription, finalResponse);
     subscription.closed = true;
+    memory.release(subscription.reservation);
     subscriptionsByWorker.remove(subscription.workerId);
     for (Attachment attachment : subscription.attachments) {
       QueueSubscribers subscribers = attachment.subscribers;

@@ -18,6 +18,7 @@ import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Principal;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -41,6 +42,9 @@ public final class LeaseTable {
   /** By worker ID, then by first token. */
   private final Long2ObjectMap<Long2ObjectMap<KeyEntry>> leasesByWorker =
       new Long2ObjectOpenHashMap<>();
+
+  /** The heap of the leases in memory, by queue ID. */
+  private final Int2LongOpenHashMap leaseBytesByQueue = new Int2LongOpenHashMap();
 
   private long leasedMessageCount;
 
@@ -84,6 +88,7 @@ public final class LeaseTable {
     leasesByWorker
         .computeIfAbsent(lease.workerId, unused -> new Long2ObjectOpenHashMap<>(2))
         .put(lease.firstToken, entry);
+    addLeaseBytes(entry, entry.getBaseBytes());
     countLeasedMessages(lease.getUncommittedCount());
   }
 
@@ -120,6 +125,11 @@ public final class LeaseTable {
       // The lease's duration has already spaced the attempts, so there is no backoff.
       failAttempt(entry, "lease expired", OptionalLong.of(0));
     }
+  }
+
+  /** Returns whether a queue must leave the remaining memory for leases to other queues. */
+  public boolean isShareExhausted(int queueId) {
+    return runtime.pinnedMemory.isShareExhausted(leaseBytesByQueue.get(queueId));
   }
 
   /** Deletes old revocations if that is due. */
@@ -218,9 +228,16 @@ public final class LeaseTable {
 
   private void removeFromIndex(Lease lease) {
     Long2ObjectMap<KeyEntry> leases = leasesByWorker.get(lease.workerId);
-    leases.remove(lease.firstToken);
+    KeyEntry entry = leases.remove(lease.firstToken);
+    addLeaseBytes(entry, -entry.getBaseBytes());
     if (leases.isEmpty()) {
       leasesByWorker.remove(lease.workerId);
+    }
+  }
+
+  private void addLeaseBytes(KeyEntry entry, long byteCount) {
+    if (leaseBytesByQueue.addTo(entry.queue.queueId, byteCount) + byteCount == 0) {
+      leaseBytesByQueue.remove(entry.queue.queueId);
     }
   }
 

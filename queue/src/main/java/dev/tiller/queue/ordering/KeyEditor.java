@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.DecodedSize;
 import dev.tiller.protocol.wire.Hold;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.QueueDescriptor;
@@ -77,7 +78,10 @@ public final class KeyEditor {
     runtime.store.insert(MessageReader.getRowKey(entry, entry.messageCount), value);
     keys.markDirty(entry).addMessage(stored);
     entry.messageCount++;
-    int sizeBytes = value.size() + (stagedBody == null ? 0 : stagedBody.getSizeBytes());
+    int sizeBytes =
+        value.size()
+            + (stagedBody == null ? 0 : stagedBody.getSizeBytes())
+            + message.getHeadersCount() * DecodedSize.HEADER_BYTES;
     entry.maxMessageBytes = Math.max(entry.maxMessageBytes, sizeBytes);
     QueueRow.Builder counts = editCounts(entry);
     counts.setMessageCount(counts.getMessageCount() + 1);

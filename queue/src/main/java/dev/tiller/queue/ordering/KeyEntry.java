@@ -58,6 +58,11 @@ public final class KeyEntry {
     this.queue = queue;
   }
 
+  /** Returns the heap size of the entry with its lease, without its error text. */
+  public int getBaseBytes() {
+    return BASE_BYTES + rowKey.suffix().size();
+  }
+
   public boolean isUnkeyed() {
     return unkeyed;
   }
@@ -71,7 +76,7 @@ public final class KeyEntry {
     return messageCount;
   }
 
-  /** Returns an upper bound on the size of each of the key's message rows. */
+  /** Returns an upper bound on the decoded size of each of the key's messages. */
   public int getMaxMessageBytes() {
     return maxMessageBytes;
   }
@@ -121,7 +126,7 @@ public final class KeyEntry {
     if (account == chargedAccount) {
       return;
     }
-    long sizeBytes = BASE_BYTES + rowKey.suffix().size() + 2L * lastError.length();
+    long sizeBytes = getBaseBytes() + 2L * lastError.length();
     if (chargedAccount != null) {
       chargedAccount.releaseBytes(sizeBytes);
     }

@@ -47,7 +47,8 @@ public final class KeyStates {
       runtime.store.delete(getRowKey(entry));
     } else {
       runtime.store.put(getRowKey(entry), state);
-      keys.getQueues().editCounts(entry.queue).setHasStates(true);
+      int maxStateBytes = Math.max(entry.queue.getMaxStateBytes(), state.size());
+      keys.getQueues().editCounts(entry.queue).setHasStates(true).setMaxStateBytes(maxStateBytes);
     }
     UncommittedWrites writes = keys.markDirty(entry);
     writes.stateWritten = true;

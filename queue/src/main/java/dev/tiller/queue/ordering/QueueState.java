@@ -1,5 +1,6 @@
 package dev.tiller.queue.ordering;
 
+import dev.tiller.protocol.Limits;
 import dev.tiller.queue.rows.QueueRow;
 import dev.tiller.queue.rows.QueueRowOrBuilder;
 import dev.tiller.queue.runtime.Operation;
@@ -63,6 +64,13 @@ public final class QueueState {
   /** Returns the number of messages in this shard, leased ones included but not delayed ones. */
   public long getDepth() {
     return counts.getMessageCount() - messageCountError;
+  }
+
+  /** Returns an upper bound on the size of each key's state. */
+  public int getMaxStateBytes() {
+    return counts.getHasStates() && !counts.hasMaxStateBytes()
+        ? Limits.MAX_STATE_BYTES
+        : counts.getMaxStateBytes();
   }
 
   /** Returns the number of ready keys in memory. */

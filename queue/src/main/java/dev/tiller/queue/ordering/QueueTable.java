@@ -69,6 +69,7 @@ public final class QueueTable {
             .setMessageCount(Math.round(counts.getMessageCount() * fraction))
             .setLeasedCount(Math.round(counts.getLeasedCount() * fraction))
             .setHasStates(counts.getHasStates())
+            .setMaxStateBytes(queue.getMaxStateBytes())
             .setPurgeNumber(counts.getPurgeNumber())
             .build();
     counts.setMessageCount(counts.getMessageCount() - child.getMessageCount());

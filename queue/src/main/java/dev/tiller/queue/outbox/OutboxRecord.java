@@ -1,6 +1,7 @@
 package dev.tiller.queue.outbox;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.DecodedSize;
 import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.rows.OutboxRow;
 import dev.tiller.queue.runtime.RowCodec;
@@ -16,7 +17,10 @@ final class OutboxRecord {
 
   final long position;
   final long routeKey;
+
+  /** The size of the row once it is decoded. */
   final int rowBytes;
+
   final OutputGroup group;
 
   /** Present only until the row is committed. A transfer after that moment reads the row. */
@@ -25,7 +29,7 @@ final class OutboxRecord {
   OutboxRecord(TransferRecord record, int rowBytes, OutputGroup group) {
     position = record.getPosition();
     routeKey = record.getMessage().getRouteKey();
-    this.rowBytes = rowBytes;
+    this.rowBytes = rowBytes + record.getMessage().getHeadersCount() * DecodedSize.HEADER_BYTES;
     this.group = group;
   }
 

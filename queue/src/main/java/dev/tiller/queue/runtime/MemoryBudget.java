@@ -1,11 +1,14 @@
 package dev.tiller.queue.runtime;
 
+import dev.tiller.transport.MemoryPool;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A limit on one use of memory, shared by all shards of a broker. Thread-safe. */
 public final class MemoryBudget {
   /** An account publishes its usage in steps of this fraction of the limit, to avoid contention. */
   private static final int STEP_COUNT = 1024;
+
+  private static final int SLICE_COUNT = 128;
 
   private final long limitBytes;
   private final AtomicLong totalBytes = new AtomicLong();
@@ -41,6 +44,16 @@ public final class MemoryBudget {
     /** Returns whether the limit is reached. An empty account may always make one allocation. */
     public boolean isExhausted() {
       return usedBytes > 0 && getTotalBytes() >= limitBytes;
+    }
+
+    /**
+     * Returns whether an owner of {@code ownedBytes} must leave the rest to smaller owners. Each
+     * doubling of its size lowers its limit by 1/128, and by an eighth at most.
+     */
+    public boolean isShareExhausted(long ownedBytes) {
+      return ownedBytes > 0
+          && getTotalBytes()
+              >= limitBytes - limitBytes / SLICE_COUNT * MemoryPool.getSizeClass(ownedBytes);
     }
 
     /** Returns whether half the limit is reached. */

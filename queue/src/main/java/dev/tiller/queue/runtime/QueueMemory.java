@@ -1,5 +1,6 @@
 package dev.tiller.queue.runtime;
 
+import dev.tiller.transport.MemoryPool;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -11,6 +12,7 @@ import java.util.stream.Stream;
  * @param sends accepted sends until their batch commits
  * @param deliveries runs from the start of their reads until they are written to the connection
  * @param sessions cached producer sessions
+ * @param subscriptions the subscriptions of workers, in addition to the other uses
  * @param stateCache this loop's own cache
  */
 public record QueueMemory(
@@ -19,7 +21,11 @@ public record QueueMemory(
     MemoryBudget sends,
     MemoryBudget deliveries,
     MemoryBudget sessions,
+    MemoryPool subscriptions,
     StateCache stateCache) {
+
+  /** Twice the size of the largest subscription. */
+  private static final long MIN_SUBSCRIPTION_BYTES = 64 << 20;
 
   /** Divides {@code totalBytes} among the uses, and returns one instance for each loop. */
   public static List<QueueMemory> createForLoops(long totalBytes, int loopCount) {
@@ -28,10 +34,14 @@ public record QueueMemory(
     MemoryBudget sends = new MemoryBudget(totalBytes * 10 / 100);
     MemoryBudget deliveries = new MemoryBudget(totalBytes * 10 / 100);
     MemoryBudget sessions = new MemoryBudget(totalBytes * 4 / 100);
+    MemoryPool subscriptions = new MemoryPool(Math.max(MIN_SUBSCRIPTION_BYTES, totalBytes / 5));
     long cacheBytes = totalBytes * 18 / 100 / loopCount;
     return Stream.generate(() -> new StateCache(cacheBytes))
         .limit(loopCount)
-        .map(cache -> new QueueMemory(pinned, cachedKeys, sends, deliveries, sessions, cache))
+        .map(
+            cache ->
+                new QueueMemory(
+                    pinned, cachedKeys, sends, deliveries, sessions, subscriptions, cache))
         .toList();
   }
 }

@@ -17,6 +17,7 @@ import dev.tiller.shard.Principal;
 import dev.tiller.shard.RowStore;
 import dev.tiller.shard.ShardContext;
 import dev.tiller.transport.EventLoop;
+import dev.tiller.transport.MemoryPool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -46,6 +47,7 @@ public final class ShardRuntime {
   public final MemoryBudget.Account sendMemory;
   public final MemoryBudget.Account deliveryMemory;
   public final MemoryBudget.Account sessionMemory;
+  public final MemoryPool subscriptionPool;
   private final List<Runnable> stopActions = new ArrayList<>();
   private boolean stopped;
 
@@ -71,6 +73,7 @@ public final class ShardRuntime {
     sendMemory = openAccount(memory.sends());
     deliveryMemory = openAccount(memory.deliveries());
     sessionMemory = openAccount(memory.sessions());
+    subscriptionPool = memory.subscriptions();
   }
 
   /** Creates a timer that lasts until the service stops. */

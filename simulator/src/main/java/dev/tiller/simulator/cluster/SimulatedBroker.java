@@ -17,6 +17,7 @@ import dev.tiller.storage.wal.FlushPacer;
 import dev.tiller.storage.wal.RecordHandler;
 import dev.tiller.storage.wal.WalEnvironment;
 import dev.tiller.storage.wal.WriteAheadLog;
+import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
@@ -34,6 +35,9 @@ public final class SimulatedBroker {
 
   private static final int LOOP_WAKEUP_NANOS = 100_000;
   private static final int RESTART_AFTER_HALT_MS = 700;
+
+  /** Fixed, so that a run does not depend on the machine. */
+  private static final ClientLimits CLIENT_LIMITS = ClientLimits.forResources(1 << 30, 65_536);
 
   private final SharedEnvironment shared;
   private final Scheduler scheduler;
@@ -88,6 +92,7 @@ public final class SimulatedBroker {
             loops,
             loops.get(0),
             shared.network(),
+            CLIENT_LIMITS,
             createDiskThread(),
             createDiskThread(),
             new Storage(),

@@ -17,6 +17,7 @@ final class FrameDecoder {
 
   private final TrafficCounters counters;
   private int maxFrameBytes = Connection.MAX_FRAME_BYTES;
+  private @Nullable InputLimiter limiter;
   private int headerByteCount;
   private long frameLength;
   private byte @Nullable [] frame;
@@ -28,6 +29,30 @@ final class FrameDecoder {
 
   void setMaxFrameBytes(int maxFrameBytes) {
     this.maxFrameBytes = maxFrameBytes;
+  }
+
+  void setLimiter(InputLimiter limiter) {
+    this.limiter = limiter;
+  }
+
+  /** Returns the length of the frame that is incomplete, or 0 if there is none. */
+  long getPartialFrameLength() {
+    return frame == null ? 0 : frameLength;
+  }
+
+  int getFilledByteCount() {
+    return filledByteCount;
+  }
+
+  /** Forgets the current frame and releases its memory. */
+  void resetFrame() {
+    frame = null;
+    headerByteCount = 0;
+    frameLength = 0;
+    filledByteCount = 0;
+    if (limiter != null) {
+      limiter.releaseFrame();
+    }
   }
 
   /**
@@ -46,23 +71,30 @@ final class FrameDecoder {
         handler.onOversizedFrame(frameLength, maxFrameBytes);
         return false;
       }
-      frame = new byte[(int) Math.min(frameLength, MAX_INITIAL_BYTES)];
+      frame = new byte[chooseCapacity(input)];
     } else if (filledByteCount == frame.length) {
-      frame = Arrays.copyOf(frame, (int) Math.min(frameLength, 4L * frame.length));
+      frame = Arrays.copyOf(frame, chooseCapacity(input));
     }
     int byteCount = Math.min(input.readableBytes(), frame.length - filledByteCount);
     input.readBytes(frame, filledByteCount, byteCount);
     filledByteCount += byteCount;
     if (filledByteCount == frameLength) {
       byte[] completeFrame = frame;
-      frame = null;
-      headerByteCount = 0;
-      frameLength = 0;
-      filledByteCount = 0;
+      resetFrame();
       counters.receivedFrames().increment();
       counters.receivedBytes().add(Integer.BYTES + (long) completeFrame.length);
       handler.onFrame(UnsafeByteOperations.unsafeWrap(completeFrame));
     }
     return true;
+  }
+
+  /** A frame without a reservation gets room only for the bytes that have arrived. */
+  private int chooseCapacity(ByteBuf input) {
+    long arrivedBytes = (long) filledByteCount + input.readableBytes();
+    boolean allocatesAhead =
+        arrivedBytes < frameLength && (limiter == null || limiter.tryReserveFrame(frameLength));
+    long capacity =
+        allocatesAhead ? Math.max(MAX_INITIAL_BYTES, 4L * filledByteCount) : arrivedBytes;
+    return (int) Math.min(frameLength, capacity);
   }
 }

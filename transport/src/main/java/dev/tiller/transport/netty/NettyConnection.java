@@ -5,6 +5,7 @@ import com.google.protobuf.MessageLite;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
 import dev.tiller.transport.EventLoop;
+import dev.tiller.transport.MemoryPool;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -16,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,9 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   private final ConnectionHandler handler;
   private volatile NettyEventLoop loop;
   private @Nullable Channel channel;
+  private @Nullable Consumer<Channel> limiterInstaller;
+  private @Nullable InputLimiter inputLimiter;
+  private @Nullable OutputLimiter outputLimiter;
   private boolean receivedData;
   private boolean closed;
 
@@ -78,14 +83,26 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   @Override
   public boolean isWritable() {
     return !closed
-        && (channel == null
-            ? earlyFrames.size() < MAX_WRITABLE_EARLY_FRAMES
-            : channel.isWritable());
+        && (channel == null ? earlyFrames.size() < MAX_WRITABLE_EARLY_FRAMES : channel.isWritable())
+        && (outputLimiter == null || !outputLimiter.isCongested());
   }
 
   @Override
   public void setMaxIncomingFrameBytes(int maxBytes) {
     decoder.setMaxFrameBytes(maxBytes);
+  }
+
+  @Override
+  public void limitBuffers(MemoryPool inputPool, MemoryPool outputPool) {
+    limiterInstaller =
+        activeChannel -> {
+          inputLimiter = new InputLimiter(activeChannel, decoder, inputPool, this::onOverload);
+          decoder.setLimiter(inputLimiter);
+          outputLimiter = OutputLimiter.install(activeChannel, outputPool);
+        };
+    if (channel != null && !closed) {
+      limiterInstaller.accept(channel);
+    }
   }
 
   @Override
@@ -121,6 +138,9 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
       return;
     }
     channel = context.channel();
+    if (limiterInstaller != null) {
+      limiterInstaller.accept(channel);
+    }
     List<MessageLite> frames = List.copyOf(earlyFrames);
     earlyFrames.clear();
     frames.forEach(this::send);
@@ -135,6 +155,9 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
             if (!decoder.decodeNext(input, handler)) {
               close();
             }
+          }
+          if (inputLimiter != null) {
+            inputLimiter.onReadFinished();
           }
         });
   }
@@ -154,9 +177,15 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     reportClosed(Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
   }
 
+  private void onOverload(String reason) {
+    loop.runGuarded(() -> handler.onOverload(reason));
+    close();
+  }
+
   private void reportClosed(String reason) {
     if (!closed) {
       closed = true;
+      decoder.resetFrame();
       earlyFrames.clear();
       loop.execute(() -> handler.onClosed(reason));
     }

@@ -1,0 +1,60 @@
+package dev.tiller.transport;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/**
+ * The parts of a broker's memory and file descriptors that clients may use.
+ *
+ * @param requestBytes the heap for requests, from their first byte until they are answered; the
+ *     HTTP gateway has as much again
+ * @param readBytes the heap for the results of reads
+ * @param outputBytes the direct memory for responses that sockets have not accepted; the HTTP
+ *     gateway has half as much again
+ * @param maxHandshakeCount the connections that have not yet authenticated
+ * @param maxConnectionCount the authenticated connections of clients
+ */
+public record ClientLimits(
+    long requestBytes,
+    long readBytes,
+    long outputBytes,
+    int maxHandshakeCount,
+    int maxConnectionCount,
+    int maxHttpConnectionCount) {
+  /** The heap that one frame or HTTP request may need. An idle broker always has this much. */
+  public static final int MAX_RESERVATION_BYTES = 64 << 20;
+
+  /** A smaller heap gets the limits of this one, so that it still accepts the largest request. */
+  private static final long MIN_HEAP_BYTES = 1L << 30;
+
+  private static final int MIN_RESERVED_DESCRIPTORS = 256;
+  private static final int MAX_RESERVED_DESCRIPTORS = 16_384;
+  private static final int MIN_CLIENT_DESCRIPTORS = 128;
+  private static final int MAX_HANDSHAKE_COUNT = 4096;
+  private static final int HEAP_BYTES_PER_CONNECTION = 32 << 10;
+  private static final int HEAP_BYTES_PER_HTTP_CONNECTION = 256 << 10;
+
+  /** Returns the limits for the heap and the descriptor limit of this process. */
+  public static ClientLimits forThisProcess() {
+    long descriptorLimit =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+            ? system.getMaxFileDescriptorCount()
+            : Integer.MAX_VALUE;
+    return forResources(Runtime.getRuntime().maxMemory(), descriptorLimit);
+  }
+
+  /** Returns limits that leave part of {@code descriptorLimit} to files and other brokers. */
+  public static ClientLimits forResources(long maxHeapBytes, long descriptorLimit) {
+    long heapBytes = Math.max(MIN_HEAP_BYTES, maxHeapBytes);
+    long reservedCount =
+        Math.max(MIN_RESERVED_DESCRIPTORS, Math.min(descriptorLimit / 2, MAX_RESERVED_DESCRIPTORS));
+    long descriptorCount = Math.max(MIN_CLIENT_DESCRIPTORS, descriptorLimit - reservedCount);
+    return new ClientLimits(
+        heapBytes / 8,
+        heapBytes / 16,
+        heapBytes / 4,
+        (int) Math.min(descriptorCount / 8, MAX_HANDSHAKE_COUNT),
+        (int) Math.min(descriptorCount / 8 * 5, heapBytes / HEAP_BYTES_PER_CONNECTION),
+        (int) Math.min(descriptorCount / 4, heapBytes / HEAP_BYTES_PER_HTTP_CONNECTION));
+  }
+}
