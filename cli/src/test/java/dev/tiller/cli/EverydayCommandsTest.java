@@ -91,6 +91,26 @@ class EverydayCommandsTest {
   }
 
   @Test
+  void bulkSendStopsAtARefusedLineAndResumesFromIt() throws IOException {
+    runJson("queue create early");
+    List<String> lines =
+        IntStream.rangeClosed(1, 200)
+            .mapToObj(
+                line ->
+                    "{\"queue\":\"%s\",\"body\":%d}".formatted(line == 11 ? "late" : "early", line))
+            .toList();
+
+    assertThat(runFailing("send --jsonl " + writeLines(lines)))
+        .contains("line 11:", "QUEUE_NOT_FOUND");
+    assertThat(runJson("queue show early").get("stored_total").asInt()).isEqualTo(10);
+
+    runJson("queue create late");
+    runJson("send --jsonl " + writeLines(lines.subList(10, 200)));
+    assertThat(runJson("queue show early").get("stored_total").asInt()).isEqualTo(199);
+    assertThat(runJson("queue show late").get("stored_total").asInt()).isEqualTo(1);
+  }
+
+  @Test
   void fileWithInvalidLineSendsNothing() throws IOException {
     runJson("queue create untouched");
     Path file = writeLines(List.of("{\"body\":\"valid\"}", "{\"key\":\"\",\"body\":\"invalid\"}"));

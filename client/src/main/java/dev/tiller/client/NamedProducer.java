@@ -12,7 +12,10 @@ import java.util.concurrent.CompletableFuture;
  * }
  * }</pre>
  *
- * <p>A producer either supplies all its sequences or none: the first send decides.
+ * <p>A producer either supplies all its sequences or none: the first send decides. If it supplies
+ * none, its calls of {@code send} have consecutive sequences from {@link #getInitialSequence}. No
+ * call takes the sequence of one that failed: it fails with {@link ErrorCode#SESSION_EXPIRED}
+ * instead, until the name is opened again.
  */
 public interface NamedProducer extends Producer {
   /** Returns the name. */

@@ -46,6 +46,13 @@ public interface TillerClient extends GracefulCloseable {
   Producer openProducer();
 
   /**
+   * Opens an anonymous producer that stores a message only if it has stored all earlier ones. Once
+   * it gives up a send, later ones fail with {@link ErrorCode#SESSION_EXPIRED}. All its messages
+   * pass through one shard.
+   */
+  Producer openSequentialProducer();
+
+  /**
    * Opens a named producer and waits for its epoch.
    *
    * @throws TillerException if the name could not be opened

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProducerTest {
   private final ScriptedCluster cluster = new ScriptedCluster();
@@ -314,6 +316,50 @@ class ProducerTest {
     assertThat(cluster.getErrorCode(unanswered)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(cluster.getErrorCode(neverWritten)).isEqualTo(ErrorCode.FENCED_EPOCH);
     assertThat(cluster.getErrorCode(sendText("a", "3"))).isEqualTo(ErrorCode.FENCED_EPOCH);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"missing, 1, QUEUE_NOT_FOUND", "a, 1048577, TOO_LARGE"})
+  void namedProducerStopsAtASendThatTheClientRefuses(String queue, int bodyBytes, ErrorCode code) {
+    producer = openNamedProducer();
+    var earlier = sendText("a", "1");
+    var refused = producer.send(queue, "key", new byte[bodyBytes]);
+    var later = sendText("a", "3");
+
+    Call call = cluster.takeCall(SEND);
+    assertThat(getBodies(call)).containsExactly("1");
+    cluster.acceptCall(call);
+
+    assertThat(earlier).isCompleted();
+    assertThat(cluster.getErrorCode(refused)).isEqualTo(code);
+    assertThat(cluster.getErrorCode(later)).isEqualTo(ErrorCode.SESSION_EXPIRED);
+    assertThat(cluster.takeCalls(SEND)).isEmpty();
+  }
+
+  @Test
+  void namedProducerStopsAtASendThatTheShardRefuses() {
+    producer = openNamedProducer();
+    Call forbidden = sendAndTake("a", "1");
+    var pipelined = sendText("b", "2");
+    cluster.refuseCall(cluster.takeCall(SEND), FailureCode.SEQUENCE_GAP);
+    cluster.refuseCall(forbidden, FailureCode.PERMISSION_DENIED);
+
+    assertThat(cluster.takeCalls(SEND)).isEmpty();
+    assertThat(cluster.getErrorCode(pipelined)).isEqualTo(ErrorCode.SESSION_EXPIRED);
+    assertThat(cluster.getErrorCode(sendText("b", "3"))).isEqualTo(ErrorCode.SESSION_EXPIRED);
+  }
+
+  @Test
+  void sendToAClosingNamedProducerDoesNotStopEarlierSends() {
+    producer = openNamedProducer();
+    var earlier = sendText("a", "1");
+    producer.closeAsync(Duration.ofSeconds(5));
+    var late = sendText("a", "2");
+
+    cluster.acceptCall(cluster.takeCall(SEND));
+
+    assertThat(earlier).isCompleted();
+    assertThat(cluster.getErrorCode(late)).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   @Test

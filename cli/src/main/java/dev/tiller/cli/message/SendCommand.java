@@ -100,7 +100,7 @@ public final class SendCommand extends ClientCommand {
       validateLines(jsonLinesFile);
     }
     Producer producer =
-        producerName == null ? client.openProducer() : client.openProducer(producerName);
+        producerName == null ? client.openSequentialProducer() : client.openProducer(producerName);
     try {
       if (jsonLinesFile != null) {
         sendLines(producer, jsonLinesFile);

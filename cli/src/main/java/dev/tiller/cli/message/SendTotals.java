@@ -25,6 +25,7 @@ final class SendTotals {
   private long duplicateCount;
   private long refusedCount;
   private long unknownCount;
+  private int firstFailedLineNumber = Integer.MAX_VALUE;
   private volatile @Nullable String firstFailure;
 
   /** Counts a send when it ends. {@code lineNumber} is its line in the input, or 0. */
@@ -62,7 +63,9 @@ final class SendTotals {
     } else {
       unknownCount++;
     }
-    if (firstFailure == null) {
+    // A later line can fail first, for example in the client while its predecessor is in flight.
+    if (lineNumber < firstFailedLineNumber) {
+      firstFailedLineNumber = lineNumber;
       firstFailure = (lineNumber == 0 ? "" : "line " + lineNumber + ": ") + failure.getMessage();
     }
   }

@@ -55,10 +55,11 @@ class AuthorizationTest {
         TillerClient sender = secured.connectClient(sendGrant)) {
       assertDenied(consumer.openProducer().send(message));
       assertDenied(consumer.openProducerAsync(queue));
-      for (Producer producer : List.of(sender.openProducer(), sender.openProducer(queue))) {
-        assertDenied(producer.send(otherQueue, "key", new byte[1]));
-        producer.send(message).join();
-      }
+      Producer anonymous = sender.openProducer();
+      assertDenied(anonymous.send(otherQueue, "key", new byte[1]));
+      anonymous.send(message).join();
+      assertDenied(sender.openProducer(queue).send(otherQueue, "key", new byte[1]));
+      sender.openProducer(queue).send(message).join();
     }
     assertThat(countStoredMessages(queue)).isEqualTo(3);
     assertThat(countStoredMessages(otherQueue)).isZero();

@@ -8,9 +8,11 @@ import dev.tiller.client.WorkerBuilder;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.internal.admin.DefaultAdminClient;
 import dev.tiller.client.internal.lowlevel.DefaultLowLevelClient;
+import dev.tiller.client.internal.producer.AbstractProducer;
 import dev.tiller.client.internal.producer.AnonymousProducer;
 import dev.tiller.client.internal.producer.DefaultNamedProducer;
 import dev.tiller.client.internal.producer.SendBuffer;
+import dev.tiller.client.internal.producer.SequentialProducer;
 import dev.tiller.client.internal.worker.DefaultWorkerBuilder;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +38,15 @@ public final class DefaultClient extends ClosingResource implements TillerClient
 
   @Override
   public Producer openProducer() {
-    AnonymousProducer producer = new AnonymousProducer(context, sendBuffer);
+    return registerProducer(new AnonymousProducer(context, sendBuffer));
+  }
+
+  @Override
+  public Producer openSequentialProducer() {
+    return registerProducer(new SequentialProducer(context, sendBuffer));
+  }
+
+  private Producer registerProducer(AbstractProducer producer) {
     context.tryExecute(producer::register);
     return producer;
   }

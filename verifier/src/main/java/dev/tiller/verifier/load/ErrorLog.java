@@ -21,6 +21,12 @@ public final class ErrorLog {
         && exception.getCode() != ErrorCode.OUTCOME_UNKNOWN;
   }
 
+  /** Returns whether a send's {@code failure} shows that its producer must be opened again. */
+  public static boolean isSessionExpired(@Nullable Throwable failure) {
+    return failure instanceof TillerException exception
+        && exception.getCode() == ErrorCode.SESSION_EXPIRED;
+  }
+
   /** Records {@code error}, unless it is null. */
   public void recordError(String operation, @Nullable Throwable error) {
     if (error == null) {

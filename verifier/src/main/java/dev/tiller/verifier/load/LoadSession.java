@@ -33,6 +33,7 @@ final class LoadSession {
   private CompletableFuture<?> lastSubmission;
 
   private int sendCount;
+  private volatile boolean stopped;
 
   LoadSession(
       RunContext context, LoadClient client, SendTracker tracker, int source, boolean named) {
@@ -54,6 +55,11 @@ final class LoadSession {
 
   int getSendCount() {
     return sendCount;
+  }
+
+  /** Returns whether the producer refuses all further sends. */
+  boolean isStopped() {
+    return stopped;
   }
 
   /** Sends a message. With {@code resend}, the request is repeated once it is reported saved. */
@@ -119,6 +125,9 @@ final class LoadSession {
   private void onFailed(Item item, Throwable failure, int sizeBytes) {
     boolean refused = opening.isCompletedExceptionally() || ErrorLog.isRefusal(failure);
     context.errors().recordError("send", failure);
+    if (ErrorLog.isSessionExpired(failure)) {
+      stopped = true;
+    }
     client.recorder().addEvents(refused ? Event.REFUSED_SEND : Event.UNKNOWN_OUTCOME, 1);
     tracker.onFailed(item, refused);
     onResolved(sizeBytes);

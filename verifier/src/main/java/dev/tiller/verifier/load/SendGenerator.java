@@ -160,7 +160,7 @@ final class SendGenerator {
     session.sendMessage(
         context.messages().createMessage(Item.encodeAddress(0, queue, key), header, random),
         random.nextDouble() < producers.resendFraction());
-    if (session.getSendCount() == producers.sendsPerSession()) {
+    if (session.getSendCount() == producers.sendsPerSession() || session.isStopped()) {
       session.closeWhenResolved();
       sessions[index] = openSession(index);
     }

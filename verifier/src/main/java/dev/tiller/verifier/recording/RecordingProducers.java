@@ -92,7 +92,7 @@ final class RecordingProducers {
         message,
         resend ? random.nextInt(MAX_RESEND_DELAY_MS) : RecordingSession.NO_RESEND,
         () -> freeBytes.release(sizeBytes));
-    if (session.getSendCount() == producers.sendsPerSession() || session.hasFailedToOpen()) {
+    if (session.getSendCount() == producers.sendsPerSession() || session.isUnusable()) {
       session.closeAfterSends();
       sessionsByProducer.remove(producer);
     }

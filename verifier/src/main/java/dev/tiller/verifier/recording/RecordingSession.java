@@ -5,6 +5,7 @@ import dev.tiller.client.NamedProducer;
 import dev.tiller.client.Producer;
 import dev.tiller.client.SendReceipt;
 import dev.tiller.verifier.Futures;
+import dev.tiller.verifier.load.ErrorLog;
 import dev.tiller.verifier.load.MessageFactory.IdentifiedMessage;
 import dev.tiller.verifier.recording.RecordedEvent.Answer;
 import dev.tiller.verifier.recording.RecordedEvent.ResendUndetected;
@@ -27,6 +28,7 @@ final class RecordingSession {
   private CompletableFuture<?> lastSubmission;
 
   private int sendCount;
+  private volatile boolean stopped;
 
   private RecordingSession(ProcessContext context, CompletableFuture<? extends Producer> opening) {
     this.context = context;
@@ -50,8 +52,9 @@ final class RecordingSession {
     return sendCount;
   }
 
-  boolean hasFailedToOpen() {
-    return opening.isCompletedExceptionally();
+  /** Returns whether the producer failed to open, or refuses all further sends. */
+  boolean isUnusable() {
+    return stopped || opening.isCompletedExceptionally();
   }
 
   /** Sends a message, and repeats the request {@code resendDelayMs} after it is reported saved. */
@@ -82,6 +85,9 @@ final class RecordingSession {
         (receipt, failure) -> {
           context.history().appendEvent(new SendCompleted(messageId, Answer.fromFailure(failure)));
           context.run().errors().recordError("send", failure);
+          if (ErrorLog.isSessionExpired(failure)) {
+            stopped = true;
+          }
           if (failure == null && resendDelayMs != NO_RESEND) {
             CompletableFuture.delayedExecutor(resendDelayMs, TimeUnit.MILLISECONDS, Runnable::run)
                 .execute(() -> repeatSend(receipt, message.message(), messageId));

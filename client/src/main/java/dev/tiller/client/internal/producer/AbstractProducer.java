@@ -34,11 +34,11 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
   private int routingFailureCount;
   private boolean closing;
 
-  AbstractProducer(ClientContext context, SendBuffer buffer) {
+  AbstractProducer(ClientContext context, SendBuffer buffer, boolean stopsAtFailure) {
     super(context);
     this.buffer = buffer;
     reserveQuota = buffer.createReserveQuota();
-    tracker = new SendTracker(context, this::dropExpiredSends);
+    tracker = new SendTracker(context, stopsAtFailure, this::dropExpiredSends);
   }
 
   /** Returns the session for a send that has its route key, or null if its shard is not known. */
@@ -66,6 +66,9 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
           new PendingSend(
               staged, sequence, buffer.allocateBytes(staged.getEncodedBytes(), reserveQuota));
     } catch (TillerException refusal) {
+      if (sequence == PendingSend.NO_SEQUENCE) {
+        context.tryExecute(() -> tracker.recordRefusedCall(refusal));
+      }
       return CompletableFuture.failedFuture(refusal);
     }
     if (!context.tryExecute(() -> acceptSend(send))) {
@@ -129,6 +132,9 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
 
   /** Passes on or fails a send. Otherwise, arranges to resume routing and returns false. */
   private boolean tryRoute(PendingSend send) {
+    if (tracker.tryDropSend(send)) {
+      return true;
+    }
     QueueDirectory.Lookup lookup = Objects.requireNonNull(send.lookup);
     if (isTransient(lookup.getFailure())) {
       lookup = context.getQueues().resolveName(send.staged.queue());
@@ -166,8 +172,8 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
   }
 
   private void dropExpiredSends() {
-    while (!unroutedSends.isEmpty() && unroutedSends.getFirst().reported) {
-      tracker.releaseSend(unroutedSends.removeFirst());
+    while (!unroutedSends.isEmpty() && tracker.tryDropSend(unroutedSends.getFirst())) {
+      unroutedSends.removeFirst();
     }
     getSessions().forEach(SendSession::scheduleTransmit);
   }

@@ -16,7 +16,7 @@ public final class AnonymousProducer extends AbstractProducer {
 
   /** Creates a producer without sessions. */
   public AnonymousProducer(ClientContext context, SendBuffer buffer) {
-    super(context, buffer);
+    super(context, buffer, false);
   }
 
   @Override

@@ -33,7 +33,7 @@ public final class DefaultNamedProducer extends AbstractProducer implements Name
 
   /** Creates the producer of a name that was just opened. */
   public DefaultNamedProducer(ClientContext context, SendBuffer buffer, SessionOpened opened) {
-    super(context, buffer);
+    super(context, buffer, true);
     this.opened = opened;
     session = new SendSession(context, tracker, opened);
   }

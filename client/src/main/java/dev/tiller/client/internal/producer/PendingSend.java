@@ -1,6 +1,7 @@
 package dev.tiller.client.internal.producer;
 
 import dev.tiller.client.SendReceipt;
+import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.QueueDirectory;
 import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.protocol.wire.OutgoingMessage;
@@ -22,11 +23,12 @@ final class PendingSend {
   final long suppliedSequence;
   final SendBuffer.Allocation allocation;
 
-  /** The position among the producer's sends. */
-  long ordinal;
+  /** The position among the producer's sends. One that is not tracked follows all the others. */
+  long ordinal = Long.MAX_VALUE;
 
   long deadlineMs;
   boolean reported;
+  @Nullable TillerException reportedFailure;
   QueueDirectory.@Nullable Lookup lookup;
 
   /** The message with its route key, once the send has a session. */

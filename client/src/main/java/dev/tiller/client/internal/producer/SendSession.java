@@ -48,9 +48,6 @@ final class SendSession {
   /** An abandoned identity that must be deleted first, so that its sends cannot be stored late. */
   private @Nullable SessionId retiredId;
 
-  /** Set when a named session can never send again. */
-  private @Nullable Failure terminalFailure;
-
   private @Nullable Failure lastFailure;
   private long nextSequence;
   private long firstUnconfirmedSequence;
@@ -125,9 +122,6 @@ final class SendSession {
     if (closed) {
       return;
     }
-    if (terminalFailure != null) {
-      failWaitingSends(terminalFailure);
-    }
     boolean hasWork = hasWork();
     barriers.removeIf(barrier -> !barrier.predecessor().hasSendBelow(barrier.ordinal()));
     successors.removeIf(successor -> successor.barriers.isEmpty());
@@ -169,10 +163,10 @@ final class SendSession {
     return batch;
   }
 
-  /** Returns the first waiting send, after dropping those that have timed out. */
+  /** Returns the first waiting send, after dropping those that must not be transmitted. */
   private @Nullable PendingSend peekWaitingSend() {
-    while (!waitingSends.isEmpty() && waitingSends.getFirst().reported) {
-      tracker.releaseSend(waitingSends.removeFirst());
+    while (!waitingSends.isEmpty() && tracker.tryDropSend(waitingSends.getFirst())) {
+      waitingSends.removeFirst();
     }
     return waitingSends.peekFirst();
   }
@@ -279,11 +273,13 @@ final class SendSession {
     unansweredBatches.forEach(batch -> failBatch(batch, failure));
     if (named) {
       String detail =
-          "open producer \"" + producerId + "\" again; it stopped because " + failure.getDetail();
-      terminalFailure =
+          "open producer \"%s\" again with previous epoch %d; it stopped because %s"
+              .formatted(producerId, current.getEpoch(), failure.getDetail());
+      Failure refusal =
           failure.getCode() == FailureCode.FENCED_EPOCH
               ? failure
               : Failures.create(FailureCode.SESSION_EXPIRED, detail);
+      tracker.stopAllSends(Errors.toException(refusal));
     } else {
       identity = null;
       retiredId = failure.getCode() == FailureCode.SESSION_EXPIRED ? null : current.getSession();

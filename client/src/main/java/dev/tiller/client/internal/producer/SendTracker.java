@@ -16,6 +16,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reports the outcome of each send of one producer exactly once, enforces the send timeout with one
  * timer, and runs flush listeners. Owned by the loop.
+ *
+ * <p>A producer that stops at a failure refuses every send after one that ends without being saved.
+ * Otherwise (1) row 5 times out, (2) row 6 is stored with sequence 5, and (3) the application
+ * resumes from the next sequence, 6, which loses row 5 and repeats row 6. Supplied sequences need
+ * no such rule, because the shard sees the gap.
  */
 final class SendTracker {
   private static final long MAX_RETRY_MARGIN_MS = 1000;
@@ -23,7 +28,11 @@ final class SendTracker {
 
   private record Flush(long endOrdinal, Runnable listener) {}
 
+  /** The sends from {@code firstOrdinal} on fail with {@code refusal}. */
+  private record Stop(long firstOrdinal, TillerException refusal) {}
+
   private final ClientContext context;
+  private final boolean stopsAtFailure;
   private final Runnable timeoutListener;
 
   /** In the order of the calls, which is also that of the deadlines. */
@@ -31,11 +40,13 @@ final class SendTracker {
 
   private final Deque<Flush> flushes = new ArrayDeque<>(1);
   private long nextOrdinal;
+  private @Nullable Stop stop;
   private EventLoop.@Nullable Timer timeoutTimer;
 
   /** Creates a tracker that runs {@code timeoutListener} after it has failed overdue sends. */
-  SendTracker(ClientContext context, Runnable timeoutListener) {
+  SendTracker(ClientContext context, boolean stopsAtFailure, Runnable timeoutListener) {
     this.context = context;
+    this.stopsAtFailure = stopsAtFailure;
     this.timeoutListener = timeoutListener;
   }
 
@@ -57,7 +68,7 @@ final class SendTracker {
 
   /** Resolves a stored send. */
   void resolveSaved(PendingSend send, SendReceipt receipt) {
-    releaseSend(send);
+    send.allocation.releaseBytes();
     if (markReported(send)) {
       send.future.complete(receipt);
       runFlushListeners();
@@ -66,13 +77,43 @@ final class SendTracker {
 
   /** Resolves a send that will not be attempted again. */
   void resolveFailed(PendingSend send, TillerException failure) {
-    releaseSend(send);
+    // The future's callbacks may need the space for their own sends.
+    send.allocation.releaseBytes();
+    stopSuccessors(send, failure);
     reportFailure(send, failure);
   }
 
   /** Resolves a send that is already reported. */
   void releaseSend(PendingSend send) {
     send.allocation.releaseBytes();
+    if (send.reportedFailure != null) {
+      stopSuccessors(send, send.reportedFailure);
+    }
+  }
+
+  /** Makes every send that is in no batch, now or later, fail with {@code refusal}. */
+  void stopAllSends(TillerException refusal) {
+    stop = new Stop(0, refusal);
+  }
+
+  /** Records a call of {@code send} that was refused on the caller's thread. */
+  void recordRefusedCall(TillerException refusal) {
+    stopSends(nextOrdinal, refusal);
+  }
+
+  /**
+   * Resolves a send that is in no batch, if it has timed out or the producer has stopped before it.
+   *
+   * @return whether it was resolved, in which case the caller must discard it
+   */
+  boolean tryDropSend(PendingSend send) {
+    if (stop != null && send.ordinal >= stop.firstOrdinal()) {
+      reportFailure(send, stop.refusal());
+    }
+    if (send.reported) {
+      releaseSend(send);
+    }
+    return send.reported;
   }
 
   /**
@@ -97,6 +138,20 @@ final class SendTracker {
     failSendsUntil(Long.MAX_VALUE, reason);
     if (timeoutTimer != null) {
       timeoutTimer.cancel();
+    }
+  }
+
+  private void stopSuccessors(PendingSend send, TillerException cause) {
+    if (!send.hasSuppliedSequence()) {
+      stopSends(send.ordinal, cause);
+    }
+  }
+
+  private void stopSends(long firstOrdinal, TillerException cause) {
+    if (stopsAtFailure && (stop == null || firstOrdinal < stop.firstOrdinal())) {
+      String detail =
+          "open the producer again; it stopped when a send failed with " + cause.getMessage();
+      stop = new Stop(firstOrdinal, new TillerException(ErrorCode.SESSION_EXPIRED, detail));
     }
   }
 
@@ -136,6 +191,7 @@ final class SendTracker {
 
   private void reportFailure(PendingSend send, TillerException failure) {
     if (markReported(send)) {
+      send.reportedFailure = failure;
       send.future.completeExceptionally(failure);
       runFlushListeners();
     }
