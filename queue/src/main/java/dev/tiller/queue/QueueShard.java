@@ -91,14 +91,16 @@ final class QueueShard implements KeyListener {
     RunLoader loader = new RunLoader(runtime, keys, states, outbox, holds);
     subscriptions = new Subscriptions(runtime, metadata, keys, leases, loader);
 
-    QueuePurger purger = new QueuePurger(runtime, metadata, keys, editor, leases);
+    QueuePurger purger =
+        new QueuePurger(runtime, writer.getDelayedMessages(), keys, editor, leases);
     cleaner = new DeletedQueueCleaner(runtime, keys.getQueues(), purger, subscriptions);
     adminHandler =
         new AdminHandler(
             runtime,
             new QueueStatistics(runtime, keys, outbox, subscriptions),
             new MessagePeeker(runtime, keys, holds),
-            new KeyInspector(runtime, metadata, keys, outbox, holds, subscriptions),
+            new KeyInspector(
+                runtime, metadata, keys, outbox, holds, subscriptions, writer.getDelayedMessages()),
             new KeyResolver(runtime, keys, editor),
             purger,
             producers.admin);
@@ -115,6 +117,7 @@ final class QueueShard implements KeyListener {
     recovery.start(
         () -> {
           writer.startDelayedMessages();
+          keys.resumeTimers();
           tickTimer.scheduleWithin(runtime.timing.tickMs());
           onRecovered.run();
         });
@@ -162,7 +165,8 @@ final class QueueShard implements KeyListener {
   void writeSplit(long splitKey) {
     subscriptions.failAll(
         Failures.create(FailureCode.WRONG_SHARD, "shard " + runtime.shardId + " has split"));
-    keys.getQueues().writeChildRow(getSplitQueue(splitKey), splitKey);
+    keys.getQueues()
+        .writeChildRow(getSplitQueue(splitKey), splitKey, metadata.getRow().getNextNumber());
     sources.writeChildRows(splitKey, metadata.getRow().getNextOutboxPosition());
     metadata.writeChildRow(splitKey);
   }

@@ -39,6 +39,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /** Three queue shards on one manual loop, which reach each other through a real router. */
 final class TestCluster {
@@ -70,6 +71,9 @@ final class TestCluster {
   private final InMemoryNetwork network = new InMemoryNetwork();
   private final QueueDependencies dependencies;
   private long workerCount;
+
+  /** The halves of a split stop committing after this many batches. */
+  long maxBatchesAfterSplit = Long.MAX_VALUE;
 
   TestCluster() {
     this(QueueServiceSettings.DEFAULT.sizes(), 16 << 20);
@@ -174,6 +178,19 @@ final class TestCluster {
     assertThat(producer.send(1, messages).getFinalResponse().hasSend()).isTrue();
   }
 
+  /** Saves one message, whose body is its key, for each of {@code keyCount} keys. */
+  void sendToKeys(int queueId, String keyPrefix, int keyCount, long delayMs) {
+    OutgoingMessage[] messages =
+        IntStream.range(0, keyCount)
+            .mapToObj(
+                index ->
+                    createMessage(queueId, keyPrefix + index, keyPrefix + index).toBuilder()
+                        .setDelayMs(delayMs)
+                        .build())
+            .toArray(OutgoingMessage[]::new);
+    assertThat(openProducer(queueId).send(1, messages).getFinalResponse().hasSend()).isTrue();
+  }
+
   /** Subscribes a worker that takes one message per grant. */
   TestWorker subscribeWorker(int queueId, int credit) {
     return subscribeWorker(Subscribe.newBuilder().addQueueIds(queueId).setCredit(credit));
@@ -238,6 +255,7 @@ final class TestCluster {
       for (TestShard shard : List.of(parent, child)) {
         shard.rows.keySet().removeIf(key -> !shard.range.contains(key.routeKey()));
         shard.startLeader();
+        shard.pauseCommitsAfter(maxBatchesAfterSplit);
       }
       network.resetConnections(ADDRESS);
       loop.runUntilIdle();

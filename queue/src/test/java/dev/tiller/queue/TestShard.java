@@ -52,6 +52,22 @@ final class TestShard {
     startLeader();
   }
 
+  /** Holds the current leader's batches above {@code lastBatch} uncommitted. */
+  void pauseCommitsAfter(long lastBatch) {
+    store.setBeforeSeal(
+        () -> {
+          service.beforeSeal();
+          if (store.getOpenBatch() > lastBatch) {
+            store.setCommitsPaused(true);
+          }
+        });
+  }
+
+  void resumeCommits() {
+    pauseCommitsAfter(Long.MAX_VALUE);
+    store.setCommitsPaused(false);
+  }
+
   void setReachable(boolean reachable) {
     transferInterceptor =
         reachable ? null : call -> call.fail(FailureCode.UNAVAILABLE, "unreachable");

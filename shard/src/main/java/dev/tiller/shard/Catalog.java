@@ -18,6 +18,12 @@ public interface Catalog {
   /** Returns whether a queue is known to be deleted, which is permanent. */
   boolean isDeleted(int queueId);
 
+  /** Returns whether {@code queue} has a dead-letter queue that is not known to be deleted. */
+  default boolean hasDeadLetterQueue(QueueDescriptor queue) {
+    int targetId = queue.getSettings().getDeadLetterQueueId();
+    return targetId != 0 && !isDeleted(targetId);
+  }
+
   /** Returns a number that changes whenever a queue is deleted. */
   long getDeletionCount();
 }

@@ -9,8 +9,11 @@ import com.google.protobuf.ByteString;
  * @param routeKey decides which shard holds the row
  */
 public record RowKey(int table, long routeKey, ByteString suffix) implements Comparable<RowKey> {
-  /** The highest table number. */
-  public static final int MAX_TABLE = 15;
+  /**
+   * The highest table number. The stored format allows 127, but size estimates and snapshots visit
+   * every number.
+   */
+  public static final int MAX_TABLE = 24;
 
   /** Returns the lowest key of {@code table} with {@code routeKey}. */
   public static RowKey of(int table, long routeKey) {

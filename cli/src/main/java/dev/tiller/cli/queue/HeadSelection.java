@@ -53,15 +53,15 @@ final class HeadSelection {
       }
       return List.of(info);
     }
+    if (allParked) {
+      return admin
+          .findStuckKeys(
+              queue, info -> info.status() == KeyInfo.Status.PARKED, MessageAdmin.MAX_RESULT_COUNT)
+          .join();
+    }
     List<KeyInfo> keys =
-        admin.listKeys(queue, true, MessageAdmin.MAX_RESULT_COUNT).join().stream()
-            .filter(
-                info ->
-                    allParked
-                        ? info.status() == KeyInfo.Status.PARKED
-                        : info.headMessageId().equals(messageId))
-            .toList();
-    if (keys.isEmpty() && !allParked) {
+        admin.findStuckKeys(queue, info -> info.headMessageId().equals(messageId), 1).join();
+    if (keys.isEmpty()) {
       throw new TillerException(
           ErrorCode.NOT_FOUND,
           "message " + messageId + " is not the first message of a stuck key in queue " + queue);

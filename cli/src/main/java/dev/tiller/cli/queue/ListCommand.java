@@ -87,10 +87,10 @@ final class ListCommand extends ClientCommand {
           .map(
               queue ->
                   admin
-                      .getQueueStats(queue.name())
-                      .thenApply(stats -> new CountedQueue(queue, stats)))
+                      .findQueueStats(queue.name())
+                      .thenApply(result -> result.map(stats -> new CountedQueue(queue, stats))))
           .toList()
-          .forEach(read -> counted.add(read.join()));
+          .forEach(read -> read.join().ifPresent(counted::add));
       reportProgress(() -> "Read " + counted.size() + " of " + queues.size() + " queues.");
     }
     counted.removeIf(queue -> parkedOnly && queue.stats().parkedKeys() == 0);

@@ -7,13 +7,15 @@ import org.jspecify.annotations.Nullable;
  * The condition of an ordering key and of its first message, the head.
  *
  * @param key null for an unkeyed message
- * @param headMessageId empty if the key has no message
+ * @param messageCount leaves out delayed messages
+ * @param headMessageId empty if {@code messageCount} is 0
  * @param headReference opaque, URL-safe text for {@link MessageAdmin#retryHead} and {@link
  *     MessageAdmin#discardHead}
  * @param lastError the error of the head's last failed attempt, or empty
  * @param holderWorkerId the ID of the worker that holds the lease, or empty
  * @param holderPrincipal the name of that worker's token, or empty if it is not connected
- * @param remaining the time until the lease expires or the backoff ends
+ * @param remaining the time until the lease expires, the backoff ends or the first delayed message
+ *     is due
  */
 public record KeyInfo(
     @Nullable String key,
@@ -45,6 +47,8 @@ public record KeyInfo(
     AWAITING_OUTPUTS,
     /** Its head is an output of a commit whose other outputs are not yet stored. */
     HELD,
+    /** It has only delayed messages. */
+    DELAYED,
     /** A newer broker reported a status that this client does not know. */
     UNRECOGNIZED
   }

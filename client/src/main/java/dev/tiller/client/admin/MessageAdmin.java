@@ -1,14 +1,17 @@
 package dev.tiller.client.admin;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Inspects and repairs the content of queues. It is thread-safe and never blocks. An operation that
  * spans shards visits them in turn, so its result is not a snapshot, and {@link
- * dev.tiller.client.ClientBuilder#requestTimeout} applies to each step.
+ * dev.tiller.client.ClientBuilder#requestTimeout} applies to each step. Cancelling its future ends
+ * it.
  */
 public interface MessageAdmin {
   /** The most items that one call returns. */
@@ -16,6 +19,9 @@ public interface MessageAdmin {
 
   /** Returns a queue's message counts. */
   CompletableFuture<QueueStats> getQueueStats(String queue);
+
+  /** Returns a queue's message counts, or nothing if the queue does not exist. */
+  CompletableFuture<Optional<QueueStats>> findQueueStats(String queue);
 
   /**
    * Reads messages without leasing them, key by key. Delayed messages are left out.
@@ -26,11 +32,20 @@ public interface MessageAdmin {
       String queue, @Nullable String key, int maxCount);
 
   /**
-   * Lists keys that have messages. An unkeyed message counts as a key of its own.
+   * Lists keys that have messages that are due. An unkeyed message counts as a key of its own.
    *
    * @param stuckOnly lists only keys that are parked or whose first message has failed
    */
   CompletableFuture<List<KeyInfo>> listKeys(String queue, boolean stuckOnly, int maxCount);
+
+  /**
+   * Lists the first {@code maxCount} stuck keys that {@code filter} accepts, however many it
+   * rejects.
+   *
+   * @param filter runs on the client's I/O thread
+   */
+  CompletableFuture<List<KeyInfo>> findStuckKeys(
+      String queue, Predicate<KeyInfo> filter, int maxCount);
 
   /** Explains what a key is waiting for. */
   CompletableFuture<KeyInfo> describeKey(String queue, String key);

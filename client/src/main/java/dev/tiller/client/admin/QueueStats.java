@@ -9,7 +9,7 @@ import java.time.Duration;
  * @param storedTotal messages stored since the queue was created
  * @param committedTotal messages committed since then
  * @param failedAttemptTotal nacks and expired leases since then
- * @param oldestAge the age of the oldest message among a sample of the keys
+ * @param oldestAge the age of the oldest message that is due
  * @param workers subscribed workers and waiting receives
  * @param outboxLag the age of the oldest output, on the queue's shards, that is not yet stored
  */

@@ -16,6 +16,7 @@ import dev.tiller.gateway.json.JsonOutput;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The routes that administer and inspect queues and producers. */
@@ -61,26 +62,28 @@ public final class AdminApi {
 
   private static CompletableFuture<Object> formatPage(
       ApiRequest request, QueuePage page, boolean includeCounts) {
-    List<CompletableFuture<ObjectNode>> queues =
+    List<CompletableFuture<Optional<ObjectNode>>> queues =
         page.queues().stream().map(queue -> formatQueue(request, queue, includeCounts)).toList();
     return CompletableFuture.allOf(queues.toArray(CompletableFuture[]::new))
         .thenApply(
             unused ->
                 JsonOutput.createObject()
-                    .putPOJO("queues", queues.stream().map(CompletableFuture::join).toList())
+                    .putPOJO(
+                        "queues", queues.stream().flatMap(queue -> queue.join().stream()).toList())
                     .put("match_count", page.matchCount())
                     .put("next_after", page.nextPageAfter()));
   }
 
-  private static CompletableFuture<ObjectNode> formatQueue(
+  /** The result is empty if the queue has been deleted since it was listed. */
+  private static CompletableFuture<Optional<ObjectNode>> formatQueue(
       ApiRequest request, QueueInfo queue, boolean includeCounts) {
     ObjectNode settings = JsonOutput.toJson(queue);
     return includeCounts
         ? getAdmin(request)
             .getMessageAdmin()
-            .getQueueStats(queue.name())
-            .thenApply(stats -> settings.setAll(JsonOutput.toObject(stats)))
-        : CompletableFuture.completedFuture(settings);
+            .findQueueStats(queue.name())
+            .thenApply(stats -> stats.map(JsonOutput::toObject).map(settings::setAll))
+        : CompletableFuture.completedFuture(Optional.of(settings));
   }
 
   private static CompletableFuture<?> putQueue(ApiRequest request) throws IOException {
@@ -98,28 +101,32 @@ public final class AdminApi {
     return getAdmin(request)
         .getQueue(getQueue(request))
         .thenCombine(
-            request.getMessageAdmin().getQueueStats(getQueue(request)),
+            request.cancelOnDisconnect(request.getMessageAdmin().getQueueStats(getQueue(request))),
             (queue, stats) -> JsonOutput.toJson(queue).setAll(JsonOutput.toObject(stats)));
   }
 
   private static CompletableFuture<?> peekMessages(ApiRequest request) {
     return request
-        .getMessageAdmin()
-        .peekMessages(
-            getQueue(request),
-            request.findQueryParameter("key"),
-            request.getIntParameter("limit", DEFAULT_LIMIT))
+        .cancelOnDisconnect(
+            request
+                .getMessageAdmin()
+                .peekMessages(
+                    getQueue(request),
+                    request.findQueryParameter("key"),
+                    request.getIntParameter("limit", DEFAULT_LIMIT)))
         .thenApply(
             messages -> Map.of("messages", messages.stream().map(JsonOutput::toJson).toList()));
   }
 
   private static CompletableFuture<?> listKeys(ApiRequest request) {
     return request
-        .getMessageAdmin()
-        .listKeys(
-            getQueue(request),
-            request.getBooleanParameter("stuck"),
-            request.getIntParameter("limit", DEFAULT_LIMIT))
+        .cancelOnDisconnect(
+            request
+                .getMessageAdmin()
+                .listKeys(
+                    getQueue(request),
+                    request.getBooleanParameter("stuck"),
+                    request.getIntParameter("limit", DEFAULT_LIMIT)))
         .thenApply(keys -> Map.of("keys", keys));
   }
 

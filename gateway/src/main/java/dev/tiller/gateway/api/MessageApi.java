@@ -57,9 +57,11 @@ public final class MessageApi {
             .receive(
                 request.getPathParameter("queue"), request.parseBody(RequestBodies::parseReceive));
     // Otherwise the long poll of a dead worker would lease the next message to nobody.
-    request.setDisconnectHandler(() -> receive.cancel(false));
-    return receive.thenApply(
-        deliveries -> Map.of("deliveries", deliveries.stream().map(JsonOutput::toJson).toList()));
+    return request
+        .cancelOnDisconnect(receive)
+        .thenApply(
+            deliveries ->
+                Map.of("deliveries", deliveries.stream().map(JsonOutput::toJson).toList()));
   }
 
   private static CompletableFuture<?> commitLease(ApiRequest request) throws IOException {

@@ -45,7 +45,8 @@ public final class RepairApi {
     request.requireEmptyBody();
     return runBulkOperation(
         listener ->
-            request.getMessageAdmin().purgeQueue(request.getPathParameter("queue"), listener));
+            request.cancelOnDisconnect(
+                request.getMessageAdmin().purgeQueue(request.getPathParameter("queue"), listener)));
   }
 
   private static CompletableFuture<?> redriveMessages(ApiRequest request) throws IOException {

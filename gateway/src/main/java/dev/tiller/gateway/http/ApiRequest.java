@@ -9,6 +9,7 @@ import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.gateway.json.JsonInput;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One API request, with the client that acts for its caller. */
@@ -51,14 +52,17 @@ public final class ApiRequest {
     return Boolean.parseBoolean(findMatchingParameter(name, "(?i)true|false", "true or false"));
   }
 
-  /** Sets the action to run if the caller closes its connection before the reply. */
-  public void setDisconnectHandler(Runnable handler) {
+  /**
+   * Returns {@code operation}, and cancels it if the caller closes its connection before the reply.
+   */
+  public <T> CompletableFuture<T> cancelOnDisconnect(CompletableFuture<T> operation) {
     context.addEndHandler(
         result -> {
           if (result.failed()) {
-            handler.run();
+            operation.cancel(false);
           }
         });
+    return operation;
   }
 
   /** Parses the body, which must be one JSON object. An empty body counts as an empty object. */

@@ -20,7 +20,7 @@ export function createKeysSection(queue, selectedKey) {
       ? [await callApi("GET", `${path}/${encodeURIComponent(selectedKey)}`)]
       : (await callApi("GET", path, { stuck: stuckCheckbox.checked, limit: KEY_LIMIT })).keys;
     return [
-      createTable(keys, stuckCheckbox.checked ? "No key is parked or failing." : "No key has messages.", {
+      createTable(keys, stuckCheckbox.checked ? "No key is parked or failing." : "No key has a message that is due.", {
         "Key": ({ key }) => (key === null ? "(unkeyed)" : createLink(key, { page: "queue", queue, key })),
         "Status": ({ status }) => createStatus(formatEnum(status), SEVERITY_BY_REPAIRABLE_STATUS[status] ?? ""),
         "Reason": explainStatus,
@@ -71,6 +71,8 @@ function explainStatus(key) {
   switch (key.status) {
     case "EMPTY":
       return "It has no messages.";
+    case "DELAYED":
+      return `It has only delayed messages. The first is due in ${formatDuration(key.remaining_ms)}.`;
     case "READY":
       return "It waits for a worker with a free slot.";
     case "LEASED":

@@ -16,6 +16,10 @@ import java.util.List;
  * new leader finds what is left by scanning those rows.
  */
 public final class DeletedQueueCleaner {
+  /** In order of deletion. */
+  private static final List<Integer> QUEUE_TABLES =
+      List.of(Tables.DELAYED_MESSAGE, Tables.KEY, Tables.DELAY_INDEX, Tables.STATE, Tables.QUEUE);
+
   private final ShardRuntime runtime;
   private final QueueTable queues;
   private final QueuePurger purger;
@@ -64,14 +68,26 @@ public final class DeletedQueueCleaner {
     while (rows.hasNext()) {
       RowKey queueKey = rows.next().key();
       if (runtime.catalog.isDeleted(RouteKeys.getQueueId(queueKey.routeKey()))) {
-        Runnable onCleaned = () -> cleanNextQueue(rows, continuation);
-        RowKey firstKey = RowKey.of(Tables.KEY, queueKey.routeKey());
         runtime.store.afterCommit(
-            () -> deleteMessages(firstKey, () -> deleteStatesAndCounts(queueKey, onCleaned)));
+            () ->
+                deleteQueueRows(
+                    queueKey, QUEUE_TABLES.iterator(), () -> cleanNextQueue(rows, continuation)));
         return;
       }
     }
     continuation.run();
+  }
+
+  private void deleteQueueRows(RowKey queueKey, Iterator<Integer> tables, Runnable onDeleted) {
+    int table = tables.next();
+    RowKey from = RowKey.of(table, queueKey.routeKey());
+    Runnable continuation =
+        tables.hasNext() ? () -> deleteQueueRows(queueKey, tables, onDeleted) : onDeleted;
+    if (table == Tables.DELAYED_MESSAGE || table == Tables.KEY) {
+      deleteMessages(from, continuation);
+    } else {
+      deleteTableRows(from, continuation);
+    }
   }
 
   private void deleteMessages(RowKey from, Runnable onDeleted) {
@@ -84,13 +100,13 @@ public final class DeletedQueueCleaner {
         });
   }
 
-  private void deleteStatesAndCounts(RowKey queueKey, Runnable onDeleted) {
-    TableScan.scanTable(
+  private void deleteTableRows(RowKey from, Runnable onDeleted) {
+    TableScan.scanRows(
         runtime,
-        Tables.STATE,
-        runtime.getQueueRange(RouteKeys.getQueueId(queueKey.routeKey())),
+        from,
+        runtime.getQueueRange(RouteKeys.getQueueId(from.routeKey())).end(),
         (rows, continuation) ->
             TableScan.deleteRows(runtime, rows.stream().map(Row::key).toList(), continuation),
-        () -> TableScan.deleteRows(runtime, List.of(queueKey), onDeleted));
+        onDeleted);
   }
 }

@@ -6,6 +6,7 @@ import dev.tiller.protocol.wire.KeyDescription;
 import dev.tiller.protocol.wire.KeyStatus;
 import dev.tiller.protocol.wire.ListKeys;
 import dev.tiller.queue.delivery.Subscriptions;
+import dev.tiller.queue.enqueue.DelayedMessages;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.Lease;
@@ -20,6 +21,7 @@ import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Explains why keys are or are not being delivered. */
 public final class KeyInspector {
@@ -29,6 +31,7 @@ public final class KeyInspector {
   private final Outbox outbox;
   private final HoldTracker holds;
   private final Subscriptions subscriptions;
+  private final DelayedMessages delayedMessages;
   private final MessageReader reader;
 
   /** Creates an inspector. */
@@ -38,29 +41,43 @@ public final class KeyInspector {
       KeyTable keys,
       Outbox outbox,
       HoldTracker holds,
-      Subscriptions subscriptions) {
+      Subscriptions subscriptions,
+      DelayedMessages delayedMessages) {
     this.runtime = runtime;
     this.metadata = metadata;
     this.keys = keys;
     this.outbox = outbox;
     this.holds = holds;
     this.subscriptions = subscriptions;
+    this.delayedMessages = delayedMessages;
     reader = new MessageReader(runtime.store);
   }
 
   void describeKey(AdminCall call, DescribeKey request) {
     Operation operation = new Operation();
     KeyEntry entry = keys.acquireKey(call.getRouteKey(), request.getKey(), operation);
-    operation.start(() -> describeEntries(call, List.of(entry), () -> keys.releaseKey(entry)));
+    // The key is described last, so a message that becomes due meanwhile is not missed.
+    delayedMessages.findFirstDueMs(
+        call.getRouteKey(),
+        request.getKey(),
+        dueMs -> {
+          Runnable onDescribed =
+              () -> {
+                describeDelay(dueMs, call.response.getKeysBuilder(0));
+                keys.releaseKey(entry);
+              };
+          operation.start(() -> describeEntries(call, List.of(entry), onDescribed));
+        });
   }
 
   void listKeys(AdminCall call, ListKeys request) {
     int maxCount = call.getPageCount(request.getMaxCount());
+    boolean usesIndex = request.getStuckOnly() && metadata.getRow().getStuckKeysIndexed();
     KeyPage.acquirePage(
         runtime,
         keys,
-        call.getCursorKey(Tables.KEY),
-        request.getStuckOnly() ? runtime.sizes.pageRows() : maxCount,
+        call.getCursorKey(usesIndex ? Tables.STUCK_KEY : Tables.KEY),
+        request.getStuckOnly() && !usesIndex ? runtime.sizes.pageRows() : maxCount,
         page -> {
           KeyPage selection = selectKeys(page, request.getStuckOnly(), maxCount);
           call.setNextCursor(selection.nextKey(), RouteKeys.getQueueEnd(call.getQueueId()));
@@ -77,7 +94,7 @@ public final class KeyInspector {
       if (selected.size() == maxCount || byteCount >= runtime.sizes.pageBytes()) {
         return new KeyPage(selected, entry.rowKey);
       }
-      if (stuckOnly ? entry.getFailedAttempts() > 0 : entry.getMessageCount() > 0) {
+      if (stuckOnly ? entry.isStuck() : entry.getMessageCount() > 0) {
         selected.add(entry);
         byteCount += entry.getMaxMessageBytes();
       }
@@ -85,7 +102,7 @@ public final class KeyInspector {
     return new KeyPage(selected, page.nextKey());
   }
 
-  private void describeEntries(AdminCall call, List<KeyEntry> entries, Runnable releaseAction) {
+  private void describeEntries(AdminCall call, List<KeyEntry> entries, Runnable onDescribed) {
     Operation operation = new Operation();
     for (KeyEntry entry : entries) {
       KeyDescription.Builder description = call.response.addKeysBuilder();
@@ -104,7 +121,7 @@ public final class KeyInspector {
     }
     operation.start(
         () -> {
-          releaseAction.run();
+          onDescribed.run();
           call.respond();
         });
   }
@@ -139,6 +156,14 @@ public final class KeyInspector {
         && entry.isSuspended()
         && holds.isHeld(head)) {
       description.setStatus(KeyStatus.KEY_STATUS_HELD);
+    }
+  }
+
+  private void describeDelay(OptionalLong dueMs, KeyDescription.Builder description) {
+    if (dueMs.isPresent() && description.getStatus() == KeyStatus.KEY_STATUS_EMPTY) {
+      description
+          .setStatus(KeyStatus.KEY_STATUS_DELAYED)
+          .setRemainingMs(Math.max(0, dueMs.getAsLong() - runtime.loop.getWallClockMs()));
     }
   }
 

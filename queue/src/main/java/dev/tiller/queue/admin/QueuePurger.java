@@ -2,17 +2,15 @@ package dev.tiller.queue.admin;
 
 import com.google.common.primitives.Longs;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.queue.enqueue.DelayedMessages;
 import dev.tiller.queue.lease.LeaseTable;
 import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.MessageReader;
-import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.StoredMessage;
-import dev.tiller.queue.rows.QueueRow;
 import dev.tiller.queue.runtime.AdminCall;
 import dev.tiller.queue.runtime.Operation;
-import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
@@ -23,16 +21,21 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Deletes a queue's messages, a bounded number at a time. */
+/**
+ * Deletes a queue's messages, a bounded number at a time. A purge visits the delayed messages of
+ * all shards before any key, so a message that becomes due meanwhile cannot escape it.
+ */
 public final class QueuePurger {
   private static final int PAGES_PER_STEP = 8;
   private static final int MAX_NONCES = 1024;
 
-  /** The result of one step. {@code nextKey} is null once the shard's part is purged. */
+  /**
+   * The result of one step. {@code nextKey} is null at the end of the table's part in this shard.
+   */
   record Progress(long purgedCount, @Nullable RowKey nextKey) {}
 
   private final ShardRuntime runtime;
-  private final ShardMetadata metadata;
+  private final DelayedMessages delayedMessages;
   private final KeyTable keys;
   private final KeyEditor editor;
   private final LeaseTable leases;
@@ -42,12 +45,12 @@ public final class QueuePurger {
   /** Creates a purger. */
   public QueuePurger(
       ShardRuntime runtime,
-      ShardMetadata metadata,
+      DelayedMessages delayedMessages,
       KeyTable keys,
       KeyEditor editor,
       LeaseTable leases) {
     this.runtime = runtime;
-    this.metadata = metadata;
+    this.delayedMessages = delayedMessages;
     this.keys = keys;
     this.editor = editor;
     this.leases = leases;
@@ -59,7 +62,9 @@ public final class QueuePurger {
    * the network delayed cannot delete messages that were sent after the purge had finished.
    */
   void purgeQueue(AdminCall call) {
-    RowKey from = call.getCursorKey(Tables.KEY);
+    RowKey from =
+        call.getCursorKey(
+            call.cursor.getDelayedMessagesPurged() ? Tables.KEY : Tables.DELAYED_MESSAGE);
     if (nonces.remove(call.cursor.getNonce())) {
       purgePage(from, progress -> reportProgress(call, progress));
     } else {
@@ -67,21 +72,18 @@ public final class QueuePurger {
     }
   }
 
+  /** Purges delayed messages or keys, depending on the table of {@code from}. */
   void purgePage(RowKey from, Consumer<Progress> callback) {
-    KeyPage.acquirePage(
-        runtime,
-        keys,
-        from,
-        runtime.sizes.pageRows(),
-        page -> {
-          QueueState queue = keys.getQueues().getQueue(RouteKeys.getQueueId(from.routeKey()));
-          boolean isFirstPage = from.equals(RowKey.of(Tables.KEY, queue.range.start()));
-          long delayedCount = isFirstPage ? purgeDelayedMessages(queue) : 0;
-          purgeKeys(page, delayedCount, callback);
-        });
+    if (from.table() == Tables.DELAYED_MESSAGE) {
+      delayedMessages.purgePage(
+          from, (purgedCount, nextKey) -> callback.accept(new Progress(purgedCount, nextKey)));
+    } else {
+      KeyPage.acquirePage(
+          runtime, keys, from, runtime.sizes.pageRows(), page -> purgeKeys(page, callback));
+    }
   }
 
-  private void purgeKeys(KeyPage page, long delayedCount, Consumer<Progress> callback) {
+  private void purgeKeys(KeyPage page, Consumer<Progress> callback) {
     Operation operation = new Operation();
     List<IntSupplier> deletions = new ArrayList<>();
     long remainingCount = (long) runtime.sizes.pageRows() * PAGES_PER_STEP;
@@ -96,7 +98,7 @@ public final class QueuePurger {
     }
     operation.start(
         () -> {
-          long purgedCount = delayedCount;
+          long purgedCount = 0;
           for (IntSupplier deletion : deletions) {
             purgedCount += deletion.getAsInt();
           }
@@ -145,27 +147,24 @@ public final class QueuePurger {
     };
   }
 
-  /** The delayed messages of a deleted queue are dropped when due in any case. */
-  private long purgeDelayedMessages(QueueState queue) {
-    if (runtime.catalog.isDeleted(queue.queueId)) {
-      return 0;
-    }
-    QueueRow.Builder counts = keys.getQueues().editCounts(queue);
-    long delayedCount = counts.getDelayedCount();
-    counts.setDelayedCount(0).setPurgeNumber(metadata.allocateNumber());
-    return delayedCount;
-  }
-
   private void reportProgress(AdminCall call, Progress progress) {
     call.response.setPurgedCount(progress.purgedCount());
     call.setNextCursor(progress.nextKey(), RouteKeys.getQueueEnd(call.getQueueId()));
-    if (progress.nextKey() != null) {
+    boolean delayedMessagesPurged = call.cursor.getDelayedMessagesPurged();
+    if (!delayedMessagesPurged && !call.response.hasNextCursor()) {
+      delayedMessagesPurged = true;
+      call.response.getNextCursorBuilder().setRouteKey(RouteKeys.getQueueStart(call.getQueueId()));
+    }
+    if (call.response.hasNextCursor()) {
       long nonce = runtime.random.nextLong();
       nonces.add(nonce);
       if (nonces.size() > MAX_NONCES) {
         nonces.removeFirstLong();
       }
-      call.response.getNextCursorBuilder().setNonce(nonce);
+      call.response
+          .getNextCursorBuilder()
+          .setNonce(nonce)
+          .setDelayedMessagesPurged(delayedMessagesPurged);
     }
     call.respond();
   }

@@ -1,5 +1,7 @@
 package dev.tiller.queue.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.GetQueueStats;
@@ -7,6 +9,7 @@ import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.queue.delivery.Subscriptions;
 import dev.tiller.queue.ordering.KeyTable;
+import dev.tiller.queue.ordering.OldestMessageFinder;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.rows.QueueRowOrBuilder;
@@ -16,6 +19,8 @@ import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Principal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 
@@ -25,6 +30,7 @@ public final class QueueStatistics {
   private final KeyTable keys;
   private final Outbox outbox;
   private final Subscriptions subscriptions;
+  private final OldestMessageFinder oldestMessages;
 
   /** Creates a reporter. */
   public QueueStatistics(
@@ -33,6 +39,7 @@ public final class QueueStatistics {
     this.keys = keys;
     this.outbox = outbox;
     this.subscriptions = subscriptions;
+    oldestMessages = new OldestMessageFinder(runtime, keys);
   }
 
   void reportStatistics(AdminCall call, GetQueueStats request) {
@@ -56,13 +63,26 @@ public final class QueueStatistics {
     if (nextRouteKey != RouteKeys.END_KEY) {
       call.response.getNextCursorBuilder().setRouteKey(nextRouteKey);
     }
+    operation.start(() -> reportQueues(call, reportedQueues));
+  }
+
+  private void reportQueues(AdminCall call, List<QueueState> queues) {
+    Operation operation = new Operation();
+    Map<QueueState, Long> oldestTimes = new HashMap<>();
+    for (QueueState queue : new LinkedHashSet<>(queues)) {
+      operation.addDependency();
+      oldestMessages.findOldestTime(
+          queue,
+          storedAtMs -> {
+            oldestTimes.put(queue, storedAtMs);
+            operation.resolveDependency();
+          });
+    }
     operation.start(
         () -> {
-          Map<Integer, Long> sampledTimes = keys.sampleOldestMessages();
-          for (QueueState queue : reportedQueues) {
-            long sampledMs = sampledTimes.getOrDefault(queue.queueId, Long.MAX_VALUE);
+          for (QueueState queue : queues) {
             call.response.addQueueStats(
-                describeQueue(queue, Math.min(sampledMs, queue.getOldestStoredAtMs())));
+                describeQueue(queue, requireNonNull(oldestTimes.get(queue))));
           }
           call.respond();
         });
@@ -87,7 +107,7 @@ public final class QueueStatistics {
         .setQueueId(queue.queueId)
         .setReadyCount(counts.getMessageCount() - counts.getLeasedCount())
         .setLeasedCount(counts.getLeasedCount())
-        .setDelayedCount(counts.getDelayedCount())
+        .setDelayedCount(counts.getDelayedCount() + counts.getLegacyDelayedCount())
         .setParkedKeyCount(counts.getParkedKeyCount())
         .setStoredTotal(counts.getStoredTotal())
         .setCommittedTotal(counts.getCommittedTotal())

@@ -1,168 +1,144 @@
 package dev.tiller.queue.enqueue;
 
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
-import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.QueueTable;
 import dev.tiller.queue.rows.QueueRow;
-import dev.tiller.queue.runtime.CoalescingTimer;
-import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
-import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps delayed messages in rows ordered by their wall clock due time, and appends each to its key
- * when due. Memory holds only the next due time. The rows stay in the left half of a split, which
- * forwards the right half's messages through its outbox.
+ * The messages that are not yet due. Memory holds only the next due time of each queue.
+ *
+ * <p>Reads see only committed rows. Whatever deletes a queue's delayed rows therefore runs as a
+ * step of {@link QueueStepRunner} that ends with its commit, so no two of them act on the same row.
  */
-final class DelayedMessages {
-  private static final long NEVER = Long.MAX_VALUE;
+public final class DelayedMessages {
+  /** Receives the result of {@link #purgePage}. */
+  public interface PurgeCallback {
+    /** Runs in the task that deletes the rows. {@code nextKey} is null after the last page. */
+    void onPurged(long purgedCount, @Nullable RowKey nextKey);
+  }
 
-  /** Messages that become due within this time share a scan. */
-  private static final long MIN_SCAN_INTERVAL_MS = 5;
+  private static final long ALL_NUMBERS = Long.MAX_VALUE;
 
   private final ShardRuntime runtime;
-  private final ShardMetadata metadata;
   private final QueueTable queues;
-  private final MessageWriter writer;
-  private final CoalescingTimer timer;
-
-  /** No committed row is due earlier, apart from those that the scan in progress covers. */
-  private long minDueMs;
-
-  private boolean scanning;
+  private final DelayedRows rows;
+  private final QueueStepRunner steps;
+  private final DelayTimers timers;
 
   DelayedMessages(
       ShardRuntime runtime, ShardMetadata metadata, QueueTable queues, MessageWriter writer) {
     this.runtime = runtime;
-    this.metadata = metadata;
     this.queues = queues;
-    this.writer = writer;
-    timer = runtime.createTimer(this::scanDueRows);
+    rows = new DelayedRows(runtime.store, metadata, queues);
+    steps = new QueueStepRunner(runtime, queues);
+    timers = new DelayTimers(runtime, steps, new DueMessageMover(runtime, queues, rows, writer));
   }
 
-  void addMessage(QueueState queue, TransferRecord.Builder record) {
-    OutgoingMessage message = record.getMessage();
-    long dueMs = Math.max(0, runtime.loop.getWallClockMs()) + message.getDelayMs();
-    record.setDelayedNumber(metadata.allocateNumber());
-    record.setMessage(message.toBuilder().clearDelayMs().clearBody());
-    runtime.store.insert(
-        getRowKey(dueMs, record.getDelayedNumber()),
-        RowCodec.encodeRow(record.build(), message.getBody()));
-    QueueRow.Builder counts = queues.editCounts(queue);
-    counts.setDelayedCount(counts.getDelayedCount() + 1);
-    runtime.store.afterCommit(() -> scheduleScan(dueMs));
+  /** Deletes one page of a queue's delayed messages, from the row key {@code from}. */
+  public void purgePage(RowKey from, PurgeCallback callback) {
+    steps.submitPageStep(
+        from,
+        1,
+        (queue, page) -> {
+          if (queue.getCounts().getLegacyPurgeNumber() == ALL_NUMBERS
+              || runtime.catalog.isDeleted(queue.queueId)) {
+            page.rows().forEach(row -> rows.deleteMessage(queue, row.key()));
+            callback.onPurged(page.rows().size(), page.nextKey());
+          } else {
+            // The page may lack a message that has just been migrated, so it is read again.
+            callback.onPurged(purgeLegacyMessages(queue), from);
+          }
+        });
   }
 
-  /** Counts a message as due, and returns false if a purge has deleted it. */
-  boolean admitMessage(QueueState queue, long delayedNumber) {
-    if (delayedNumber < queue.getCounts().getPurgeNumber()) {
-      return false;
+  /**
+   * Passes the wall clock time at which a key's first delayed message is due to {@code callback}.
+   */
+  public void findFirstDueMs(long routeKey, ByteString key, Consumer<OptionalLong> callback) {
+    scanFirstDueMs(
+        DelayedRows.getMessageBound(routeKey, key, 0),
+        DelayedRows.getMessageBound(routeKey, key, Long.MAX_VALUE),
+        callback);
+  }
+
+  /** Finds the queues with delayed messages in the background, and resumes their work. */
+  void resumeQueues() {
+    DelayIndexRepair repair = new DelayIndexRepair(runtime, queues, rows, steps, timers);
+    TableScan.scanTable(
+        runtime,
+        Tables.QUEUE,
+        runtime.range,
+        (queueRows, continuation) -> {
+          for (Row row : queueRows) {
+            QueueRow counts = RowCodec.parseRow(QueueRow.parser(), row.value());
+            KeyRange range = runtime.getQueueRange(RouteKeys.getQueueId(row.key().routeKey()));
+            repair.startRepairs(range, counts);
+            if (counts.getDelayIndexRowCount() > 0) {
+              timers.scheduleKey(DelayedRows.getIndexBound(range, 0));
+            }
+          }
+          continuation.run();
+        },
+        () -> {});
+  }
+
+  /** Stores a message whose delay starts now. */
+  void addMessage(QueueState queue, TransferRecord record) {
+    long nowMs = Math.max(0, runtime.loop.getWallClockMs());
+    insertMessage(queue, record, nowMs + record.getMessage().getDelayMs());
+  }
+
+  /** Stores a delayed message of data format 1, unless a purge has deleted it. */
+  void addLegacyMessage(QueueState queue, TransferRecord record) {
+    if (record.getDelayedNumber() >= queue.getCounts().getLegacyPurgeNumber()) {
+      QueueRow.Builder counts = queues.editCounts(queue);
+      counts.setLegacyDelayedCount(counts.getLegacyDelayedCount() - 1);
+      TransferRecord migrated =
+          record.toBuilder().clearPosition().clearDelayedNumber().clearDueAtMs().build();
+      insertMessage(queue, migrated, record.getDueAtMs());
     }
-    QueueRow.Builder counts = queues.editCounts(queue);
-    counts.setDelayedCount(counts.getDelayedCount() - 1);
-    return true;
   }
 
-  void scanDueRows() {
-    if (scanning) {
-      return;
-    }
-    long nowMs = runtime.loop.getWallClockMs();
-    if (minDueMs >= nowMs) {
-      scheduleScan(NEVER);
-      return;
-    }
-    RowKey from = getRowKey(minDueMs, 0);
-    scanning = true;
-    minDueMs = NEVER;
-    scanPage(from, getRowKey(nowMs, 0));
+  private void insertMessage(QueueState queue, TransferRecord record, long dueMs) {
+    RowKey indexKey = rows.insertMessage(queue, record, dueMs);
+    runtime.store.afterCommit(() -> timers.scheduleKey(indexKey));
   }
 
-  private void scanPage(RowKey from, RowKey to) {
+  private void scanFirstDueMs(RowKey from, RowKey to, Consumer<OptionalLong> callback) {
     runtime.store.scan(
         from,
         to,
-        runtime.sizes.pageRows(),
+        1,
         runtime.sizes.pageBytes(),
         page -> {
           RowKey nextKey = page.nextKey();
-          storeRows(
-              page.rows(), nextKey == null ? () -> findNextRow(to) : () -> scanPage(nextKey, to));
-        });
-  }
-
-  private void storeRows(List<Row> rows, Runnable continuation) {
-    if (rows.isEmpty()) {
-      continuation.run();
-      return;
-    }
-    List<TransferRecord> records =
-        rows.stream().map(DelayedMessages::parseRecord).filter(this::hasLiveQueue).toList();
-    Operation operation = new Operation();
-    MessageWriter.Batch batch =
-        writer.prepareBatch(records.stream().map(TransferRecord::getMessage).toList(), operation);
-    operation.start(
-        () -> {
-          rows.forEach(row -> runtime.store.delete(row.key()));
-          for (int index = 0; index < records.size(); index++) {
-            batch.storeRecord(index, records.get(index));
-          }
-          batch.forwardMessages(null);
-          batch.close();
-          // Until the deletions commit, a scan would return the same rows again.
-          runtime.store.afterCommit(continuation);
-        });
-  }
-
-  private void findNextRow(RowKey from) {
-    TableScan.scanPage(
-        runtime,
-        from,
-        runtime.range.start() + 1,
-        1,
-        page -> {
-          RowKey nextKey = page.nextKey();
           if (page.rows().isEmpty() && nextKey != null) {
-            findNextRow(nextKey);
-            return;
+            scanFirstDueMs(nextKey, to, callback);
+          } else {
+            callback.accept(
+                page.rows().stream().map(Row::key).mapToLong(DelayedRows::getDueMs).findFirst());
           }
-          scanning = false;
-          scheduleScan(
-              page.rows().isEmpty() ? NEVER : Tables.getLeadingNumber(page.rows().get(0).key()));
         });
   }
 
-  private void scheduleScan(long dueMs) {
-    minDueMs = Math.min(minDueMs, dueMs);
-    if (minDueMs != NEVER) {
-      // The wall clock may jump, so it is read again after each tick.
-      long delayMs =
-          Math.min(runtime.timing.tickMs(), minDueMs + 1 - runtime.loop.getWallClockMs());
-      timer.scheduleWithin(Math.max(MIN_SCAN_INTERVAL_MS, delayMs));
-    }
-  }
-
-  private boolean hasLiveQueue(TransferRecord record) {
-    return !runtime.catalog.isDeleted(RouteKeys.getQueueId(record.getMessage().getRouteKey()));
-  }
-
-  private RowKey getRowKey(long dueMs, long number) {
-    ByteString prefix = ByteString.copyFrom(Longs.toByteArray(dueMs));
-    return Tables.createKey(Tables.DELAYED, runtime.range.start(), prefix, number);
-  }
-
-  private static TransferRecord parseRecord(Row row) {
-    return RowCodec.replaceBody(
-        RowCodec.parseHeader(TransferRecord.parser(), row.value()), RowCodec.getBody(row.value()));
+  private long purgeLegacyMessages(QueueState queue) {
+    QueueRow.Builder counts = queues.editCounts(queue);
+    long purgedCount = counts.getLegacyDelayedCount();
+    counts.clearLegacyDelayedCount().setLegacyPurgeNumber(ALL_NUMBERS);
+    return purgedCount;
   }
 }

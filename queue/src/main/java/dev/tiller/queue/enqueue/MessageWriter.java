@@ -44,7 +44,12 @@ public final class MessageWriter {
 
   /** Starts to store delayed messages as they become due. */
   public void startDelayedMessages() {
-    delayedMessages.scanDueRows();
+    delayedMessages.resumeQueues();
+    new LegacyDelayMigration(runtime, this, outbox).startMigration();
+  }
+
+  public DelayedMessages getDelayedMessages() {
+    return delayedMessages;
   }
 
   /** Makes {@code operation} wait for the messages' keys. Its body must close the batch. */
@@ -122,7 +127,7 @@ public final class MessageWriter {
         }
         remoteRecords.add(record);
       } else if (message.getDelayMs() > 0) {
-        delayedMessages.addMessage(entry.queue, createRecord(message, hold));
+        delayedMessages.addMessage(entry.queue, createRecord(message, hold).build());
       } else {
         editor.appendMessage(entry, message, hold, stagedBody);
       }
@@ -146,10 +151,11 @@ public final class MessageWriter {
     /** Stores a record whose message has the same key as the message with {@code index}. */
     void storeRecord(int index, TransferRecord record) {
       KeyEntry entry = entries[index];
-      long delayedNumber = record.getDelayedNumber();
       if (entry == null) {
         remoteRecords.add(record.toBuilder());
-      } else if (delayedNumber == 0 || delayedMessages.admitMessage(entry.queue, delayedNumber)) {
+      } else if (record.getDelayedNumber() != 0) {
+        delayedMessages.addLegacyMessage(entry.queue, record);
+      } else {
         storeMessage(
             entry,
             record.getMessage(),

@@ -40,7 +40,6 @@ public final class SendAdmission {
   private boolean isAtMaxDepth(QueueState queue) {
     QueueDescriptor descriptor = runtime.catalog.findQueue(queue.queueId);
     long maxDepth = descriptor == null ? 0 : descriptor.getSettings().getMaxDepth();
-    double share = (double) (queue.range.end() - queue.range.start()) / RouteKeys.getQueueEnd(0);
-    return maxDepth > 0 && queue.getDepth() >= maxDepth * share;
+    return maxDepth > 0 && queue.getDepth() >= maxDepth * queue.getRangeShare();
   }
 }

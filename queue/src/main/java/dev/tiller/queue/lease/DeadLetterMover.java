@@ -71,7 +71,7 @@ public final class DeadLetterMover {
         queue -> {
           boolean hasTarget = findSourceQueue(queue) != null;
           if (hasTarget) {
-            keys.reindexQueue(queue);
+            keys.reindexParkedKeys(queue);
           }
           return hasTarget || runtime.catalog.isDeleted(queue.queueId);
         });
@@ -129,7 +129,6 @@ public final class DeadLetterMover {
   /** Returns a queue's descriptor if it has a dead-letter queue. */
   private @Nullable QueueDescriptor findSourceQueue(QueueState source) {
     QueueDescriptor queue = runtime.catalog.findQueue(source.queueId);
-    int targetId = queue == null ? 0 : queue.getSettings().getDeadLetterQueueId();
-    return targetId != 0 && !runtime.catalog.isDeleted(targetId) ? queue : null;
+    return queue != null && runtime.catalog.hasDeadLetterQueue(queue) ? queue : null;
   }
 }

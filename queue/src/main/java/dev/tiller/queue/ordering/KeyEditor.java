@@ -64,6 +64,7 @@ public final class KeyEditor {
       // Each message consumes a number, so this is above every sequence that the key has had.
       entry.headSequence = number;
       entry.headStoredAtMs = header.getStoredAtMs();
+      entry.headTimeExact = true;
       entry.maxMessageBytes = 0;
       entry.hasBodyRows = false;
     }
@@ -156,7 +157,9 @@ public final class KeyEditor {
     runtime.metrics.parkedKeys.increment();
     metadata.addParkedKeys(1);
     QueueDescriptor queue = runtime.catalog.findQueue(entry.queue.queueId);
-    if (queue != null && counts.getParkedKeyCount() <= 1) {
+    if (queue != null
+        && !runtime.catalog.hasDeadLetterQueue(queue)
+        && counts.getParkedKeyCount() <= 1) {
       runtime.store.afterCommit(
           () ->
               LOG.warn(
@@ -202,6 +205,7 @@ public final class KeyEditor {
       runtime.store.delete(MessageReader.getRowKey(entry, index));
     }
     entry.headSequence += count;
+    entry.headTimeExact = false;
     entry.messageCount -= count;
     QueueRow.Builder counts = editCounts(entry);
     counts.setMessageCount(counts.getMessageCount() - count);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyEntry {
   /** The heap size of an entry with its lease and index nodes, without the key's bytes. */
-  private static final int BASE_BYTES = 340;
+  private static final int BASE_BYTES = 350;
 
   public final RowKey rowKey;
   public final QueueState queue;
@@ -32,6 +32,10 @@ public final class KeyEntry {
   long retryAtMs;
   boolean parked;
   boolean hasBodyRows;
+  boolean hasStuckKeyRow;
+
+  /** If false, {@link #headStoredAtMs} may be the time of a message that has been removed. */
+  boolean headTimeExact;
 
   /** Non-null until the row has been read. */
   @Nullable List<Operation> loadWaiters;
@@ -49,6 +53,8 @@ public final class KeyEntry {
   KeyTimers.@Nullable Bucket timerBucket;
   @Nullable KeyEntry previousInBucket;
   @Nullable KeyEntry nextInBucket;
+  @Nullable KeyEntry previousInQueue;
+  @Nullable KeyEntry nextInQueue;
 
   MemoryBudget.@Nullable Account chargedAccount;
   @Nullable Operation lastOperation;
@@ -117,6 +123,11 @@ public final class KeyEntry {
     lastOperation = operation;
   }
 
+  /** Returns whether the first message has failed. */
+  public boolean isStuck() {
+    return failedAttempts > 0;
+  }
+
   boolean isReady() {
     return messageCount > 0 && lease == null && retryAtMs == 0 && !parked && !suspended;
   }
@@ -157,6 +168,7 @@ public final class KeyEntry {
     retryAtMs = row.getRetryAtMs();
     parked = row.getParked();
     hasBodyRows = row.getHasBodyRows();
+    hasStuckKeyRow = row.getHasStuckKeyRow();
   }
 
   ByteString encodeRow() {
@@ -171,6 +183,7 @@ public final class KeyEntry {
             .setLastError(lastError)
             .setRetryAtMs(retryAtMs)
             .setHasBodyRows(hasBodyRows)
+            .setHasStuckKeyRow(hasStuckKeyRow)
             .setParked(parked);
     if (lease != null) {
       row.setLease(lease.toRow());

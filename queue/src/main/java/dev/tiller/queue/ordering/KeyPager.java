@@ -71,8 +71,7 @@ final class KeyPager {
     }
     if (entry.messageCount > 0) {
       runtime.metrics.spilledKeys.increment();
-      queue.fullyResident = false;
-      queue.spilledInCycle = true;
+      queue.recordSpilledKey(entry);
       if (!entry.parked) {
         requestCycle(queue, entry.retryAtMs);
       }
@@ -143,7 +142,9 @@ final class KeyPager {
     queue.pageRequested = false;
     queue.scanCursor = page.nextKey();
     if (queue.scanCursor == null) {
-      queue.fullyResident = !queue.spilledInCycle;
+      if (!queue.spilledInCycle) {
+        queue.spilledKeyTimes = null;
+      }
       queue.calibrateDepth();
     }
     requestPageIfNeeded(queue);

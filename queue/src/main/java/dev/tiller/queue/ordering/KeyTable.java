@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  * queue's ready list or not yet committed. Parked and backed-off keys stay while memory allows.
  */
 public final class KeyTable {
-  private static final int MAX_SAMPLED_KEYS = 4096;
-
   private final ShardRuntime runtime;
   private final ShardMetadata metadata;
   private final KeyListener listener;
@@ -70,7 +67,7 @@ public final class KeyTable {
     if (entry == null) {
       entry = addEntry(rowKey, queues.getQueue(RouteKeys.getQueueId(routeKey)));
       entry.pinCount++;
-      if (!entry.queue.fullyResident) {
+      if (!entry.queue.isFullyResident()) {
         loadEntry(entry);
       }
     } else {
@@ -142,9 +139,20 @@ public final class KeyTable {
     }
   }
 
-  /** Reindexes every key of a loaded queue, in the next cycle over its rows. */
-  public void reindexQueue(QueueState queue) {
-    pager.requestCycle(queue, 0);
+  /** Starts to load, in the background, the keys whose timers earlier leaders left. */
+  public void resumeTimers() {
+    // A new leader's first reads are left to its clients.
+    runtime.scheduleTask(
+        runtime.timing.tickMs(),
+        () ->
+            new KeySweep(runtime, metadata, this, runtime.range)
+                .start(() -> metadata.getRow().setStuckKeysIndexed(true)));
+  }
+
+  /** Reports every parked key of a queue to the listener again, in the background. */
+  public void reindexParkedKeys(QueueState queue) {
+    runtime.store.afterCommit(
+        () -> new KeySweep(runtime, metadata, this, queue.range).start(() -> {}));
   }
 
   /** Brings the key's timer, ready list entry and residency in line with its state. */
@@ -165,22 +173,12 @@ public final class KeyTable {
     updateResidency(entry);
   }
 
-  /**
-   * Returns, by queue ID, the lowest time at which a first message was stored, for a sample of the
-   * keys in memory.
-   */
-  public Map<Integer, Long> sampleOldestMessages() {
-    return entries.values().stream()
-        .limit(MAX_SAMPLED_KEYS)
-        .filter(entry -> entry.messageCount > 0)
-        .collect(
-            Collectors.toMap(
-                entry -> entry.queue.queueId, entry -> entry.headStoredAtMs, Math::min));
-  }
-
   /** Writes each changed key row and queue row once. */
   public void writeDirtyRows() {
     for (KeyEntry entry : dirtyEntries) {
+      if (entry.hasStuckKeyRow != entry.isStuck()) {
+        writeStuckKeyRow(entry);
+      }
       if (entry.messageCount == 0) {
         if (entry.rowExists) {
           runtime.store.delete(entry.rowKey);
@@ -194,6 +192,12 @@ public final class KeyTable {
     }
     dirtyEntries = new ArrayList<>();
     queues.writeDirtyRows();
+  }
+
+  /** Returns a key that is in memory and loaded, or null. */
+  @Nullable KeyEntry findLoadedKey(RowKey rowKey) {
+    KeyEntry entry = entries.get(rowKey);
+    return entry != null && entry.loadWaiters == null ? entry : null;
   }
 
   void recordStoredMessage() {
@@ -219,6 +223,16 @@ public final class KeyTable {
     return writes;
   }
 
+  private void writeStuckKeyRow(KeyEntry entry) {
+    RowKey rowKey = new RowKey(Tables.STUCK_KEY, entry.rowKey.routeKey(), entry.rowKey.suffix());
+    entry.hasStuckKeyRow = entry.isStuck();
+    if (entry.hasStuckKeyRow) {
+      runtime.store.insert(rowKey, ByteString.EMPTY);
+    } else {
+      runtime.store.delete(rowKey);
+    }
+  }
+
   private void onBatchCommitted(long batch, List<KeyEntry> batchEntries) {
     for (KeyEntry entry : batchEntries) {
       UncommittedWrites writes = requireNonNull(entry.uncommittedWrites);
@@ -240,7 +254,7 @@ public final class KeyTable {
       entry.chargeMemory(null);
       if (entry.pinCount == 0 && entry.uncommittedWrites == null) {
         checkState(entries.remove(entry.rowKey) == entry, "the evicted key was not resident");
-        entry.queue.residentKeyCount--;
+        entry.queue.unlinkResidentKey(entry);
         timers.setTimer(entry, 0);
         pager.onKeyEvicted(entry);
         entry.queue.calibrateDepth();
@@ -263,7 +277,7 @@ public final class KeyTable {
   private KeyEntry addEntry(RowKey rowKey, QueueState queue) {
     KeyEntry entry = new KeyEntry(RowCodec.copyKey(rowKey), queue);
     entries.put(entry.rowKey, entry);
-    queue.residentKeyCount++;
+    queue.linkResidentKey(entry);
     return entry;
   }
 
@@ -300,6 +314,9 @@ public final class KeyTable {
 
   private void applyRow(KeyEntry entry, ByteString value) {
     entry.applyRow(value);
+    if (entry.isStuck() && !entry.hasStuckKeyRow) {
+      markDirty(entry);
+    }
     if (entry.lease != null) {
       listener.onLeaseLoaded(entry);
     }

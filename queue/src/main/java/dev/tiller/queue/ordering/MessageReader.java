@@ -85,6 +85,7 @@ public final class MessageReader {
       }
       if (firstIndex == 0 && messages.length > 0) {
         entry.headStoredAtMs = messages[0].header().getStoredAtMs();
+        entry.headTimeExact = true;
       }
       return Arrays.asList(messages);
     }

@@ -1,6 +1,7 @@
 package dev.tiller.queue.ordering;
 
 import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.queue.rows.QueueRow;
 import dev.tiller.queue.rows.QueueRowOrBuilder;
 import dev.tiller.queue.runtime.Operation;
@@ -29,10 +30,12 @@ public final class QueueState {
   @Nullable List<Operation> loadWaiters = new ArrayList<>();
 
   boolean dirty;
-  int residentKeyCount;
 
-  /** Every key row is in memory, so a key that is not in memory needs no read. */
-  boolean fullyResident;
+  /** The start of the linked list of the queue's keys in memory. */
+  @Nullable KeyEntry firstResidentKey;
+
+  /** Null while every key row is in memory. */
+  @Nullable SpilledKeyTimes spilledKeyTimes;
 
   /** The error that a split's estimate left in the message count, as far as it is known. */
   long messageCountError;
@@ -50,6 +53,7 @@ public final class QueueState {
   QueueState(int queueId, KeyRange range) {
     this.queueId = queueId;
     this.range = range;
+    spilledKeyTimes = new SpilledKeyTimes(range, SpilledKeyTimes.Bound.UNKNOWN);
   }
 
   /** Returns whether the counts have been read. */
@@ -61,9 +65,14 @@ public final class QueueState {
     return counts;
   }
 
-  /** Returns the number of messages in this shard, leased ones included but not delayed ones. */
+  /** Returns the number of messages in this shard, leased and delayed ones included. */
   public long getDepth() {
-    return counts.getMessageCount() - messageCountError;
+    return counts.getMessageCount() - messageCountError + counts.getDelayIndexRowCount();
+  }
+
+  /** Returns the fraction of the queue's route keys that this shard has. */
+  public double getRangeShare() {
+    return (double) (range.end() - range.start()) / RouteKeys.getQueueEnd(0);
   }
 
   /** Returns an upper bound on the size of each key's state. */
@@ -92,9 +101,48 @@ public final class QueueState {
     return entry == null ? NEVER : entry.headStoredAtMs;
   }
 
+  /** Returns whether every key row is in memory, so that any other key needs no read. */
+  boolean isFullyResident() {
+    return spilledKeyTimes == null;
+  }
+
+  boolean hasNoKeys() {
+    return isFullyResident() && firstResidentKey == null;
+  }
+
+  void linkResidentKey(KeyEntry entry) {
+    entry.nextInQueue = firstResidentKey;
+    if (firstResidentKey != null) {
+      firstResidentKey.previousInQueue = entry;
+    }
+    firstResidentKey = entry;
+  }
+
+  void unlinkResidentKey(KeyEntry entry) {
+    if (entry.previousInQueue == null) {
+      firstResidentKey = entry.nextInQueue;
+    } else {
+      entry.previousInQueue.nextInQueue = entry.nextInQueue;
+    }
+    if (entry.nextInQueue != null) {
+      entry.nextInQueue.previousInQueue = entry.previousInQueue;
+    }
+    entry.previousInQueue = null;
+    entry.nextInQueue = null;
+  }
+
+  /** Records that a key with messages has left memory. */
+  void recordSpilledKey(KeyEntry entry) {
+    if (spilledKeyTimes == null) {
+      spilledKeyTimes = new SpilledKeyTimes(range, SpilledKeyTimes.Bound.EMPTY);
+    }
+    spilledKeyTimes.recordKey(entry.rowKey, entry.headStoredAtMs);
+    spilledInCycle = true;
+  }
+
   /** Learns the error of the message count if the queue is known to be empty. */
   void calibrateDepth() {
-    if (fullyResident && residentKeyCount == 0) {
+    if (hasNoKeys()) {
       messageCountError = counts.getMessageCount();
     }
   }

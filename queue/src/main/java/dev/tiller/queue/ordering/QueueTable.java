@@ -56,36 +56,39 @@ public final class QueueTable {
     return queue.counts;
   }
 
-  /** Gives the shard that starts at {@code splitKey} its estimated share of a queue's counts. */
-  public void writeChildRow(QueueState queue, long splitKey) {
+  /**
+   * Gives the shard that starts at {@code splitKey} its estimated share of a queue's counts.
+   *
+   * @param nextNumber above the number of every existing message
+   */
+  public void writeChildRow(QueueState queue, long splitKey, long nextNumber) {
     KeyRange range = queue.range;
     if (splitKey == range.start()) {
       return;
     }
     double fraction = (double) (range.end() - splitKey) / (range.end() - range.start());
     QueueRow.Builder counts = editCounts(queue);
-    QueueRow child =
+    QueueRow.Builder child =
         QueueRow.newBuilder()
             .setMessageCount(Math.round(counts.getMessageCount() * fraction))
             .setLeasedCount(Math.round(counts.getLeasedCount() * fraction))
             .setHasStates(counts.getHasStates())
             .setMaxStateBytes(queue.getMaxStateBytes())
-            .setPurgeNumber(counts.getPurgeNumber())
-            .build();
+            .setLegacyPurgeNumber(counts.getLegacyPurgeNumber());
+    if (counts.getDelayIndexRowCount() > 0 || counts.hasDelayIndexBuild()) {
+      counts.setDelayIndexNeedsTrim(true);
+      child.getDelayIndexBuildBuilder().setEndNumber(nextNumber).setCursorRouteKey(splitKey);
+    }
     counts.setMessageCount(counts.getMessageCount() - child.getMessageCount());
     counts.setLeasedCount(counts.getLeasedCount() - child.getLeasedCount());
-    runtime.store.put(RowKey.of(Tables.QUEUE, splitKey), child.toByteString());
+    runtime.store.put(RowKey.of(Tables.QUEUE, splitKey), child.build().toByteString());
   }
 
   /** Forgets the deleted queues that nothing refers to any more. */
   public void evictDeletedQueues() {
     queues
         .values()
-        .removeIf(
-            queue ->
-                queue.residentKeyCount == 0
-                    && queue.fullyResident
-                    && runtime.catalog.isDeleted(queue.queueId));
+        .removeIf(queue -> queue.hasNoKeys() && runtime.catalog.isDeleted(queue.queueId));
   }
 
   void writeDirtyRows() {

@@ -37,8 +37,11 @@ public final class Tables {
   /** Under the start of the shard's range, by the start of the source's range. */
   public static final int WATERMARK = 10;
 
-  /** Under the start of the shard's range, by due time and number. */
-  public static final int DELAYED = 11;
+  /**
+   * Delayed messages of data format 1: under the start of the shard's range, by due time and
+   * number.
+   */
+  public static final int LEGACY_DELAYED = 11;
 
   /** Staged bodies, by route key and number. */
   public static final int BODY = 12;
@@ -47,6 +50,15 @@ public final class Tables {
    * Under the key of each staged body that no message refers to: the start of its source's range.
    */
   public static final int BODY_MARKER = 13;
+
+  /** By route key, length of the ordering key, ordering key, due time and number. */
+  public static final int DELAYED_MESSAGE = 14;
+
+  /** Under the queue's lowest route key within the shard, by due time and number. */
+  public static final int DELAY_INDEX = 15;
+
+  /** An empty row for each key whose first message has failed, by route key and ordering key. */
+  public static final int STUCK_KEY = 16;
 
   private Tables() {}
 

@@ -1,6 +1,8 @@
 package dev.tiller.client.internal.admin;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.KeyInfo;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueStats;
@@ -22,11 +24,13 @@ import dev.tiller.protocol.wire.ResolveKey;
 import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardAdminResponse;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +57,18 @@ final class DefaultMessageAdmin implements MessageAdmin {
   }
 
   @Override
+  public CompletableFuture<Optional<QueueStats>> findQueueStats(String queue) {
+    return getQueueStats(queue)
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof TillerException cause
+                        && cause.getCode() == ErrorCode.QUEUE_NOT_FOUND
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  @Override
   public CompletableFuture<List<StoredMessage>> peekMessages(
       String queue, @Nullable String key, int maxCount) {
     return Operation.catchRefusal(
@@ -71,16 +87,32 @@ final class DefaultMessageAdmin implements MessageAdmin {
 
   @Override
   public CompletableFuture<List<KeyInfo>> listKeys(String queue, boolean stuckOnly, int maxCount) {
+    return findKeys(queue, stuckOnly, key -> true, maxCount, maxCount);
+  }
+
+  @Override
+  public CompletableFuture<List<KeyInfo>> findStuckKeys(
+      String queue, Predicate<KeyInfo> filter, int maxCount) {
+    return findKeys(queue, true, filter, maxCount, MAX_RESULT_COUNT);
+  }
+
+  private CompletableFuture<List<KeyInfo>> findKeys(
+      String queue, boolean stuckOnly, Predicate<KeyInfo> filter, int maxCount, int maxPageCount) {
     return Operation.catchRefusal(
         () -> {
+          checkCount(maxCount);
           ListKeys.Builder list =
-              ListKeys.newBuilder().setStuckOnly(stuckOnly).setMaxCount(checkCount(maxCount));
+              ListKeys.newBuilder().setStuckOnly(stuckOnly).setMaxCount(maxPageCount);
           return readQueue(
               queue,
               queueId -> createQueueRequest(queueId, ByteString.EMPTY).setListKeys(list),
-              ShardAdminResponse::getKeysList,
+              page ->
+                  page.getKeysList().stream()
+                      .map(ShardConversions::toKeyInfo)
+                      .filter(filter)
+                      .toList(),
               maxCount,
-              keys -> keys.map(ShardConversions::toKeyInfo).toList());
+              Stream::toList);
         });
   }
 

@@ -1,0 +1,144 @@
+package dev.tiller.queue.enqueue;
+
+import com.google.common.primitives.Shorts;
+import com.google.protobuf.ByteString;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.TransferRecord;
+import dev.tiller.queue.ordering.QueueState;
+import dev.tiller.queue.ordering.QueueTable;
+import dev.tiller.queue.rows.DelayIndexBuild;
+import dev.tiller.queue.rows.DelayIndexRow;
+import dev.tiller.queue.rows.QueueRow;
+import dev.tiller.queue.runtime.RowCodec;
+import dev.tiller.queue.runtime.ShardMetadata;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.Row;
+import dev.tiller.shard.RowKey;
+import dev.tiller.shard.RowStore;
+
+/**
+ * Writes the rows of delayed messages and their counts. A message row is under its route key, so it
+ * stays with its ordering key in a split. An index row orders it by due time within its queue.
+ */
+final class DelayedRows {
+  /** The due time and the number, with which the keys of both rows end. */
+  private static final int POSITION_BYTES = 2 * Long.BYTES;
+
+  private final RowStore store;
+  private final ShardMetadata metadata;
+  private final QueueTable queues;
+
+  DelayedRows(RowStore store, ShardMetadata metadata, QueueTable queues) {
+    this.store = store;
+    this.metadata = metadata;
+    this.queues = queues;
+  }
+
+  /** Returns the lowest index key with {@code dueMs} of the queue that has {@code queueRange}. */
+  static RowKey getIndexBound(KeyRange queueRange, long dueMs) {
+    return Tables.createKey(Tables.DELAY_INDEX, queueRange.start(), dueMs);
+  }
+
+  /** Returns the lowest row key of the messages of {@code key} that are due at {@code dueMs}. */
+  static RowKey getMessageBound(long routeKey, ByteString key, long dueMs) {
+    return Tables.createKey(Tables.DELAYED_MESSAGE, routeKey, prefixWithLength(key), dueMs);
+  }
+
+  /** Returns the row key of the message to which an index row refers. */
+  static RowKey getMessageKey(RowKey indexKey, DelayIndexRow reference) {
+    return new RowKey(
+        Tables.DELAYED_MESSAGE,
+        reference.getRouteKey(),
+        prefixWithLength(reference.getKey()).concat(indexKey.suffix()));
+  }
+
+  /** Returns the wall clock due time within the key of a message row. */
+  static long getDueMs(RowKey messageKey) {
+    return getPosition(messageKey).asReadOnlyByteBuffer().getLong();
+  }
+
+  /** Returns the lowest key of a message row that {@code build} has not visited. */
+  static RowKey getBuildCursor(DelayIndexBuild build) {
+    return new RowKey(Tables.DELAYED_MESSAGE, build.getCursorRouteKey(), build.getCursorSuffix());
+  }
+
+  /** Writes both rows of a message, and returns the key of the index row. */
+  RowKey insertMessage(QueueState queue, TransferRecord record, long dueMs) {
+    OutgoingMessage message = record.getMessage();
+    RowKey bound = getMessageBound(message.getRouteKey(), message.getKey(), dueMs);
+    TransferRecord header =
+        record.toBuilder().setMessage(message.toBuilder().clearDelayMs().clearBody()).build();
+    Row row =
+        new Row(
+            Tables.createKey(
+                bound.table(), bound.routeKey(), bound.suffix(), metadata.allocateNumber()),
+            RowCodec.encodeRow(header, message.getBody()));
+    store.insert(row.key(), row.value());
+    QueueRow.Builder counts = queues.editCounts(queue);
+    counts.setDelayedCount(counts.getDelayedCount() + 1);
+    return insertIndexRow(queue, row);
+  }
+
+  /** Deletes an existing message row, and its index row if it has one. */
+  void deleteMessage(QueueState queue, RowKey messageKey) {
+    store.delete(messageKey);
+    QueueRow.Builder counts = queues.editCounts(queue);
+    counts.setDelayedCount(counts.getDelayedCount() - 1);
+    if (isIndexed(queue, messageKey)) {
+      deleteIndexRow(queue, getIndexKey(queue, messageKey));
+    }
+  }
+
+  /** Writes the index row of a message row, and returns its key. */
+  RowKey insertIndexRow(QueueState queue, Row message) {
+    ByteString suffix = message.key().suffix();
+    DelayIndexRow reference =
+        DelayIndexRow.newBuilder()
+            .setRouteKey(message.key().routeKey())
+            .setKey(suffix.substring(Short.BYTES, suffix.size() - POSITION_BYTES))
+            .setSizeBytes(message.value().size())
+            .build();
+    RowKey indexKey = getIndexKey(queue, message.key());
+    store.insert(indexKey, reference.toByteString());
+    QueueRow.Builder counts = queues.editCounts(queue);
+    counts.setDelayIndexRowCount(counts.getDelayIndexRowCount() + 1);
+    return indexKey;
+  }
+
+  /** Deletes an existing index row. */
+  void deleteIndexRow(QueueState queue, RowKey indexKey) {
+    store.delete(indexKey);
+    QueueRow.Builder counts = queues.editCounts(queue);
+    counts.setDelayIndexRowCount(counts.getDelayIndexRowCount() - 1);
+  }
+
+  /** Returns whether an existing message row has an index row. */
+  static boolean isIndexed(QueueState queue, RowKey messageKey) {
+    DelayIndexBuild build = queue.getCounts().getDelayIndexBuild();
+    long number = getPosition(messageKey).substring(Long.BYTES).asReadOnlyByteBuffer().getLong();
+    return number >= build.getEndNumber() || messageKey.compareTo(getBuildCursor(build)) < 0;
+  }
+
+  /** Parses a message row, with its body. */
+  static TransferRecord parseRecord(ByteString value) {
+    return RowCodec.replaceBody(
+        RowCodec.parseHeader(TransferRecord.parser(), value), RowCodec.getBody(value));
+  }
+
+  static DelayIndexRow parseIndexRow(Row row) {
+    return RowCodec.parseRow(DelayIndexRow.parser(), row.value());
+  }
+
+  private static RowKey getIndexKey(QueueState queue, RowKey messageKey) {
+    return new RowKey(Tables.DELAY_INDEX, queue.range.start(), getPosition(messageKey));
+  }
+
+  private static ByteString getPosition(RowKey messageKey) {
+    return messageKey.suffix().substring(messageKey.suffix().size() - POSITION_BYTES);
+  }
+
+  private static ByteString prefixWithLength(ByteString key) {
+    return ByteString.copyFrom(Shorts.toByteArray(Shorts.checkedCast(key.size()))).concat(key);
+  }
+}

@@ -1,0 +1,153 @@
+package dev.tiller.queue.enqueue;
+
+import static com.google.common.base.Preconditions.checkNotNull;
+
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.TransferRecord;
+import dev.tiller.queue.ordering.QueueState;
+import dev.tiller.queue.ordering.QueueTable;
+import dev.tiller.queue.rows.DelayIndexRow;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.TableScan;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.Row;
+import dev.tiller.shard.RowKey;
+import dev.tiller.shard.ScanResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Appends delayed messages that are due to their keys, one page of a queue's index per commit. */
+final class DueMessageMover implements DelayTimers.DueHandler {
+  private final ShardRuntime runtime;
+  private final QueueTable queues;
+  private final DelayedRows rows;
+  private final MessageWriter writer;
+
+  /** The message rows that running steps have read. Beyond one page, a step takes one message. */
+  private long movingBytes;
+
+  DueMessageMover(ShardRuntime runtime, QueueTable queues, DelayedRows rows, MessageWriter writer) {
+    this.runtime = runtime;
+    this.queues = queues;
+    this.rows = rows;
+    this.writer = writer;
+  }
+
+  @Override
+  public void onDue(RowKey from, Consumer<@Nullable RowKey> onFinished) {
+    int queueId = RouteKeys.getQueueId(from.routeKey());
+    long nowMs = runtime.loop.getWallClockMs();
+    if (runtime.catalog.isDeleted(queueId)) {
+      onFinished.accept(null);
+    } else if (Tables.getLeadingNumber(from) >= nowMs) {
+      // The wall clock has moved backwards since the step was submitted.
+      onFinished.accept(from);
+    } else {
+      RowKey to = DelayedRows.getIndexBound(runtime.getQueueRange(queueId), nowMs);
+      runtime.store.scan(
+          from,
+          to,
+          runtime.sizes.pageRows(),
+          runtime.sizes.pageBytes(),
+          page -> onDuePage(page, to, onFinished));
+    }
+  }
+
+  private void onDuePage(ScanResult page, RowKey to, Consumer<@Nullable RowKey> onFinished) {
+    if (page.rows().isEmpty()) {
+      findNextKey(page.nextKey(), to, onFinished);
+      return;
+    }
+    Operation operation = new Operation();
+    QueueState queue = queues.acquireQueue(RouteKeys.getQueueId(to.routeKey()), operation);
+    operation.start(
+        () -> {
+          if (queue.getCounts().hasDelayIndexBuild()) {
+            // A key's earlier message may not be indexed yet. The build schedules the queue again.
+            onFinished.accept(null);
+          } else {
+            movePage(queue, page, nextKey -> findNextKey(nextKey, to, onFinished));
+          }
+        });
+  }
+
+  private void movePage(QueueState queue, ScanResult page, Consumer<@Nullable RowKey> onMoved) {
+    List<RowKey> messageKeys = new ArrayList<>();
+    long initialBytes = movingBytes;
+    int rowCount = 0;
+    do {
+      Row row = page.rows().get(rowCount++);
+      DelayIndexRow reference = DelayedRows.parseIndexRow(row);
+      if (queue.range.contains(reference.getRouteKey())) {
+        messageKeys.add(DelayedRows.getMessageKey(row.key(), reference));
+        movingBytes += reference.getSizeBytes();
+      } else {
+        rows.deleteIndexRow(queue, row.key());
+      }
+    } while (rowCount < page.rows().size() && movingBytes < runtime.sizes.pageBytes());
+    long pageBytes = movingBytes - initialBytes;
+    RowKey nextKey =
+        rowCount < page.rows().size() ? page.rows().get(rowCount).key() : page.nextKey();
+    Runnable onCommitted =
+        () -> {
+          movingBytes -= pageBytes;
+          onMoved.accept(nextKey);
+        };
+    readRecords(messageKeys, records -> storeRecords(queue, messageKeys, records, onCommitted));
+  }
+
+  private void readRecords(List<RowKey> messageKeys, Consumer<List<TransferRecord>> callback) {
+    TransferRecord[] records = new TransferRecord[messageKeys.size()];
+    Operation operation = new Operation();
+    for (int index = 0; index < records.length; index++) {
+      int recordIndex = index;
+      operation.addDependency();
+      runtime.store.get(
+          messageKeys.get(index),
+          value -> {
+            records[recordIndex] =
+                DelayedRows.parseRecord(
+                    checkNotNull(value, "an indexed delayed message has no row"));
+            operation.resolveDependency();
+          });
+    }
+    operation.start(() -> callback.accept(List.of(records)));
+  }
+
+  private void storeRecords(
+      QueueState queue,
+      List<RowKey> messageKeys,
+      List<TransferRecord> records,
+      Runnable onCommitted) {
+    Operation operation = new Operation();
+    MessageWriter.Batch batch =
+        writer.prepareBatch(records.stream().map(TransferRecord::getMessage).toList(), operation);
+    operation.start(
+        () -> {
+          for (int index = 0; index < records.size(); index++) {
+            rows.deleteMessage(queue, messageKeys.get(index));
+            batch.storeRecord(index, records.get(index));
+          }
+          batch.close();
+          runtime.store.afterCommit(onCommitted);
+        });
+  }
+
+  /** Continues at {@code nextDueKey}, or else at the first row from {@code dueBound} on. */
+  private void findNextKey(
+      @Nullable RowKey nextDueKey, RowKey dueBound, Consumer<@Nullable RowKey> callback) {
+    if (nextDueKey != null) {
+      callback.accept(nextDueKey);
+      return;
+    }
+    TableScan.scanPage(
+        runtime,
+        dueBound,
+        dueBound.routeKey() + 1,
+        1,
+        page -> callback.accept(page.rows().isEmpty() ? page.nextKey() : page.rows().get(0).key()));
+  }
+}

@@ -1,0 +1,63 @@
+package dev.tiller.queue.enqueue;
+
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.TransferRecord;
+import dev.tiller.queue.outbox.Outbox;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.TableScan;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.Row;
+import dev.tiller.shard.RowKey;
+import java.util.List;
+
+/**
+ * Rewrites the delayed messages of data format 1, in order of due time. Splits left those rows in
+ * the left half, so the messages of other shards go through the outbox.
+ */
+final class LegacyDelayMigration {
+  private final ShardRuntime runtime;
+  private final MessageWriter writer;
+  private final Outbox outbox;
+
+  LegacyDelayMigration(ShardRuntime runtime, MessageWriter writer, Outbox outbox) {
+    this.runtime = runtime;
+    this.writer = writer;
+    this.outbox = outbox;
+  }
+
+  void startMigration() {
+    TableScan.scanTable(runtime, Tables.LEGACY_DELAYED, runtime.range, this::migratePage, () -> {});
+  }
+
+  private void migratePage(List<Row> rows, Runnable continuation) {
+    if (rows.isEmpty()) {
+      continuation.run();
+      return;
+    }
+    List<TransferRecord> records = rows.stream().map(LegacyDelayMigration::parseRecord).toList();
+    Operation operation = new Operation();
+    MessageWriter.Batch batch =
+        writer.prepareBatch(records.stream().map(TransferRecord::getMessage).toList(), operation);
+    operation.start(
+        () -> {
+          for (int index = 0; index < records.size(); index++) {
+            runtime.store.delete(rows.get(index).key());
+            long routeKey = records.get(index).getMessage().getRouteKey();
+            if (!runtime.catalog.isDeleted(RouteKeys.getQueueId(routeKey))) {
+              batch.storeRecord(index, records.get(index));
+            }
+          }
+          RowKey owner = RowKey.of(Tables.LEGACY_DELAYED, runtime.range.start());
+          batch.forwardMessages(owner);
+          batch.close();
+          runtime.store.afterCommit(() -> outbox.runWhenStored(owner, continuation));
+        });
+  }
+
+  private static TransferRecord parseRecord(Row row) {
+    return DelayedRows.parseRecord(row.value()).toBuilder()
+        .setDueAtMs(Tables.getLeadingNumber(row.key()))
+        .build();
+  }
+}

@@ -1,0 +1,207 @@
+package dev.tiller.queue.ordering;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.MinMaxPriorityQueue;
+import dev.tiller.queue.ordering.SpilledKeyTimes.Bound;
+import dev.tiller.queue.ordering.SpilledKeyTimes.Segment;
+import dev.tiller.queue.rows.KeyRow;
+import dev.tiller.queue.runtime.CoalescingTimer;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.RowCodec;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.Row;
+import dev.tiller.shard.RowKey;
+import java.util.ArrayDeque;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the time of a queue's oldest message without an index by time. Keys in memory and segments
+ * of the other keys have lower bounds. A search reads the key or the segment with the lowest bound
+ * until no bound is below the oldest message seen.
+ *
+ * <p>A search that reaches its limits reports the oldest message seen. The bounds that it has
+ * raised are kept, so the next search continues its work.
+ */
+public final class OldestMessageFinder {
+  private static final int PAGES_PER_SCAN = 8;
+  private static final int MAX_SCANS = 1024;
+
+  /** Applies separately to the keys in memory and to the others. */
+  private static final int MAX_KEY_READS = 64;
+
+  /** Clients visit the shards of a queue in turn, so each shard takes its share of this time. */
+  private static final long TIMEOUT_MS = 2000;
+
+  private final ShardRuntime runtime;
+  private final KeyTable keys;
+  private final MessageReader reader;
+  private final CoalescingTimer timer;
+
+  /** Only the first one runs, with one read at a time. */
+  private final ArrayDeque<Search> searches = new ArrayDeque<>();
+
+  /** Creates a finder. */
+  public OldestMessageFinder(ShardRuntime runtime, KeyTable keys) {
+    this.runtime = runtime;
+    this.keys = keys;
+    reader = new MessageReader(runtime.store);
+    timer = runtime.createTimer(this::runNextStep);
+  }
+
+  /**
+   * Passes the wall clock time at which the oldest message of a loaded queue was stored, or
+   * Long.MAX_VALUE if it has none, to {@code callback}, which may run inline.
+   */
+  public void findOldestTime(QueueState queue, LongConsumer callback) {
+    Search search = new Search(queue, callback);
+    if (search.spilledKeyTimes == null && search.residentBounds.isEmpty()) {
+      callback.accept(search.oldestMs);
+      return;
+    }
+    searches.add(search);
+    if (searches.size() == 1) {
+      timer.scheduleWithin(0);
+    }
+  }
+
+  private void runNextStep() {
+    if (!searches.element().startRead()) {
+      Search search = searches.remove();
+      if (!searches.isEmpty()) {
+        timer.scheduleWithin(0);
+      }
+      search.callback.accept(search.oldestMs);
+    }
+  }
+
+  /** Passes the time of a key's first message to {@code callback}, and corrects its row's bound. */
+  private void readHeadTime(RowKey key, LongConsumer callback) {
+    Operation operation = new Operation();
+    KeyEntry entry = keys.acquireKey(key.routeKey(), key.suffix(), operation);
+    operation.start(
+        () -> {
+          long boundMs = entry.headStoredAtMs;
+          reader.readMessages(
+              entry,
+              0,
+              entry.headTimeExact || entry.messageCount == 0 ? 0 : 1,
+              messages -> {
+                if (entry.headStoredAtMs != boundMs) {
+                  keys.markDirty(entry);
+                }
+                keys.releaseKey(entry);
+                callback.accept(entry.headTimeExact ? entry.headStoredAtMs : QueueState.NEVER);
+              });
+        });
+  }
+
+  private Bound getBound(Row row) {
+    KeyEntry entry = keys.findLoadedKey(row.key());
+    if (entry == null) {
+      return new Bound(
+          RowCodec.parseRow(KeyRow.parser(), row.value()).getHeadStoredAtMs(), row.key());
+    }
+    return entry.messageCount == 0 ? Bound.EMPTY : new Bound(entry.headStoredAtMs, entry.rowKey);
+  }
+
+  /** One call of {@link #findOldestTime}. */
+  private final class Search {
+    private final LongConsumer callback;
+    private final @Nullable SpilledKeyTimes spilledKeyTimes;
+    private final long deadlineMs;
+
+    /** The lowest bounds of the keys in memory whose first message has not been read. */
+    private final MinMaxPriorityQueue<Bound> residentBounds =
+        MinMaxPriorityQueue.orderedBy(Bound.BY_TIME).maximumSize(MAX_KEY_READS).create();
+
+    private long oldestMs = QueueState.NEVER;
+    private int scanCount;
+    private int keyReadCount;
+
+    Search(QueueState queue, LongConsumer callback) {
+      this.callback = callback;
+      spilledKeyTimes = queue.spilledKeyTimes;
+      deadlineMs =
+          runtime.loop.getMonotonicMs() + (long) Math.ceil(TIMEOUT_MS * queue.getRangeShare());
+      for (KeyEntry entry = queue.firstResidentKey; entry != null; entry = entry.nextInQueue) {
+        if (entry.headTimeExact) {
+          oldestMs = Math.min(oldestMs, entry.headStoredAtMs);
+        } else if (entry.messageCount > 0 && entry.headStoredAtMs < oldestMs) {
+          residentBounds.add(new Bound(entry.headStoredAtMs, entry.rowKey));
+        }
+      }
+    }
+
+    /**
+     * Returns false if the search has ended. Otherwise the read's completion runs the next step.
+     */
+    boolean startRead() {
+      boolean timedOut = runtime.loop.getMonotonicMs() >= deadlineMs;
+      Bound residentBound = residentBounds.poll();
+      if (residentBound != null
+          && residentBound.storedAtMs() < oldestMs
+          && (!timedOut || oldestMs == QueueState.NEVER)) {
+        readHeadTime(requireNonNull(residentBound.key()), this::onHeadTimeRead);
+        return true;
+      }
+      return spilledKeyTimes != null && startSegmentRead(spilledKeyTimes, timedOut);
+    }
+
+    /** Even a search that timed out while it waited makes the reads that a small queue needs. */
+    private boolean startSegmentRead(SpilledKeyTimes times, boolean timedOut) {
+      boolean mayScan = scanCount < (timedOut ? 1 : MAX_SCANS);
+      Segment segment =
+          times
+              .findLowestSegment(
+                  bound -> bound.storedAtMs() < oldestMs && (mayScan || bound.key() != null))
+              .orElse(null);
+      if (segment == null || keyReadCount == MAX_KEY_READS) {
+        return false;
+      }
+      RowKey key = segment.bound.key();
+      if (key == null) {
+        scanSegment(times, segment);
+      } else {
+        verifyBound(segment, key);
+      }
+      return true;
+    }
+
+    private void verifyBound(Segment segment, RowKey key) {
+      keyReadCount++;
+      readHeadTime(
+          key,
+          storedAtMs -> {
+            if (key.equals(segment.bound.key()) && storedAtMs > segment.bound.storedAtMs()) {
+              segment.bound = new Bound(segment.bound.storedAtMs(), null);
+            }
+            onHeadTimeRead(storedAtMs);
+          });
+    }
+
+    private void scanSegment(SpilledKeyTimes times, Segment segment) {
+      scanCount++;
+      runtime.store.scan(
+          segment.start,
+          times.startScan(segment),
+          PAGES_PER_SCAN * runtime.sizes.pageRows(),
+          runtime.sizes.pageBytes(),
+          page -> {
+            Bound pageBound =
+                page.rows().stream()
+                    .map(OldestMessageFinder.this::getBound)
+                    .min(Bound.BY_TIME)
+                    .orElse(Bound.EMPTY);
+            times.finishScan(segment, pageBound, page.nextKey());
+            timer.scheduleWithin(0);
+          });
+    }
+
+    private void onHeadTimeRead(long storedAtMs) {
+      oldestMs = Math.min(oldestMs, storedAtMs);
+      timer.scheduleWithin(0);
+    }
+  }
+}
