@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: Sends are refused because of a depth limit, a full disk or overload.
 
+      - alert: TillerProducerNamesFilling
+        expr: max by (job) (tiller_producer_names_max_fill_ratio) > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A shard has over 80% of its limit of producer names. See `tiller producer list`, and delete unused ones.
+
       - alert: TillerCommitLatencyHigh
         expr: histogram_quantile(0.99, sum by (job, le) (rate(tiller_commit_latency_seconds_bucket[5m]))) > 0.1
         for: 10m

@@ -45,8 +45,17 @@ final class HttpOperations implements LowLevelClient {
   }
 
   @Override
-  public CompletableFuture<ProducerSession> openProducer(String name) {
-    return postRequest("producers/" + name + "/open", HttpJson.createObject())
+  public CompletableFuture<ProducerSession> openProducer(String name, long previousEpoch) {
+    return startEpoch(name + "/open", HttpJson.createObject().put("previous_epoch", previousEpoch));
+  }
+
+  @Override
+  public CompletableFuture<ProducerSession> resetProducer(String name, long nextSequence) {
+    return startEpoch(name + "/reset", HttpJson.createObject().put("next_sequence", nextSequence));
+  }
+
+  private CompletableFuture<ProducerSession> startEpoch(String path, ObjectNode body) {
+    return postRequest("producers/" + path, body)
         .thenApply(
             reply ->
                 new ProducerSession(

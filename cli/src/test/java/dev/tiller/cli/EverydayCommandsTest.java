@@ -11,6 +11,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -88,6 +89,26 @@ class EverydayCommandsTest {
     assertThat(runCommand("producer list").output()).contains("importer");
     runJson("producer delete importer --yes");
     assertThat(runFailing("producer show importer")).contains("NOT_FOUND");
+  }
+
+  @Test
+  void rerunOfBulkSendIsRefusedAfterItsNameWasDeletedUntilAReset() throws IOException {
+    runJson("queue create imported");
+    String line = "{\"body\":\"order\"}";
+    String send =
+        "send imported --producer trimmed --first-sequence 1 --jsonl "
+            + writeLines(Collections.nCopies(10, line));
+    String notice = runCommand(send).error().lines().findFirst().orElseThrow();
+    String rerun = send + notice.substring(notice.indexOf(" --previous-epoch"));
+    assertThat(runJson(rerun).get("duplicates").asInt()).isEqualTo(10);
+
+    runJson("producer delete trimmed --yes");
+    writeLines(Collections.nCopies(15, line));
+    assertThat(runFailing(rerun)).contains("SESSION_EXPIRED");
+    JsonNode session = runJson("producer reset trimmed --next-sequence 11 --yes");
+    runJson(send + " --previous-epoch " + session.get("epoch"));
+
+    assertThat(runJson("queue show imported").get("stored_total").asInt()).isEqualTo(15);
   }
 
   @Test

@@ -21,7 +21,10 @@ public enum ErrorCode {
   FENCED_EPOCH,
   /** A send skips a sequence, or a commit skips an earlier message of its key. */
   SEQUENCE_GAP,
-  /** The producer session was never opened, or was deleted. */
+  /**
+   * The producer was never opened, was deleted, or has stopped at a failed send. An earlier call
+   * with the same sequence may have stored the message.
+   */
   SESSION_EXPIRED,
   /**
    * The lease has ended. For a commit, it ended without one, and the message is delivered again. A

@@ -13,8 +13,25 @@ import org.jspecify.annotations.Nullable;
  * thread-safe, never blocks, and reports invalid arguments through the future.
  */
 public interface LowLevelClient {
-  /** Starts a new epoch of a producer name, which fences the earlier ones. */
-  CompletableFuture<ProducerSession> openProducer(String name);
+  /** Opens a producer name without a previous epoch. A deleted name starts again at sequence 1. */
+  default CompletableFuture<ProducerSession> openProducer(String name) {
+    return openProducer(name, 0);
+  }
+
+  /**
+   * Starts a new epoch of a producer name, which fences the earlier ones. It fails with {@link
+   * ErrorCode#SESSION_EXPIRED} if the name was deleted or reset since {@code previousEpoch}.
+   *
+   * @param previousEpoch any earlier epoch of the name, or 0 on first use
+   */
+  CompletableFuture<ProducerSession> openProducer(String name, long previousEpoch);
+
+  /**
+   * Opens a deleted or unused producer name at {@code nextSequence}. Lower sequences then count as
+   * stored. It fails with {@link ErrorCode#CONFLICT} if the name has stored messages and has
+   * another next sequence.
+   */
+  CompletableFuture<ProducerSession> resetProducer(String name, long nextSequence);
 
   /**
    * Sends messages with consecutive sequences. A refusal stores none of them and consumes no

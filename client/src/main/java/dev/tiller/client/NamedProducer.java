@@ -6,7 +6,8 @@ import java.util.concurrent.CompletableFuture;
  * A producer whose sequences survive restarts. Opening a name fences every earlier producer of it.
  *
  * <pre>{@code
- * NamedProducer producer = client.openProducer("billing-outbox");
+ * NamedProducer producer = client.openProducer("billing-outbox", outbox.readEpoch());
+ * outbox.saveEpoch(producer.getEpoch());
  * for (Row row : outbox.readFrom(producer.getInitialSequence())) {
  *   producer.send(row.number(), Message.of("billing", row.key(), row.body()));
  * }

@@ -53,15 +53,31 @@ public interface TillerClient extends GracefulCloseable {
   Producer openSequentialProducer();
 
   /**
+   * Opens a named producer without a previous epoch. A name that is new or was deleted starts at
+   * sequence 1, so use {@link #openProducer(String, long)} to resume.
+   */
+  default NamedProducer openProducer(String name) {
+    return openProducer(name, 0);
+  }
+
+  /**
    * Opens a named producer and waits for its epoch.
    *
-   * @throws TillerException if the name could not be opened
+   * @param previousEpoch any earlier {@link NamedProducer#getEpoch} of the name, or 0 on first use
+   * @throws TillerException if the name could not be opened. {@link ErrorCode#SESSION_EXPIRED}
+   *     means that it was deleted since {@code previousEpoch}; see {@link
+   *     LowLevelClient#resetProducer}.
    * @throws IllegalStateException if called on the client's I/O thread
    */
-  NamedProducer openProducer(String name);
+  NamedProducer openProducer(String name, long previousEpoch);
 
-  /** Opens a named producer without blocking. */
-  CompletableFuture<NamedProducer> openProducerAsync(String name);
+  /** Does {@link #openProducer(String)} without blocking. */
+  default CompletableFuture<NamedProducer> openProducerAsync(String name) {
+    return openProducerAsync(name, 0);
+  }
+
+  /** Does {@link #openProducer(String, long)} without blocking. */
+  CompletableFuture<NamedProducer> openProducerAsync(String name, long previousEpoch);
 
   /** Starts to configure a worker for one or more queues. */
   default WorkerBuilder newWorker(String... queues) {

@@ -3,6 +3,7 @@ package dev.tiller.gateway;
 import dev.tiller.gateway.api.AdminApi;
 import dev.tiller.gateway.api.ClusterApi;
 import dev.tiller.gateway.api.MessageApi;
+import dev.tiller.gateway.api.ProducerApi;
 import dev.tiller.gateway.api.RepairApi;
 import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.http.ClientCache;
@@ -100,6 +101,7 @@ public final class Gateway implements AutoCloseable {
     router.route().handler(new OriginGuard(loopback && !secured));
     ApiRouter api = new ApiRouter(router, clients, secured);
     MessageApi.addRoutes(api);
+    ProducerApi.addRoutes(api);
     AdminApi.addRoutes(api);
     RepairApi.addRoutes(api);
     ClusterApi.addRoutes(api);

@@ -13,6 +13,9 @@ public final class Limits {
   public static final int MAX_OUTPUTS_PER_COMMIT = 1000;
   public static final int MAX_MESSAGES_PER_SEND = 10_000;
 
+  /** The highest sequence at which a send can start. */
+  public static final long MAX_SEQUENCE = Long.MAX_VALUE - MAX_MESSAGES_PER_SEND;
+
   /** As many as a commit can have. A header takes far more memory than its encoded size. */
   public static final int MAX_HEADERS_PER_SEND = MAX_OUTPUTS_PER_COMMIT * MAX_HEADER_COUNT;
 

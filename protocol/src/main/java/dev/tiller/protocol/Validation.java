@@ -81,7 +81,7 @@ public final class Validation {
     if (headerCount > Limits.MAX_HEADERS_PER_SEND) {
       return createTooLarge("header count of the send", headerCount, Limits.MAX_HEADERS_PER_SEND);
     }
-    long maxSequence = Long.MAX_VALUE - Limits.MAX_MESSAGES_PER_SEND;
+    long maxSequence = Limits.MAX_SEQUENCE;
     Failure failure = checkRange("first_sequence", send.getFirstSequence(), 1, maxSequence);
     return failure != null
         ? failure

@@ -199,6 +199,7 @@ final class QueueShard implements KeyListener {
   }
 
   private void onTick() {
+    metadata.advanceTickClock();
     if (keys.hasDeadlines()) {
       metadata.writeRow();
     }

@@ -154,6 +154,51 @@ class ProducerTest {
   }
 
   @Test
+  void previousEpochOfADeletedNameIsRefusedAfterRecreationSplitAndFailover() {
+    long routeKey = RouteKeys.ofProducerName("relay");
+    long deletedEpoch = cluster.openProducer("relay").getOpened().getEpoch();
+    deleteProducer(cluster, "relay", deletedEpoch);
+    assertThat(cluster.splitShard(routeKey)).isTrue();
+    TestProducer recreated = cluster.openProducer("relay");
+    cluster.findShard(routeKey).failOver();
+
+    for (long epoch : List.of(deletedEpoch, recreated.getOpened().getEpoch() + 1)) {
+      assertThat(
+              getFailureCode(openRelay(OpenSession.newBuilder().setPreviousEpoch(epoch)).openCall))
+          .isEqualTo(FailureCode.SESSION_EXPIRED);
+    }
+    assertThat(getDuplicateCount(recreated.send(1, FIRST))).isZero();
+  }
+
+  @Test
+  void resetMovesTheSequenceOnlyUntilTheNameStoresAMessage() {
+    TestProducer unused = cluster.openProducer("relay");
+    openRelay(OpenSession.newBuilder().setResetSequence(500));
+    OpenSession.Builder reset = OpenSession.newBuilder().setResetSequence(50).setOpenId(1);
+    TestProducer producer = openRelay(reset);
+
+    assertThat(getFailureCode(unused.send(1, FIRST))).isEqualTo(FailureCode.FENCED_EPOCH);
+    assertThat(getDuplicateCount(producer.send(49, FIRST, SECOND))).isEqualTo(1);
+    assertThat(openRelay(reset).getOpened().getNextSequence()).isEqualTo(51);
+    assertThat(getFailureCode(openRelay(reset.setOpenId(2)).openCall))
+        .isEqualTo(FailureCode.CONFLICT);
+    assertThat(getDuplicateCount(producer.send(50, SECOND))).isEqualTo(1);
+  }
+
+  @Test
+  void nameGaugesFollowCreationFailoverAndDeletion() {
+    TestCluster smallCluster = new TestCluster(TINY_SIZES, 1 << 20);
+    smallCluster.openProducer("a");
+    smallCluster.findShard(RouteKeys.ofProducerName("a")).failOver();
+    long epoch = smallCluster.openProducer("a").getOpened().getEpoch();
+    assertThat(smallCluster.metrics.producerNames.countNames()).isEqualTo(1);
+    assertThat(smallCluster.metrics.producerNames.getMaxFillRatio()).isEqualTo(0.5);
+
+    deleteProducer(smallCluster, "a", epoch);
+    assertThat(smallCluster.metrics.producerNames.getMaxFillRatio()).isZero();
+  }
+
+  @Test
   void sendToADeletedQueueConsumesNoSequence() {
     TestProducer producer = cluster.openProducer(DISPATCH);
     cluster.catalog.deleteQueue(AUDIT);
@@ -163,6 +208,18 @@ class ProducerTest {
     assertThat(call.getFinalResponse().getFailure().getCode())
         .isEqualTo(FailureCode.QUEUE_NOT_FOUND);
     assertThat(getDuplicateCount(producer.send(1, SECOND))).isZero();
+  }
+
+  private TestProducer openRelay(OpenSession.Builder open) {
+    open.getSessionBuilder().setName("relay").setRouteKey(RouteKeys.ofProducerName("relay"));
+    return new TestProducer(cluster, open);
+  }
+
+  private static void deleteProducer(TestCluster target, String name, long epoch) {
+    target.callAdmin(
+        RouteKeys.ofProducerName(name),
+        ShardAdminRequest.newBuilder()
+            .setDeleteProducer(DeleteProducer.newBuilder().setName(name).setEpoch(epoch)));
   }
 
   private static int getDuplicateCount(RecordingCall call) {

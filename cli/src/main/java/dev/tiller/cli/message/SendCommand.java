@@ -90,6 +90,13 @@ public final class SendCommand extends ClientCommand {
           "With --producer, number the messages from N, so that a rerun stores only those that are missing.")
   private @Nullable Long firstSequence;
 
+  @Option(
+      names = "--previous-epoch",
+      paramLabel = "EPOCH",
+      description =
+          "With --producer, the epoch that an earlier run printed. Nothing is sent if the name was deleted since.")
+  private long previousEpoch;
+
   private final SendTotals totals = new SendTotals();
   private long submittedCount;
 
@@ -99,8 +106,7 @@ public final class SendCommand extends ClientCommand {
     if (jsonLinesFile != null && InputFiles.isRereadable(jsonLinesFile)) {
       validateLines(jsonLinesFile);
     }
-    Producer producer =
-        producerName == null ? client.openSequentialProducer() : client.openProducer(producerName);
+    Producer producer = openProducer(client);
     try {
       if (jsonLinesFile != null) {
         sendLines(producer, jsonLinesFile);
@@ -126,9 +132,20 @@ public final class SendCommand extends ClientCommand {
     if (jsonLinesFile != null && (key != null || !headers.isEmpty() || !delay.isZero())) {
       throw createUsageError("With --jsonl, put --key, --header and --delay into the lines");
     }
-    if (firstSequence != null && producerName == null) {
-      throw createUsageError("--first-sequence needs --producer");
+    if ((firstSequence != null || previousEpoch != 0) && producerName == null) {
+      throw createUsageError("--first-sequence and --previous-epoch need --producer");
     }
+  }
+
+  private Producer openProducer(TillerClient client) {
+    if (producerName == null) {
+      return client.openSequentialProducer();
+    }
+    NamedProducer producer = client.openProducer(producerName, previousEpoch);
+    if (firstSequence != null && previousEpoch == 0) {
+      printNotice("To repeat this command, add --previous-epoch " + producer.getEpoch());
+    }
+    return producer;
   }
 
   private Message createMessage() {

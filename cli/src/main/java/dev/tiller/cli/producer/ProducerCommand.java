@@ -17,12 +17,13 @@ import picocli.CommandLine.Parameters;
 /** The {@code tiller producer} commands. */
 @Command(
     name = "producer",
-    description = "Inspect, fence and delete named producers.",
+    description = "Inspect, fence, delete and reset named producers.",
     subcommands = {
       ProducerCommand.ListCommand.class,
       ProducerCommand.ShowCommand.class,
       ProducerCommand.FenceCommand.class,
-      ProducerCommand.DeleteCommand.class
+      ProducerCommand.DeleteCommand.class,
+      ProducerCommand.ResetCommand.class
     })
 public final class ProducerCommand {
   private ProducerCommand() {}
@@ -38,6 +39,11 @@ public final class ProducerCommand {
                 producer.nextSequence(),
                 producer.lastUsedAt()));
     return table;
+  }
+
+  private static String formatSession(String name, ProducerSession session) {
+    return "Producer %s now has epoch %d and next sequence %d."
+        .formatted(name, session.epoch(), session.nextSequence());
   }
 
   @Command(
@@ -96,11 +102,9 @@ public final class ProducerCommand {
           client.getAdminClient().getProducerAdmin().describeProducer(name).join();
       requireConfirmation(
           "Sends of producer " + name + " with epoch " + producer.epoch() + " will be refused.");
-      ProducerSession session = client.getLowLevelClient().openProducer(name).join();
-      printResult(
-          session,
-          "Producer %s now has epoch %d and next sequence %d."
-              .formatted(name, session.epoch(), session.nextSequence()));
+      ProducerSession session =
+          client.getLowLevelClient().openProducer(name, producer.epoch()).join();
+      printResult(session, formatSession(name, session));
     }
   }
 
@@ -117,10 +121,36 @@ public final class ProducerCommand {
       ProducerAdmin admin = client.getAdminClient().getProducerAdmin();
       ProducerInfo producer = admin.describeProducer(name).join();
       requireConfirmation(
-          "If producer %s is opened again, it starts at sequence 1 instead of %d, so it can store its old messages again."
+          "Producer %s will forget its next sequence, %d. If it is then opened without a previous epoch, it starts at 1 and can store its old messages again."
               .formatted(name, producer.nextSequence()));
       admin.deleteProducer(name, producer.epoch()).join();
       printResult(Map.of("deleted", name), "Deleted producer " + name + ".");
+    }
+  }
+
+  @Command(
+      name = "reset",
+      description =
+          "Start a deleted producer name anew. Use the producer's own token, which becomes its owner.",
+      footer = "  tiller producer reset billing-outbox --next-sequence 5001")
+  static final class ResetCommand extends DestructiveCommand {
+    @Parameters(paramLabel = "NAME", description = "The name of the producer.")
+    private String name = "";
+
+    @Option(
+        names = "--next-sequence",
+        required = true,
+        paramLabel = "N",
+        description = "The first sequence that was not stored.")
+    private long nextSequence;
+
+    @Override
+    protected void runCommand(TillerClient client) {
+      requireConfirmation(
+          "Producer %s will drop sequences below %d as duplicates, and store all others."
+              .formatted(name, nextSequence));
+      ProducerSession session = client.getLowLevelClient().resetProducer(name, nextSequence).join();
+      printResult(session, formatSession(name, session));
     }
   }
 }

@@ -14,6 +14,7 @@ import dev.tiller.client.internal.producer.DefaultNamedProducer;
 import dev.tiller.client.internal.producer.SendBuffer;
 import dev.tiller.client.internal.producer.SequentialProducer;
 import dev.tiller.client.internal.worker.DefaultWorkerBuilder;
+import dev.tiller.protocol.wire.OpenSession;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 
@@ -52,15 +53,16 @@ public final class DefaultClient extends ClosingResource implements TillerClient
   }
 
   @Override
-  public NamedProducer openProducer(String name) {
+  public NamedProducer openProducer(String name, long previousEpoch) {
     context.checkMayBlock("openProducer");
-    return ClientContext.awaitResult(openProducerAsync(name));
+    return ClientContext.awaitResult(openProducerAsync(name, previousEpoch));
   }
 
   @Override
-  public CompletableFuture<NamedProducer> openProducerAsync(String name) {
+  public CompletableFuture<NamedProducer> openProducerAsync(String name, long previousEpoch) {
     return lowLevelClient.openSession(
         name,
+        OpenSession.newBuilder().setPreviousEpoch(previousEpoch),
         opened -> {
           DefaultNamedProducer producer = new DefaultNamedProducer(context, sendBuffer, opened);
           producer.register();

@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** The routes that administer and inspect queues and producers. */
+/** The routes that administer and inspect queues. */
 public final class AdminApi {
   private static final int DEFAULT_LIMIT = 100;
 
@@ -40,11 +40,6 @@ public final class AdminApi {
             request
                 .getMessageAdmin()
                 .describeKey(getQueue(request), request.getPathParameter("key")));
-    api.addRoute(
-        GET,
-        "/v1/producers/:id",
-        request ->
-            getAdmin(request).getProducerAdmin().describeProducer(request.getPathParameter("id")));
   }
 
   private static CompletableFuture<?> listQueues(ApiRequest request) {

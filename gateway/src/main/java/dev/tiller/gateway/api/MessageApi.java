@@ -28,12 +28,7 @@ public final class MessageApi {
     api.addRoute(POST, "/v1/queues/:queue/receive", MessageApi::receiveMessages);
     api.addRoute(POST, "/v1/leases/:lease/renew", MessageApi::renewLease);
     api.addRoute(POST, "/v1/leases/:lease/nack", MessageApi::nackLease);
-    api.addRoute(POST, "/v1/producers/:id/open", MessageApi::openProducer);
     api.addRoute(GET, "/v1/queues/:queue/keys/:key/state", MessageApi::readState);
-  }
-
-  private static CompletableFuture<?> openProducer(ApiRequest request) {
-    return getOperations(request).openProducer(request.getPathParameter("id"));
   }
 
   private static CompletableFuture<?> sendMessages(ApiRequest request) throws IOException {

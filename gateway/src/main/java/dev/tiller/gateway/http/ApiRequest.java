@@ -47,6 +47,12 @@ public final class ApiRequest {
     return value == null ? defaultValue : Integer.parseInt(value);
   }
 
+  /** Returns a query parameter that must be a 64-bit integer, or null if it is absent. */
+  public @Nullable Long findLongParameter(String name) {
+    String value = findMatchingParameter(name, "[0-9]{1,18}", "an integer");
+    return value == null ? null : Long.valueOf(value);
+  }
+
   /** Returns a query parameter that must be {@code true} or, by default, {@code false}. */
   public boolean getBooleanParameter(String name) {
     return Boolean.parseBoolean(findMatchingParameter(name, "(?i)true|false", "true or false"));

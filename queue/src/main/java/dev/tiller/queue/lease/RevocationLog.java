@@ -42,8 +42,8 @@ final class RevocationLog {
    * @param minLiveToken supplies the lowest token of a live lease, or the next token
    */
   void trimIfDue(LongSupplier minLiveToken) {
-    long nowMs = runtime.loop.getWallClockMs();
-    long elapsedMs = Math.abs(nowMs - shardRow.getHorizonMovedAtMs());
+    long nowMs = shardRow.getTickClockMs();
+    long elapsedMs = nowMs - shardRow.getHorizonMovedAtMs();
     if (trimming || elapsedMs < runtime.timing.revocationRetentionMs()) {
       return;
     }

@@ -9,11 +9,9 @@ import dev.tiller.protocol.wire.ListProducers;
 import dev.tiller.protocol.wire.ProducerDescription;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.rows.SessionRow;
-import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.runtime.AdminCall;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.RowCodec;
-import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.queue.runtime.Tables;
@@ -24,16 +22,15 @@ import java.util.function.BiConsumer;
 /** Lists, describes and deletes named producers. The caller has checked the admin right. */
 public final class ProducerAdmin {
   private final ShardRuntime runtime;
-  private final ShardRow.Builder shardRow;
+  private final NameLifecycle names;
   private final SessionTable sessions;
   private final Outbox outbox;
 
-  ProducerAdmin(
-      ShardRuntime runtime, ShardMetadata metadata, SessionTable sessions, Outbox outbox) {
+  ProducerAdmin(ShardRuntime runtime, SessionTable sessions, NameLifecycle names, Outbox outbox) {
     this.runtime = runtime;
     this.sessions = sessions;
     this.outbox = outbox;
-    shardRow = metadata.getRow();
+    this.names = names;
   }
 
   /** Answers with one page of producers. */
@@ -78,8 +75,7 @@ public final class ProducerAdmin {
             return;
           }
           sessions.deleteRow(session);
-          shardRow.setMaxDeletedEpoch(Math.max(shardRow.getMaxDeletedEpoch(), row.getEpoch()));
-          shardRow.setNamedProducerCount(Math.max(0, shardRow.getNamedProducerCount() - 1));
+          names.recordDeletion(row);
           call.respond();
         });
   }

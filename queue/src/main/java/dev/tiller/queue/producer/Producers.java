@@ -3,6 +3,7 @@ package dev.tiller.queue.producer;
 import dev.tiller.queue.enqueue.MessageWriter;
 import dev.tiller.queue.enqueue.SendAdmission;
 import dev.tiller.queue.outbox.Outbox;
+import dev.tiller.queue.runtime.ProducerNameMetrics;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.staging.BodyStager;
@@ -22,10 +23,14 @@ public final class Producers {
       MessageWriter writer,
       SendAdmission admission,
       BodyStager stager) {
-    SessionTable sessions = new SessionTable(runtime);
-    sessionHandler = new SessionHandler(runtime, metadata, sessions, outbox);
+    SessionTable sessions = new SessionTable(runtime, metadata);
+    int maxNameCount = runtime.sizes.maxNamedProducers();
+    ProducerNameMetrics.Usage usage = runtime.metrics.producerNames.addShard(maxNameCount);
+    runtime.addStopAction(() -> runtime.metrics.producerNames.removeShard(usage));
+    NameLifecycle names = new NameLifecycle(metadata, maxNameCount, usage);
+    sessionHandler = new SessionHandler(runtime, metadata, sessions, names, outbox);
     sendHandler = new SendHandler(runtime, sessions, outbox, writer, admission, stager);
-    admin = new ProducerAdmin(runtime, metadata, sessions, outbox);
+    admin = new ProducerAdmin(runtime, sessions, names, outbox);
     trimmer = new SessionTrimmer(runtime, metadata, sessions);
   }
 }

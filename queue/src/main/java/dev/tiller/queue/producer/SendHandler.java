@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * wait until the messages that the session has forwarded up to then are stored.
  */
 public final class SendHandler {
+  private static final String UNKNOWN_SESSION_DETAIL =
+      "the producer was deleted, closed, expired or never opened; this request stored nothing, but"
+          + " an earlier attempt may have";
 
   private final ShardRuntime runtime;
   private final SessionTable sessions;
@@ -112,8 +115,7 @@ public final class SendHandler {
     Send send = call.getRequest().getSend();
     SessionRow row = session.row;
     if (row == null) {
-      return Failures.createResponse(
-          FailureCode.SESSION_EXPIRED, "the session is closed, expired or was never opened");
+      return Failures.createResponse(FailureCode.SESSION_EXPIRED, UNKNOWN_SESSION_DETAIL);
     }
     long storedCount = row.getLastSequence() + 1 - send.getFirstSequence();
     int duplicateCount = (int) Math.min(send.getMessagesCount(), Math.max(0, storedCount));
@@ -132,9 +134,7 @@ public final class SendHandler {
     sessions.writeRow(
         session,
         row.toBuilder()
-            .setLastSequence(row.getLastSequence() + send.getMessagesCount() - duplicateCount)
-            .setLastUsedAtMs(runtime.loop.getWallClockMs())
-            .build());
+            .setLastSequence(row.getLastSequence() + send.getMessagesCount() - duplicateCount));
     runtime.metrics.duplicateMessages.increment(duplicateCount);
     return Response.newBuilder().setSend(result);
   }

@@ -1,16 +1,17 @@
 package dev.tiller.queue.producer;
 
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.OpenSession;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.SessionId;
 import dev.tiller.protocol.wire.SessionOpened;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.rows.SessionRow;
-import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -25,26 +26,37 @@ public final class SessionHandler {
   private final ShardRuntime runtime;
   private final ShardMetadata metadata;
   private final SessionTable sessions;
+  private final NameLifecycle names;
   private final Outbox outbox;
 
   SessionHandler(
-      ShardRuntime runtime, ShardMetadata metadata, SessionTable sessions, Outbox outbox) {
+      ShardRuntime runtime,
+      ShardMetadata metadata,
+      SessionTable sessions,
+      NameLifecycle names,
+      Outbox outbox) {
     this.runtime = runtime;
     this.metadata = metadata;
     this.sessions = sessions;
+    this.names = names;
     this.outbox = outbox;
   }
 
   /** Handles an {@link OpenSession}. */
   public void onOpenSession(Call call) {
-    SessionId id = call.getRequest().getOpenSession().getSession();
-    Failure failure = checkNewId(id);
+    OpenSession open = call.getRequest().getOpenSession();
+    SessionId id = open.getSession();
+    Failure failure = checkRequest(open);
     if (failure != null) {
       call.fail(failure);
     } else if (id.getName().isEmpty()) {
       SessionId numberedId = id.toBuilder().setNumber(metadata.allocateNumber()).build();
       sessions.markAbsent(Session.getRowKey(numberedId));
-      answerCall(call, numberedId, session -> startEpoch(call, numberedId, session, 1));
+      answerCall(
+          call,
+          numberedId,
+          session ->
+              writeOpenedSession(call, numberedId, session, SessionRow.newBuilder().setEpoch(1)));
     } else {
       answerCall(call, id, session -> openNamedSession(call, id, session));
     }
@@ -80,7 +92,8 @@ public final class SessionHandler {
         });
   }
 
-  private @Nullable Failure checkNewId(SessionId id) {
+  private @Nullable Failure checkRequest(OpenSession open) {
+    SessionId id = open.getSession();
     if (id.getName().isEmpty()) {
       return runtime.checkRouteKey(id.getRouteKey());
     }
@@ -90,52 +103,46 @@ public final class SessionHandler {
           "route_key " + id.getRouteKey() + " does not match the producer's name");
     }
     Failure failure = Validation.checkName("producer", id.getName());
+    if (failure == null) {
+      failure = Validation.checkRange("previous_epoch", open.getPreviousEpoch(), 0, Long.MAX_VALUE);
+    }
+    if (failure == null) {
+      failure =
+          Validation.checkRange("reset_sequence", open.getResetSequence(), 0, Limits.MAX_SEQUENCE);
+    }
     return failure != null ? failure : runtime.checkRouteKey(id.getRouteKey());
   }
 
   private Response.Builder openNamedSession(Call call, SessionId id, Session session) {
+    OpenSession open = call.getRequest().getOpenSession();
     SessionRow row = session.row;
-    if (row != null) {
-      Failure failure = checkOwner(call, row);
-      // A first attempt that arrives after its retry must not fence the producer that sent both.
-      boolean isDuplicate = row.getOpenId() != 0 && row.getOpenId() == getOpenId(call);
-      return failure != null
-          ? Response.newBuilder().setFailure(failure)
-          : startEpoch(call, id, session, isDuplicate ? row.getEpoch() : row.getEpoch() + 1);
+    Failure failure = row == null ? null : checkOwner(call, row);
+    if (failure != null) {
+      return Response.newBuilder().setFailure(failure);
     }
-    ShardRow.Builder shardRow = metadata.getRow();
-    if (shardRow.getNamedProducerCount() >= runtime.sizes.maxNamedProducers()) {
-      return Failures.createResponse(
-          FailureCode.QUOTA_EXCEEDED,
-          "shard %d has its limit of %d producer names; delete unused producers"
-              .formatted(runtime.shardId, runtime.sizes.maxNamedProducers()));
+    // A first attempt that arrives after its retry must not fence the producer that sent both.
+    if (row != null && row.getOpenId() != 0 && row.getOpenId() == open.getOpenId()) {
+      return writeOpenedSession(call, id, session, row.toBuilder());
     }
-    shardRow.setNamedProducerCount(shardRow.getNamedProducerCount() + 1);
-    return startEpoch(call, id, session, shardRow.getMaxDeletedEpoch() + 1);
+    failure = names.checkOpen(open, row);
+    return failure != null
+        ? Response.newBuilder().setFailure(failure)
+        : writeOpenedSession(call, id, session, names.startEpoch(open, row));
   }
 
-  private Response.Builder startEpoch(Call call, SessionId id, Session session, long epoch) {
-    long lastSequence = session.row == null ? 0 : session.row.getLastSequence();
+  private Response.Builder writeOpenedSession(
+      Call call, SessionId id, Session session, SessionRow.Builder row) {
     sessions.writeRow(
         session,
-        SessionRow.newBuilder()
-            .setEpoch(epoch)
-            .setLastSequence(lastSequence)
-            .setOpenId(getOpenId(call))
-            .setOwner(call.getPrincipal().getName())
-            .setLastUsedAtMs(runtime.loop.getWallClockMs())
-            .build());
+        row.setOpenId(call.getRequest().getOpenSession().getOpenId())
+            .setOwner(call.getPrincipal().getName()));
     runtime.metrics.openedSessions.increment();
     return Response.newBuilder()
         .setSessionOpened(
             SessionOpened.newBuilder()
                 .setSession(id)
-                .setEpoch(epoch)
-                .setNextSequence(lastSequence + 1));
-  }
-
-  private static long getOpenId(Call call) {
-    return call.getRequest().getOpenSession().getOpenId();
+                .setEpoch(row.getEpoch())
+                .setNextSequence(row.getLastSequence() + 1));
   }
 
   private Response.Builder closeSession(Call call, Session session) {

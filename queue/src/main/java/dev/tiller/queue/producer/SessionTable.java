@@ -3,7 +3,9 @@ package dev.tiller.queue.producer;
 import dev.tiller.queue.rows.SessionRow;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.RowCodec;
+import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.HashMap;
@@ -14,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 /** The cache of session rows, which evicts the least recently used. */
 final class SessionTable {
   private final ShardRuntime runtime;
+  private final ShardMetadata metadata;
   private final Map<RowKey, Session> sessions = new HashMap<>();
   private final ReferenceLinkedOpenHashSet<Session> idleSessions =
       new ReferenceLinkedOpenHashSet<>();
 
-  SessionTable(ShardRuntime runtime) {
+  SessionTable(ShardRuntime runtime, ShardMetadata metadata) {
     this.runtime = runtime;
+    this.metadata = metadata;
   }
 
   /**
@@ -52,7 +56,12 @@ final class SessionTable {
     }
   }
 
-  void writeRow(Session session, SessionRow row) {
+  /** Stores {@code content} with the present time as that of the session's last use. */
+  void writeRow(Session session, SessionRow.Builder content) {
+    SessionRow row =
+        session.rowKey.table() == Tables.NAMED_SESSION
+            ? content.setLastUsedAtMs(runtime.loop.getWallClockMs()).build()
+            : content.setLastUsedTickClockMs(metadata.getTickClockMs()).build();
     if (session.row == null) {
       runtime.store.insert(session.rowKey, row.toByteString());
     } else {

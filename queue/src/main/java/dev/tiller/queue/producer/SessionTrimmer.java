@@ -28,9 +28,9 @@ public final class SessionTrimmer {
 
   /** Starts a scan if one is due. */
   public void onTick() {
-    long nowMs = runtime.loop.getWallClockMs();
+    long nowMs = shardRow.getTickClockMs();
     long intervalMs = runtime.timing.sessionRetentionMs() / SCANS_PER_RETENTION_TIME;
-    if (!scanning && Math.abs(nowMs - shardRow.getSessionsTrimmedAtMs()) >= intervalMs) {
+    if (!scanning && nowMs - shardRow.getSessionsTrimmedAtMs() >= intervalMs) {
       scanning = true;
       TableScan.scanTable(
           runtime,
@@ -68,7 +68,7 @@ public final class SessionTrimmer {
   }
 
   private boolean isExpired(SessionRow row) {
-    return runtime.loop.getWallClockMs() - row.getLastUsedAtMs()
-        >= runtime.timing.sessionRetentionMs();
+    return shardRow.getTickClockMs() - row.getLastUsedTickClockMs()
+        > runtime.timing.sessionRetentionMs();
   }
 }

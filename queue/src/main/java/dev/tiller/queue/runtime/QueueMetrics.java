@@ -31,6 +31,7 @@ public final class QueueMetrics {
   public final Counter stagedBodies;
   public final Counter orphanedBodies;
   public final Timer commitLatency;
+  public final ProducerNameMetrics producerNames;
   public final LongAdder activeLeases = new LongAdder();
   public final LongAdder currentParkedKeys = new LongAdder();
   public final LongAdder remoteOutputBytes = new LongAdder();
@@ -55,6 +56,7 @@ public final class QueueMetrics {
     transferRetries = registry.counter("tiller.transfer.retries");
     openedSessions = registry.counter("tiller.sessions.opened");
     expiredSessions = registry.counter("tiller.sessions.expired");
+    producerNames = new ProducerNameMetrics(registry);
     stagedBodies = registry.counter("tiller.bodies.staged");
     orphanedBodies = registry.counter("tiller.bodies.orphaned");
     FunctionCounter.builder("tiller.outputs.remote.bytes", remoteOutputBytes, LongAdder::sum)

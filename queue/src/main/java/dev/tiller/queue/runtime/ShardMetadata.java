@@ -57,6 +57,19 @@ public final class ShardMetadata {
     return startClockMs + Math.max(0, runtime.loop.getMonotonicMs() - graceEndMs);
   }
 
+  /**
+   * Returns the clock of retention times. It counts ticks, so neither a jump of a machine's clocks
+   * nor a pause of its process shortens a retention time.
+   */
+  public long getTickClockMs() {
+    return row.getTickClockMs();
+  }
+
+  /** Counts one tick. */
+  public void advanceTickClock() {
+    row.setTickClockMs(row.getTickClockMs() + runtime.timing.tickMs());
+  }
+
   /** Returns the real time until the shard clock reaches {@code clockMs}. */
   public long getDelayMs(long clockMs) {
     return clockMs <= startClockMs

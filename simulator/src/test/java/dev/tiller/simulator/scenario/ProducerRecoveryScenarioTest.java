@@ -6,6 +6,7 @@ import static dev.tiller.simulator.scenario.Pipeline.createMessage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.client.ErrorCode;
 import dev.tiller.client.NamedProducer;
 import dev.tiller.client.SendReceipt;
 import dev.tiller.simulator.cluster.SimulatedBroker;
@@ -36,9 +37,54 @@ class ProducerRecoveryScenarioTest {
     pipeline.awaitResult(producer.flush());
     assertThat(sends).anyMatch(CompletableFuture::isCompletedExceptionally);
 
-    sendRemainingRows(pipeline, application.client().openProducerAsync(NAME));
+    sendRemainingRows(pipeline, reopenProducer(application, producer.getEpoch()));
 
     assertEachRowIsStoredOnce(pipeline);
+  }
+
+  @ScenarioTest
+  void resumingAfterALateOpenFencedTheProducerStoresEachRowOnce(Pipeline pipeline) {
+    Application application = pipeline.startApplication();
+    NamedProducer producer = pipeline.awaitResult(application.client().openProducerAsync(NAME));
+    pipeline.awaitResult(sendRow(producer, 1));
+    CompletableFuture<?> lateOpen = application.getRequests().openProducer(NAME);
+    for (int row = 2; row <= 10; row++) {
+      pipeline.awaitErrorCode(sendRow(producer, row));
+    }
+    pipeline.awaitResult(lateOpen);
+    assertThat(pipeline.awaitErrorCode(sendRow(producer, 11))).isEqualTo(ErrorCode.FENCED_EPOCH);
+
+    sendRemainingRows(pipeline, reopenProducer(application, producer.getEpoch()));
+
+    assertEachRowIsStoredOnce(pipeline);
+  }
+
+  @ScenarioTest
+  void deletedNameResumesOnlyAfterAReset(Pipeline pipeline) {
+    Application application = pipeline.startApplication();
+    NamedProducer producer = pipeline.awaitResult(application.client().openProducerAsync(NAME));
+    pipeline.awaitResult(sendRow(producer, 1));
+    pipeline.blockReplies(application, 5000);
+    CompletableFuture<SendReceipt> unanswered = sendRow(producer, 2);
+    pipeline.runForMs(500);
+    pipeline.awaitResult(
+        pipeline.getAdmin().getProducerAdmin().deleteProducer(NAME, producer.getEpoch()));
+
+    assertThat(pipeline.awaitErrorCode(unanswered)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(pipeline.awaitErrorCode(sendRow(producer, 3))).isEqualTo(ErrorCode.SESSION_EXPIRED);
+    assertThat(pipeline.awaitErrorCode(reopenProducer(application, producer.getEpoch())))
+        .isEqualTo(ErrorCode.SESSION_EXPIRED);
+    long nextSequence = pipeline.getStats(INPUT).storedTotal() + 1;
+    long epoch =
+        pipeline.awaitResult(application.getRequests().resetProducer(NAME, nextSequence)).epoch();
+    sendRemainingRows(pipeline, reopenProducer(application, epoch));
+
+    assertEachRowIsStoredOnce(pipeline);
+  }
+
+  private static CompletableFuture<NamedProducer> reopenProducer(
+      Application application, long previousEpoch) {
+    return application.client().openProducerAsync(NAME, previousEpoch);
   }
 
   private static void isolateApplication(

@@ -128,6 +128,23 @@ class ProducerScenarioTest {
   }
 
   @ScenarioTest
+  void clockJumpDoesNotExpireASessionInUse(Pipeline pipeline) {
+    Application application = pipeline.startApplication();
+    Producer producer = application.client().openProducer();
+    String producerId = pipeline.awaitResult(producer.send(createMessage(KEY, "a"))).producerId();
+
+    for (int count = 0; count < 40; count++) {
+      for (SimulatedBroker broker : pipeline.listBrokers()) {
+        broker.getProcess().shiftClocks(Duration.ofHours(3).toMillis(), 60_000);
+      }
+      pipeline.runForMs(100);
+
+      assertThat(pipeline.awaitResult(producer.send(createMessage(KEY, "a"))).producerId())
+          .isEqualTo(producerId);
+    }
+  }
+
+  @ScenarioTest
   void savedSendWhoseRetryIsFencedIsNotReportedAsRefused(Pipeline pipeline) {
     Application application = pipeline.startApplication();
     Producer producer = pipeline.awaitResult(application.client().openProducerAsync(NAME));

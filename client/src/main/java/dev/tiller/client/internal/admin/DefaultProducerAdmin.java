@@ -1,5 +1,6 @@
 package dev.tiller.client.internal.admin;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.client.admin.ProducerAdmin;
 import dev.tiller.client.admin.ProducerInfo;
 import dev.tiller.client.internal.ClientContext;
@@ -19,6 +20,8 @@ import java.util.stream.Stream;
 
 /** Maps producer administration to requests to the home shards of the names. */
 final class DefaultProducerAdmin implements ProducerAdmin {
+  private static final int MAX_PAGE_SIZE = 10_000;
+
   private final ClientContext context;
 
   DefaultProducerAdmin(ClientContext context) {
@@ -30,11 +33,21 @@ final class DefaultProducerAdmin implements ProducerAdmin {
     return Operation.catchRefusal(
         () -> {
           Errors.throwIfRefused(Validation.checkRange("max_count", maxCount, 1, Integer.MAX_VALUE));
-          return readProducers(
-              ShardAdminCalls.createRequest(0)
-                  .setListProducers(ListProducers.newBuilder().setMaxCount(maxCount)),
-              maxCount,
-              Stream::toList);
+          return listFromCursor(ShardAdminCalls.createRequest(0), maxCount);
+        });
+  }
+
+  @Override
+  public CompletableFuture<List<ProducerInfo>> listProducers(String after, int limit) {
+    return Operation.catchRefusal(
+        () -> {
+          Errors.throwIfRefused(Validation.checkRange("limit", limit, 1, MAX_PAGE_SIZE));
+          if (after.isEmpty()) {
+            return listProducers(limit);
+          }
+          ShardAdminRequest.Builder request = createHomeRequest(after);
+          request.getCursorBuilder().setSuffix(ByteString.copyFromUtf8(after + '\0'));
+          return listFromCursor(request, limit);
         });
   }
 
@@ -59,6 +72,12 @@ final class DefaultProducerAdmin implements ProducerAdmin {
           return Operation.start(
               context, operation -> ShardAdminCalls.writeShard(operation, request));
         });
+  }
+
+  private CompletableFuture<List<ProducerInfo>> listFromCursor(
+      ShardAdminRequest.Builder request, int maxCount) {
+    request.setListProducers(ListProducers.newBuilder().setMaxCount(maxCount));
+    return readProducers(request, maxCount, Stream::toList);
   }
 
   private <T> CompletableFuture<T> readProducers(

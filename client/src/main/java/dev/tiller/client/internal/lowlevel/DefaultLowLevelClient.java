@@ -29,7 +29,6 @@ import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.SendResult;
-import dev.tiller.protocol.wire.SessionId;
 import dev.tiller.protocol.wire.SessionOpened;
 import dev.tiller.protocol.wire.StateResult;
 import java.time.Duration;
@@ -55,29 +54,43 @@ public final class DefaultLowLevelClient implements LowLevelClient {
   }
 
   /** Opens a producer name, and converts the result on the loop. */
-  public <T> CompletableFuture<T> openSession(String name, Function<SessionOpened, T> converter) {
+  public <T> CompletableFuture<T> openSession(
+      String name, OpenSession.Builder open, Function<SessionOpened, T> converter) {
     return Operation.catchRefusal(
         () -> {
-          SessionId session = ProducerIds.parseName(name);
-          return Operation.start(context, operation -> submitOpen(operation, session, converter));
+          open.setSession(ProducerIds.parseName(name));
+          return Operation.start(context, operation -> submitOpen(operation, open, converter));
         });
   }
 
   private <T> void submitOpen(
-      Operation<T> operation, SessionId session, Function<SessionOpened, T> converter) {
-    OpenSession.Builder open =
-        OpenSession.newBuilder().setSession(session).setOpenId(context.getRandom().nextLong());
+      Operation<T> operation, OpenSession.Builder open, Function<SessionOpened, T> converter) {
     operation.callKey(
-        session.getRouteKey(),
-        Request.newBuilder().setOpenSession(open),
+        open.getSession().getRouteKey(),
+        Request.newBuilder().setOpenSession(open.setOpenId(context.getRandom().nextLong())),
         operation.afterWrite(
             response -> operation.complete(converter.apply(response.getSessionOpened()))));
   }
 
   @Override
-  public CompletableFuture<ProducerSession> openProducer(String name) {
+  public CompletableFuture<ProducerSession> openProducer(String name, long previousEpoch) {
+    return openProducerSession(name, OpenSession.newBuilder().setPreviousEpoch(previousEpoch));
+  }
+
+  @Override
+  public CompletableFuture<ProducerSession> resetProducer(String name, long nextSequence) {
+    return Operation.catchRefusal(
+        () -> {
+          Errors.throwIfRefused(
+              Validation.checkRange("next_sequence", nextSequence, 1, Limits.MAX_SEQUENCE));
+          return openProducerSession(name, OpenSession.newBuilder().setResetSequence(nextSequence));
+        });
+  }
+
+  private CompletableFuture<ProducerSession> openProducerSession(
+      String name, OpenSession.Builder open) {
     return openSession(
-        name, opened -> new ProducerSession(opened.getEpoch(), opened.getNextSequence()));
+        name, open, opened -> new ProducerSession(opened.getEpoch(), opened.getNextSequence()));
   }
 
   @Override

@@ -18,8 +18,6 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** A producer with one session, whose home shard forwards messages for other shards. */
 public final class DefaultNamedProducer extends AbstractProducer implements NamedProducer {
-  private static final long MAX_SEQUENCE = Long.MAX_VALUE - Limits.MAX_MESSAGES_PER_SEND;
-
   private enum SequenceSource {
     UNDECIDED,
     SESSION,
@@ -66,7 +64,8 @@ public final class DefaultNamedProducer extends AbstractProducer implements Name
   public CompletableFuture<SendReceipt> send(long sequence, Message message) {
     return Operation.catchRefusal(
         () -> {
-          Errors.throwIfRefused(Validation.checkRange("sequence", sequence, 1, MAX_SEQUENCE));
+          Errors.throwIfRefused(
+              Validation.checkRange("sequence", sequence, 1, Limits.MAX_SEQUENCE));
           checkSequenceSource(SequenceSource.APPLICATION);
           return submitSend(message, sequence);
         });

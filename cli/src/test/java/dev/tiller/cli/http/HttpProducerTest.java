@@ -1,0 +1,95 @@
+package dev.tiller.cli.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tiller.cli.http.HttpCaller.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Follows "Recovering a producer" in docs/http.md, and administers producer names. */
+class HttpProducerTest extends HttpFixture {
+  private static final String BODY = "'body':'order'";
+
+  @Test
+  void reopeningAfterFencingOrAGapResumesFromTheNextSequence() {
+    sendMessage(BODY);
+    postSend(epoch, 3, BODY).expectProblem(409, "SEQUENCE_GAP");
+    http.post(producerPath + "/open", "").expectSuccess();
+    postSend(epoch, 2, BODY).expectProblem(409, "FENCED_EPOCH");
+
+    JsonNode session = reopenProducer(epoch).expectSuccess();
+    for (long sequence = session.get("next_sequence").asLong(); sequence <= 3; sequence++) {
+      postSend(session.get("epoch").asLong(), sequence, BODY).expectSuccess();
+    }
+
+    assertThat(readQueueField("stored_total")).isEqualTo(3);
+  }
+
+  @Test
+  void deletedNameIsRefusedUntilItIsReset() {
+    IntStream.range(0, 10).forEach(index -> sendMessage(BODY));
+    deleteProducer("").expectSuccess();
+
+    assertThat(postSend(epoch, 10, BODY).expectProblem(409, "SESSION_EXPIRED"))
+        .contains("an earlier attempt may have");
+    reopenProducer(epoch).expectProblem(409, "SESSION_EXPIRED");
+    http.get(producerPath).expectProblem(404, "NOT_FOUND");
+
+    long newEpoch = resetProducer("{'next_sequence':11}").expectSuccess().get("epoch").asLong();
+    for (int sequence = 1; sequence <= 12; sequence++) {
+      postSend(newEpoch, sequence, BODY).expectSuccess();
+    }
+    resetProducer("{'next_sequence':11}").expectProblem(409, "CONFLICT");
+    reopenProducer(epoch).expectProblem(409, "SESSION_EXPIRED");
+    assertThat(reopenProducer(newEpoch).expectSuccess().get("next_sequence").asLong())
+        .isEqualTo(13);
+    assertThat(readQueueField("stored_total")).isEqualTo(12);
+  }
+
+  @Test
+  void invalidRequestsLeaveTheProducerOpen() {
+    reopenProducer(-1).expectProblem(400, "INVALID_REQUEST");
+    http.post(producerPath + "/open", "{'epoch':1}").expectProblem(400, "INVALID_REQUEST");
+    for (String body :
+        List.of("", "{'next_sequence':0}", "{'next_sequence':" + Long.MAX_VALUE + "}")) {
+      resetProducer(body).expectProblem(400, "INVALID_REQUEST");
+    }
+    deleteProducer("?epoch=" + (epoch + 1)).expectProblem(409, "CONFLICT");
+    deleteProducer("?epoch=x").expectProblem(400, "INVALID_REQUEST");
+    http.get("/v1/producers?limit=10001").expectProblem(400, "INVALID_REQUEST");
+
+    sendMessage(BODY);
+  }
+
+  @Test
+  void pagesListEachNameOnce() {
+    List<String> created = IntStream.range(0, 20).mapToObj(index -> queue + "." + index).toList();
+    created.forEach(name -> http.post("/v1/producers/" + name + "/open", "").expectSuccess());
+
+    List<String> listed = new ArrayList<>();
+    for (String after = ""; after != null; ) {
+      JsonNode page = http.get("/v1/producers?limit=7&after=" + after).expectSuccess();
+      listed.addAll(page.get("producers").findValuesAsText("name"));
+      after = page.get("next_after").textValue();
+    }
+
+    assertThat(listed).containsAll(created).doesNotHaveDuplicates();
+    assertThat(http.get("/metrics").body())
+        .contains("tiller_producer_names ", "tiller_producer_names_max_fill_ratio");
+  }
+
+  private Reply reopenProducer(long previousEpoch) {
+    return http.post(producerPath + "/open", "{'previous_epoch':" + previousEpoch + "}");
+  }
+
+  private Reply resetProducer(String body) {
+    return http.post(producerPath + "/reset", body);
+  }
+
+  private Reply deleteProducer(String query) {
+    return http.sendRequest("DELETE", producerPath + query, "").await();
+  }
+}

@@ -1,0 +1,92 @@
+package dev.tiller.gateway.api;
+
+import static io.vertx.core.http.HttpMethod.DELETE;
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.POST;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tiller.client.admin.ProducerAdmin;
+import dev.tiller.gateway.http.ApiRequest;
+import dev.tiller.gateway.http.ApiRouter;
+import dev.tiller.gateway.json.JsonInput;
+import dev.tiller.gateway.json.JsonOutput;
+import java.io.IOException;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/** The routes that open, reset, inspect and delete producer names. */
+public final class ProducerApi {
+  private static final int DEFAULT_LIMIT = 100;
+
+  private ProducerApi() {}
+
+  public static void addRoutes(ApiRouter api) {
+    api.addRoute(POST, "/v1/producers/:id/open", ProducerApi::openProducer);
+    api.addRoute(POST, "/v1/producers/:id/reset", ProducerApi::resetProducer);
+    api.addRoute(GET, "/v1/producers", ProducerApi::listProducers, "after", "limit");
+    api.addRoute(
+        GET, "/v1/producers/:id", request -> getAdmin(request).describeProducer(getName(request)));
+    api.addRoute(DELETE, "/v1/producers/:id", ProducerApi::deleteProducer, "epoch");
+  }
+
+  private static CompletableFuture<?> openProducer(ApiRequest request) throws IOException {
+    long previousEpoch =
+        request.parseBody(input -> parseSingleField(input, "previous_epoch")).orElse(0);
+    return request.getClient().getLowLevelClient().openProducer(getName(request), previousEpoch);
+  }
+
+  private static CompletableFuture<?> resetProducer(ApiRequest request) throws IOException {
+    long nextSequence =
+        request.parseBody(
+            input ->
+                parseSingleField(input, "next_sequence")
+                    .orElseThrow(() -> input.createError("\"next_sequence\" is required")));
+    return request.getClient().getLowLevelClient().resetProducer(getName(request), nextSequence);
+  }
+
+  private static CompletableFuture<?> listProducers(ApiRequest request) {
+    int limit = request.getIntParameter("limit", DEFAULT_LIMIT);
+    return getAdmin(request)
+        .listProducers(requireNonNullElse(request.findQueryParameter("after"), ""), limit)
+        .thenApply(
+            producers ->
+                JsonOutput.createObject()
+                    .putPOJO("producers", producers)
+                    .put(
+                        "next_after",
+                        producers.size() < limit ? null : producers.get(limit - 1).name()));
+  }
+
+  private static CompletableFuture<?> deleteProducer(ApiRequest request) throws IOException {
+    request.requireEmptyBody();
+    ProducerAdmin admin = getAdmin(request);
+    String name = getName(request);
+    Long epoch = request.findLongParameter("epoch");
+    return epoch != null
+        ? admin.deleteProducer(name, epoch)
+        : admin
+            .describeProducer(name)
+            .thenCompose(producer -> admin.deleteProducer(name, producer.epoch()));
+  }
+
+  private static OptionalLong parseSingleField(JsonInput input, String name) throws IOException {
+    OptionalLong value = OptionalLong.empty();
+    for (String field = input.readNonNullFieldName();
+        field != null;
+        field = input.readNonNullFieldName()) {
+      if (!field.equals(name)) {
+        throw input.createUnknownFieldError(name);
+      }
+      value = OptionalLong.of(input.readLong());
+    }
+    return value;
+  }
+
+  private static String getName(ApiRequest request) {
+    return request.getPathParameter("id");
+  }
+
+  private static ProducerAdmin getAdmin(ApiRequest request) {
+    return request.getClient().getAdminClient().getProducerAdmin();
+  }
+}

@@ -1,0 +1,93 @@
+package dev.tiller.queue.producer;
+
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.OpenSession;
+import dev.tiller.queue.rows.SessionRow;
+import dev.tiller.queue.rows.ShardRow;
+import dev.tiller.queue.runtime.ProducerNameMetrics;
+import dev.tiller.queue.runtime.ShardMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides how a producer name is created, reopened and reset, and counts a shard's names.
+ *
+ * <p>A new name starts above every epoch that the shard has deleted. An epoch below a row's first
+ * one therefore belongs to forgotten sequences, although a deleted name leaves no row.
+ */
+final class NameLifecycle {
+  private final ShardRow.Builder shardRow;
+  private final int maxNameCount;
+  private final ProducerNameMetrics.Usage usage;
+
+  NameLifecycle(ShardMetadata metadata, int maxNameCount, ProducerNameMetrics.Usage usage) {
+    this.maxNameCount = maxNameCount;
+    this.usage = usage;
+    shardRow = metadata.getRow();
+    usage.setNameCount(shardRow.getNamedProducerCount());
+  }
+
+  /** Returns the refusal of {@code open}, or null. {@code row} is null for an unknown name. */
+  @Nullable Failure checkOpen(OpenSession open, @Nullable SessionRow row) {
+    String name = open.getSession().getName();
+    long previousEpoch = open.getPreviousEpoch();
+    if (previousEpoch != 0
+        && (row == null || previousEpoch < row.getFirstEpoch() || previousEpoch > row.getEpoch())) {
+      return Failures.create(
+          FailureCode.SESSION_EXPIRED,
+          ("producer \"%s\" has no record of previous_epoch %d: the name was deleted or reset since."
+                  + " Find the first sequence that was not stored, and reset the producer to it")
+              .formatted(name, previousEpoch));
+    }
+    if (row == null) {
+      return shardRow.getNamedProducerCount() < maxNameCount
+          ? null
+          : Failures.create(
+              FailureCode.QUOTA_EXCEEDED,
+              "the shard of \"%s\" has its limit of %d producer names; delete unused producers"
+                  .formatted(name, maxNameCount));
+    }
+    // A late copy of a reset must not rewind the sends that have followed the original.
+    if (changesSequence(open, row) && row.getLastSequence() > row.getSkippedSequenceCount()) {
+      return Failures.create(
+          FailureCode.CONFLICT,
+          "next_sequence is %d but producer \"%s\" has stored sequences up to %d; delete it first"
+              .formatted(open.getResetSequence(), name, row.getLastSequence()));
+    }
+    return null;
+  }
+
+  /** Returns the row with the new epoch of an {@code open} that {@link #checkOpen} has accepted. */
+  SessionRow.Builder startEpoch(OpenSession open, @Nullable SessionRow row) {
+    if (row == null) {
+      addNames(1);
+      return createRow(open, shardRow.getMaxDeletedEpoch() + 1);
+    }
+    long epoch = row.getEpoch() + 1;
+    return changesSequence(open, row) ? createRow(open, epoch) : row.toBuilder().setEpoch(epoch);
+  }
+
+  void recordDeletion(SessionRow row) {
+    shardRow.setMaxDeletedEpoch(Math.max(shardRow.getMaxDeletedEpoch(), row.getEpoch()));
+    addNames(-1);
+  }
+
+  private void addNames(int delta) {
+    shardRow.setNamedProducerCount(Math.max(0, shardRow.getNamedProducerCount() + delta));
+    usage.setNameCount(shardRow.getNamedProducerCount());
+  }
+
+  private static boolean changesSequence(OpenSession open, SessionRow row) {
+    return open.getResetSequence() != 0 && open.getResetSequence() != row.getLastSequence() + 1;
+  }
+
+  private static SessionRow.Builder createRow(OpenSession open, long epoch) {
+    long skippedCount = Math.max(0, open.getResetSequence() - 1);
+    return SessionRow.newBuilder()
+        .setEpoch(epoch)
+        .setFirstEpoch(epoch)
+        .setLastSequence(skippedCount)
+        .setSkippedSequenceCount(skippedCount);
+  }
+}
