@@ -89,6 +89,7 @@ final class HttpOperations implements LowLevelClient {
       String lease, StateChange stateChange, List<Message> outputs) {
     ObjectNode body = HttpJson.createObject();
     HttpJson.putMessages(body, "outputs", outputs);
+    body.put("chained_state", stateChange.isChained());
     if (stateChange.isDeletion()) {
       body.putNull("state");
     } else if (stateChange.getNewState() != null) {

@@ -9,7 +9,8 @@ public interface Delivery extends ReceivedMessage {
 
   /**
    * Returns a copy of the key's state when it was leased, or null if it was unset. If a receive
-   * returns several messages of one key, the caller passes its changes from one to the next.
+   * returns several messages of one key, all carry the same state. Once one has changed it, a later
+   * change fails with {@link ErrorCode#LEASE_EXPIRED} unless it is {@link StateChange#asChained}.
    */
   byte @Nullable [] state();
 }

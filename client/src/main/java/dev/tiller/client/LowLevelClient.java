@@ -59,7 +59,8 @@ public interface LowLevelClient {
   /**
    * Extends a lease.
    *
-   * @param leaseDuration the time from now, or zero for the queue's setting
+   * @param leaseDuration the time from now, or zero for the longer of the queue's setting and the
+   *     lease's first duration
    * @return the time until the new deadline, which is shorter near the queue's maximum hold time
    */
   CompletableFuture<Duration> renew(String lease, Duration leaseDuration);

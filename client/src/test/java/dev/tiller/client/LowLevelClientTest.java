@@ -145,6 +145,39 @@ class LowLevelClientTest {
   }
 
   @Test
+  void commitAndNackDoNotOvertakeACommitOfTheirRunThatLooksUpItsOutputQueue() {
+    List<String> leases = receiveLeases(createGrant(QUEUE_A, 5, "x", "y", "z"));
+    cluster.manualLookups = true;
+
+    operations.commit(leases.get(0), StateChange.KEEP, List.of(Message.of("b", "k", new byte[0])));
+    operations.commit(leases.get(1), StateChange.KEEP, List.of());
+    operations.nack(leases.get(2), null, "");
+
+    assertThat(cluster.takeCalls(NACK)).isEmpty();
+    cluster.refuseCall(cluster.takeCall(LOOKUP_QUEUE), FailureCode.QUEUE_NOT_FOUND);
+    assertThat(cluster.takeCalls(COMMIT))
+        .map(call -> call.getRequest().getCommit().getFirstIndex())
+        .containsExactly(0, 1);
+    assertThat(cluster.takeCalls(NACK)).hasSize(1);
+  }
+
+  @Test
+  void commitThatOvertookTheRetryOfItsPredecessorIsSentAgain() {
+    List<String> leases = receiveLeases(createGrant(QUEUE_A, 5, "x", "y"));
+    operations.commit(leases.get(0), StateChange.KEEP, List.of());
+    var second = operations.commit(leases.get(1), StateChange.KEEP, List.of());
+    List<Call> calls = cluster.takeCalls(COMMIT);
+
+    cluster.refuseCall(calls.get(0), FailureCode.UNAVAILABLE);
+    cluster.refuseCall(calls.get(1), FailureCode.SEQUENCE_GAP);
+    cluster.skipBackoff();
+    cluster.acceptCall(cluster.takeCall(COMMIT));
+    cluster.acceptCall(cluster.takeCall(COMMIT));
+
+    assertThat(second).isCompleted();
+  }
+
+  @Test
   void expiredLeaseIsFinalEvenAfterUnansweredCommit() {
     var committed = operations.commit(receiveLease(), StateChange.KEEP, List.of());
     cluster.resetConnections();
@@ -176,8 +209,12 @@ class LowLevelClientTest {
   }
 
   private String receiveLease() {
+    return receiveLeases(GRANT).get(0);
+  }
+
+  private List<String> receiveLeases(Grant grant) {
     var received = operations.receive("a", ReceiveOptions.DEFAULT);
-    cluster.deliverGrants(cluster.takeCall(SUBSCRIBE), 0, GRANT);
-    return received.getNow(null).get(0).lease();
+    cluster.deliverGrants(cluster.takeCall(SUBSCRIBE), 0, grant);
+    return received.getNow(null).stream().map(Delivery::lease).toList();
   }
 }

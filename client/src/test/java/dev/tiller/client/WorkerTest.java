@@ -16,6 +16,7 @@ import dev.tiller.client.internal.ClientSettings;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.RenewResult;
 import dev.tiller.protocol.wire.Request;
@@ -349,6 +350,41 @@ class WorkerTest {
 
     assertThat(closed).isCompleted();
     assertThat(outcomes).containsExactly("x:OUTCOME_UNKNOWN");
+  }
+
+  @Test
+  void isolatedRunStartsAloneAfterARenewalAndPausesOthersForALimitedTime() {
+    startManualWorker(configureWorker("a").concurrency(4).autoRenew(false));
+    Call subscription = deliverRun("running");
+    cluster.deliverGrants(
+        subscription,
+        0,
+        createLongGrant(2, true),
+        createLongGrant(3, true),
+        createLongGrant(4, false));
+    assertThat(cluster.takeCalls(RENEW)).isEmpty();
+
+    startedHandlers.get(0).complete(null);
+    cluster.acceptCall(cluster.takeCall(COMMIT));
+    Call confirmation = cluster.takeCall(RENEW);
+    assertThat(startedHandlers).hasSize(1);
+    cluster.answerCall(
+        confirmation,
+        Response.newBuilder().setRenew(RenewResult.newBuilder().setRemainingMs(30_000)));
+    assertThat(startedHandlers).hasSize(2);
+
+    cluster.loop.advanceMs(15_000);
+    assertThat(startedHandlers).hasSize(3);
+    Nack nack = takeNack();
+    assertThat(nack.getLease().getFirstToken()).isEqualTo(3);
+    assertThat(nack.getUnattempted()).isTrue();
+  }
+
+  private static Grant createLongGrant(long token, boolean isolated) {
+    return createGrant(QUEUE_A, token, "x").toBuilder()
+        .setLeaseMs(30_000)
+        .setIsolated(isolated)
+        .build();
   }
 
   private WorkerBuilder configureWorker(String... queues) {

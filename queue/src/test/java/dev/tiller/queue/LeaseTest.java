@@ -16,6 +16,7 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.testsupport.RecordingCall;
@@ -107,6 +108,72 @@ class LeaseTest {
     assertThat(
             getFailureCode(worker.commit(createCommit(grant).setFirstIndex(1).setMessageCount(1))))
         .isEqualTo(FailureCode.SEQUENCE_GAP);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changeOfAReplacedStateIsRefusedAndRedeliveredWithoutAnAttempt(boolean deletion) {
+    Commit.Builder first = createStateCommit(0, "first");
+    Commit.Builder stale = createStateCommit(2, "stale");
+    if (deletion) {
+      stale.setDeleteState(true);
+    }
+    worker.commit(first);
+    assertThat(isDuplicate(worker.commit(createStateCommit(1, "").clearState()))).isFalse();
+    cluster.failOver(DISPATCH);
+
+    assertThat(getFailureCode(worker.commit(stale))).isEqualTo(FailureCode.LEASE_EXPIRED);
+
+    assertThat(isDuplicate(worker.commit(first))).isTrue();
+    assertThat(getFailureCode(worker.commit(stale))).isEqualTo(FailureCode.LEASE_EXPIRED);
+    Grant next = cluster.subscribeWorker(DISPATCH, 1).takeOnlyGrant();
+    assertThat(getBodies(List.of(next))).containsExactly("3");
+    assertThat(next.getState().toStringUtf8()).isEqualTo("first");
+    assertThat(next.getAttempt()).isEqualTo(1);
+  }
+
+  @Test
+  void firstAndChainedStateChangesOfARunAreAcceptedAndKeepTheirAnswers() {
+    worker.commit(createStateCommit(0, "").clearState());
+    cluster.failOver(DISPATCH);
+
+    assertThat(isDuplicate(worker.commit(createStateCommit(1, "first")))).isFalse();
+    assertThat(isDuplicate(worker.commit(createStateCommit(1, "first")))).isTrue();
+    assertThat(isDuplicate(worker.commit(createStateCommit(2, "last").setChainedState(true))))
+        .isFalse();
+  }
+
+  @Test
+  void renewalKeepsTheGrantedDurationAfterALowerSettingAndAFailover() {
+    cluster.loop.advanceMs(1000);
+    worker.renew(grant);
+    cluster.catalog.editSettings(DISPATCH, settings -> settings.setLeaseMs(100));
+    cluster.failOver(DISPATCH);
+    cluster.loop.advanceMs(2000);
+
+    assertThat(worker.renew(grant).getFinalResponse().getRenew().getRemainingMs())
+        .isEqualTo(LEASE_MS);
+  }
+
+  @Test
+  void isolatedAttemptCountsOnlyOnceItsWorkerHasConfirmedIt() {
+    cluster.catalog.editSettings(DISPATCH, settings -> settings.setMaxAttempts(2));
+    TestWorker confirming =
+        cluster.subscribeWorker(
+            Subscribe.newBuilder().addQueueIds(DISPATCH).setCredit(5).setConfirmsIsolation(true));
+    cluster.loop.advanceMs(LEASE_MS);
+    Grant unconfirmed = confirming.takeOnlyGrant();
+    cluster.failOver(DISPATCH);
+    confirming.reconnect(unconfirmed);
+    cluster.loop.advanceMs(LEASE_MS + TIMING.reconnectGraceMs());
+
+    Grant confirmed = confirming.takeOnlyGrant();
+    assertThat(confirmed.getIsolated()).isTrue();
+    assertThat(confirmed.getAttempt()).isEqualTo(2);
+    confirming.renew(confirmed);
+    cluster.loop.advanceMs(LEASE_MS);
+
+    assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getParkedKeyCount)).isEqualTo(1);
   }
 
   @Test
@@ -203,6 +270,13 @@ class LeaseTest {
     assertThat(worker.takeGrants()).isEmpty();
     cluster.failOver(DISPATCH);
     assertThat(isDuplicate(worker.commit(grant))).isFalse();
+  }
+
+  private Commit.Builder createStateCommit(int index, String state) {
+    return createCommit(grant)
+        .setFirstIndex(index)
+        .setMessageCount(1)
+        .setState(ByteString.copyFromUtf8(state));
   }
 
   private static boolean isDuplicate(RecordingCall call) {

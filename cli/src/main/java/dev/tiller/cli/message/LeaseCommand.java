@@ -55,6 +55,12 @@ public final class LeaseCommand {
     private boolean deleteState;
 
     @Option(
+        names = "--chained-state",
+        description =
+            "The new state includes the changes of the key's earlier messages in the same receive.")
+    private boolean chainedState;
+
+    @Option(
         names = "--output",
         paramLabel = "JSON",
         description = "A message in the format of 'tiller send --jsonl'. Repeatable.")
@@ -62,8 +68,9 @@ public final class LeaseCommand {
 
     @Override
     protected void runCommand(TillerClient client) throws IOException {
+      StateChange change = chainedState ? getStateChange().asChained() : getStateChange();
       CommitReceipt receipt =
-          client.getLowLevelClient().commit(lease, getStateChange(), parseOutputs()).join();
+          client.getLowLevelClient().commit(lease, change, parseOutputs()).join();
       printResult(
           receipt, receipt.duplicate() ? "Committed before; nothing was changed." : "Committed.");
     }
@@ -99,7 +106,8 @@ public final class LeaseCommand {
         names = "--lease",
         paramLabel = "DURATION",
         converter = Durations.class,
-        description = "The time from now. Default: the queue's setting.")
+        description =
+            "The time from now. Default: the queue's setting, or the lease's first duration if longer.")
     private Duration leaseDuration = Duration.ZERO;
 
     @Override

@@ -161,12 +161,31 @@ class HttpMessagingTest extends HttpFixture {
     List<String> commits = new ArrayList<>();
     for (JsonNode delivery :
         receiveMessages(queuePath, "{'max_messages':3,'max_messages_per_key':3}")) {
-      commits.add("{'lease':%s,'state':%s}".formatted(delivery.get("lease"), delivery.get("body")));
+      String outputs = commits.isEmpty() ? "{'queue':'" + queue + "','body':'output'}" : "";
+      commits.add(
+          "{'lease':%s,'state':%s,'chained_state':true,'outputs':[%s]}"
+              .formatted(delivery.get("lease"), delivery.get("body"), outputs));
     }
     JsonNode reply = http.post("/v1/commits", "{'commits':" + commits + "}").expectSuccess();
     assertThat(reply.findValuesAsText("duplicate"))
         .as(reply.toString())
         .containsExactly("false", "false", "false");
     assertJson(readState("k"), "{'state':'3'}");
+  }
+
+  @Test
+  void workerThatAddsToEachDeliveredStateLosesNoUpdate() {
+    Stream.of(10, 20, 30, 40).forEach(body -> sendMessage("'key':'k','body':" + body));
+
+    while (readQueueField("ready") > 0) {
+      for (JsonNode delivery :
+          receiveMessages(queuePath, "{'max_messages':10,'max_messages_per_key':10}")) {
+        assertThat(delivery.get("attempt").asInt()).isEqualTo(1);
+        int sum = delivery.get("state").asInt() + delivery.get("body").asInt();
+        postLease(delivery, "commit", "{'state':" + sum + "}");
+      }
+    }
+
+    assertJson(readState("k"), "{'state':'100'}");
   }
 }

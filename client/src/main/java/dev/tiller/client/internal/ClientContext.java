@@ -2,6 +2,7 @@ package dev.tiller.client.internal;
 
 import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.producer.RetryBudget;
+import dev.tiller.client.internal.worker.HandlerIsolation;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.ShardRouter;
@@ -24,6 +25,7 @@ public final class ClientContext {
   private final QueueDirectory queues;
   private final RetryBudget retryBudget;
   private final ResourceRegistry resources = new ResourceRegistry();
+  private final HandlerIsolation handlerIsolation;
   private final StampedLock stopLock = new StampedLock();
   private boolean stopped;
 
@@ -36,6 +38,7 @@ public final class ClientContext {
             environment.loop(), environment.network(), () -> hello, settings.router());
     router = new ShardRouter(pool, settings.bootstrapAddresses());
     queues = new QueueDirectory(environment.loop(), router, settings.requestTimeoutMs());
+    handlerIsolation = new HandlerIsolation(environment.loop());
     retryBudget = new RetryBudget(environment.loop(), router.getTable());
   }
 
@@ -73,6 +76,10 @@ public final class ClientContext {
 
   public RetryBudget getRetryBudget() {
     return retryBudget;
+  }
+
+  public HandlerIsolation getHandlerIsolation() {
+    return handlerIsolation;
   }
 
   public ResourceRegistry getResources() {

@@ -79,6 +79,11 @@ public final class Operation<T> implements Resource {
         });
   }
 
+  /** Returns a future that completes normally, on the loop, once the operation has ended. */
+  public CompletableFuture<?> observeEnd() {
+    return future.handleAsync((result, failure) -> null, context::tryExecute);
+  }
+
   /** Ends the operation. Returns false if it had ended or was cancelled. */
   public boolean complete(@Nullable T result) {
     boolean accepted = future.complete(result);
@@ -195,8 +200,8 @@ public final class Operation<T> implements Resource {
     };
   }
 
-  /** An operation that was aborted as not applied must not start a request that has an effect. */
-  private void runUnlessFinished(Runnable step) {
+  /** Runs a step, since an operation that was aborted as not applied must not start a request. */
+  public void runUnlessFinished(Runnable step) {
     if (future.isDone()) {
       context.getResources().unregister(this);
       return;

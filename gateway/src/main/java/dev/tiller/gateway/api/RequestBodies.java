@@ -92,6 +92,7 @@ final class RequestBodies {
     String lease = pathLease;
     List<StateChange> changes = new ArrayList<>(1);
     List<Message> outputs = List.of();
+    boolean chained = false;
     for (String field = input.readFieldName(); field != null; field = input.readFieldName()) {
       switch (field) {
         case "state" ->
@@ -101,8 +102,11 @@ final class RequestBodies {
         case "outputs" ->
             outputs =
                 input.isNull() ? List.of() : input.readMessages(Limits.MAX_OUTPUTS_PER_COMMIT);
+        case "chained_state" -> chained = !input.isNull() && input.readBoolean();
         case "lease" -> lease = input.readText();
-        default -> throw input.createUnknownFieldError("state, state_base64, outputs, lease");
+        default ->
+            throw input.createUnknownFieldError(
+                "state, state_base64, chained_state, outputs, lease");
       }
     }
     if (lease == null) {
@@ -114,7 +118,8 @@ final class RequestBodies {
     if (changes.size() > 1) {
       throw input.createError("expected at most one of \"state\" and \"state_base64\"");
     }
-    return new Commit(lease, changes.isEmpty() ? StateChange.KEEP : changes.get(0), outputs);
+    StateChange change = changes.isEmpty() ? StateChange.KEEP : changes.get(0);
+    return new Commit(lease, chained ? change.asChained() : change, outputs);
   }
 
   static Duration parseRenew(JsonInput input) throws IOException {

@@ -94,6 +94,14 @@ public final class JsonInput {
     return parser.getIntValue();
   }
 
+  public boolean readBoolean() throws IOException {
+    if (parser.currentToken() == JsonToken.VALUE_TRUE) {
+      return true;
+    }
+    requireToken(JsonToken.VALUE_FALSE, "true or false");
+    return false;
+  }
+
   public Duration readMilliseconds() throws IOException {
     return Duration.ofMillis(readLong());
   }

@@ -220,7 +220,12 @@ final class Dispatcher {
 
   private void finishGrant(Subscription subscription, KeyEntry entry, RunLoader.@Nullable Run run) {
     subscription.reservedCredit--;
-    if (run == null) {
+    boolean deferred =
+        run != null
+            && !subscription.confirmsIsolation
+            && leases.getIsolatedAttempts().deferGrant(entry);
+    if (run == null || deferred) {
+      runtime.deliveryMemory.releaseBytes(run == null ? 0 : run.heapBytes);
       subscription.credit++;
       activateSubscription(subscription);
       return;
@@ -269,6 +274,12 @@ final class Dispatcher {
     }
     if (entry.getFailedAttempts() > 0) {
       runtime.metrics.redeliveries.increment();
+    }
+    if (leases.getIsolatedAttempts().isIsolated(entry)) {
+      grant.setIsolated(true);
+      if (subscription.confirmsIsolation) {
+        leases.getIsolatedAttempts().awaitConfirmation(entry);
+      }
     }
     return grant.build();
   }

@@ -18,6 +18,7 @@ final class Subscription {
   final int leaseMs;
   final ByteLimit byteLimit;
   final SubscriptionMemory.Reservation reservation;
+  final boolean confirmsIsolation;
   final List<Attachment> attachments = new ArrayList<>();
 
   /** Served in rotation when credit arrives. Their queues may have run out of keys since. */
@@ -58,6 +59,7 @@ final class Subscription {
     byteLimit = new ByteLimit(Integer.toUnsignedLong(request.getMaxBytes()));
     workerId = request.getWorkerId();
     leaseMs = request.getLeaseMs();
+    confirmsIsolation = request.getConfirmsIsolation();
     credit = request.getCredit();
     maxRunLength = Math.max(1, request.getMaxRunLength());
     heldTokens = new LongOpenHashSet(request.getHeldTokensList());

@@ -126,6 +126,10 @@ public final class CommitHandler {
       outbox.answerWhenCommittedAndStored(entry.rowKey, call, () -> answerDuplicate(call));
       return;
     }
+    if (isComputedFromReplacedState(commit, lease)) {
+      refuseStaleState(call, entry);
+      return;
+    }
     if (commit.getFirstIndex() > 0 && outbox.hasRecords(entry.rowKey)) {
       call.fail(FailureCode.UNAVAILABLE, "another shard has not stored the run's earlier outputs");
       return;
@@ -143,6 +147,26 @@ public final class CommitHandler {
     }
     outputs.storeOutputs(entry.rowKey);
     outbox.answerWhenCommittedAndStored(entry.rowKey, call, createReply(call));
+  }
+
+  private static boolean isComputedFromReplacedState(Commit commit, Lease lease) {
+    return lease.isStateChanged()
+        && !commit.getChainedState()
+        && (commit.hasState() || commit.getDeleteState())
+        && commit.getFirstIndex() == lease.getCommittedCount();
+  }
+
+  /** Ends the lease, so that its messages are delivered again with the current state. */
+  private void refuseStaleState(Call call, KeyEntry entry) {
+    leases.revokeLease(entry);
+    runtime.metrics.rejectedCommits.increment();
+    runtime.failAfterCommit(
+        call,
+        Failures.create(
+            FailureCode.LEASE_EXPIRED,
+            "an earlier message of the key has replaced the state that this delivery carried, so"
+                + " the message is delivered again with the current state; a worker that passes"
+                + " the state from each message to the next sets chained_state"));
   }
 
   private @Nullable Failure checkNewCommit(Principal principal, Commit commit, Lease lease) {

@@ -38,6 +38,7 @@ public final class LeaseTable {
   private final KeyEditor editor;
   private final RevocationLog revocations;
   private final LeaseSigner signer;
+  private final IsolatedAttempts isolatedAttempts;
 
   /** By worker ID, then by first token. */
   private final Long2ObjectMap<Long2ObjectMap<KeyEntry>> leasesByWorker =
@@ -56,7 +57,12 @@ public final class LeaseTable {
     this.editor = editor;
     revocations = new RevocationLog(runtime, metadata);
     signer = new LeaseSigner(metadata.getRow());
+    isolatedAttempts = new IsolatedAttempts(runtime, keys, editor);
     runtime.addStopAction(() -> countLeasedMessages(-leasedMessageCount));
+  }
+
+  public IsolatedAttempts getIsolatedAttempts() {
+    return isolatedAttempts;
   }
 
   /** Leases a key's first {@code messages} to a worker, and returns the signed handle. */
@@ -90,6 +96,7 @@ public final class LeaseTable {
         .put(lease.firstToken, entry);
     addLeaseBytes(entry, entry.getBaseBytes());
     countLeasedMessages(lease.getUncommittedCount());
+    isolatedAttempts.onLeaseStarted(entry);
   }
 
   /** Ends a key's lease without counting an attempt. */
@@ -98,6 +105,7 @@ public final class LeaseTable {
     revocations.recordRevocation(entry.rowKey.routeKey(), lease);
     countLeasedMessages(-lease.getUncommittedCount());
     removeFromIndex(lease);
+    isolatedAttempts.releaseTurn(entry);
     editor.endLease(entry);
   }
 
@@ -122,8 +130,12 @@ public final class LeaseTable {
     Lease lease = entry.getLease();
     if (lease != null && lease.getDeadlineMs() <= metadata.getClockMs()) {
       runtime.metrics.expiredLeases.increment();
-      // The lease's duration has already spaced the attempts, so there is no backoff.
-      failAttempt(entry, "lease expired", OptionalLong.of(0));
+      if (lease.isAwaitingStart()) {
+        revokeLease(entry);
+      } else {
+        // The lease's duration has already spaced the attempts, so there is no backoff.
+        failAttempt(entry, IsolatedAttempts.EXPIRY_ERROR, OptionalLong.of(0));
+      }
     }
   }
 
@@ -187,6 +199,7 @@ public final class LeaseTable {
     countLeasedMessages(-count);
     if (lease.getUncommittedCount() == 0) {
       removeFromIndex(lease);
+      isolatedAttempts.releaseTurn(entry);
     }
   }
 
@@ -213,7 +226,12 @@ public final class LeaseTable {
   int renewLease(KeyEntry entry, Lease lease, int leaseMs) {
     QueueSettings settings = getSettings(entry);
     long nowMs = metadata.getClockMs();
-    long requestedMs = nowMs + (leaseMs == 0 ? settings.getLeaseMs() : leaseMs);
+    if (lease.isAwaitingStart()) {
+      editor.setAwaitingStart(entry, false);
+    }
+    // The worker times its renewals by the grant, and does not know if lease_ms was lowered since.
+    int defaultMs = Math.max(settings.getLeaseMs(), lease.getGrantedDurationMs());
+    long requestedMs = nowMs + (leaseMs == 0 ? defaultMs : leaseMs);
     long deadlineMs = Math.min(requestedMs, lease.grantedAtMs + settings.getMaxHoldMs());
     if (deadlineMs > lease.getDeadlineMs()) {
       editor.setLeaseDeadline(entry, deadlineMs);

@@ -110,6 +110,12 @@ public final class KeyEditor {
     keys.markDirty(entry);
   }
 
+  /** Sets {@link Lease#isAwaitingStart} of the key's lease. */
+  public void setAwaitingStart(KeyEntry entry, boolean awaitingStart) {
+    requireNonNull(entry.lease).awaitingStart = awaitingStart;
+    keys.markDirty(entry);
+  }
+
   /** Acknowledges the first {@code count} leased messages. The lease ends with its last one. */
   public void commitMessages(KeyEntry entry, int count) {
     Lease lease = requireNonNull(entry.lease);

@@ -50,6 +50,9 @@ public final class KeyStates {
       int maxStateBytes = Math.max(entry.queue.getMaxStateBytes(), state.size());
       keys.getQueues().editCounts(entry.queue).setHasStates(true).setMaxStateBytes(maxStateBytes);
     }
+    if (entry.lease != null) {
+      entry.lease.stateChanged = true;
+    }
     UncommittedWrites writes = keys.markDirty(entry);
     writes.stateWritten = true;
     writes.state = state;

@@ -12,6 +12,9 @@ public final class Lease {
   public final long grantedAtMs;
   int committedCount;
   long deadlineMs;
+  boolean stateChanged;
+  boolean awaitingStart;
+  private int grantedDurationMs;
 
   /** Lets a commit delete body rows without a read. Null if the key has none. */
   long @Nullable [] bodyNumbers;
@@ -23,6 +26,7 @@ public final class Lease {
     this.workerId = workerId;
     this.grantedAtMs = grantedAtMs;
     this.deadlineMs = deadlineMs;
+    grantedDurationMs = (int) (deadlineMs - grantedAtMs);
   }
 
   Lease(LeaseRow row) {
@@ -33,6 +37,11 @@ public final class Lease {
         row.getGrantedAtMs(),
         row.getDeadlineMs());
     committedCount = row.getCommittedCount();
+    stateChanged = committedCount > 0 && !row.getStateUnchanged();
+    awaitingStart = row.getAwaitingStart();
+    if (row.getGrantedDurationMs() != 0) {
+      grantedDurationMs = row.getGrantedDurationMs();
+    }
     bodyNumbers = row.getBodyNumbersCount() == 0 ? null : Longs.toArray(row.getBodyNumbersList());
   }
 
@@ -49,8 +58,26 @@ public final class Lease {
     return deadlineMs;
   }
 
+  public int getGrantedDurationMs() {
+    return grantedDurationMs;
+  }
+
+  /** Returns whether a commit of the run may have replaced the state that the grant carried. */
+  public boolean isStateChanged() {
+    return stateChanged;
+  }
+
+  /** Returns whether the worker starts the handler only after a renewal, and has made none. */
+  public boolean isAwaitingStart() {
+    return awaitingStart;
+  }
+
   LeaseRow toRow() {
     LeaseRow.Builder row = LeaseRow.newBuilder();
+    row.setStateUnchanged(committedCount > 0 && !stateChanged).setAwaitingStart(awaitingStart);
+    if (deadlineMs - grantedAtMs != grantedDurationMs) {
+      row.setGrantedDurationMs(grantedDurationMs);
+    }
     if (bodyNumbers != null) {
       for (long bodyNumber : bodyNumbers) {
         row.addBodyNumbers(bodyNumber);

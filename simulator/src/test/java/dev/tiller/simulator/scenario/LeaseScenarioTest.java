@@ -22,6 +22,7 @@ import dev.tiller.client.SendReceipt;
 import dev.tiller.client.StateChange;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.Worker;
+import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.scenario.Pipeline.Application;
 import java.time.Duration;
@@ -106,6 +107,24 @@ class LeaseScenarioTest {
     assertThat(commitErrors).allMatch(Optional::isEmpty);
     assertThat(deliveries).hasSize(expectedStates.size());
     pipeline.verifyEffects(expectedStates);
+  }
+
+  @ScenarioTest
+  void changedQueueSettingsEndNoLeaseOfARenewingWorker(Pipeline pipeline) {
+    pipeline.saveMessages(KEY, "a");
+    startWorker(pipeline, pipeline.startApplication(), 2L * LEASE_MS);
+
+    QueueOptions options =
+        QueueOptions.DEFAULT
+            .withLeaseDuration(Duration.ofMillis(LEASE_MS / 6))
+            .withMaxAttempts(1)
+            .withMaxDepth(1)
+            .withMaxHoldTime(Duration.ofMillis(3L * LEASE_MS));
+    pipeline.awaitResult(pipeline.getAdmin().updateQueue(INPUT, options));
+    pipeline.runUntil(() -> !commitErrors.isEmpty());
+
+    assertThat(commitErrors).isEqualTo(List.of(Optional.empty()));
+    pipeline.verifyEffects(Map.of(KEY, "a"));
   }
 
   @ScenarioTest

@@ -26,7 +26,6 @@ import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.ReadState;
 import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.SendResult;
 import dev.tiller.protocol.wire.SessionOpened;
@@ -47,6 +46,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
   private static final long MAX_WAIT_MS = TimeUnit.DAYS.toMillis(1);
 
   private final ClientContext context;
+  private final RunSequencer sequencer = new RunSequencer();
 
   /** Creates the low-level view of a client. */
   public DefaultLowLevelClient(ClientContext context) {
@@ -146,6 +146,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
               Commit.newBuilder()
                   .setLease(reference.handle())
                   .setFirstIndex(reference.index())
+                  .setChainedState(stateChange.isChained())
                   .setMessageCount(1);
           byte[] newState = stateChange.getNewState();
           if (newState != null) {
@@ -156,11 +157,15 @@ public final class DefaultLowLevelClient implements LowLevelClient {
           List<StagedMessage> staged = outputs.stream().map(StagedMessage::copyOf).toList();
           return Operation.start(
               context,
-              operation ->
-                  routeMessages(
-                      operation,
-                      staged,
-                      routed -> submitCommit(operation, commit.addAllOutputs(routed).build())));
+              operation -> {
+                RunSequencer.Sender sender =
+                    sequencer.appendOperation(reference.handle(), operation);
+                routeMessages(
+                    operation,
+                    staged,
+                    routed ->
+                        submitCommit(operation, sender, commit.addAllOutputs(routed).build()));
+              });
         });
   }
 
@@ -195,8 +200,14 @@ public final class DefaultLowLevelClient implements LowLevelClient {
   }
 
   private CompletableFuture<Void> sendNack(Nack.Builder nack) {
-    return writeToKey(
-        nack.getLease().getRouteKey(), Request.newBuilder().setNack(nack), response -> null);
+    return Operation.start(
+        context,
+        operation ->
+            sequencer
+                .appendOperation(nack.getLease(), operation)
+                .sendRequest(
+                    Request.newBuilder().setNack(nack),
+                    () -> operation.afterWrite(response -> operation.complete(null))));
   }
 
   @Override
@@ -210,17 +221,6 @@ public final class DefaultLowLevelClient implements LowLevelClient {
                   operation.resolveQueue(
                       queue, queueId -> submitRead(operation, queueId, encodedKey)));
         });
-  }
-
-  private <T> CompletableFuture<T> writeToKey(
-      long routeKey, Request.Builder request, Function<Response, @Nullable T> converter) {
-    return Operation.start(
-        context,
-        operation ->
-            operation.callKey(
-                routeKey,
-                request,
-                operation.afterWrite(response -> operation.complete(converter.apply(response)))));
   }
 
   private void routeMessages(
@@ -265,18 +265,19 @@ public final class DefaultLowLevelClient implements LowLevelClient {
             .toList());
   }
 
-  private static void submitCommit(Operation<CommitReceipt> operation, Commit commit) {
+  private static void submitCommit(
+      Operation<CommitReceipt> operation, RunSequencer.Sender sender, Commit commit) {
     Failure refusal = Validation.checkCommit(commit);
     if (refusal != null) {
       operation.fail(Errors.toException(refusal));
       return;
     }
-    operation.callKey(
-        commit.getLease().getRouteKey(),
+    sender.sendRequest(
         Request.newBuilder().setCommit(commit),
-        operation.afterLeaseWrite(
-            response ->
-                operation.complete(new CommitReceipt(response.getCommit().getDuplicate()))));
+        () ->
+            operation.afterLeaseWrite(
+                response ->
+                    operation.complete(new CommitReceipt(response.getCommit().getDuplicate()))));
   }
 
   private static void submitRenew(Operation<Duration> operation, Renew renew) {

@@ -21,4 +21,9 @@ public interface SubscriptionListener {
 
   /** Returns the leases that a new subscription must not revoke. */
   Stream<LeaseHandle> streamHeldLeases();
+
+  /** Returns whether the consumer renews an isolated grant before it processes that grant alone. */
+  default boolean confirmsIsolation() {
+    return false;
+  }
 }

@@ -154,6 +154,7 @@ public final class SubscriptionSet {
     return Subscribe.newBuilder()
         .setWorkerId(workerId)
         .setLeaseMs(leaseMs)
+        .setConfirmsIsolation(listener.confirmsIsolation())
         .setMaxRunLength(runLength)
         .setEndKey(shard.getEndKey())
         .setReconnecting(afterFailure || everAssigned);

@@ -83,10 +83,15 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
     LeasedRun run = new LeasedRun(context, this, queue, grant, origin);
     runs.add(run);
     if (closing) {
-      enqueueEnded(run);
+      run.stopHandlers();
     } else {
-      run.startHandlers();
+      run.requestStart();
     }
+  }
+
+  @Override
+  public boolean confirmsIsolation() {
+    return true;
   }
 
   @Override
@@ -133,6 +138,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   /** Forgets a run whose commits and nack have their results. */
   void onRunEnded(LeasedRun run) {
     runs.remove(run);
+    context.getHandlerIsolation().onRunEnded(run);
     pendingCommitCount--;
     // While commits are pending, slots return gradually, so that few outputs wait in memory.
     releaseWithheldSlots(pendingCommitCount == 0 ? withheldSlots.size() : RELEASED_SLOTS_PER_RUN);

@@ -9,6 +9,7 @@ import dev.tiller.client.internal.subscription.CreditAccount;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.LeaseHandle;
 import dev.tiller.protocol.wire.Nack;
+import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.transport.EventLoop;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class LeasedRun {
   private final RunCommitter committer;
   private @Nullable LeaseRenewer renewer;
   private EventLoop.@Nullable Timer overrunTimer;
+  private boolean handlersStarted;
   private boolean handlersStopped;
   private boolean executionEnded;
   private boolean ending;
@@ -65,15 +67,43 @@ final class LeasedRun {
     return execution;
   }
 
-  void startHandlers() {
-    setLeaseDeadline(context.getMonotonicMs() + grant.getLeaseMs());
-    WorkerSettings settings = worker.getSettings();
-    if (settings.autoRenew()) {
-      renewer =
-          new LeaseRenewer(
-              context, getLease(), settings.leaseMs(), grant.getLeaseMs(), this::setLeaseDeadline);
-      renewer.scheduleRenewal();
+  boolean isIsolated() {
+    return grant.getIsolated();
+  }
+
+  int getLeaseMs() {
+    return grant.getLeaseMs();
+  }
+
+  /** Starts the handlers as soon as {@link HandlerIsolation} allows. */
+  void requestStart() {
+    if (!isIsolated()) {
+      trackLease(grant.getLeaseMs());
     }
+    context.getHandlerIsolation().addRun(this);
+  }
+
+  /** Tells the shard that the isolated attempt counts from now, and then starts it. */
+  void confirmIsolation() {
+    Renew.Builder renew = Renew.newBuilder().setLease(getLease()).setLeaseMs(grant.getLeaseMs());
+    context
+        .getRouter()
+        .callKey(
+            getLease().getRouteKey(),
+            Request.newBuilder().setRenew(renew),
+            context.getSettings().requestTimeoutMs(),
+            (response, earlierOutcomeUnknown) -> {
+              if (response.hasFailure()) {
+                stopHandlers();
+              } else if (!handlersStopped) {
+                trackLease(response.getRenew().getRemainingMs());
+                context.getHandlerIsolation().startRun(this);
+              }
+            });
+  }
+
+  void startHandlers() {
+    handlersStarted = true;
     if (grant.getMessagesCount() > 1) {
       int overrunMs =
           Math.min(OVERRUN_FACTOR * context.getTuning().targetRunMs(), grant.getLeaseMs() / 2);
@@ -84,12 +114,19 @@ final class LeasedRun {
 
   /** Lets a running handler finish, and starts no other. */
   void stopHandlers() {
+    if (!handlersStarted && !handlersStopped) {
+      context.getHandlerIsolation().removeWaitingRun(this);
+      worker.enqueueEnded(this);
+    }
     handlersStopped = true;
     execution.setStartDeadlineMs(Long.MIN_VALUE);
   }
 
   void onExecutionEnded() {
     executionEnded = true;
+    if (handlersStarted) {
+      context.getHandlerIsolation().onHandlersEnded();
+    }
     if (overrunTimer != null) {
       overrunTimer.cancel();
     }
@@ -115,6 +152,18 @@ final class LeasedRun {
     stopRenewing();
     committer.abortCommits();
     advanceRun();
+    context.getHandlerIsolation().onRunEnded(this);
+  }
+
+  private void trackLease(int remainingMs) {
+    setLeaseDeadline(context.getMonotonicMs() + remainingMs);
+    WorkerSettings settings = worker.getSettings();
+    if (settings.autoRenew()) {
+      renewer =
+          new LeaseRenewer(
+              context, getLease(), settings.leaseMs(), grant.getLeaseMs(), this::setLeaseDeadline);
+      renewer.scheduleRenewal();
+    }
   }
 
   private void setLeaseDeadline(long deadlineMs) {

@@ -113,6 +113,7 @@ final class RunCommitter {
         Commit.newBuilder()
             .setLease(lease)
             .setFirstIndex(committedCount)
+            .setChainedState(committedCount > 0)
             .setMessageCount(endIndex - committedCount);
     QueueDirectory.Lookup unresolved = null;
     long outputBytes = 0;

@@ -1,0 +1,98 @@
+package dev.tiller.client.internal.lowlevel;
+
+import dev.tiller.client.internal.Operation;
+import dev.tiller.protocol.routing.RetryingRequest;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.LeaseHandle;
+import dev.tiller.protocol.wire.Request;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the commits and nacks of one run take effect in the order of their calls, although one may
+ * wait for a queue lookup or a retry. They are still pipelined. Owned by the loop.
+ */
+final class RunSequencer {
+  private final Map<LeaseHandle, Step> lastSteps = new HashMap<>();
+
+  /** Sends the request of an operation when its predecessors allow. */
+  interface Sender {
+    void sendRequest(Request.Builder request, Supplier<RetryingRequest.Callback> callbackFactory);
+  }
+
+  /** Orders {@code operation} after the unfinished operations on the same run. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A step's futures never fail.
+  Sender appendOperation(LeaseHandle handle, Operation<?> operation) {
+    long routeKey = handle.getRouteKey();
+    if (handle.getTokenCount() == 1) {
+      return (request, callbackFactory) ->
+          operation.callKey(routeKey, request, callbackFactory.get());
+    }
+    Step step = new Step(operation, routeKey, lastSteps.get(handle));
+    lastSteps.put(handle, step);
+    step.finished.thenRun(() -> lastSteps.remove(handle, step));
+    return step;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A step's futures never fail.
+  private static final class Step implements Sender {
+    private static final CompletableFuture<?> COMPLETED = CompletableFuture.completedFuture(null);
+
+    private final Operation<?> operation;
+    private final long routeKey;
+    private final CompletableFuture<?> predecessorsFinished;
+    private final CompletableFuture<Runnable> sendAction = new CompletableFuture<>();
+
+    /** Completes once this step and its predecessors have been sent or have failed. */
+    private final CompletableFuture<?> sent;
+
+    private final CompletableFuture<?> finished;
+
+    Step(Operation<?> operation, long routeKey, @Nullable Step predecessor) {
+      this.operation = operation;
+      this.routeKey = routeKey;
+      CompletableFuture<?> operationEnded = operation.observeEnd();
+      operationEnded.thenRun(() -> sendAction.complete(() -> {}));
+      predecessorsFinished = predecessor == null ? COMPLETED : predecessor.finished;
+      finished = CompletableFuture.allOf(predecessorsFinished, operationEnded);
+      sent =
+          sendAction.thenAcceptBoth(
+              predecessor == null ? COMPLETED : predecessor.sent, (action, unused) -> action.run());
+    }
+
+    @Override
+    public void sendRequest(
+        Request.Builder request, Supplier<RetryingRequest.Callback> callbackFactory) {
+      sendAction.complete(
+          () -> operation.runUnlessFinished(() -> sendPipelined(request, callbackFactory.get())));
+    }
+
+    private void sendPipelined(Request.Builder request, RetryingRequest.Callback callback) {
+      boolean mayOvertake = !predecessorsFinished.isDone();
+      operation.callKey(
+          routeKey,
+          request,
+          (response, outcomeUnknown) -> {
+            if (mayOvertake && response.getFailure().getCode() == FailureCode.SEQUENCE_GAP) {
+              predecessorsFinished.thenRun(() -> resendRequest(request, callback, outcomeUnknown));
+            } else {
+              callback.onOutcome(response, outcomeUnknown);
+            }
+          });
+    }
+
+    private void resendRequest(
+        Request.Builder request, RetryingRequest.Callback callback, boolean firstOutcomeUnknown) {
+      operation.runUnlessFinished(
+          () ->
+              operation.callKey(
+                  routeKey,
+                  request,
+                  (response, outcomeUnknown) ->
+                      callback.onOutcome(response, firstOutcomeUnknown || outcomeUnknown)));
+    }
+  }
+}
