@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class OpenApiTest {
@@ -44,6 +45,30 @@ class OpenApiTest {
     assertThat(readDescription().at("/components/schemas/Problem/properties/code/enum"))
         .map(code -> ErrorCode.valueOf(code.asText()))
         .containsExactlyInAnyOrder(ErrorCode.values());
+  }
+
+  /** A generated client sends declared defaults, which would reset the omitted settings. */
+  @Test
+  void declaresNoDefaultInPartialUpdate() throws IOException {
+    JsonNode description = readDescription();
+    assertThat(description.get("paths").findValues("put"))
+        .map(operation -> operation.at("/requestBody/content/application~1json/schema/$ref"))
+        .map(reference -> description.at(reference.asText().substring(1)))
+        .isNotEmpty()
+        .allSatisfy(schema -> assertThat(schema.findValues("default")).isEmpty());
+  }
+
+  /** Generators use 32 bits for an integer without a format. */
+  @Test
+  void declaresWidthOfEveryInteger() throws IOException {
+    assertThat(streamNodes(readDescription()))
+        .filteredOn(node -> node.path("type").toString().matches("\\[?\"integer\".*"))
+        .isNotEmpty()
+        .allMatch(schema -> schema.path("format").asText().matches("int(32|64)"));
+  }
+
+  private static Stream<JsonNode> streamNodes(JsonNode node) {
+    return Stream.concat(Stream.of(node), node.valueStream().flatMap(OpenApiTest::streamNodes));
   }
 
   private static List<String> listRoutes() {

@@ -3,7 +3,6 @@ package dev.tiller.cli.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tiller.verifier.cluster.LocalBroker;
 import io.vertx.core.Future;
 import io.vertx.core.MultiMap;
@@ -15,8 +14,6 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.PemTrustOptions;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -29,31 +26,29 @@ public record HttpCaller(HttpClient client, Map<String, String> headers) {
       Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1).setUseDaemonThread(true));
   private static final int MAX_CONNECTION_COUNT = 16;
 
-  /** A complete response. */
-  public record Reply(int status, MultiMap headers, String body) {
+  /** A request as it was sent. */
+  public record Request(String method, String uri, String body) {}
+
+  /** A complete response. Its assertions also check it and its request against openapi.json. */
+  public record Reply(Request request, int status, MultiMap headers, String body) {
     /** Asserts the status 200 and returns the JSON body. */
     public JsonNode expectSuccess() {
       assertThat(status).as(body).isEqualTo(200);
       assertThat(headers.get("Content-Type")).startsWith("application/json");
-      return parseBody();
+      JsonNode response = ApiDescription.parseJson(body);
+      ApiDescription.checkSuccess(request, response);
+      return response;
     }
 
     /** Asserts a problem document with one of {@code expectedCodes} and returns its detail. */
     public String expectProblem(int expectedStatus, String... expectedCodes) {
       assertThat(status).as(body).isEqualTo(expectedStatus);
       assertThat(headers.get("Content-Type")).isEqualTo("application/problem+json");
-      JsonNode problem = parseBody();
+      JsonNode problem = ApiDescription.parseJson(body);
+      ApiDescription.checkProblem(problem);
       assertThat(problem.get("status").asInt()).isEqualTo(expectedStatus);
       assertThat(expectedCodes).as(body).contains(problem.get("code").asText());
       return problem.get("detail").asText();
-    }
-
-    private JsonNode parseBody() {
-      try {
-        return new ObjectMapper().readTree(body);
-      } catch (IOException exception) {
-        throw new UncheckedIOException(exception);
-      }
     }
   }
 
@@ -91,6 +86,7 @@ public record HttpCaller(HttpClient client, Map<String, String> headers) {
     RequestOptions options =
         new RequestOptions().setMethod(HttpMethod.valueOf(method)).setURI(path);
     headers.forEach(options::putHeader);
+    Request sent = new Request(method, path, body.replace('\'', '"'));
     return client
         .request(options)
         .compose(
@@ -105,10 +101,11 @@ public record HttpCaller(HttpClient client, Map<String, String> headers) {
                                   .map(
                                       content ->
                                           new Reply(
+                                              sent,
                                               response.statusCode(),
                                               response.headers(),
                                               content.toString())));
-              request.end(body.replace('\'', '"'));
+              request.end(sent.body());
               return reply;
             })
         .timeout(60, TimeUnit.SECONDS);

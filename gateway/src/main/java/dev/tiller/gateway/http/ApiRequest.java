@@ -71,11 +71,16 @@ public final class ApiRequest {
     return operation;
   }
 
-  /** Parses the body, which must be one JSON object. An empty body counts as an empty object. */
+  /**
+   * Parses the body, which must be one JSON object. An empty body or null counts as an empty
+   * object.
+   */
   public <T> T parseBody(JsonInput.ObjectParser<T> bodyParser) throws IOException {
     JsonInput input = new JsonInput(parser, TillerException::new);
     JsonToken firstToken = parser.nextToken();
-    if (firstToken != null && firstToken != JsonToken.START_OBJECT) {
+    boolean isEmpty =
+        firstToken == null || (firstToken == JsonToken.VALUE_NULL && parser.nextToken() == null);
+    if (!isEmpty && firstToken != JsonToken.START_OBJECT) {
       throw input.createError("the request body must be a JSON object");
     }
     T result = bodyParser.parseFields(input);

@@ -30,7 +30,8 @@ public final class ApiRouter {
   }
 
   private static final String BEARER_PREFIX = "Bearer ";
-  private static final Pattern DOT_SEGMENT = Pattern.compile("/(\\.|%2[Ee]){1,2}(/|$)");
+  private static final Pattern EMPTY_OR_DOT_SEGMENT =
+      Pattern.compile("[^/]/(\\.|%2[Ee]){0,2}(/|$)");
   private static final int MAX_PENDING_BODY_BYTES = 96 << 20;
 
   private final Router router;
@@ -55,9 +56,9 @@ public final class ApiRouter {
 
   private void onRequest(RoutingContext context, Operation operation, List<String> queryNames) {
     // The router has removed such segments, so the request would apply to another resource.
-    if (DOT_SEGMENT.matcher(context.request().path()).find()) {
+    if (EMPTY_OR_DOT_SEGMENT.matcher(context.request().path()).find()) {
       throw new TillerException(
-          ErrorCode.INVALID_REQUEST, "the path has a \".\" or \"..\" segment");
+          ErrorCode.INVALID_REQUEST, "the path has an empty, \".\" or \"..\" segment");
     }
     String token = tokenRequired ? readToken(context) : "";
     checkQueryNames(context, queryNames);
