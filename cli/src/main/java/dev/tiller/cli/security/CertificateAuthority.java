@@ -11,8 +11,10 @@ import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Date;
 import java.util.List;
+import java.util.Locale;
 import java.util.UUID;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -24,6 +26,7 @@ import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -33,7 +36,10 @@ import org.bouncycastle.util.IPAddress;
 /** A cluster's private certificate authority. */
 record CertificateAuthority(X509CertificateHolder certificate, PrivateKey key) {
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(3650);
-  private static final Duration MAX_CLOCK_SKEW = Duration.ofHours(1);
+
+  /** Exceeds the 26 hours by which two clocks differ if each takes its local time for UTC. */
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(2);
+
   private static final int SERIAL_BITS = 127;
 
   static KeyPair generateKeyPair() throws GeneralSecurityException {
@@ -56,7 +62,10 @@ record CertificateAuthority(X509CertificateHolder certificate, PrivateKey key) {
   X509CertificateHolder issueCertificate(PublicKey publicKey, List<String> hosts, Duration validity)
       throws GeneralSecurityException, IOException {
     GeneralName[] names =
-        hosts.stream().map(CertificateAuthority::toGeneralName).toArray(GeneralName[]::new);
+        hosts.stream()
+            .map(CertificateAuthority::toGeneralName)
+            .distinct()
+            .toArray(GeneralName[]::new);
     X509v3CertificateBuilder builder =
         createBuilder(
                 certificate.getSubject(), new X500Name("CN=Tiller broker"), publicKey, validity)
@@ -73,7 +82,15 @@ record CertificateAuthority(X509CertificateHolder certificate, PrivateKey key) {
     return signCertificate(builder, key);
   }
 
-  private static GeneralName toGeneralName(String host) {
+  /** Returns the host names, wildcard names and IP addresses that a certificate covers. */
+  static List<String> listHosts(X509CertificateHolder issued) throws GeneralSecurityException {
+    Collection<List<?>> names =
+        new JcaX509CertificateConverter().getCertificate(issued).getSubjectAlternativeNames();
+    return names == null ? List.of() : names.stream().map(name -> name.get(1).toString()).toList();
+  }
+
+  /** Returns equal names for all spellings of one host. */
+  static GeneralName toGeneralName(String host) {
     if (IPAddress.isValid(host)) {
       return new GeneralName(GeneralName.iPAddress, host);
     }
@@ -81,7 +98,7 @@ record CertificateAuthority(X509CertificateHolder certificate, PrivateKey key) {
       throw new IllegalArgumentException(
           "host \"" + host + "\" must be a name, *.domain or an IP address, without a port");
     }
-    return new GeneralName(GeneralName.dNSName, host);
+    return new GeneralName(GeneralName.dNSName, host.toLowerCase(Locale.ROOT));
   }
 
   private static X509v3CertificateBuilder createBuilder(

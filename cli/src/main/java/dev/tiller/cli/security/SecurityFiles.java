@@ -67,6 +67,14 @@ public record SecurityFiles(Path directory) {
     writeSecret(getRootTokenFile(), credential.deriveRootToken() + "\n");
   }
 
+  /** Returns the hosts of the broker certificate, or none if its file does not exist. */
+  List<String> readHosts() throws GeneralSecurityException, IOException {
+    Path file = getBrokerDirectory().getCertificateFile();
+    return Files.notExists(file)
+        ? List.of()
+        : CertificateAuthority.listHosts(readPem(file, X509CertificateHolder.class));
+  }
+
   /** Replaces the broker certificate and its key, keeping the authority and the credential. */
   public void renewCertificate(List<String> hosts, Duration validity)
       throws GeneralSecurityException, IOException {
@@ -74,6 +82,10 @@ public record SecurityFiles(Path directory) {
         new CertificateAuthority(
             readPem(getCaFile(), X509CertificateHolder.class),
             new JcaPEMKeyConverter().getPrivateKey(readPem(getCaKeyFile(), PrivateKeyInfo.class)));
+    if (hosts.isEmpty()) {
+      throw new IllegalArgumentException(
+          getBrokerDirectory().getCertificateFile() + " would cover no host; pass --hosts");
+    }
     writeBrokerCertificate(authority, hosts, validity);
   }
 

@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.cli.SharedCluster;
+import dev.tiller.cli.Tiller;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.Producer;
 import dev.tiller.client.TillerClient;
@@ -13,6 +14,8 @@ import dev.tiller.client.admin.TokenGrant;
 import dev.tiller.verifier.cluster.LocalBroker;
 import dev.tiller.verifier.cluster.LocalCluster;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -45,7 +48,12 @@ class RotationTest {
       Producer producer = application.openProducer("relay");
       sendMessage(producer, "before");
 
-      files.renewCertificate(HOSTS, VALIDITY);
+      assertThat(
+              Tiller.createCommandLine()
+                  .setOut(new PrintWriter(Writer.nullWriter()))
+                  .execute("security", "renew", "--dir", files.directory().toString()))
+          .isZero();
+      assertThat(files.readHosts()).isEqualTo(HOSTS);
       restartBrokers(List.of(cluster.getBroker(0)));
       cluster.awaitReady();
       sendMessage(producer, "mixed certificates");

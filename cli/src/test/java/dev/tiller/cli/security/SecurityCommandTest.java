@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.cli.Tiller;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,13 +44,40 @@ class SecurityCommandTest {
     assertThat(broker.getCertificateFile()).content().isNotEqualTo(certificate);
   }
 
-  private String runCommand(String verb) {
+  @Test
+  void renewalKeepsHostsUnlessTheyAreRemoved() throws Exception {
+    runCommand("init", "--hosts", "*.tiller.invalid,127.0.0.2,::1");
+    runCommand("renew");
+    assertThat(readHosts()).containsExactly("*.tiller.invalid", "127.0.0.2", "0:0:0:0:0:0:0:1");
+
+    runCommand("renew", "--hosts", "added.invalid,*.Tiller.invalid", "--remove-hosts", "::1");
+    assertThat(runCommand("renew", "--remove-hosts", "absent.invalid"))
+        .contains("but the certificate covers");
+    assertThat(runCommand("renew", "--remove-hosts", String.join(",", readHosts())))
+        .contains("would cover no host");
+    assertThat(readHosts()).containsExactly("*.tiller.invalid", "127.0.0.2", "added.invalid");
+  }
+
+  private List<String> readHosts() throws Exception {
+    try (InputStream input = Files.newInputStream(directory.resolve("broker/broker.pem"))) {
+      X509Certificate certificate =
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+      return certificate.getSubjectAlternativeNames().stream()
+          .map(name -> (String) name.get(1))
+          .toList();
+    }
+  }
+
+  private String runCommand(String verb, String... options) {
+    List<String> arguments =
+        new ArrayList<>(List.of("security", verb, "--dir", directory.toString()));
+    arguments.addAll(List.of(options));
     StringWriter output = new StringWriter();
     PrintWriter writer = new PrintWriter(output);
     Tiller.createCommandLine()
         .setOut(writer)
         .setErr(writer)
-        .execute("security", verb, "--dir", directory.toString());
+        .execute(arguments.toArray(String[]::new));
     return output.toString();
   }
 }
