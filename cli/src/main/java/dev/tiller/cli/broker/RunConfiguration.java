@@ -3,6 +3,7 @@ package dev.tiller.cli.broker;
 import dev.tiller.broker.BrokerIdentity;
 import dev.tiller.broker.BrokerSettings;
 import dev.tiller.broker.config.SettingOverrides;
+import dev.tiller.broker.config.SettingValidator;
 import dev.tiller.broker.security.ClusterCredential;
 import dev.tiller.broker.server.BrokerServer;
 import dev.tiller.cli.security.SecurityDirectory;
@@ -12,6 +13,7 @@ import dev.tiller.transport.netty.TlsContexts;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +54,7 @@ record RunConfiguration(BrokerServer.Configuration broker, GatewayConfiguration 
             : TlsContexts.forBroker(
                 security.getCaFile(), security.getCertificateFile(), security.getKeyFile());
     if (security != null) {
+      TlsSelfTest.checkValidityPeriod(security.getCertificateFile(), Instant.now());
       TlsSelfTest.checkHandshake(tls, identity.advertisedAddress());
     }
     GatewayConfiguration.TlsFiles tlsFiles =
@@ -86,7 +89,7 @@ record RunConfiguration(BrokerServer.Configuration broker, GatewayConfiguration 
   private static BrokerSettings parseSettings(Map<String, String> values) {
     Map<String, String> overrides = new HashMap<>(values);
     overrides.keySet().retainAll(SettingOverrides.listSettings(BrokerSettings.DEFAULT).keySet());
-    return SettingOverrides.applyOverrides(BrokerSettings.class, BrokerSettings.DEFAULT, overrides);
+    return SettingValidator.parseSettings(overrides);
   }
 
   private static ClusterCredential readCredential(Path file) {

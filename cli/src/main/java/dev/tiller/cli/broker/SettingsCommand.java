@@ -3,6 +3,7 @@ package dev.tiller.cli.broker;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tiller.broker.BrokerSettings;
 import dev.tiller.broker.config.SettingOverrides;
+import dev.tiller.broker.config.SettingRanges;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Map;
@@ -20,9 +21,13 @@ final class SettingsCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print JSON.")
   private boolean json;
 
+  @Option(names = "--ranges", description = "List the range of each numeric setting instead.")
+  private boolean ranges;
+
   @Override
   public Integer call() throws IOException {
-    Map<String, Object> settings = SettingOverrides.listSettings(BrokerSettings.DEFAULT);
+    Map<String, ?> settings =
+        ranges ? SettingRanges.listRanges() : SettingOverrides.listSettings(BrokerSettings.DEFAULT);
     PrintWriter output = spec.commandLine().getOut();
     if (json) {
       output.println(new ObjectMapper().writeValueAsString(settings));

@@ -6,7 +6,16 @@ import dev.tiller.transport.Addresses;
 import dev.tiller.transport.netty.TlsContexts;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 
 /**
  * Makes the TLS handshake that peers will make, in memory. It finds a wrong host name, authority or
@@ -15,6 +24,24 @@ import java.net.InetSocketAddress;
  */
 final class TlsSelfTest {
   private TlsSelfTest() {}
+
+  /** Precedes the handshake, whose error names neither the clock nor the validity period. */
+  static void checkValidityPeriod(Path certificateFile, Instant now) {
+    try (InputStream input = Files.newInputStream(certificateFile)) {
+      X509Certificate certificate =
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+      Instant start = certificate.getNotBefore().toInstant();
+      Instant end = certificate.getNotAfter().toInstant();
+      if (now.isBefore(start) || now.isAfter(end)) {
+        throw new IllegalArgumentException(
+            "%s is valid from %s to %s, but this machine's clock reads %s; correct the clock, or run `tiller security renew`"
+                .formatted(certificateFile, start, end, now.truncatedTo(ChronoUnit.SECONDS)));
+      }
+    } catch (CertificateException | IOException exception) {
+      throw new IllegalArgumentException(
+          "cannot read the certificate " + certificateFile + ": " + exception, exception);
+    }
+  }
 
   static void checkHandshake(TlsContexts tls, String advertisedAddress) {
     InetSocketAddress address = Addresses.parse(advertisedAddress);

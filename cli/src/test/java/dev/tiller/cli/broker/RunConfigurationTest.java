@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -117,6 +118,25 @@ class RunConfigurationTest {
         files.getBrokerDirectory().getCaFile(),
         StandardCopyOption.REPLACE_EXISTING);
     assertThatThrownBy(() -> parseFile(content + "127.0.0.1:7400")).hasMessageContaining("PKIX");
+  }
+
+  @Test
+  void namesClockAndValidityPeriodOfExpiredCertificate() throws Exception {
+    SecurityFiles files = new SecurityFiles(directory);
+    files.createFiles(List.of("127.0.0.1"), Duration.ofMinutes(-1));
+    assertThatThrownBy(
+            () -> parseFile("data-dir=data\nsecurity-dir=" + files.getBrokerDirectory().path()))
+        .hasMessageMatching(".*broker.pem is valid from 2.*Z to 2.*Z, .* clock reads 2.*");
+  }
+
+  @Test
+  void newCertificateToleratesClockThatIsOneDaySlow() throws Exception {
+    SecurityFiles files = new SecurityFiles(directory);
+    files.createFiles(List.of("127.0.0.1"), Duration.ofDays(1));
+    Path certificateFile = files.getBrokerDirectory().getCertificateFile();
+    TlsSelfTest.checkValidityPeriod(certificateFile, Instant.now().minus(Duration.ofDays(1)));
+    assertThatThrownBy(() -> TlsSelfTest.checkValidityPeriod(certificateFile, Instant.EPOCH))
+        .hasMessageContainingAll("is valid from", "clock reads 1970-01-01T00:00:00Z");
   }
 
   private RunConfiguration parseFile(String content) throws IOException {

@@ -1,0 +1,86 @@
+package dev.tiller.broker.config;
+
+import com.google.common.primitives.Doubles;
+import dev.tiller.broker.BrokerSettings;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Checks an operator's settings against their {@link SettingRanges} and against each other. The
+ * settings records check the relations that must also hold in the simulator.
+ */
+public final class SettingValidator {
+  private static final List<String> HEAP_BUDGET_NAMES =
+      List.of(
+          "queue-memory-bytes",
+          "max-pending-send-bytes",
+          "max-pending-commit-bytes",
+          "replication.checkpoints.max-buffer-bytes");
+
+  private final Map<String, Object> values;
+
+  private SettingValidator(BrokerSettings settings) {
+    values = SettingOverrides.listSettings(settings);
+  }
+
+  /**
+   * Returns the default settings with {@code overrides} applied.
+   *
+   * @throws IllegalArgumentException if a name is unknown or a value is invalid
+   */
+  public static BrokerSettings parseSettings(Map<String, String> overrides) {
+    SettingRanges.listRanges()
+        .forEach(
+            (name, range) -> checkRange(name, overrides.getOrDefault(name, "").strip(), range));
+    BrokerSettings settings =
+        SettingOverrides.applyOverrides(BrokerSettings.class, BrokerSettings.DEFAULT, overrides);
+    new SettingValidator(settings).checkRelations();
+    return settings;
+  }
+
+  private static void checkRange(String name, String text, SettingRanges.Range range) {
+    Double value = Doubles.tryParse(text);
+    if (value != null && !(value >= (double) range.min() && value <= (double) range.max())) {
+      throw new IllegalArgumentException(
+          "setting %s is %s but must be from %s".formatted(name, text, range));
+    }
+  }
+
+  private void checkRelations() {
+    // A connection is pinged after one interval of silence, and the response is checked after two.
+    requireAtLeast("router.silence-timeout-ms", 2, "router.ping-interval-ms");
+    // Both a ping and its response can be delayed by frame spacing.
+    requireAtLeast("router.ping-interval-ms", 2, "router.frame-spacing.max-interval-ms");
+    // Otherwise a broker is reported down while it waits to reconnect to the controller.
+    requireAtLeast("control.broker-timeout-ms", 2, "router.max-retry-delay-ms");
+    checkHeapBudgets();
+  }
+
+  private void requireAtLeast(String name, int factor, String otherName) {
+    if (getValue(name) < factor * getValue(otherName)) {
+      throw new IllegalArgumentException(
+          "setting %s is %d but must be at least %d times %s (%d)"
+              .formatted(name, getValue(name), factor, otherName, getValue(otherName)));
+    }
+  }
+
+  /** The defaults are accepted on any heap, since a lightly loaded broker does not fill them. */
+  private void checkHeapBudgets() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    long defaultBytes = new SettingValidator(BrokerSettings.DEFAULT).sumHeapBudgets();
+    if (sumHeapBudgets() > Math.max(heapBytes, defaultBytes)) {
+      throw new IllegalArgumentException(
+          "the sum of the settings %s is %d, but the heap has %d bytes; lower them, or raise -Xmx in TILLER_JAVA_OPTS"
+              .formatted(String.join(", ", HEAP_BUDGET_NAMES), sumHeapBudgets(), heapBytes));
+    }
+  }
+
+  private long sumHeapBudgets() {
+    return HEAP_BUDGET_NAMES.stream().mapToLong(this::getValue).sum();
+  }
+
+  private long getValue(String name) {
+    return ((Number) Objects.requireNonNull(values.get(name), name)).longValue();
+  }
+}
