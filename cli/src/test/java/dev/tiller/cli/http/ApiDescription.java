@@ -70,9 +70,10 @@ final class ApiDescription {
       return;
     }
     // The API accepts more types than a generated client needs, such as an object as a body.
+    // The request schemas refuse undeclared fields by themselves.
     assertThat(
             getSchema(declaration.requiredAt("/content/application~1json/schema")).validate(body))
-        .filteredOn(error -> !error.getKeyword().equals("type"))
+        .filteredOn(error -> !error.getKeyword().matches("type|unevaluatedProperties"))
         .as("openapi.json: body of %s", subject)
         .isEmpty();
   }

@@ -22,7 +22,9 @@ class GeneratedClientTest extends HttpFixture {
     http.get("/openapi.json")
         .expectSuccess()
         .at("/components/schemas/QueueOptions/properties")
-        .forEachEntry((name, schema) -> update.set(name, schema.get("default")));
+        .forEachEntry(
+            (name, schema) ->
+                schema.optional("default").ifPresent(value -> update.set(name, value)));
 
     JsonNode settings = http.put(queuePath, update.put("lease_ms", 700).toString()).expectSuccess();
 
