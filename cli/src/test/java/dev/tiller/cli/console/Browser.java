@@ -82,6 +82,15 @@ final class Browser implements AutoCloseable {
     retryAction(() -> assertThat(readText()).containsPattern(expected));
   }
 
+  void selectText(String selector) {
+    driver.executeScript(
+        "getSelection().selectAllChildren(document.querySelector(arguments[0]))", selector);
+  }
+
+  Object readSelection() {
+    return driver.executeScript("return getSelection().toString()");
+  }
+
   int countElements(String selector) {
     return driver.findElements(By.cssSelector(selector)).size();
   }
@@ -105,7 +114,7 @@ final class Browser implements AutoCloseable {
     driver.quit();
   }
 
-  private String readText() {
+  String readText() {
     return driver.findElement(By.tagName("main")).getText();
   }
 

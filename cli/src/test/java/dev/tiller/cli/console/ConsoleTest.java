@@ -62,9 +62,29 @@ class ConsoleTest {
       browser.waitForText("3 of 3", cluster.getBroker(2).getAddress());
       browser.waitForPattern("(?s)Committed\\s*[1-9].*p99\\s*[0-9]");
     }
+    browser.selectText("section[aria-label=Health] h2");
     cluster.getBroker(2).getProcess().pause();
     browser.waitForText("2 of 3", "Down for", "Under replicated");
+    assertThat(browser.readSelection()).isEqualTo("Health");
     browser.saveScreenshot("cluster");
+
+    cluster.getBroker(1).getProcess().pause();
+    browser.waitForText("Unknown");
+    assertThat(browser.readText()).doesNotContain("2 of 3", "Under replicated");
+  }
+
+  @Test
+  void showsNoHealthWhileItsOwnBrokerIsPaused() {
+    openPage("page=queues");
+    browser.clickElement("Cluster");
+    browser.waitForText("Healthy", "3 of 3");
+
+    cluster.getBroker(0).getProcess().pause();
+    browser.waitForText("Unknown", "No answer");
+    assertThat(browser.readText()).doesNotContain("Healthy", "3 of 3");
+
+    cluster.getBroker(0).getProcess().resume();
+    browser.waitForText("Brokers up");
   }
 
   @Test

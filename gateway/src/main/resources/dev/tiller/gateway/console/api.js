@@ -2,6 +2,9 @@
 
 const TOKEN_STORAGE_KEY = "tiller-token";
 
+/** Above the 10 s within which a running broker answers. */
+const REQUEST_TIMEOUT_MS = 12_000;
+
 export const getToken = () => sessionStorage.getItem(TOKEN_STORAGE_KEY);
 export const setToken = (token) => sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
 export const formatQueuePath = (queue) => `queues/${encodeURIComponent(queue)}`;
@@ -12,6 +15,9 @@ export async function callApi(method, path, query = {}) {
   const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {
     method,
     headers: token ? { Authorization: `Bearer ${token}` } : {},
+    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  }).catch((cause) => {
+    throw new Error(`No answer from the broker at ${location.host}: ${cause.message}`);
   });
   const reply = await response.json();
   if (response.status === 401 && token === getToken()) {

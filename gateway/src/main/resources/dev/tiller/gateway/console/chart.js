@@ -44,6 +44,11 @@ export class TimeChart {
       .map((value, index) => [...this.#columns[index], value].slice(-MAX_SAMPLE_COUNT));
     this.#plot.setData(this.#columns);
   }
+
+  /** Records that the current values are unknown. */
+  addGap() {
+    this.addSample(this.#columns.slice(1).map(() => null));
+  }
 }
 
 function computeTimeRange(timesS) {

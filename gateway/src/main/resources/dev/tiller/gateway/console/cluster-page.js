@@ -1,12 +1,18 @@
 import { callApi } from "./api.js";
 import { TimeChart } from "./chart.js";
-import { createElement, createFigures, createSection, createStatus, createTable } from "./dom.js";
+import { createElement, createFigures, createNote, createSection, createStatus, createTable } from "./dom.js";
 import { formatDuration, formatEnum, formatNumber, formatSize } from "./format.js";
 import { LiveView } from "./live-view.js";
 import { RateTracker, estimateQuantileMs } from "./rates.js";
 
 /** From worst to best. */
-const SEVERITY_BY_HEALTH = { WAITING: "error", UNDER_REPLICATED: "warning", MOVING: "success" };
+const SEVERITY_BY_HEALTH = {
+  WAITING: "error",
+  UNDER_REPLICATED: "warning",
+  UNRECOGNIZED: "warning",
+  MOVING: "success",
+  HEALTHY: "success",
+};
 
 export function createClusterPage() {
   const rateChart = new TimeChart(["Stored", "Committed", "Redelivered"]);
@@ -19,8 +25,18 @@ export function createClusterPage() {
       .map((name) => rates[name] ?? null));
     latencyChart.addSample([0.5, 0.99].map((quantile) => estimateQuantileMs(rates, "tiller.commit.latency", quantile)));
     return [];
+  }, {
+    renderUnavailable() {
+      rateChart.addGap();
+      latencyChart.addGap();
+      return [];
+    },
   });
-  const statusView = new LiveView(async () => renderStatus(await callApi("GET", "cluster")));
+  const statusView = new LiveView(async () => renderStatus(await callApi("GET", "cluster")), {
+    renderUnavailable: () => [createSection("Health",
+      createFigures({ "Status": createStatus("Unknown", "error") }),
+      createNote("If the controller or this broker is down, `tiller cluster status` shows each broker's own view."))],
+  });
   return [
     createElement("h1", {}, "Cluster"),
     metricsView.element,
@@ -68,11 +84,11 @@ function renderShardHealth(health) {
 
 function renderClusterHealth(cluster, upCount) {
   const worstHealth = Object.keys(SEVERITY_BY_HEALTH)
-    .find((health) => cluster.shards.some((shard) => shard.health === health));
-  if (worstHealth) {
-    return renderShardHealth(worstHealth);
+    .find((health) => cluster.shards.some((shard) => shard.health === health)) ?? "HEALTHY";
+  if (upCount < cluster.brokers.length && SEVERITY_BY_HEALTH[worstHealth] === "success") {
+    return createStatus("Broker down", "warning");
   }
-  return upCount < cluster.brokers.length ? createStatus("Broker down", "warning") : createStatus("Healthy", "success");
+  return renderShardHealth(worstHealth);
 }
 
 function renderBrokerStatus(broker) {

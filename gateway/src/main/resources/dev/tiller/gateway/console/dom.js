@@ -6,6 +6,26 @@ export function createElement(tag, properties, ...children) {
   return element;
 }
 
+/**
+ * Makes the children of `parent` equal to `nodes`. It keeps each node that has not changed, and
+ * with it a text selection, the keyboard focus or a click in progress.
+ */
+export function updateChildren(parent, nodes) {
+  const children = [...parent.childNodes];
+  children.slice(nodes.length).forEach((child) => child.remove());
+  nodes.forEach((node, index) => {
+    const child = children[index];
+    if (!child) {
+      parent.append(node);
+    } else if (child.cloneNode().isEqualNode(node.cloneNode())) {
+      child.onclick = node.onclick;
+      updateChildren(child, [...node.childNodes]);
+    } else {
+      child.replaceWith(node);
+    }
+  });
+}
+
 export const createNote = (text) => createElement("p", { className: "muted" }, text);
 export const createAlert = (text = "") => createElement("p", { className: "error", role: "alert" }, text);
 export const createStatus = (text, severity) => createElement("span", { className: `status ${severity}` }, text);

@@ -1,6 +1,6 @@
 import { callApi, formatQueuePath } from "./api.js";
 import { TimeChart } from "./chart.js";
-import { createElement, createFigures, createSection, createStatus, createTable } from "./dom.js";
+import { createElement, createFigures, createSection, createStatus, createTable, updateChildren } from "./dom.js";
 import { formatDuration, formatNumber } from "./format.js";
 import { createKeysSection } from "./keys-section.js";
 import { LiveView } from "./live-view.js";
@@ -20,8 +20,14 @@ export function createQueuePage(route) {
     const counters = { stored: queue.stored_total, committed: queue.committed_total, failed: queue.failed_attempt_total };
     const rates = tracker.computeRates([[name, counters]]);
     chart.addSample(Object.keys(counters).map((counter) => rates[counter] ?? null));
-    settings.replaceChildren(renderSettings(queue));
+    updateChildren(settings, [renderSettings(queue)]);
     return [renderCounts(queue)];
+  }, {
+    renderUnavailable() {
+      chart.addGap();
+      settings.replaceChildren();
+      return [];
+    },
   });
   return [
     createElement("h1", {}, name),
