@@ -19,6 +19,7 @@ import dev.tiller.cli.security.SecurityCommand;
 import dev.tiller.cli.simulate.SimulateCommand;
 import dev.tiller.cli.token.TokenCommand;
 import java.io.PrintWriter;
+import java.security.Security;
 import java.util.List;
 import java.util.Objects;
 import picocli.AutoComplete;
@@ -56,10 +57,15 @@ public final class Tiller {
           TokenCommand.class,
           SimulateCommand.class);
 
+  private static final String DNS_CACHE_TTL_S = "1";
+
   private Tiller() {}
 
   /** Runs a command and exits with 0 on success, 1 on failure and 2 on invalid usage. */
   public static void main(String[] arguments) {
+    // The JDK's 30 s and 10 s would delay a broker that returns with a new IP address.
+    Security.setProperty("networkaddress.cache.ttl", DNS_CACHE_TTL_S);
+    Security.setProperty("networkaddress.cache.negative.ttl", DNS_CACHE_TTL_S);
     // Building the parsers of all commands would take a large part of a short command's time.
     List<Class<?>> named =
         SUBCOMMANDS.stream()
