@@ -17,6 +17,7 @@ import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.PoolGroup;
 import dev.tiller.protocol.routing.ShardRouter;
 import dev.tiller.protocol.wire.BrokerMetrics;
+import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Routing;
@@ -34,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +109,20 @@ public final class Broker {
     CompletableFuture<Boolean> readiness = new CompletableFuture<>();
     agent.checkReadiness(ready -> readiness.complete(ready && host.isReady()));
     return readiness;
+  }
+
+  /** Returns why the broker refuses a client's token, if it does. A cached token needs no wait. */
+  public CompletableFuture<Optional<Failure>> checkToken(String token) {
+    CompletableFuture<Optional<Failure>> refusal = new CompletableFuture<>();
+    if (identity.credential().matchesRootToken(token)) {
+      refusal.complete(Optional.empty());
+    } else {
+      agent.authenticateToken(
+          token,
+          principal -> refusal.complete(Optional.empty()),
+          failure -> refusal.complete(Optional.of(failure)));
+    }
+    return refusal;
   }
 
   private void startServing() {

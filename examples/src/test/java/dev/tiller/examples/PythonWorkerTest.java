@@ -48,7 +48,10 @@ class PythonWorkerTest {
         List.of("python3", "python/worker.py", "http://" + address, "input", "output");
     BrokerProbes probes = new BrokerProbes(() -> "", CompletableFuture::new);
     try (Gateway gateway =
-            new Gateway(new GatewayConfiguration(address, broker.getBootstrap(), null), probes);
+            new Gateway(
+                new GatewayConfiguration(address, broker.getBootstrap(), null),
+                probes,
+                token -> new CompletableFuture<>());
         ChildProcess worker =
             ChildProcess.start(command, Map.of("no_proxy", "*"), directory.resolve("worker.log"))) {
       MessageAdmin messages = admin.getMessageAdmin();

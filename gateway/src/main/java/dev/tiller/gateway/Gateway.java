@@ -7,9 +7,14 @@ import dev.tiller.gateway.api.ProducerApi;
 import dev.tiller.gateway.api.RepairApi;
 import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.http.ClientCache;
+import dev.tiller.gateway.http.LimitedConnection;
 import dev.tiller.gateway.http.OriginGuard;
 import dev.tiller.gateway.http.Problems;
+import dev.tiller.gateway.http.TokenVerifier;
 import dev.tiller.transport.Addresses;
+import dev.tiller.transport.ClientLimits;
+import dev.tiller.transport.ConnectionSlots;
+import dev.tiller.transport.MemoryPool;
 import dev.tiller.transport.netty.TlsContexts;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Future;
@@ -27,6 +32,7 @@ import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The HTTP server of one broker: API, probes, metrics and console. It reaches the cluster as an
@@ -38,6 +44,10 @@ public final class Gateway implements AutoCloseable {
   private static final int IDLE_TIMEOUT_S = 120;
   private static final int SHUTDOWN_TIMEOUT_S = 1;
 
+  private static final ClientLimits LIMITS = ClientLimits.forThisProcess();
+
+  private final ConnectionSlots slots = new ConnectionSlots(LIMITS.maxHttpConnectionCount());
+  private final MemoryPool outputPool = new MemoryPool(LIMITS.outputBytes() / 2);
   private final Vertx vertx;
   private final ClientCache clients;
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
@@ -47,7 +57,7 @@ public final class Gateway implements AutoCloseable {
    *
    * @throws IllegalStateException if the address cannot be bound
    */
-  public Gateway(GatewayConfiguration configuration, BrokerProbes probes) {
+  public Gateway(GatewayConfiguration configuration, BrokerProbes probes, TokenVerifier verifier) {
     GatewayConfiguration.TlsFiles tls = configuration.tls();
     InetSocketAddress address = Addresses.resolve(configuration.listenAddress());
     clients =
@@ -60,7 +70,12 @@ public final class Gateway implements AutoCloseable {
                 .setEventLoopPoolSize(THREAD_COUNT)
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
     Router router =
-        createRouter(vertx, clients, probes, tls != null, address.getAddress().isLoopbackAddress());
+        createRouter(
+            vertx,
+            clients,
+            probes,
+            tls == null ? null : verifier,
+            address.getAddress().isLoopbackAddress());
     try {
       awaitResult(
           vertx.deployVerticle(
@@ -90,16 +105,21 @@ public final class Gateway implements AutoCloseable {
     HttpServer server = vertx.createHttpServer(createOptions(configuration));
     servers.add(server);
     return server
+        .connectionHandler(connection -> LimitedConnection.install(connection, slots, outputPool))
         .requestHandler(router)
         .invalidRequestHandler(Problems::refuseMalformedRequest)
         .listen(SocketAddress.inetSocketAddress(Addresses.resolve(configuration.listenAddress())));
   }
 
   static Router createRouter(
-      Vertx vertx, ClientCache clients, BrokerProbes probes, boolean secured, boolean loopback) {
+      Vertx vertx,
+      ClientCache clients,
+      BrokerProbes probes,
+      @Nullable TokenVerifier verifier,
+      boolean loopback) {
     Router router = Router.router(vertx);
-    router.route().handler(new OriginGuard(loopback && !secured));
-    ApiRouter api = new ApiRouter(router, clients, secured);
+    router.route().handler(new OriginGuard(loopback && verifier == null));
+    ApiRouter api = new ApiRouter(router, clients, verifier, new MemoryPool(LIMITS.requestBytes()));
     MessageApi.addRoutes(api);
     ProducerApi.addRoutes(api);
     AdminApi.addRoutes(api);

@@ -75,7 +75,7 @@ class OpenApiTest {
     Vertx vertx = Vertx.vertx();
     try (ClientCache clients = new ClientCache("unused.invalid:7400", TlsContexts.DISABLED)) {
       BrokerProbes probes = new BrokerProbes(() -> "", CompletableFuture::new);
-      return Gateway.createRouter(vertx, clients, probes, false, true).getRoutes().stream()
+      return Gateway.createRouter(vertx, clients, probes, null, true).getRoutes().stream()
           .filter(route -> route.getPath() != null && !route.getPath().startsWith("/console/"))
           .map(
               route ->

@@ -4,6 +4,7 @@ import dev.tiller.broker.Broker;
 import dev.tiller.broker.BrokerEnvironment;
 import dev.tiller.broker.BrokerIdentity;
 import dev.tiller.broker.BrokerSettings;
+import dev.tiller.protocol.wire.Failure;
 import dev.tiller.storage.DataDirectory;
 import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.netty.NettyTransport;
@@ -11,6 +12,7 @@ import dev.tiller.transport.netty.TlsContexts;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -72,6 +74,11 @@ public final class BrokerServer implements AutoCloseable {
   /** See {@link Broker#checkReadiness}. */
   public CompletableFuture<Boolean> checkReadiness() {
     return broker.checkReadiness();
+  }
+
+  /** See {@link Broker#checkToken}. */
+  public CompletableFuture<Optional<Failure>> checkToken(String token) {
+    return broker.checkToken(token);
   }
 
   /** Blocks until an operator has removed this broker from the cluster. */

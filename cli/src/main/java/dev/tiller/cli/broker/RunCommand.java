@@ -113,7 +113,9 @@ final class RunCommand implements Callable<Integer> {
             error -> Runtime.getRuntime().halt(FATAL_ERROR_EXIT_CODE));
     Gateway gateway =
         new Gateway(
-            configuration.gateway(), new BrokerProbes(registry::scrape, server::checkReadiness));
+            configuration.gateway(),
+            new BrokerProbes(registry::scrape, server::checkReadiness),
+            server::checkToken);
     Runnable shutDown =
         () -> {
           log.info("Handing over leadership and stopping");

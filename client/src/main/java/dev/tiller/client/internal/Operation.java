@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class Operation<T> implements Resource {
   private final ClientContext context;
   private final CompletableFuture<T> future = new CompletableFuture<>();
+  private final ResponseRetention retention = ResponseRetention.getCurrent();
   private long deadlineMs;
   private boolean mayHaveEffect;
   private Runnable closingListener = () -> {};
@@ -54,6 +55,10 @@ public final class Operation<T> implements Resource {
     } catch (TillerException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
+  }
+
+  public ResponseRetention getRetention() {
+    return retention;
   }
 
   /** Moves the deadline to one request timeout from now. */
@@ -100,7 +105,8 @@ public final class Operation<T> implements Resource {
   /** Returns the callback of a request that changes nothing. A failure ends the operation. */
   public RetryingRequest.Callback afterRead(Consumer<Response> nextStep) {
     return createCallback(
-        nextStep, (failure, earlierOutcomeUnknown) -> Errors.toReadException(failure));
+        response -> retainResponse(response, nextStep),
+        (failure, earlierOutcomeUnknown) -> Errors.toReadException(failure));
   }
 
   /** Returns the callback of a request that has an effect. A failure ends the operation. */
@@ -183,6 +189,17 @@ public final class Operation<T> implements Resource {
         new TillerException(
             mayHaveEffect ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
             "the client was closed before the response arrived"));
+  }
+
+  private void retainResponse(Response response, Consumer<Response> nextStep) {
+    Response retained;
+    try {
+      retained = retention.retainResponse(response);
+    } catch (TillerException refusal) {
+      fail(refusal);
+      return;
+    }
+    nextStep.accept(retained);
   }
 
   private RetryingRequest.Callback createCallback(

@@ -4,11 +4,13 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.internal.ClientEnvironment;
 import dev.tiller.client.internal.ClientSettings;
 import dev.tiller.client.internal.DefaultClient;
+import dev.tiller.client.internal.ResponseRetention;
 import dev.tiller.transport.netty.NettyTransport;
 import dev.tiller.transport.netty.TlsContexts;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +43,11 @@ public final class ClientGroup implements AutoCloseable {
             transport::isLoopThread,
             () -> {});
     return new DefaultClient(environment, settings.withToken(token));
+  }
+
+  /** Charges {@code budget} for the operations that {@code starter} starts on this thread. */
+  public static <T> T startWithBudget(ResponseBudget budget, Supplier<T> starter) {
+    return ResponseRetention.startWithBudget(budget, starter);
   }
 
   /** Stops the thread, and with it every client. */

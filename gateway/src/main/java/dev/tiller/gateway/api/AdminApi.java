@@ -15,7 +15,6 @@ import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.json.JsonOutput;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -110,7 +109,9 @@ public final class AdminApi {
                     request.findQueryParameter("key"),
                     request.getIntParameter("limit", DEFAULT_LIMIT)))
         .thenApply(
-            messages -> Map.of("messages", messages.stream().map(JsonOutput::toJson).toList()));
+            messages ->
+                formatList(
+                    request, "messages", messages.stream().map(JsonOutput::toJson).toList()));
   }
 
   private static CompletableFuture<?> listKeys(ApiRequest request) {
@@ -122,7 +123,11 @@ public final class AdminApi {
                     getQueue(request),
                     request.getBooleanParameter("stuck"),
                     request.getIntParameter("limit", DEFAULT_LIMIT)))
-        .thenApply(keys -> Map.of("keys", keys));
+        .thenApply(keys -> formatList(request, "keys", keys));
+  }
+
+  private static ObjectNode formatList(ApiRequest request, String name, List<?> items) {
+    return JsonOutput.createObject().putPOJO(name, items).put("truncated", request.isReplyFull());
   }
 
   private static String getQueue(ApiRequest request) {

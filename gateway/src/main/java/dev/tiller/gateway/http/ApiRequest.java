@@ -18,11 +18,13 @@ public final class ApiRequest {
   private final RoutingContext context;
   private final TillerClient client;
   private final JsonParser parser;
+  private final RequestMemory memory;
 
-  ApiRequest(RoutingContext context, TillerClient client, JsonParser parser) {
+  ApiRequest(RoutingContext context, TillerClient client, JsonParser parser, RequestMemory memory) {
     this.context = context;
     this.client = client;
     this.parser = parser;
+    this.memory = memory;
   }
 
   public TillerClient getClient() {
@@ -31,6 +33,11 @@ public final class ApiRequest {
 
   public MessageAdmin getMessageAdmin() {
     return client.getAdminClient().getMessageAdmin();
+  }
+
+  /** Returns whether the reply is so large that its list may have ended before its limit. */
+  public boolean isReplyFull() {
+    return memory.isFull();
   }
 
   public String getPathParameter(String name) {
@@ -87,6 +94,7 @@ public final class ApiRequest {
     if (parser.nextToken() != null) {
       throw input.createError("the request body has text after its JSON object");
     }
+    memory.reserveBytes((long) input.getObjectCount() * RequestMemory.OBJECT_BYTES);
     return result;
   }
 

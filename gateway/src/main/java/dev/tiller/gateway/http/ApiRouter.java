@@ -4,10 +4,11 @@ import com.fasterxml.jackson.core.JsonParser;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.proxy.ClientGroup;
 import dev.tiller.gateway.json.JsonInput;
 import dev.tiller.gateway.json.JsonOutput;
+import dev.tiller.transport.MemoryPool;
 import io.vertx.core.Future;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Semaphore;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -29,20 +29,24 @@ public final class ApiRouter {
     CompletableFuture<?> start(ApiRequest request) throws IOException;
   }
 
-  private static final String BEARER_PREFIX = "Bearer ";
   private static final Pattern EMPTY_OR_DOT_SEGMENT =
       Pattern.compile("[^/]/(\\.|%2[Ee]){0,2}(/|$)");
-  private static final int MAX_PENDING_BODY_BYTES = 96 << 20;
+
+  /** The heap of an operation, which may outlive its connection. */
+  private static final int OPERATION_BYTES = MemoryPool.STEP_BYTES;
 
   private final Router router;
   private final ClientCache clients;
-  private final boolean tokenRequired;
-  private final Semaphore bodyBudgetBytes = new Semaphore(MAX_PENDING_BODY_BYTES);
+  private final Authenticator authenticator;
+  private final MemoryPool pool;
 
-  public ApiRouter(Router router, ClientCache clients, boolean tokenRequired) {
+  /** Creates a router. {@code verifier} is null on a cluster without security. */
+  public ApiRouter(
+      Router router, ClientCache clients, @Nullable TokenVerifier verifier, MemoryPool pool) {
     this.router = router;
     this.clients = clients;
-    this.tokenRequired = tokenRequired;
+    this.pool = pool;
+    authenticator = new Authenticator(verifier);
   }
 
   /**
@@ -60,33 +64,47 @@ public final class ApiRouter {
       throw new TillerException(
           ErrorCode.INVALID_REQUEST, "the path has an empty, \".\" or \"..\" segment");
     }
-    String token = tokenRequired ? readToken(context) : "";
     checkQueryNames(context, queryNames);
-    BodyCollector collector = new BodyCollector(bodyBudgetBytes);
-    collector.collectBody(
-        context,
-        body -> {
-          ClientCache.Entry entry = clients.acquireClient(token);
-          Future.fromCompletionStage(
-                  startOperation(context, operation, entry.getClient(), body),
-                  context.vertx().getOrCreateContext())
-              .onComplete(
-                  (reply, failure) -> {
-                    collector.releaseBudget();
-                    clients.releaseClient(entry, isTokenRefused(failure));
-                    if (failure == null) {
-                      sendReply(context, reply);
-                    } else {
-                      Problems.sendFailure(context, failure);
-                    }
-                  });
-        });
+    authenticator.authenticateRequest(context, token -> serveRequest(context, operation, token));
+  }
+
+  private void serveRequest(RoutingContext context, Operation operation, String token) {
+    LimitedConnection connection = LimitedConnection.of(context.request().connection());
+    RequestMemory memory = new RequestMemory(pool);
+    new BodyCollector(context, connection, pool, memory)
+        .collectBody(
+            body -> {
+              connection.markBusy();
+              ClientCache.Entry entry = clients.acquireClient(token);
+              CompletableFuture<?> result =
+                  ClientGroup.startWithBudget(
+                      memory,
+                      () -> startOperation(context, operation, entry.getClient(), body, memory));
+              Future.fromCompletionStage(result, context.vertx().getOrCreateContext())
+                  .onComplete(
+                      (reply, failure) -> {
+                        memory.releaseAll();
+                        connection.recordActivity();
+                        clients.releaseClient(entry, isTokenRefused(failure));
+                        if (failure == null) {
+                          sendReply(context, reply);
+                        } else {
+                          Problems.sendFailure(context, failure);
+                        }
+                      });
+            });
   }
 
   private static CompletableFuture<?> startOperation(
-      RoutingContext context, Operation operation, TillerClient client, InputStream body) {
-    try (JsonParser parser = JsonInput.FACTORY.createParser(body)) {
-      return operation.start(new ApiRequest(context, client, parser));
+      RoutingContext context,
+      Operation operation,
+      TillerClient client,
+      InputStream body,
+      RequestMemory memory) {
+    // A shared factory would keep the field names of all requests.
+    try (JsonParser parser = JsonInput.FACTORY.copy().createParser(body)) {
+      memory.reserveBytes(OPERATION_BYTES);
+      return operation.start(new ApiRequest(context, client, parser, memory));
     } catch (IOException | RuntimeException exception) {
       return CompletableFuture.failedFuture(exception);
     }
@@ -105,17 +123,6 @@ public final class ApiRouter {
     }
   }
 
-  private static String readToken(RoutingContext context) {
-    String header = context.request().getHeader("Authorization");
-    if (header == null
-        || !header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
-      throw new TillerException(
-          ErrorCode.UNAUTHENTICATED,
-          "the request needs the header \"Authorization: Bearer TOKEN\"");
-    }
-    return header.substring(BEARER_PREFIX.length()).strip();
-  }
-
   private static boolean isTokenRefused(@Nullable Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     return cause instanceof TillerException exception
@@ -124,8 +131,9 @@ public final class ApiRouter {
 
   private static void sendReply(RoutingContext context, @Nullable Object reply) {
     if (!context.response().closed()) {
-      byte[] json = JsonOutput.encodeValue(reply == null ? JsonOutput.createObject() : reply);
-      context.response().putHeader("Content-Type", "application/json").end(Buffer.buffer(json));
+      ReplyBody body = new ReplyBody();
+      JsonOutput.writeValue(body, reply == null ? JsonOutput.createObject() : reply);
+      body.endResponse(context.response().putHeader("Content-Type", "application/json"));
     }
   }
 }

@@ -3,42 +3,56 @@ package dev.tiller.gateway.http;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.protocol.Limits;
+import dev.tiller.transport.MemoryPool;
+import dev.tiller.transport.netty.StallDetector;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.ext.web.RoutingContext;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.List;
-import java.util.concurrent.Semaphore;
+import java.util.ArrayDeque;
+import java.util.Enumeration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Buffers one request's body, whatever its content type, within a budget that all requests share. A
- * refused body is read to its end and dropped, so that the caller can read the refusal.
+ * Buffers one request's body, whatever its content type. A refused body is read to its end and
+ * dropped, so that the caller can read the refusal.
  */
 final class BodyCollector {
   private static final int MAX_BODY_BYTES = Limits.MAX_REQUEST_FRAME_BYTES;
+  private static final int CHUNK_OVERHEAD_BYTES = 64;
 
-  private final Semaphore budgetBytes;
-  private final List<InputStream> chunks = new ArrayList<>();
-  private int reservedBytes;
+  private final RoutingContext context;
+  private final LimitedConnection connection;
+  private final RequestMemory memory;
+  private final StallDetector stallDetector;
+  private final ArrayDeque<InputStream> chunks = new ArrayDeque<>();
+  private int bodyBytes;
   private boolean complete;
   private @Nullable TillerException refusal;
 
-  BodyCollector(Semaphore budgetBytes) {
-    this.budgetBytes = budgetBytes;
+  BodyCollector(
+      RoutingContext context, LimitedConnection connection, MemoryPool pool, RequestMemory memory) {
+    this.context = context;
+    this.connection = connection;
+    this.memory = memory;
+    stallDetector =
+        new StallDetector(
+            pool,
+            connection.getLoop(),
+            () -> bodyBytes,
+            () -> refuseBody(new TillerException(ErrorCode.OVERLOADED, StallDetector.REASON)));
   }
 
-  /** Passes the whole body to {@code onBody}, which must lead to {@link #releaseBudget}. */
-  void collectBody(RoutingContext context, Consumer<InputStream> onBody) {
+  /** Passes the whole body to {@code onBody}, which then must release the request's memory. */
+  void collectBody(Consumer<InputStream> onBody) {
     context.addEndHandler(
         unused -> {
           if (!complete) {
             refuseBody(
-                ErrorCode.INVALID_REQUEST, "the connection closed before the end of the body");
+                new TillerException(
+                    ErrorCode.INVALID_REQUEST, "the connection closed before the end of the body"));
           }
         });
     context
@@ -48,8 +62,8 @@ final class BodyCollector {
             unused -> {
               if (refusal == null) {
                 complete = true;
-                onBody.accept(new SequenceInputStream(Collections.enumeration(chunks)));
-                chunks.clear();
+                stallDetector.finishTransfer();
+                onBody.accept(new SequenceInputStream(new ChunkRemover()));
               } else {
                 Problems.sendFailure(context, refusal);
               }
@@ -57,30 +71,47 @@ final class BodyCollector {
         .resume();
   }
 
-  void releaseBudget() {
-    budgetBytes.release(reservedBytes);
-    reservedBytes = 0;
-  }
-
   private void addChunk(Buffer chunk) {
     if (refusal != null) {
       return;
     }
-    if (chunk.length() > MAX_BODY_BYTES - reservedBytes) {
-      refuseBody(
-          ErrorCode.TOO_LARGE,
-          "the request body is larger than the limit of " + MAX_BODY_BYTES + " bytes");
-    } else if (budgetBytes.tryAcquire(chunk.length())) {
-      reservedBytes += chunk.length();
-      chunks.add(new ByteArrayInputStream(chunk.getBytes()));
-    } else {
-      refuseBody(ErrorCode.OVERLOADED, "the broker's memory for HTTP request bodies is full");
+    try {
+      if (chunk.length() > MAX_BODY_BYTES - bodyBytes) {
+        throw new TillerException(
+            ErrorCode.TOO_LARGE,
+            "the request body is larger than the limit of " + MAX_BODY_BYTES + " bytes");
+      }
+      memory.reserveBytes((long) chunk.length() + CHUNK_OVERHEAD_BYTES);
+    } catch (TillerException exception) {
+      refuseBody(exception);
+      return;
+    }
+    bodyBytes += chunk.length();
+    chunks.add(new ByteArrayInputStream(chunk.getBytes()));
+    if (chunks.size() > 1) {
+      stallDetector.watchTransfer();
+      connection.recordActivity();
     }
   }
 
-  private void refuseBody(ErrorCode code, String detail) {
-    refusal = new TillerException(code, detail);
+  private void refuseBody(TillerException exception) {
+    refusal = exception;
     chunks.clear();
-    releaseBudget();
+    memory.releaseAll();
+    stallDetector.finishTransfer();
+  }
+
+  /** Frees each chunk once it is parsed, so that its memory covers what is parsed from it. */
+  @SuppressWarnings("JdkObsolete") // SequenceInputStream takes no Iterator.
+  private final class ChunkRemover implements Enumeration<InputStream> {
+    @Override
+    public boolean hasMoreElements() {
+      return !chunks.isEmpty();
+    }
+
+    @Override
+    public InputStream nextElement() {
+      return chunks.remove();
+    }
   }
 }

@@ -36,12 +36,17 @@ public final class JsonInput {
   public static final JsonFactory FACTORY =
       JsonFactory.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
           .streamReadConstraints(
               StreamReadConstraints.builder().maxStringLength(2 * Limits.MAX_BODY_BYTES).build())
           .build();
 
+  /** Above the messages and headers of the largest send. */
+  private static final int MAX_OBJECT_COUNT = 80_000;
+
   private final JsonParser parser;
   private final BiFunction<ErrorCode, String, RuntimeException> errorFactory;
+  private int objectCount;
 
   public JsonInput(
       JsonParser parser, BiFunction<ErrorCode, String, RuntimeException> errorFactory) {
@@ -137,7 +142,12 @@ public final class JsonInput {
 
   /** Reads an array of at most {@code maxCount} messages. */
   public List<Message> readMessages(int maxCount) throws IOException {
-    return readObjects(maxCount, input -> input.readMessage(null));
+    return readObjects(maxCount, input -> countObjects(input.readMessage(null)));
+  }
+
+  /** Returns the number of messages and headers that {@link #readMessages} has read. */
+  public int getObjectCount() {
+    return objectCount;
   }
 
   /** Reads an array of at most {@code maxCount} objects. */
@@ -195,6 +205,16 @@ public final class JsonInput {
   /** Creates the error for invalid input. */
   public RuntimeException createError(String cause) {
     return errorFactory.apply(ErrorCode.INVALID_REQUEST, cause);
+  }
+
+  private Message countObjects(Message message) {
+    objectCount += 1 + message.headers().size();
+    if (objectCount > MAX_OBJECT_COUNT) {
+      throw errorFactory.apply(
+          ErrorCode.TOO_LARGE,
+          "the request has more than " + MAX_OBJECT_COUNT + " messages and headers together");
+    }
+    return message;
   }
 
   private Map<String, String> readHeaders() throws IOException {

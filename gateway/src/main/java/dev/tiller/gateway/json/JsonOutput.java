@@ -16,6 +16,7 @@ import dev.tiller.client.Delivery;
 import dev.tiller.client.admin.QueueInfo;
 import dev.tiller.client.admin.StoredMessage;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -103,6 +104,15 @@ public final class JsonOutput {
     try {
       return MAPPER.writeValueAsBytes(value);
     } catch (JsonProcessingException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Writes what {@link #encodeValue} returns. */
+  public static void writeValue(OutputStream output, Object value) {
+    try {
+      MAPPER.writeValue(output, value);
+    } catch (IOException exception) {
       throw new UncheckedIOException(exception);
     }
   }

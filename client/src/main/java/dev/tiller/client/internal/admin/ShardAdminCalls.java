@@ -28,7 +28,10 @@ final class ShardAdminCalls {
     callShard(operation, request, operation.afterWrite(response -> operation.complete(null)));
   }
 
-  /** Reads pages until the last one or until {@code maxCount} items, and passes the items on. */
+  /**
+   * Reads pages until the last one or until {@code maxCount} items, and passes the items on. Unless
+   * {@code maxCount} is the largest integer, a full response budget also ends the list.
+   */
   static <T> void collectPages(
       Operation<?> operation,
       ShardAdminRequest.Builder request,
@@ -42,7 +45,8 @@ final class ShardAdminCalls {
         operation::afterRead,
         page -> {
           items.addAll(itemGetter.apply(page));
-          return items.size() < maxCount;
+          return maxCount == Integer.MAX_VALUE
+              || (items.size() < maxCount && !operation.getRetention().isFull());
         },
         () -> nextStep.accept(items.stream().limit(maxCount)));
   }

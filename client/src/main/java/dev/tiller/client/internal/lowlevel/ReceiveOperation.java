@@ -12,10 +12,13 @@ import dev.tiller.client.internal.lease.LeaseReference;
 import dev.tiller.client.internal.subscription.CreditAccount;
 import dev.tiller.client.internal.subscription.SubscriptionListener;
 import dev.tiller.client.internal.subscription.SubscriptionSet;
+import dev.tiller.protocol.DeliverySize;
+import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.LeaseHandle;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.transport.EventLoop;
+import dev.tiller.transport.Frames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -42,6 +45,12 @@ final class ReceiveOperation implements SubscriptionListener {
   /** Collecting and unsubscribing each use at most this part of the first grant's lease. */
   private static final int LINGER_TIMES_PER_LEASE = 8;
 
+  /** What one shard may grant: the limit and one more message with its headers, key and state. */
+  private static final int MAX_KEPT_BYTES =
+      Limits.MAX_RECEIVE_BYTES + Limits.MAX_BODY_BYTES + 2 * Limits.MAX_STATE_BYTES;
+
+  private static final int OBJECTS_PER_SUBSCRIPTION = 2;
+
   private final ClientContext context;
   private final Operation<List<Delivery>> operation;
   private final String queue;
@@ -53,6 +62,9 @@ final class ReceiveOperation implements SubscriptionListener {
   private Phase phase = Phase.COLLECTING;
   private boolean waitElapsed;
   private boolean lingering;
+  private long keptBytes;
+  private boolean full;
+  private int reservedShardCount;
   private int pendingReturnCount;
 
   ReceiveOperation(
@@ -69,6 +81,7 @@ final class ReceiveOperation implements SubscriptionListener {
     subscriptions =
         new SubscriptionSet(context, this, maxGrantCount, (int) options.leaseDuration().toMillis());
     subscriptions.setRunLength(runLength);
+    subscriptions.setMaxBytesPerShard(Limits.MAX_RECEIVE_BYTES);
   }
 
   void startCollecting() {
@@ -80,10 +93,22 @@ final class ReceiveOperation implements SubscriptionListener {
 
   @Override
   public void onGrant(String grantQueue, Grant grant, CreditAccount origin) {
-    if (phase == Phase.FINISHED) {
+    long grantBytes = DeliverySize.measureGrant(grant);
+    full |= keptBytes + grantBytes >= Limits.MAX_RECEIVE_BYTES;
+    if (phase == Phase.FINISHED || keptBytes + grantBytes > MAX_KEPT_BYTES) {
       returnGrant(grant);
       return;
     }
+    try {
+      keepGrant(operation.getRetention().retainGrant(grant, grantBytes));
+      keptBytes += grantBytes;
+    } catch (TillerException refusal) {
+      returnGrant(grant);
+      onError(refusal);
+    }
+  }
+
+  private void keepGrant(Grant grant) {
     int maxLingerMs = grant.getLeaseMs() / LINGER_TIMES_PER_LEASE;
     if (grants.isEmpty() && maxLingerMs < context.getTuning().receiveLingerMs()) {
       startTimer(maxLingerMs, this::stopCollecting);
@@ -134,12 +159,31 @@ final class ReceiveOperation implements SubscriptionListener {
     onError(Errors.toReadException(subscriptions.getLastFailure()));
   }
 
+  private boolean tryReserveSubscriptions() {
+    int newShardCount = subscriptions.getShardCount() - reservedShardCount;
+    try {
+      if (newShardCount > 0) {
+        reservedShardCount += newShardCount;
+        operation.getRetention().reserveObjects((long) newShardCount * OBJECTS_PER_SUBSCRIPTION);
+      }
+      return true;
+    } catch (TillerException refusal) {
+      onError(refusal);
+      return false;
+    }
+  }
+
   private void checkProgress() {
+    if (!tryReserveSubscriptions()) {
+      return;
+    }
     boolean answered = subscriptions.isAnswered();
     if (grants.isEmpty() && !(waitElapsed && answered)) {
       return;
     }
-    if (grants.size() >= maxGrantCount || (answered && !subscriptions.isBacklogReported())) {
+    if (full
+        || grants.size() >= maxGrantCount
+        || (answered && !subscriptions.isBacklogReported())) {
       stopCollecting();
     } else if (!lingering) {
       lingering = true;
@@ -189,7 +233,8 @@ final class ReceiveOperation implements SubscriptionListener {
 
   private void returnGrant(Grant grant) {
     pendingReturnCount++;
-    LeaseHandle lease = grant.getLease();
+    LeaseHandle lease =
+        grant.getLease().toBuilder().setKey(Frames.copySlice(grant.getLease().getKey())).build();
     context
         .getRouter()
         .callKey(

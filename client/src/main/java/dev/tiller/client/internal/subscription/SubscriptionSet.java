@@ -44,6 +44,7 @@ public final class SubscriptionSet {
   private final Map<Integer, ShardSubscription> subscriptionsByShardId = new HashMap<>();
   private long workerId;
   private int runLength = 1;
+  private int maxBytesPerShard;
   private int shardCount;
   private int routingFailureCount;
   private @Nullable Failure lastFailure;
@@ -117,6 +118,11 @@ public final class SubscriptionSet {
     this.runLength = runLength;
   }
 
+  /** Limits what each later subscription is granted. See {@code Subscribe.max_bytes}. */
+  public void setMaxBytesPerShard(int maxBytesPerShard) {
+    this.maxBytesPerShard = maxBytesPerShard;
+  }
+
   /** Frees the capacity of one grant. Call {@link #allocateCredit} afterwards. */
   public void releaseSlot(CreditAccount origin) {
     allocator.releaseSlot(origin);
@@ -146,7 +152,7 @@ public final class SubscriptionSet {
     return runLength;
   }
 
-  int getShardCount() {
+  public int getShardCount() {
     return shardCount;
   }
 
@@ -156,6 +162,7 @@ public final class SubscriptionSet {
         .setLeaseMs(leaseMs)
         .setConfirmsIsolation(listener.confirmsIsolation())
         .setMaxRunLength(runLength)
+        .setMaxBytes(maxBytesPerShard)
         .setEndKey(shard.getEndKey())
         .setReconnecting(afterFailure || everAssigned);
   }

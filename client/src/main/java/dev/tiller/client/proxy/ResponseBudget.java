@@ -1,0 +1,16 @@
+package dev.tiller.client.proxy;
+
+/** Bounds the responses that the operations of one proxied request hold. Must be thread-safe. */
+public interface ResponseBudget {
+  /**
+   * Accounts for a response that an operation keeps.
+   *
+   * @param objectCount the messages, strings and byte arrays in it
+   * @throws dev.tiller.client.TillerException if there is no memory for it. A receive then returns
+   *     the response's messages to their queue.
+   */
+  void reserveResponse(long contentBytes, long objectCount);
+
+  /** Returns whether a list should end before its next page. */
+  boolean isFull();
+}

@@ -1,0 +1,131 @@
+package dev.tiller.gateway.http;
+
+import dev.tiller.transport.ConnectionSlots;
+import dev.tiller.transport.MemoryPool;
+import dev.tiller.transport.netty.OutputLimiter;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.DecoderResult;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.util.AttributeKey;
+import io.netty.util.ReferenceCountUtil;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.net.impl.ConnectionBase;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Subjects an HTTP connection to the limits on connections, pipelined requests and unsent output.
+ * Only authenticated requests count as its activity. Owned by the connection's loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Vert.x observes failed writes and the close.
+public final class LimitedConnection extends ChannelDuplexHandler {
+  private static final AttributeKey<LimitedConnection> KEY =
+      AttributeKey.valueOf(LimitedConnection.class, "instance");
+  private static final int MAX_UNANSWERED_REQUESTS = 32;
+  private static final int MAX_HEADER_COUNT = 100;
+
+  /** Vert.x would hold back the output of an unwritable channel, where nothing counts it. */
+  private static final WriteBufferWaterMark ALWAYS_WRITABLE =
+      new WriteBufferWaterMark(Integer.MAX_VALUE, Integer.MAX_VALUE);
+
+  private final Channel channel;
+  private final OutputLimiter output;
+  private ConnectionSlots.@Nullable Slot slot;
+  private int unansweredCount;
+
+  private LimitedConnection(Channel channel, MemoryPool outputPool) {
+    this.channel = channel;
+    output = OutputLimiter.install(channel, outputPool);
+  }
+
+  /** Limits a new connection, or closes it if there is no slot. */
+  public static void install(
+      HttpConnection accepted, ConnectionSlots slots, MemoryPool outputPool) {
+    // The public API has no measure of unsent bytes, and cannot close without sending them.
+    ChannelHandlerContext vertxContext = ((ConnectionBase) accepted).channelHandlerContext();
+    Channel channel = vertxContext.channel();
+    LimitedConnection connection = new LimitedConnection(channel, outputPool);
+    channel.attr(KEY).set(connection);
+    channel.config().setWriteBufferWaterMark(ALWAYS_WRITABLE);
+    channel.pipeline().addBefore(vertxContext.name(), null, connection);
+    connection.acquireSlot(slots);
+  }
+
+  static LimitedConnection of(HttpConnection connection) {
+    return ((ConnectionBase) connection).channel().attr(KEY).get();
+  }
+
+  ScheduledExecutorService getLoop() {
+    return channel.eventLoop();
+  }
+
+  void recordActivity() {
+    if (slot != null) {
+      slot.recordActivity(getMonotonicMs());
+    }
+  }
+
+  /** Keeps the connection until the next {@link #recordActivity}. */
+  void markBusy() {
+    if (slot != null) {
+      slot.markBusy();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (message instanceof HttpRequest request) {
+      checkRequest(request);
+    }
+    if (channel.isOpen()) {
+      context.fireChannelRead(message);
+    } else {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    if (message instanceof HttpResponse response
+        && response.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
+      unansweredCount--;
+    }
+    context.write(message, promise);
+  }
+
+  private void checkRequest(HttpRequest request) {
+    if (++unansweredCount > MAX_UNANSWERED_REQUESTS) {
+      output.closeChannel("it has more than " + MAX_UNANSWERED_REQUESTS + " unanswered requests");
+    } else if (request.headers().entries().size() > MAX_HEADER_COUNT) {
+      request.headers().clear();
+      request.setDecoderResult(
+          DecoderResult.failure(
+              new DecoderException("it has more than " + MAX_HEADER_COUNT + " headers")));
+    }
+  }
+
+  private void acquireSlot(ConnectionSlots slots) {
+    Runnable refusal =
+        () -> output.closeChannel("the limit is " + slots.getMaxCount() + " HTTP connections");
+    ConnectionSlots.Slot acquired =
+        slots.tryAcquire(getMonotonicMs(), evicted -> channel.eventLoop().execute(refusal));
+    if (acquired == null) {
+      refusal.run();
+    } else {
+      slot = acquired;
+      channel.closeFuture().addListener(unused -> acquired.release());
+    }
+  }
+
+  private static long getMonotonicMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+}
