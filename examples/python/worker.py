@@ -17,36 +17,41 @@ import urllib.request
 WAIT_MS = 10_000
 REQUEST_TIMEOUT_S = 30
 RETRY_DELAY_S = 0.5
+# The outcome of a very old lease stays unknown, so its requests cannot be repeated without limit.
+MAX_ATTEMPT_COUNT = 120
 RETRYABLE_STATUSES = {429, 502, 503, 504}
 
 
-class RefusalError(Exception):
-    """A final refusal. The request had no effect."""
+class RequestError(Exception):
+    """The last attempt was refused or got no answer. An earlier attempt may have taken effect."""
 
 
 def post_json(url, body):
-    """Returns the reply. Repeats the request until it has a final answer, which is always safe."""
+    """Returns the reply. Repeats a request that has no final answer, which is always safe."""
     headers = {"Content-Type": "application/json"}
     if token := os.environ.get("TILLER_TOKEN"):
         headers["Authorization"] = f"Bearer {token}"
     request = urllib.request.Request(url, json.dumps(body).encode(), headers)
-    while True:
+    for _ in range(MAX_ATTEMPT_COUNT):
         try:
             with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_S) as response:
                 return json.load(response)
         except urllib.error.HTTPError as error:
             if error.code not in RETRYABLE_STATUSES:
-                raise RefusalError(error.read().decode()) from None
+                raise RequestError(error.read().decode()) from None
             logging.warning("Retrying after status %d", error.code)
         except (OSError, http.client.HTTPException) as error:
             logging.warning("Retrying after %r", error)
         time.sleep(RETRY_DELAY_S)
+    raise RequestError(f"no final answer after {MAX_ATTEMPT_COUNT} attempts")
 
 
 def handle_message(delivery, output_queue):
     """Returns the commit for `delivery`. It may run more than once, but one commit takes effect."""
     count = int(delivery["state"] or 0) + 1
     output = {"queue": output_queue, "key": delivery["key"], "body": f"{count}: {delivery['body']}"}
+    if delivery["key"] is None:  # Only a key has a state.
+        return {"outputs": [output]}
     return {"state": str(count), "outputs": [output]}
 
 
@@ -58,8 +63,18 @@ def process_delivery(base_url, delivery, output_queue):
         logging.warning("Message %s failed: %r", delivery["message_id"], error)
         try:
             post_json(f"{lease_url}/nack", {"error": repr(error)})
-        except RefusalError as refusal:
-            logging.warning("The nack was refused; the message is delivered again: %s", refusal)
+        except RequestError as nack_error:
+            logging.warning("The nack failed; an uncommitted message is delivered again: %s", nack_error)
+
+
+def receive_deliveries(receive_url):
+    """Returns no deliveries while the queue is missing, forbidden or unavailable."""
+    try:
+        return post_json(receive_url, {"max_messages": 10, "wait_ms": WAIT_MS})["deliveries"]
+    except RequestError as error:
+        logging.warning("The receive failed: %s", error)
+        time.sleep(RETRY_DELAY_S)
+        return []
 
 
 def main():
@@ -70,7 +85,7 @@ def main():
     arguments = parser.parse_args()
     receive_url = f"{arguments.base_url}/v1/queues/{arguments.input_queue}/receive"
     while True:
-        for delivery in post_json(receive_url, {"max_messages": 10, "wait_ms": WAIT_MS})["deliveries"]:
+        for delivery in receive_deliveries(receive_url):
             process_delivery(arguments.base_url, delivery, arguments.output_queue)
 
 

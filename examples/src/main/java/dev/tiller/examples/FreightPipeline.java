@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * whichever process fails.
  *
  * <p>Usage: {@code FreightPipeline BOOTSTRAP}. A second run resends the same orders and prints the
- * same balances.
+ * same balances, unless the producer name was deleted. A sender that has storage guards against
+ * that by passing its previous epoch, as {@code OutboxRelay} does.
  */
 public final class FreightPipeline {
   private static final String DISPATCH_QUEUE = "freight.dispatch";

@@ -10,6 +10,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Statement;
 
 /**
  * Adds each message of the queue {@code payments} to a balance in PostgreSQL exactly once. The key
@@ -51,6 +52,10 @@ public final class LedgerWriter {
     String account = requireNonNull(payment.key(), "a payment needs a key");
     long amount = Long.parseLong(new String(payment.body(), UTF_8));
     try (Connection database = DriverManager.getConnection(jdbcUrl)) {
+      try (Statement statement = database.createStatement()) {
+        // Otherwise a paused writer would keep the account's row lock from its successor.
+        statement.execute("SET idle_in_transaction_session_timeout = '2 s'");
+      }
       database.setAutoCommit(false);
       if (executeUpdate(database, ADVANCE_FENCING_TOKEN, account, payment.fencingToken()) == 0) {
         throw new IllegalStateException("fencing token " + payment.fencingToken() + " is stale");

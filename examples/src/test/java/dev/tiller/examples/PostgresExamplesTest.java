@@ -9,6 +9,7 @@ import dev.tiller.client.Delivery;
 import dev.tiller.client.LowLevelClient;
 import dev.tiller.client.Producer;
 import dev.tiller.client.ReceiveOptions;
+import dev.tiller.client.Worker;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueOptions;
@@ -20,19 +21,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
-import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Kills each example between its write to one system and its write to the other. A trigger stops it
- * there by waiting for a lock that the test holds.
+ * Stops {@link LedgerWriter} between its write to one system and its write to the other. A trigger
+ * stops it there by waiting for a lock that the test holds.
  */
 @ExtendWith(TillerExtension.class)
 class PostgresExamplesTest {
@@ -40,22 +38,19 @@ class PostgresExamplesTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   @AutoClose private static PostgresServer postgres;
-  @TempDir private Path directory;
   private EmbeddedBroker broker;
   private MessageAdmin messages;
 
   @BeforeAll
   static void startPostgres() throws IOException, SQLException {
     postgres = new PostgresServer();
-    postgres.executeSql(Files.readString(Path.of("sql/outbox.sql")));
     postgres.executeSql(Files.readString(Path.of("sql/ledger.sql")));
     postgres.executeSql(
         """
-        CREATE FUNCTION wait_for_lock() RETURNS trigger LANGUAGE plpgsql
-          AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN NULL; END';
-        CREATE TRIGGER before_delete BEFORE DELETE ON outbox EXECUTE FUNCTION wait_for_lock();
+        CREATE TRIGGER before_commit AFTER INSERT ON accounts
+          FOR EACH ROW WHEN (NEW.account = 'paused') EXECUTE FUNCTION faults.wait_for_lock();
         CREATE CONSTRAINT TRIGGER during_commit AFTER INSERT ON applied_messages
-          INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION wait_for_lock();
+          INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION faults.wait_for_lock();
         """);
   }
 
@@ -68,40 +63,37 @@ class PostgresExamplesTest {
   }
 
   @Test
-  void relayKilledAfterSendingStoresEachRowOnce() throws SQLException {
-    String insert =
-        "INSERT INTO outbox (queue, key, body) SELECT 'payments', 'key', n::text::bytea FROM generate_series(%d, %d) n;";
-    postgres.executeSql(insert.formatted(1, 50));
-    postgres.executeSql("BEGIN;" + insert.formatted(900, 910) + "ROLLBACK;");
-    postgres.executeSql(insert.formatted(51, 250));
-
-    killAtTrigger(OutboxRelay.class);
-    assertThat(messages.getQueueStats(QUEUE).join().storedTotal()).isEqualTo(100);
-    assertThat(postgres.queryNumber("SELECT count(*) FROM outbox")).isEqualTo(250);
-
-    try (ChildProcess relay = startExample(OutboxRelay.class)) {
-      await().atMost(TIMEOUT).until(() -> postgres.queryNumber("SELECT count(*) FROM outbox") == 0);
-    }
-    assertThat(messages.peekMessages(QUEUE, "key", 1000).join())
-        .map(message -> Integer.valueOf(new String(message.body(), UTF_8)))
-        .isEqualTo(IntStream.rangeClosed(1, 250).boxed().toList());
-  }
-
-  @Test
   void writerKilledAfterWritingAppliesEachPaymentOnce() throws SQLException {
     String balanceQuery = "SELECT sum(balance) FROM accounts WHERE account = 'killed'";
     IntStream.rangeClosed(1, 10).forEach(amount -> sendPayment("killed", amount));
 
-    killAtTrigger(LedgerWriter.class);
+    postgres.interruptAtTrigger(LedgerWriter.class, broker, ChildProcess::kill).close();
     await().atMost(TIMEOUT).until(() -> postgres.queryNumber(balanceQuery) == 1);
     assertThat(messages.getQueueStats(QUEUE).join().committedTotal()).isZero();
 
-    try (ChildProcess writer = startExample(LedgerWriter.class)) {
+    try (ChildProcess writer = postgres.startExample(LedgerWriter.class, broker)) {
       await()
           .atMost(TIMEOUT)
           .until(() -> messages.getQueueStats(QUEUE).join().committedTotal() == 10);
     }
     assertThat(postgres.queryNumber(balanceQuery)).isEqualTo(55);
+  }
+
+  @Test
+  void writerPausedInItsTransactionDoesNotBlockItsSuccessor() throws SQLException {
+    sendPayment("paused", 7);
+
+    try (ChildProcess paused =
+            postgres.interruptAtTrigger(LedgerWriter.class, broker, ChildProcess::pause);
+        Worker successor =
+            broker
+                .getClient()
+                .newWorker(QUEUE)
+                .start(
+                    (payment, transaction) ->
+                        LedgerWriter.applyPayment(postgres.getJdbcUrl(), payment))) {
+      postgres.awaitNumber("SELECT sum(balance) FROM accounts WHERE account = 'paused'", 7);
+    }
   }
 
   @Test
@@ -123,29 +115,5 @@ class PostgresExamplesTest {
     try (Producer producer = broker.getClient().openProducer()) {
       producer.send(QUEUE, account, Integer.toString(amount).getBytes(UTF_8)).join();
     }
-  }
-
-  private void killAtTrigger(Class<?> example) throws SQLException {
-    postgres.executeSql("SELECT pg_advisory_lock(1)");
-    try (ChildProcess process = startExample(example)) {
-      await()
-          .atMost(TIMEOUT)
-          .until(
-              () ->
-                  postgres.queryNumber(
-                          "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted")
-                      > 0);
-    } finally {
-      postgres.executeSql("SELECT pg_advisory_unlock(1)");
-    }
-  }
-
-  private ChildProcess startExample(Class<?> example) {
-    List<String> command =
-        ChildProcess.buildJavaCommand(
-            List.of("-Xmx128m", "-XX:TieredStopAtLevel=1"),
-            example.getName(),
-            List.of(broker.getBootstrap(), postgres.getJdbcUrl()));
-    return ChildProcess.start(command, Map.of(), directory.resolve("example.log"));
   }
 }

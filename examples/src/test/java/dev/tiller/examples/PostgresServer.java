@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tiller.junit.EmbeddedBroker;
 import dev.tiller.verifier.cluster.ChildProcess;
 import dev.tiller.verifier.cluster.Directories;
 import dev.tiller.verifier.cluster.Ports;
@@ -22,10 +23,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A temporary PostgreSQL server on a free loopback port, with one connection to it. */
 final class PostgresServer implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final File INSTALLATIONS = new File("/usr/lib/postgresql");
 
   private final Path binDirectory = findBinDirectory();
@@ -36,7 +39,7 @@ final class PostgresServer implements AutoCloseable {
   private final Connection connection;
 
   /** Skips the calling test if PostgreSQL is not installed. */
-  PostgresServer() throws IOException {
+  PostgresServer() throws IOException, SQLException {
     if (System.getProperty("user.name").equals("root")) {
       // PostgreSQL does not run as root; its package creates this account.
       commandPrefix.addAll(
@@ -61,6 +64,12 @@ final class PostgresServer implements AutoCloseable {
             .atMost(Duration.ofSeconds(30))
             .ignoreExceptions()
             .until(() -> DriverManager.getConnection(getJdbcUrl()), Objects::nonNull);
+    executeSql(
+        """
+        CREATE SCHEMA faults;
+        CREATE FUNCTION faults.wait_for_lock() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN NULL; END';
+        """);
   }
 
   String getJdbcUrl() {
@@ -81,11 +90,60 @@ final class PostgresServer implements AutoCloseable {
     }
   }
 
+  void awaitNumber(String sql, long expected) {
+    await().atMost(TIMEOUT).until(() -> queryNumber(sql), number -> number == expected);
+  }
+
+  void dumpDatabase() {
+    runClient("pg_dump", "--clean");
+  }
+
+  /** Replaces the database with its last dump. */
+  void restoreDatabase() {
+    runClient("psql", "--set=ON_ERROR_STOP=1");
+  }
+
+  ChildProcess startExample(Class<?> example, EmbeddedBroker broker) {
+    List<String> command =
+        ChildProcess.buildJavaCommand(
+            List.of("-Xmx128m", "-XX:TieredStopAtLevel=1"),
+            example.getName(),
+            List.of(broker.getBootstrap(), getJdbcUrl()));
+    return ChildProcess.start(command, Map.of(), directory.resolve("example.log"));
+  }
+
+  /**
+   * Starts an example, and applies {@code fault} while it is in the trigger {@code
+   * faults.wait_for_lock}.
+   */
+  ChildProcess interruptAtTrigger(
+      Class<?> example, EmbeddedBroker broker, Consumer<ChildProcess> fault) throws SQLException {
+    String waiterQuery =
+        "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted";
+    executeSql("SELECT pg_advisory_lock(1)");
+    try {
+      ChildProcess child = startExample(example, broker);
+      await().atMost(TIMEOUT).until(() -> queryNumber(waiterQuery) > 0);
+      fault.accept(child);
+      return child;
+    } finally {
+      executeSql("SELECT pg_advisory_unlock(1)");
+    }
+  }
+
   @Override
   public void close() throws SQLException {
     connection.close();
     process.terminate().join();
     Directories.deleteRecursively(directory);
+  }
+
+  private void runClient(String program, String option) {
+    ChildProcess.runUtility(
+        binDirectory.resolve(program).toString(),
+        option,
+        "--file=" + directory.resolve("dump.sql"),
+        "--dbname=postgresql://test@127.0.0.1:" + port + "/postgres");
   }
 
   private List<String> buildCommand(String program, String... arguments) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.sun.net.httpserver.HttpServer;
 import dev.tiller.client.Producer;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.MessageAdmin;
@@ -17,29 +18,67 @@ import dev.tiller.junit.TillerExtension;
 import dev.tiller.verifier.cluster.ChildProcess;
 import dev.tiller.verifier.cluster.Ports;
 import java.io.File;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 @ExtendWith(TillerExtension.class)
 class PythonWorkerTest {
-  @Test
-  void forwardsMessagesInOrderAndNacksFailures(EmbeddedBroker broker, @TempDir Path directory) {
+  @BeforeAll
+  static void requirePython() {
     assumeTrue(
         Stream.of(System.getenv("PATH").split(File.pathSeparator))
             .anyMatch(path -> new File(path, "python3").canExecute()),
         "python3 is not on PATH");
+  }
+
+  /** A shard answers so to a worker that was paused for longer than it remembers leases. */
+  @Test
+  void abandonsALeaseWhoseOutcomeStaysUnknown(@TempDir Path directory) throws IOException {
+    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(503, -1);
+          exchange.close();
+        });
+    server.start();
+    String script =
+        """
+        import sys, worker
+        worker.RETRY_DELAY_S = 0
+        delivery = dict(lease="old", message_id="1", key="key", state=None, body="a")
+        worker.process_delivery(sys.argv[1], delivery, "output")
+        """;
+    try (ChildProcess worker =
+        ChildProcess.start(
+            List.of("python3", "-Bc", script, "http://127.0.0.1:" + server.getAddress().getPort()),
+            Map.of("no_proxy", "*", "PYTHONPATH", "python"),
+            directory.resolve("worker.log"))) {
+      await().atMost(Duration.ofSeconds(30)).until(() -> !worker.isAlive());
+      assertThat(worker.getExitCode()).hasValue(0);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void forwardsMessagesInOrderAndNacksFailures(EmbeddedBroker broker, @TempDir Path directory) {
     AdminClient admin = broker.getClient().getAdminClient();
     admin.createQueue("input", QueueOptions.DEFAULT.withMaxAttempts(1)).join();
     admin.createQueue("output", QueueOptions.DEFAULT).join();
     Producer producer = broker.getClient().openProducer();
     producer.send("input", "binary", new byte[] {-1}).join();
+    producer.send("input", null, "unkeyed".getBytes(UTF_8)).join();
     Stream.of("a", "b", "ü")
         .forEach(body -> producer.send("input", "key", body.getBytes(UTF_8)).join());
 
@@ -59,9 +98,10 @@ class PythonWorkerTest {
           .atMost(Duration.ofSeconds(30))
           .untilAsserted(
               () -> {
-                assertThat(messages.peekMessages("output", null, 10).join())
+                assertThat(messages.peekMessages("output", "key", 10).join())
                     .map(message -> new String(message.body(), UTF_8))
                     .containsExactly("1: a", "2: b", "3: ü");
+                assertThat(messages.getQueueStats("output").join().storedTotal()).isEqualTo(4);
                 assertThat(messages.describeKey("input", "binary").join().lastError())
                     .contains("KeyError");
               });

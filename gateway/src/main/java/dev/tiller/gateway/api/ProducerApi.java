@@ -46,8 +46,9 @@ public final class ProducerApi {
 
   private static CompletableFuture<?> listProducers(ApiRequest request) {
     int limit = request.getIntParameter("limit", DEFAULT_LIMIT);
-    return getAdmin(request)
-        .listProducers(requireNonNullElse(request.findQueryParameter("after"), ""), limit)
+    String after = requireNonNullElse(request.findQueryParameter("after"), "");
+    return request
+        .cancelOnDisconnect(getAdmin(request).listProducers(after, limit))
         .thenApply(
             producers ->
                 JsonOutput.createObject()
