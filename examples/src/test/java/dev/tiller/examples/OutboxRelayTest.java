@@ -72,7 +72,9 @@ class OutboxRelayTest {
     postgres.executeSql(
         "CREATE TRIGGER stop AFTER DELETE ON outbox FOR EACH ROW EXECUTE FUNCTION faults.wait_for_lock()");
 
-    postgres.interruptAtTrigger(OutboxRelay.class, broker, OutboxRelayTest::killWithRollback).close();
+    postgres
+        .interruptAtTrigger(OutboxRelay.class, broker, OutboxRelayTest::killWithRollback)
+        .close();
     assertStoredRows(QUEUE, 100);
     assertThat(postgres.queryNumber("SELECT count(*) FROM outbox")).isEqualTo(250);
     postgres.executeSql("UPDATE outbox_counter SET lease_expires_at = now()");
@@ -192,7 +194,8 @@ class OutboxRelayTest {
 
   private static void killWithRollback(ChildProcess relay) {
     relay.kill();
-    postgres.awaitNumber("SELECT count(pg_terminate_backend(pid)) FROM pg_locks WHERE NOT granted", 0);
+    postgres.awaitNumber(
+        "SELECT count(pg_terminate_backend(pid)) FROM pg_locks WHERE NOT granted", 0);
   }
 
   private static void insertRows(String queue, int first, int last) throws SQLException {

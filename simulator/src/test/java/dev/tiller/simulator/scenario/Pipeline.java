@@ -128,6 +128,10 @@ final class Pipeline {
     return cluster.getAdmin();
   }
 
+  void addBroker() {
+    cluster.addBroker();
+  }
+
   List<SimulatedBroker> listBrokers() {
     return cluster.listBrokers();
   }
