@@ -18,8 +18,16 @@ The options in this table were compared by reasoning. Only the chosen ones were 
 | Sessions of an anonymous producer | One per destination shard, from the first send. | Forward through one home until traffic justifies another session: it needs a threshold and a second reason to drain, and writes those payloads twice. The price is one round trip before the first send to each shard. |
 | Draining after a split | The new shard's session waits until the parent's session has resolved everything submitted earlier. | Tracking single keys: a map update per send, for a rare event. |
 | A refused batch with several queues | Batch its messages again by queue, so that only the forbidden queue fails. | Always one queue per batch: a producer that alternates queues would not batch. |
+| A named producer's failed send | Stop: later sends fail with `SESSION_EXPIRED`, the code that already meant "open it again". | Consume the sequence with an empty record: resuming would skip the row, and its resend would be a false "duplicate". |
+| Detecting a deleted name | The open carries a previous epoch, and the row has its first epoch. A new name starts above the shard's highest deleted epoch. | A tombstone per name: deletion would then free nothing. |
+| Resetting a name that has stored messages | Refuse it. | Allow it: a late copy of an HTTP reset would rewind the sequence. |
+| The clock of session retention | A count of the leaders' ticks. | The wall clock: one jump expired every session. The shard clock: it follows the monotonic clock, which also jumps when a machine is suspended. |
+| A refused row in the outbox relay | A notice takes its sequence. | Renumber its successors: a backup from before that would give a used sequence to another row. |
 
 ## Wrong guesses
+
+Giving sequences back is harmless only while nobody reads a meaning into them. A named producer's application resumes from the next
+sequence as a row number. After an outage of 1.25 send timeouts, that lost 52 of 300 rows and stored 52 twice.
 
 At first a shard skipped a message whose queue was deleted and consumed its sequence, to keep the pipeline moving. Reading
 that code showed a way to lose a message: the queue is created again, the application resends the refused sequence, and the
