@@ -246,8 +246,7 @@ public final class OutboxRelay {
     } else if (row.sequence() == producer.getInitialSequence()) {
       // Any other row is tried once more, in case its queue was just deleted and created again.
       LOGGER.severe("Moving sequence " + row.sequence() + " to outbox_held: " + failure.getCode());
-      executeSql(
-          HOLD_ROWS, producer.getEpoch(), failure.getMessage(), row.sequence(), NOTICE_QUEUE);
+      executeSql(HOLD_ROWS, producer.getEpoch(), failure.getDetail(), row.sequence(), NOTICE_QUEUE);
     }
   }
 
