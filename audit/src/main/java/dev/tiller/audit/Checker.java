@@ -148,9 +148,10 @@ final class Checker {
     for (Lease lease : leases) {
       Lease sameId = firstById.computeIfAbsent(lease.messageId(), unused -> lease);
       Lease sameBody = firstByBody.computeIfAbsent(lease.body(), unused -> lease);
-      boolean unique = sameId.body().equals(lease.body()) && sameId.key().equals(lease.key());
-      boolean stable =
-          Requests.isMovable(lease.key()) || sameBody.messageId().equals(lease.messageId());
+      boolean sameKey =
+          Requests.toSourceKey(sameId.key()).equals(Requests.toSourceKey(lease.key()));
+      boolean unique = sameId.body().equals(lease.body()) && sameKey;
+      boolean stable = sameBody.messageId().equals(lease.messageId());
       report.addObservation(Promise.MESSAGE_ID, unique && stable, lease, sameId, sameBody);
     }
   }

@@ -46,6 +46,11 @@ final class Requests {
     return key.startsWith(FAILING) || key.startsWith(DEAD);
   }
 
+  /** Returns the key that a message had before any dead-lettering. */
+  static String toSourceKey(String key) {
+    return key.startsWith(DEAD) ? FAILING + key.substring(DEAD.length()) : key;
+  }
+
   /** Returns whether {@code key} is in the queue whose messages have no ordering key. */
   static boolean isUnkeyed(String key) {
     return key.startsWith(UNKEYED);

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the commands in this JVM against a broker process. Each test has queues of its own. */
 class EverydayCommandsTest {
@@ -161,6 +163,46 @@ class EverydayCommandsTest {
     assertThat(runJson("receive parking").get("body").asText()).isEqualTo("healthy");
   }
 
+  @ParameterizedTest
+  @CsvSource({"retry,AB", "discard,B"})
+  void documentedRepairOfAParkedKeyGivesEachKeptMessageOneEffect(
+      String action, String expectedState) throws IOException {
+    String queue = "repair-" + action;
+    runJson("queue create " + queue + " --max-attempts 1");
+    runJson("send " + queue + " A --key k");
+    runJson("send " + queue + " B --key k");
+    nackNextMessage(queue);
+
+    assertThat(runCommand("queue list --parked").output()).contains(queue);
+    assertThat(runJson("queue keys " + queue + " --stuck").at("/keys/0/key").asText())
+        .isEqualTo("k");
+    assertThat(runJson("queue peek " + queue + " --key k").findValuesAsText("body"))
+        .startsWith("A");
+    runJson(
+        "queue " + action + " " + queue + " --key k" + (action.equals("discard") ? " --yes" : ""));
+
+    assertThat(appendBodiesToState(queue)).isEqualTo(expectedState);
+  }
+
+  @Test
+  void documentedRedriveGivesEachMessageOneEffectAndKeepsItsId() throws IOException {
+    runJson("queue create redriven --max-attempts 1");
+    runJson("send redriven A --key k");
+    runJson("send redriven B --key k");
+    JsonNode messageId = runJson("queue peek redriven").findValue("message_id");
+    nackNextMessage("redriven");
+
+    runJson("queue create dead.redriven");
+    runJson("queue update redriven --dead-letter-queue dead.redriven");
+    await().until(() -> runJson("queue show dead.redriven").get("ready").asInt() == 1);
+    assertThat(runJson("queue peek dead.redriven").findValue("message_id")).isEqualTo(messageId);
+    assertThat(runJson("queue redrive dead.redriven").get("moved").asInt()).isEqualTo(1);
+    assertThat(runJson("queue redrive dead.redriven").get("moved").asInt()).isZero();
+
+    assertThat(runJson("queue peek redriven").findValues("message_id")).endsWith(messageId);
+    assertThat(appendBodiesToState("redriven")).isEqualTo("BA");
+  }
+
   @Test
   void receivePrintsAMessageOnceAlthoughItsLeaseExpires() throws IOException {
     runJson("queue create expiring");
@@ -223,6 +265,17 @@ class EverydayCommandsTest {
         .contains("none", "No such file");
     assertThat(runFailing("send absent \uFFFD")).contains("locale");
     assertThat(runFailing("receive absent --wait 5")).contains("such as 30s");
+  }
+
+  /** Commits every message of a queue with one key, and returns that key's state. */
+  private static String appendBodiesToState(String queue) throws IOException {
+    String state = "";
+    while (runJson("queue show " + queue).get("ready").asInt() > 0) {
+      JsonNode delivery = runJson("receive " + queue + " --wait 20s");
+      state = delivery.get("state").asText("") + delivery.get("body").asText();
+      runJson("lease commit " + delivery.get("lease").asText() + " --state " + state);
+    }
+    return state;
   }
 
   private void nackNextMessage(String queue) throws IOException {

@@ -110,6 +110,10 @@ public final class Validation {
       if (failure != null) {
         return failure;
       }
+      if (message.hasOrigin()) {
+        return Failures.create(
+            FailureCode.INVALID_REQUEST, "only a broker may set a message's origin");
+      }
       if (!hasValidRouteKey(message)) {
         return Failures.create(
             FailureCode.INVALID_REQUEST,

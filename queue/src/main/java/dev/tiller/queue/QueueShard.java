@@ -13,6 +13,8 @@ import dev.tiller.queue.admin.KeyResolver;
 import dev.tiller.queue.admin.MessagePeeker;
 import dev.tiller.queue.admin.QueuePurger;
 import dev.tiller.queue.admin.QueueStatistics;
+import dev.tiller.queue.admin.RedriveHandler;
+import dev.tiller.queue.admin.RedriveMover;
 import dev.tiller.queue.delivery.RunLoader;
 import dev.tiller.queue.delivery.Subscriptions;
 import dev.tiller.queue.enqueue.MessageWriter;
@@ -103,6 +105,11 @@ final class QueueShard implements KeyListener {
                 runtime, metadata, keys, outbox, holds, subscriptions, writer.getDelayedMessages()),
             new KeyResolver(runtime, keys, editor),
             purger,
+            new RedriveHandler(
+                runtime,
+                metadata,
+                outbox,
+                new RedriveMover(runtime, keys, editor, writer, outbox, holds)),
             producers.admin);
     tickTimer = runtime.createTimer(this::onTick);
   }

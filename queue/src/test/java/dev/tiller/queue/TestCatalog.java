@@ -50,6 +50,14 @@ public final class TestCatalog implements Catalog {
   }
 
   @Override
+  public @Nullable QueueDescriptor findQueueByName(String name) {
+    return queues.values().stream()
+        .filter(queue -> queue.getName().equals(name))
+        .findAny()
+        .orElse(null);
+  }
+
+  @Override
   public boolean isDeleted(int queueId) {
     return deletedIds.contains(queueId);
   }

@@ -1,7 +1,9 @@
 package dev.tiller.shard;
 
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.QueueDescriptor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A broker's copy of the queue catalog, which may lag behind the controller's. Thread-safe. */
@@ -14,6 +16,17 @@ public interface Catalog {
 
   /** Returns a queue, or null if it is deleted or not yet known here. */
   @Nullable QueueDescriptor findQueue(int queueId);
+
+  /** Returns the queue that has a name, or null if none is known here. */
+  @Nullable QueueDescriptor findQueueByName(String name);
+
+  /**
+   * Learns of every queue that was created before this call. Then {@code callback} receives null,
+   * or the reason why that failed, on any thread. The default suits a catalog that never lags.
+   */
+  default void refreshQueues(Consumer<@Nullable Failure> callback) {
+    callback.accept(null);
+  }
 
   /** Returns whether a queue is known to be deleted, which is permanent. */
   boolean isDeleted(int queueId);

@@ -46,6 +46,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -242,6 +243,11 @@ public final class LeaderWarmup {
           .setQueueId(queueId)
           .setSettings(InitialMetadata.DEFAULT_QUEUE_SETTINGS)
           .build();
+    }
+
+    @Override
+    public @Nullable QueueDescriptor findQueueByName(String name) {
+      return null;
     }
 
     @Override

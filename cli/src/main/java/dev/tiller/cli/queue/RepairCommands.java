@@ -6,6 +6,9 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.KeyInfo;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueStats;
+import dev.tiller.client.admin.RedriveOptions;
+import dev.tiller.client.admin.RedriveResult;
+import dev.tiller.gateway.json.JsonOutput;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -110,26 +113,37 @@ final class RepairCommands {
     @Option(
         names = {"-n", "--max"},
         paramLabel = "COUNT",
-        description = "The most messages to move. Default: as many as are ready now.")
-    private @Nullable Long maxCount;
+        description = "The most messages to move. Default: all that are there now.")
+    private long maxCount = Long.MAX_VALUE;
+
+    @Option(
+        names = "--cursor",
+        paramLabel = "CURSOR",
+        description = "Continue the redrive that printed this cursor.")
+    private @Nullable String cursor;
 
     @Override
     protected void runCommand(TillerClient client) {
       MessageAdmin admin = client.getAdminClient().getMessageAdmin();
-      if (targetQueue != null) {
-        // A mistyped name fails here, before any message is leased.
-        admin.getQueueStats(targetQueue).join();
-      }
-      long limit = maxCount != null ? maxCount : admin.getQueueStats(queue).join().ready();
-      long movedCount =
+      RedriveOptions options = new RedriveOptions(targetQueue, maxCount, cursor, null);
+      RedriveResult result =
           admin
               .redriveMessages(
-                  queue,
-                  targetQueue,
-                  limit,
-                  count -> reportProgress(() -> "Moved " + count + " of " + limit + "."))
+                  queue, options, count -> reportProgress(() -> "Moved so far: " + count))
               .join();
-      printResult(Map.of("moved", movedCount), "Messages moved: " + movedCount);
+      printResult(
+          JsonOutput.createObject()
+              .put("moved", result.movedCount())
+              .put("skipped", result.skippedCount())
+              .put("cursor", result.cursor()),
+          "Messages moved: " + result.movedCount());
+      if (result.skippedCount() > 0) {
+        printNotice("Messages skipped: " + result.skippedCount());
+      }
+      if (result.cursor() != null) {
+        printNotice("To continue, repeat the command with --cursor " + result.cursor());
+      }
+      result.getMovedCountOrThrow();
     }
   }
 }

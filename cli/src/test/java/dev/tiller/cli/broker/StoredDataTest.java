@@ -15,8 +15,10 @@ import dev.tiller.client.ProducerSession;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.SendReceipt;
 import dev.tiller.client.StateChange;
+import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.KeyInfo;
+import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.TokenGrant;
 import dev.tiller.client.admin.TokenInfo;
 import java.io.IOException;
@@ -76,12 +78,25 @@ class StoredDataTest {
           verifyAnonymousSession(operations, manifest);
           consumeExactly(operations, "delayed", "immediate", "earlier", "later");
           consumeExactly(operations, "purged", "after the purge");
-          consumeExactly(operations, "dead", "dead letter");
+          verifyRedrive(client);
           consumeExactly(operations, "source", "local2");
           for (String queue : List.of("failing", "recreated", "_dead-letter")) {
             consumeExactly(operations, queue);
           }
         });
+  }
+
+  private static void verifyRedrive(TillerClient client) {
+    MessageAdmin admin = client.getAdminClient().getMessageAdmin();
+    String messageId = admin.peekMessages("dead", null, 1).join().get(0).messageId();
+    consumeExactly(client.getLowLevelClient(), "failing");
+
+    assertThat(admin.redriveMessages("dead", null, 10, count -> {}).join()).isEqualTo(1);
+
+    assertThat(admin.peekMessages("failing", null, 1).join().get(0).messageId())
+        .isEqualTo(messageId);
+    consumeExactly(client.getLowLevelClient(), "failing", "dead letter");
+    consumeExactly(client.getLowLevelClient(), "dead");
   }
 
   /** Commit 1 of the run is complete. Commit 2 and the commit of another key are in the outbox. */

@@ -71,17 +71,33 @@ public interface MessageAdmin {
   CompletableFuture<Long> purgeQueue(String queue, LongConsumer progressListener);
 
   /**
-   * Moves ready messages out of a dead-letter queue, each exactly once, without the headers that
-   * dead-lettering added. After a failure, some messages may have been moved.
+   * Moves the messages that are in a dead-letter queue, with their IDs and without the headers that
+   * dead-lettering added. A message that fails again is not moved again. Once the queues are found,
+   * a failure is part of the result.
    *
-   * @param targetQueue the destination, or null for the queue that each message came from
-   * @param maxCount bounds the work if messages keep failing and returning
    * @param progressListener receives the count so far, on the client's I/O thread
-   * @return the number of messages moved
    */
-  CompletableFuture<Long> redriveMessages(
+  CompletableFuture<RedriveResult> redriveMessages(
+      String deadLetterQueue, RedriveOptions options, LongConsumer progressListener);
+
+  /**
+   * Starts a redrive and returns {@link RedriveResult#getMovedCountOrThrow}. After a failure, some
+   * messages may have been moved.
+   *
+   * @param targetQueue the destination, or null for the queue in which each message failed
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback only passes a cancellation on.
+  default CompletableFuture<Long> redriveMessages(
       String deadLetterQueue,
       @Nullable String targetQueue,
       long maxCount,
-      LongConsumer progressListener);
+      LongConsumer progressListener) {
+    RedriveOptions options =
+        RedriveOptions.DEFAULT.withTargetQueue(targetQueue).withMaxCount(maxCount);
+    CompletableFuture<RedriveResult> redrive =
+        redriveMessages(deadLetterQueue, options, progressListener);
+    CompletableFuture<Long> movedCount = redrive.thenApply(RedriveResult::getMovedCountOrThrow);
+    movedCount.whenComplete((count, failure) -> redrive.cancel(false));
+    return movedCount;
+  }
 }

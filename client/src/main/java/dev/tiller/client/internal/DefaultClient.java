@@ -33,7 +33,7 @@ public final class DefaultClient extends ClosingResource implements TillerClient
     super(new ClientContext(environment, settings));
     sendBuffer = new SendBuffer(context);
     lowLevelClient = new DefaultLowLevelClient(context);
-    adminClient = new DefaultAdminClient(context, lowLevelClient);
+    adminClient = new DefaultAdminClient(context);
     environment.loop().execute(this::refreshRouting);
   }
 

@@ -42,10 +42,13 @@ final class MetadataSynchronizer {
   /** Starts a refresh soon, unless an earlier call's refresh is unfinished. Thread-safe. */
   void requestRefresh() {
     if (refreshRequested.compareAndSet(false, true)) {
-      context
-          .getLoop()
-          .execute(() -> refreshFromController(failure -> refreshRequested.set(false)));
+      scheduleRefresh(failure -> refreshRequested.set(false));
     }
+  }
+
+  /** Calls {@link #refreshFromController} on the agent's loop. Thread-safe. */
+  void scheduleRefresh(Callback callback) {
+    context.getLoop().execute(() -> refreshFromController(callback));
   }
 
   /**

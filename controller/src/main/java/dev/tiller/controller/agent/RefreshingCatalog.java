@@ -1,7 +1,9 @@
 package dev.tiller.controller.agent;
 
+import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.shard.Catalog;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The cached catalog. A miss starts a refresh, so that the client's retry finds the queue. */
@@ -13,6 +15,16 @@ record RefreshingCatalog(Catalog cache, MetadataSynchronizer synchronizer) imple
       synchronizer.requestRefresh();
     }
     return queue;
+  }
+
+  @Override
+  public @Nullable QueueDescriptor findQueueByName(String name) {
+    return cache.findQueueByName(name);
+  }
+
+  @Override
+  public void refreshQueues(Consumer<@Nullable Failure> callback) {
+    synchronizer.scheduleRefresh(callback::accept);
   }
 
   @Override

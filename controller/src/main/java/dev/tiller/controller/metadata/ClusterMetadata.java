@@ -45,7 +45,7 @@ public final class ClusterMetadata implements Catalog {
   private final Map<Integer, ShardRecord> shardsById = new HashMap<>();
   private final NavigableMap<Long, ShardRecord> shardsByStartKey = new TreeMap<>();
   private final Map<Integer, QueueDescriptor> queuesById = new ConcurrentHashMap<>();
-  private final NavigableMap<String, QueueRecord> queuesByName = new TreeMap<>();
+  private final NavigableMap<String, QueueRecord> queuesByName = new ConcurrentSkipListMap<>();
   private final Map<ByteString, TokenRecord> tokensByHash = new ConcurrentHashMap<>();
   private final NavigableMap<String, TokenRecord> tokensByName = new TreeMap<>();
   private final AtomicLong deletionCount = new AtomicLong();
@@ -182,6 +182,12 @@ public final class ClusterMetadata implements Catalog {
   @Override
   public @Nullable QueueDescriptor findQueue(int queueId) {
     return queuesById.get(queueId);
+  }
+
+  @Override
+  public @Nullable QueueDescriptor findQueueByName(String name) {
+    QueueRecord record = queuesByName.get(name);
+    return record == null ? null : record.getQueue();
   }
 
   @Override

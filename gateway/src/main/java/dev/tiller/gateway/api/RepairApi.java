@@ -2,20 +2,27 @@ package dev.tiller.gateway.api;
 
 import static io.vertx.core.http.HttpMethod.POST;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.admin.RedriveOptions;
+import dev.tiller.client.admin.RedriveResult;
 import dev.tiller.gateway.http.ApiRequest;
 import dev.tiller.gateway.http.ApiRouter;
+import dev.tiller.gateway.http.ExtendedProblemException;
+import dev.tiller.gateway.http.Problem;
+import dev.tiller.gateway.json.JsonOutput;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
-import java.util.function.LongConsumer;
 
 /** The routes with which an operator retries, deletes and moves messages. */
 public final class RepairApi {
   /**
-   * The result of a bulk operation.
+   * The result of a purge.
    *
    * @param complete false if the request's time ran out; the caller then repeats the request
    */
@@ -24,7 +31,8 @@ public final class RepairApi {
   /** Above the client's request timeout, and below the 10 s within which a request ends. */
   private static final long BULK_TIMEOUT_MS = 9000;
 
-  private static final int DEFAULT_REDRIVE_LIMIT = 10_000;
+  private static final RedriveOptions REDRIVE_DEFAULTS =
+      RedriveOptions.DEFAULT.withMaxCount(10_000).withTimeout(Duration.ofMillis(BULK_TIMEOUT_MS));
 
   private RepairApi() {}
 
@@ -43,30 +51,12 @@ public final class RepairApi {
 
   private static CompletableFuture<?> purgeQueue(ApiRequest request) throws IOException {
     request.requireEmptyBody();
-    return runBulkOperation(
-        listener ->
-            request.cancelOnDisconnect(
-                request.getMessageAdmin().purgeQueue(request.getPathParameter("queue"), listener)));
-  }
-
-  private static CompletableFuture<?> redriveMessages(ApiRequest request) throws IOException {
-    RequestBodies.Redrive redrive =
-        request.parseBody(input -> RequestBodies.parseRedrive(input, DEFAULT_REDRIVE_LIMIT));
-    return runBulkOperation(
-        listener ->
+    AtomicLong reportedCount = new AtomicLong();
+    CompletableFuture<Long> operation =
+        request.cancelOnDisconnect(
             request
                 .getMessageAdmin()
-                .redriveMessages(
-                    request.getPathParameter("queue"),
-                    redrive.targetQueue(),
-                    redrive.maxMessages(),
-                    listener));
-  }
-
-  private static CompletableFuture<Progress> runBulkOperation(
-      Function<LongConsumer, CompletableFuture<Long>> starter) {
-    AtomicLong reportedCount = new AtomicLong();
-    CompletableFuture<Long> operation = starter.apply(reportedCount::set);
+                .purgeQueue(request.getPathParameter("queue"), reportedCount::set));
     return operation
         .thenApply(Optional::of)
         .completeOnTimeout(Optional.empty(), BULK_TIMEOUT_MS, TimeUnit.MILLISECONDS)
@@ -75,5 +65,39 @@ public final class RepairApi {
               operation.cancel(false);
               return new Progress(total.orElseGet(reportedCount::get), total.isPresent());
             });
+  }
+
+  private static CompletableFuture<?> redriveMessages(ApiRequest request) throws IOException {
+    RedriveOptions options =
+        request.parseBody(input -> RequestBodies.parseRedrive(input, REDRIVE_DEFAULTS));
+    return request
+        .cancelOnDisconnect(
+            request
+                .getMessageAdmin()
+                .redriveMessages(request.getPathParameter("queue"), options, count -> {}))
+        .thenApply(result -> formatRedrive(result, options.maxCount()));
+  }
+
+  /**
+   * A refusal says that nothing happened, so after any progress it is only a field of the reply.
+   */
+  private static ObjectNode formatRedrive(RedriveResult result, long maxCount) {
+    ObjectNode reply = JsonOutput.createObject().put("message_count", result.movedCount());
+    if (result.skippedCount() > 0) {
+      reply.put("skipped_count", result.skippedCount());
+    }
+    if (result.cursor() != null) {
+      reply.put("cursor", result.cursor());
+    }
+    TillerException failure = result.failure();
+    if (failure == null) {
+      return reply.put("complete", result.cursor() == null || result.movedCount() >= maxCount);
+    }
+    boolean progressed =
+        result.movedCount() > 0 || (result.skippedCount() > 0 && result.cursor() != null);
+    if (!progressed || failure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+      throw new ExtendedProblemException(failure, reply);
+    }
+    return reply.put("complete", false).putPOJO("error", Problem.fromFailure(failure));
   }
 }

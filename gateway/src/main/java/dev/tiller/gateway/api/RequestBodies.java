@@ -4,6 +4,7 @@ import dev.tiller.client.Message;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.StateChange;
 import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.client.admin.RedriveOptions;
 import dev.tiller.gateway.json.JsonInput;
 import dev.tiller.protocol.Limits;
 import java.io.IOException;
@@ -19,8 +20,6 @@ final class RequestBodies {
   record Commit(String lease, StateChange stateChange, List<Message> outputs) {}
 
   record Nack(@Nullable Duration delay, String error) {}
-
-  record Redrive(@Nullable String targetQueue, long maxMessages) {}
 
   private static final long MAX_WAIT_MS = 60_000;
 
@@ -150,19 +149,20 @@ final class RequestBodies {
     return new Nack(delay, error);
   }
 
-  static Redrive parseRedrive(JsonInput input, long defaultMaxMessages) throws IOException {
-    String targetQueue = null;
-    long maxMessages = defaultMaxMessages;
+  static RedriveOptions parseRedrive(JsonInput input, RedriveOptions defaults) throws IOException {
+    RedriveOptions options = defaults;
     for (String field = input.readNonNullFieldName();
         field != null;
         field = input.readNonNullFieldName()) {
-      switch (field) {
-        case "target_queue" -> targetQueue = input.readText();
-        case "max_messages" -> maxMessages = input.readLong();
-        default -> throw input.createUnknownFieldError("target_queue, max_messages");
-      }
+      options =
+          switch (field) {
+            case "target_queue" -> options.withTargetQueue(input.readText());
+            case "max_messages" -> options.withMaxCount(input.readLong());
+            case "cursor" -> options.withCursor(input.readText());
+            default -> throw input.createUnknownFieldError("target_queue, max_messages, cursor");
+          };
     }
-    return new Redrive(targetQueue, maxMessages);
+    return options;
   }
 
   static QueueOptions parseQueueOptions(JsonInput input) throws IOException {

@@ -40,15 +40,22 @@ public final class Problems {
 
   static void sendFailure(RoutingContext context, @Nullable Throwable failure) {
     if (!context.response().closed()) {
-      sendProblem(context.response(), Problem.fromFailure(failure));
+      Problem problem = Problem.fromFailure(failure);
+      Object document =
+          failure instanceof ExtendedProblemException extended ? extended.toJson() : problem;
+      sendProblem(context.response(), problem, document);
     }
   }
 
   private static void sendProblem(HttpServerResponse response, Problem problem) {
+    sendProblem(response, problem, problem);
+  }
+
+  private static void sendProblem(HttpServerResponse response, Problem problem, Object document) {
     response.setStatusCode(problem.status()).putHeader("Content-Type", "application/problem+json");
     if (problem.code() == ErrorCode.UNAUTHENTICATED) {
       response.putHeader("WWW-Authenticate", "Bearer");
     }
-    response.end(Buffer.buffer(JsonOutput.encodeValue(problem)));
+    response.end(Buffer.buffer(JsonOutput.encodeValue(document)));
   }
 }

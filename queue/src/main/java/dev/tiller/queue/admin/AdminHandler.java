@@ -25,6 +25,7 @@ public final class AdminHandler {
   private final KeyInspector inspector;
   private final KeyResolver resolver;
   private final QueuePurger purger;
+  private final RedriveHandler redriveHandler;
   private final ProducerAdmin producers;
 
   /** Creates a handler. */
@@ -35,6 +36,7 @@ public final class AdminHandler {
       KeyInspector inspector,
       KeyResolver resolver,
       QueuePurger purger,
+      RedriveHandler redriveHandler,
       ProducerAdmin producers) {
     this.runtime = runtime;
     this.statistics = statistics;
@@ -42,6 +44,7 @@ public final class AdminHandler {
     this.inspector = inspector;
     this.resolver = resolver;
     this.purger = purger;
+    this.redriveHandler = redriveHandler;
     this.producers = producers;
   }
 
@@ -61,6 +64,7 @@ public final class AdminHandler {
       case DESCRIBE_KEY -> inspector.describeKey(call, request.getDescribeKey());
       case RESOLVE_KEY -> resolver.resolveKey(call, request.getResolveKey());
       case PURGE_QUEUE -> purger.purgeQueue(call);
+      case REDRIVE_MESSAGES -> redriveHandler.redriveMessages(call, request.getRedriveMessages());
       case LIST_PRODUCERS -> producers.listProducers(call, request.getListProducers());
       case DESCRIBE_PRODUCER -> producers.describeProducer(call, request.getDescribeProducer());
       case DELETE_PRODUCER -> producers.deleteProducer(call, request.getDeleteProducer());
@@ -97,7 +101,7 @@ public final class AdminHandler {
           Validation.checkName("producer", request.getDescribeProducer().getName());
       case DELETE_PRODUCER ->
           Validation.checkName("producer", request.getDeleteProducer().getName());
-      case LIST_KEYS, PURGE_QUEUE, LIST_PRODUCERS, BODY_NOT_SET -> null;
+      case LIST_KEYS, PURGE_QUEUE, REDRIVE_MESSAGES, LIST_PRODUCERS, BODY_NOT_SET -> null;
     };
   }
 
@@ -107,6 +111,7 @@ public final class AdminHandler {
       case GET_QUEUE_STATS, BODY_NOT_SET -> null;
       case PEEK_MESSAGES, LIST_KEYS, DESCRIBE_KEY, RESOLVE_KEY, PURGE_QUEUE ->
           runtime.checkAccess(principal, Principal.Right.ADMIN, queueId);
+      case REDRIVE_MESSAGES -> runtime.checkAccess(principal, Principal.Right.CONSUME, queueId);
       case LIST_PRODUCERS, DESCRIBE_PRODUCER, DELETE_PRODUCER ->
           principal.hasRight(Principal.Right.ADMIN, "")
               ? null

@@ -11,6 +11,7 @@ import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.ordering.MessageReader;
+import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.rows.MessageRow;
@@ -114,7 +115,7 @@ public final class KeyInspector {
             0,
             1,
             messages -> {
-              messages.forEach(head -> describeHead(entry, head.header(), description));
+              messages.forEach(head -> describeHead(entry, head, description));
               operation.resolveDependency();
             });
       }
@@ -147,10 +148,13 @@ public final class KeyInspector {
     }
   }
 
-  private void describeHead(KeyEntry entry, MessageRow head, KeyDescription.Builder description) {
+  private void describeHead(
+      KeyEntry entry, StoredMessage message, KeyDescription.Builder description) {
+    MessageRow head = message.header();
     description
         .setHeadOriginShardId(head.getOriginShardId())
         .setHeadNumber(head.getNumber())
+        .setHeadArrivalNumber(message.getArrivalNumber())
         .setHeadAgeMs(Math.max(0, runtime.loop.getWallClockMs() - head.getStoredAtMs()));
     if (description.getStatus() == KeyStatus.KEY_STATUS_READY
         && entry.isSuspended()

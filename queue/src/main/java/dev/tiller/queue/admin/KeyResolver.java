@@ -42,10 +42,10 @@ public final class KeyResolver {
 
   private void resolveHead(
       AdminCall call, ResolveKey request, KeyEntry entry, List<StoredMessage> messages) {
-    if (messages.isEmpty() || messages.get(0).header().getNumber() != request.getHeadNumber()) {
+    if (messages.isEmpty() || messages.get(0).getArrivalNumber() != request.getHeadNumber()) {
       call.fail(
           FailureCode.CONFLICT,
-          "message number " + request.getHeadNumber() + " is not the key's first message");
+          "the key's first message has changed since head_reference was read");
     } else if (!entry.isParked() && entry.getRetryAtMs() == 0) {
       call.fail(FailureCode.CONFLICT, "the key is neither parked nor in backoff");
     } else {

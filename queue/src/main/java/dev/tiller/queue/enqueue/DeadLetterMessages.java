@@ -4,51 +4,90 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Header;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.queue.rows.MessageRow;
 import dev.tiller.shard.Catalog;
 import java.util.List;
+import java.util.Set;
 
-/** Builds the copy of a message that a dead-letter queue receives. */
+/** Builds the copies of a message that enter and leave a dead-letter queue. */
 public final class DeadLetterMessages {
+  private static final String SOURCE_HEADER = "tiller-source-queue";
+  private static final String ATTEMPTS_HEADER = "tiller-attempts";
+  private static final String ERROR_HEADER = "tiller-error";
+  private static final Set<String> HEADER_NAMES =
+      Set.of(SOURCE_HEADER, ATTEMPTS_HEADER, ERROR_HEADER);
+
   private DeadLetterMessages() {}
 
   /** Returns the copy of a message that has failed too often in {@code source}. */
   public static OutgoingMessage createForFailure(
       OutgoingMessage message, QueueDescriptor source, int attemptCount, String error) {
-    return redirectMessage(
-        message,
-        source.getSettings().getDeadLetterQueueId(),
-        List.of(
-            createHeader("tiller-source-queue", source.getName()),
-            createHeader("tiller-attempts", Integer.toString(attemptCount)),
-            createErrorHeader(error)));
+    OutgoingMessage.Builder copy =
+        redirectMessage(
+            message,
+            source.getSettings().getDeadLetterQueueId(),
+            HEADER_NAMES,
+            List.of(
+                createHeader(SOURCE_HEADER, source.getName()),
+                createHeader(ATTEMPTS_HEADER, Integer.toString(attemptCount)),
+                createErrorHeader(error)));
+    copy.getOriginBuilder().setSourceQueue(source.getName());
+    return copy.build();
+  }
+
+  /** Returns the copy of a dead letter that the queue with {@code queueId} receives. */
+  public static OutgoingMessage createForRedrive(OutgoingMessage message, int queueId) {
+    return redirectMessage(message, queueId, HEADER_NAMES, List.of()).build();
+  }
+
+  /**
+   * Returns the name of the queue in which a message of a dead-letter queue failed, or the empty
+   * string. Format 1 has only the header, which a sender could set, so there the name counts only
+   * if that queue has this dead-letter queue.
+   */
+  public static String getSourceName(MessageRow message, int deadLetterQueueId, Catalog catalog) {
+    if (message.hasSourceQueue()) {
+      return message.getSourceQueue();
+    }
+    for (Header header : message.getHeadersList()) {
+      QueueDescriptor source =
+          header.getName().equals(SOURCE_HEADER)
+              ? catalog.findQueueByName(header.getValue())
+              : null;
+      if (source != null && source.getSettings().getDeadLetterQueueId() == deadLetterQueueId) {
+        return source.getName();
+      }
+    }
+    return "";
   }
 
   /** Returns the copy of a transferred message whose queue has been deleted. */
   static OutgoingMessage createForDeletedQueue(OutgoingMessage message) {
     int queueId = RouteKeys.getQueueId(message.getRouteKey());
     return redirectMessage(
-        message,
-        Catalog.SYSTEM_DEAD_LETTER_QUEUE_ID,
-        List.of(createErrorHeader("queue " + queueId + " was deleted before the message arrived")));
+            message,
+            Catalog.SYSTEM_DEAD_LETTER_QUEUE_ID,
+            Set.of(ERROR_HEADER),
+            List.of(
+                createErrorHeader("queue " + queueId + " was deleted before the message arrived")))
+        .build();
   }
 
-  private static OutgoingMessage redirectMessage(
-      OutgoingMessage message, int queueId, List<Header> addedHeaders) {
-    List<String> addedNames = addedHeaders.stream().map(Header::getName).toList();
+  private static OutgoingMessage.Builder redirectMessage(
+      OutgoingMessage message, int queueId, Set<String> removedNames, List<Header> addedHeaders) {
     return message.toBuilder()
         .setRouteKey(RouteKeys.ofHash(queueId, (int) message.getRouteKey()))
         .clearDelayMs()
         .clearHeaders()
         .addAllHeaders(
             message.getHeadersList().stream()
-                .filter(header -> !addedNames.contains(header.getName()))
+                .filter(header -> !removedNames.contains(header.getName()))
                 .toList())
-        .addAllHeaders(addedHeaders)
-        .build();
+        .addAllHeaders(addedHeaders);
   }
 
   private static Header createErrorHeader(String error) {
-    return createHeader("tiller-error", error);
+    return createHeader(ERROR_HEADER, error);
   }
 
   private static Header createHeader(String name, String value) {

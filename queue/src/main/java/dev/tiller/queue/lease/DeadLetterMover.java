@@ -1,6 +1,5 @@
 package dev.tiller.queue.lease;
 
-import com.google.protobuf.ByteString;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.queue.enqueue.DeadLetterMessages;
@@ -92,13 +91,7 @@ public final class DeadLetterMover {
       finishMove(entry);
       return;
     }
-    OutgoingMessage original =
-        OutgoingMessage.newBuilder()
-            .setRouteKey(entry.rowKey.routeKey())
-            .setKey(entry.isUnkeyed() ? ByteString.EMPTY : entry.rowKey.suffix())
-            .setBody(messages.get(0).body())
-            .addAllHeaders(messages.get(0).header().getHeadersList())
-            .build();
+    OutgoingMessage original = messages.get(0).toOutgoingMessage(entry);
     OutgoingMessage copy =
         DeadLetterMessages.createForFailure(
             original, source, entry.getFailedAttempts(), entry.getLastError());

@@ -42,7 +42,7 @@ public final class KeyEditor {
     this.loadSampler = loadSampler;
   }
 
-  /** Gives a message its ID and the last position in its key's order. */
+  /** Gives a message the last position in its key's order, and an ID unless it has one. */
   public void appendMessage(
       KeyEntry entry,
       OutgoingMessage message,
@@ -55,7 +55,13 @@ public final class KeyEditor {
             .setNumber(number)
             .setStoredAtMs(runtime.loop.getWallClockMs());
     if (message.getHeadersCount() > 0) {
-      header.addAllHeaders(message.getHeadersList());
+      header
+          .addAllHeaders(message.getHeadersList())
+          .setSourceQueue(message.getOrigin().getSourceQueue());
+    }
+    if (message.hasOrigin()) {
+      header.setOriginShardId(message.getOrigin().getShardId());
+      header.setNumber(message.getOrigin().getNumber()).setArrivalNumber(number);
     }
     if (hold != null) {
       header.setHold(hold);

@@ -17,7 +17,7 @@ public final class AdminCall {
   public final Principal principal;
   public final ShardAdminResponse.Builder response = ShardAdminResponse.newBuilder();
   private final ShardRuntime runtime;
-  private final Call call;
+  public final Call call;
 
   /** Wraps {@code call}. */
   public AdminCall(ShardRuntime runtime, Call call) {

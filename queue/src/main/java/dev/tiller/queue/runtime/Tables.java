@@ -22,7 +22,9 @@ public final class Tables {
   /** By route key and ordering key. */
   public static final int STATE = 5;
 
-  /** By route key and the grant's first token. */
+  /**
+   * By route key and the grant's first token. A token and one more byte name a redrive's receipt.
+   */
   public static final int REVOCATION = 6;
 
   /** By route key and session number. */

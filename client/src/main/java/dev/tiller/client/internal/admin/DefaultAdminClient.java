@@ -17,7 +17,6 @@ import dev.tiller.client.admin.TokenGrant;
 import dev.tiller.client.admin.TokenInfo;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Operation;
-import dev.tiller.client.internal.lowlevel.DefaultLowLevelClient;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.TokenSecrets;
 import dev.tiller.protocol.routing.ConnectionPool;
@@ -63,9 +62,9 @@ public final class DefaultAdminClient implements AdminClient {
   private final ProducerAdmin producerAdmin;
 
   /** Creates the administrative view of a client. */
-  public DefaultAdminClient(ClientContext context, DefaultLowLevelClient lowLevelClient) {
+  public DefaultAdminClient(ClientContext context) {
     this.context = context;
-    messageAdmin = new DefaultMessageAdmin(context, lowLevelClient);
+    messageAdmin = new DefaultMessageAdmin(context);
     producerAdmin = new DefaultProducerAdmin(context);
   }
 

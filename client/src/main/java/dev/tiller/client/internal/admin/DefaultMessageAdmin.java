@@ -6,12 +6,13 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.KeyInfo;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueStats;
+import dev.tiller.client.admin.RedriveOptions;
+import dev.tiller.client.admin.RedriveResult;
 import dev.tiller.client.admin.StoredMessage;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.Operation;
 import dev.tiller.client.internal.StagedMessage;
-import dev.tiller.client.internal.lowlevel.DefaultLowLevelClient;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.DescribeKey;
@@ -37,11 +38,9 @@ import org.jspecify.annotations.Nullable;
 /** Maps the inspection and repair of queues to requests to their shards. */
 final class DefaultMessageAdmin implements MessageAdmin {
   private final ClientContext context;
-  private final DefaultLowLevelClient lowLevelClient;
 
-  DefaultMessageAdmin(ClientContext context, DefaultLowLevelClient lowLevelClient) {
+  DefaultMessageAdmin(ClientContext context) {
     this.context = context;
-    this.lowLevelClient = lowLevelClient;
   }
 
   @Override
@@ -152,13 +151,13 @@ final class DefaultMessageAdmin implements MessageAdmin {
   }
 
   @Override
-  public CompletableFuture<Long> redriveMessages(
-      String deadLetterQueue,
-      @Nullable String targetQueue,
-      long maxCount,
-      LongConsumer progressListener) {
-    return new Redrive(lowLevelClient, deadLetterQueue, targetQueue, maxCount, progressListener)
-        .moveMessages();
+  public CompletableFuture<RedriveResult> redriveMessages(
+      String deadLetterQueue, RedriveOptions options, LongConsumer progressListener) {
+    return Operation.start(
+        context,
+        operation ->
+            new Redrive(context, operation, options, progressListener)
+                .moveMessages(deadLetterQueue));
   }
 
   private static void purgeShards(

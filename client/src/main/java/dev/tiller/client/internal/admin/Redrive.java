@@ -1,112 +1,155 @@
 package dev.tiller.client.internal.admin;
 
-import dev.tiller.client.CommitReceipt;
-import dev.tiller.client.Delivery;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.client.ErrorCode;
-import dev.tiller.client.Message;
-import dev.tiller.client.ReceiveOptions;
-import dev.tiller.client.StateChange;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.admin.RedriveOptions;
+import dev.tiller.client.admin.RedriveResult;
+import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
-import dev.tiller.client.internal.lowlevel.DefaultLowLevelClient;
-import java.util.LinkedHashMap;
+import dev.tiller.client.internal.Operation;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.routing.RetryingRequest;
+import dev.tiller.protocol.wire.AdminCursor;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.RedriveMessages;
+import dev.tiller.protocol.wire.RedriveProgress;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.ShardAdminRequest;
+import dev.tiller.protocol.wire.ShardAdminResponse;
+import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Moves messages out of a dead-letter queue by committing each with itself as the output. */
+/** Has the shards of a dead-letter queue move its messages, step by step. Owned by the loop. */
 final class Redrive {
-  private static final String SOURCE_QUEUE_HEADER = "tiller-source-queue";
-  private static final Set<String> DEAD_LETTER_HEADERS =
-      Set.of(SOURCE_QUEUE_HEADER, "tiller-attempts", "tiller-error");
-  private static final int MAX_MESSAGES_PER_STEP = 64;
-
-  private final DefaultLowLevelClient client;
-  private final String deadLetterQueue;
-  private final @Nullable String targetQueue;
-  private final long maxCount;
+  private final ClientContext context;
+  private final Operation<RedriveResult> operation;
+  private final RedriveOptions options;
   private final LongConsumer progressListener;
-  private final CompletableFuture<Long> result = new CompletableFuture<>();
+  private final long startMs;
+  private final long timeoutMs;
+  private int targetQueueId;
   private long movedCount;
+  private long skippedCount;
+  private @Nullable TillerException failure;
 
   Redrive(
-      DefaultLowLevelClient client,
-      String deadLetterQueue,
-      @Nullable String targetQueue,
-      long maxCount,
+      ClientContext context,
+      Operation<RedriveResult> operation,
+      RedriveOptions options,
       LongConsumer progressListener) {
-    this.client = client;
-    this.deadLetterQueue = deadLetterQueue;
-    this.targetQueue = targetQueue;
-    this.maxCount = maxCount;
+    this.context = context;
+    this.operation = operation;
+    this.options = options;
     this.progressListener = progressListener;
+    startMs = context.getMonotonicMs();
+    Duration timeout = options.timeout();
+    timeoutMs = timeout == null ? Long.MAX_VALUE : TimeUnit.MILLISECONDS.convert(timeout);
   }
 
-  CompletableFuture<Long> moveMessages() {
-    startNextStep();
-    return result;
+  void moveMessages(String deadLetterQueue) {
+    String targetQueue = options.targetQueue();
+    List<String> names =
+        targetQueue == null ? List.of(deadLetterQueue) : List.of(deadLetterQueue, targetQueue);
+    operation.resolveQueues(
+        names,
+        queueIds -> {
+          try {
+            names.forEach(name -> checkQueueExists(name, queueIds.applyAsInt(name)));
+            targetQueueId = targetQueue == null ? 0 : queueIds.applyAsInt(targetQueue);
+            startStep(decodeCursor(options.cursor(), queueIds.applyAsInt(deadLetterQueue)));
+          } catch (TillerException refusal) {
+            operation.fail(refusal);
+          }
+        });
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
-  private void startNextStep() {
-    if (movedCount >= maxCount || result.isCancelled()) {
-      result.complete(movedCount);
+  private void startStep(AdminCursor cursor) {
+    long remainingMs = timeoutMs - (context.getMonotonicMs() - startMs);
+    if (movedCount >= options.maxCount() || remainingMs <= timeoutMs / 2) {
+      completeOperation(cursor);
       return;
     }
-    int stepCount = (int) Math.min(maxCount - movedCount, MAX_MESSAGES_PER_STEP);
-    client
-        .receive(deadLetterQueue, ReceiveOptions.DEFAULT.withMaxMessages(stepCount))
-        .thenCompose(this::commitDeliveries)
-        .whenComplete(
-            (committedCount, failure) -> {
-              if (failure != null) {
-                result.completeExceptionally(Errors.unwrapCause(failure));
-              } else if (committedCount == 0) {
-                result.complete(movedCount);
+    RedriveMessages.Builder step =
+        RedriveMessages.newBuilder()
+            .setTargetQueueId(targetQueueId)
+            .setMaxCount((int) Math.min(options.maxCount() - movedCount, Integer.MAX_VALUE));
+    RetryingRequest.Callback onSuccess =
+        operation.afterWrite(response -> onStepCompleted(response.getShardAdmin()));
+    context
+        .getRouter()
+        .callKey(
+            cursor.getRouteKey(),
+            Request.newBuilder()
+                .setShardAdmin(
+                    ShardAdminRequest.newBuilder().setCursor(cursor).setRedriveMessages(step)),
+            Math.min(remainingMs, context.getSettings().requestTimeoutMs()),
+            (response, earlierOutcomeUnknown) -> {
+              if (response.hasFailure()) {
+                onStepFailed(cursor, response.getFailure(), earlierOutcomeUnknown);
               } else {
-                startNextStep();
+                onSuccess.onOutcome(response, earlierOutcomeUnknown);
               }
             });
   }
 
-  private CompletableFuture<Integer> commitDeliveries(List<Delivery> deliveries) {
-    return CompletableFuture.allOf(
-            deliveries.stream()
-                .map(this::commitOrReturnDelivery)
-                .toArray(CompletableFuture<?>[]::new))
-        .thenApply(
-            committed -> {
-              movedCount += deliveries.size();
-              progressListener.accept(movedCount);
-              return deliveries.size();
-            });
-  }
-
-  /** A lease that is left to expire would block its key and then count as a failed attempt. */
-  private CompletableFuture<CommitReceipt> commitOrReturnDelivery(Delivery delivery) {
-    CompletableFuture<CommitReceipt> commit = commitDelivery(delivery);
-    return commit.exceptionallyCompose(
-        commitFailure ->
-            client
-                .returnMessage(delivery.lease())
-                .exceptionally(returnFailure -> null)
-                .thenCompose(returned -> commit));
-  }
-
-  private CompletableFuture<CommitReceipt> commitDelivery(Delivery delivery) {
-    Map<String, String> headers = new LinkedHashMap<>(delivery.headers());
-    String queue = targetQueue != null ? targetQueue : headers.get(SOURCE_QUEUE_HEADER);
-    if (queue == null) {
-      String detail =
-          "message %s has no %s header, so a target queue is required"
-              .formatted(delivery.messageId(), SOURCE_QUEUE_HEADER);
-      return CompletableFuture.failedFuture(new TillerException(ErrorCode.INVALID_REQUEST, detail));
+  private void onStepCompleted(ShardAdminResponse response) {
+    RedriveProgress progress = response.getRedriveProgress();
+    skippedCount += progress.getSkippedCount();
+    if (failure == null && progress.hasRefusal()) {
+      failure = Errors.toException(progress.getRefusal());
     }
-    headers.keySet().removeAll(DEAD_LETTER_HEADERS);
-    Message output = Message.of(queue, delivery.key(), delivery.body()).withHeaders(headers);
-    return client.commit(delivery.lease(), StateChange.KEEP, List.of(output));
+    if (progress.getMovedCount() > 0) {
+      movedCount += progress.getMovedCount();
+      progressListener.accept(movedCount);
+    }
+    if (response.hasNextCursor()) {
+      startStep(response.getNextCursor());
+    } else {
+      completeOperation(null);
+    }
+  }
+
+  private void onStepFailed(AdminCursor cursor, Failure cause, boolean earlierOutcomeUnknown) {
+    // A step without a token moves nothing.
+    failure =
+        cursor.getRedriveToken() == 0
+            ? Errors.toReadException(cause)
+            : Errors.toException(cause, earlierOutcomeUnknown);
+    completeOperation(cursor);
+  }
+
+  private void completeOperation(@Nullable AdminCursor cursor) {
+    String text =
+        cursor == null
+            ? null
+            : Base64.getUrlEncoder().withoutPadding().encodeToString(cursor.toByteArray());
+    operation.complete(new RedriveResult(movedCount, skippedCount, text, failure));
+  }
+
+  private static void checkQueueExists(String name, int queueId) {
+    if (queueId == RouteKeys.MISSING_QUEUE_ID) {
+      throw new TillerException(ErrorCode.QUEUE_NOT_FOUND, "queue \"" + name + "\" does not exist");
+    }
+  }
+
+  private static AdminCursor decodeCursor(@Nullable String text, int queueId) {
+    if (text == null) {
+      return AdminCursor.newBuilder().setRouteKey(RouteKeys.getQueueStart(queueId)).build();
+    }
+    AdminCursor cursor;
+    try {
+      cursor = AdminCursor.parseFrom(Base64.getUrlDecoder().decode(text));
+    } catch (IllegalArgumentException | InvalidProtocolBufferException exception) {
+      throw new TillerException(ErrorCode.INVALID_REQUEST, "cursor is malformed");
+    }
+    if (RouteKeys.getQueueId(cursor.getRouteKey()) != queueId) {
+      throw new TillerException(ErrorCode.INVALID_REQUEST, "cursor belongs to another queue");
+    }
+    return cursor;
   }
 }

@@ -80,7 +80,7 @@ final class ShardConversions {
             .setRouteKey(key.getRouteKey())
             .setKey(key.getKey())
             .setUnkeyed(key.getUnkeyed())
-            .setHeadNumber(key.getHeadNumber())
+            .setHeadNumber(key.getHeadArrivalNumber())
             .build();
     return new KeyInfo(
         key.getUnkeyed() ? null : key.getKey().toStringUtf8(),

@@ -194,11 +194,6 @@ public final class DefaultLowLevelClient implements LowLevelClient {
         });
   }
 
-  /** Ends a lease without counting an attempt. */
-  public CompletableFuture<Void> returnMessage(String lease) {
-    return Operation.catchRefusal(() -> sendNack(LeaseReference.decodeText(lease).createReturn()));
-  }
-
   private CompletableFuture<Void> sendNack(Nack.Builder nack) {
     return Operation.start(
         context,

@@ -1,0 +1,257 @@
+package dev.tiller.queue.admin;
+
+import com.google.common.primitives.Longs;
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.RedriveMessages;
+import dev.tiller.protocol.wire.RedriveProgress;
+import dev.tiller.queue.enqueue.DeadLetterMessages;
+import dev.tiller.queue.enqueue.MessageWriter;
+import dev.tiller.queue.ordering.KeyEditor;
+import dev.tiller.queue.ordering.KeyEntry;
+import dev.tiller.queue.ordering.KeyTable;
+import dev.tiller.queue.ordering.MessageReader;
+import dev.tiller.queue.ordering.StoredMessage;
+import dev.tiller.queue.outbox.HoldTracker;
+import dev.tiller.queue.outbox.Outbox;
+import dev.tiller.queue.rows.MessageRow;
+import dev.tiller.queue.runtime.AdminCall;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.Principal;
+import dev.tiller.shard.RowKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Moves one page of a dead-letter queue's messages to their destinations, in one batch. */
+public final class RedriveMover {
+  /** The first messages of one key, and the copies of those that may be moved. */
+  private static final class KeyMove {
+    final KeyEntry entry;
+    final long headSequence;
+    final List<OutgoingMessage> copies = new ArrayList<>();
+    List<StoredMessage> messages = List.of();
+
+    /** The message after the last copy precedes the cutoff, but cannot be moved. */
+    boolean blocked;
+
+    KeyMove(KeyEntry entry) {
+      this.entry = entry;
+      headSequence = entry.getHeadSequence();
+    }
+  }
+
+  private final ShardRuntime runtime;
+  private final KeyTable keys;
+  private final KeyEditor editor;
+  private final MessageWriter writer;
+  private final Outbox outbox;
+  private final HoldTracker holds;
+  private final MessageReader reader;
+
+  /** Creates a mover. */
+  public RedriveMover(
+      ShardRuntime runtime,
+      KeyTable keys,
+      KeyEditor editor,
+      MessageWriter writer,
+      Outbox outbox,
+      HoldTracker holds) {
+    this.runtime = runtime;
+    this.keys = keys;
+    this.editor = editor;
+    this.writer = writer;
+    this.outbox = outbox;
+    this.holds = holds;
+    reader = new MessageReader(runtime.store);
+  }
+
+  /**
+   * Moves the page at the call's cursor and counts it in the call's response. In the same task,
+   * {@code callback} receives the start of the next page, or null at the end of the shard's part.
+   */
+  void movePage(AdminCall call, RedriveMessages request, Consumer<@Nullable RowKey> callback) {
+    int maxCount = call.getPageCount(request.getMaxCount());
+    KeyPage.acquirePage(
+        runtime,
+        keys,
+        call.getCursorKey(Tables.KEY),
+        maxCount,
+        page -> new PageMove(call, request.getTargetQueueId(), page, callback).readKeys(maxCount));
+  }
+
+  /** One call of {@link #movePage}. */
+  private final class PageMove {
+    private final AdminCall call;
+    private final int targetQueueId;
+    private final KeyPage page;
+    private final Consumer<@Nullable RowKey> callback;
+    private final RedriveProgress.Builder progress;
+    private final List<KeyMove> moves = new ArrayList<>();
+
+    PageMove(AdminCall call, int targetQueueId, KeyPage page, Consumer<@Nullable RowKey> callback) {
+      this.call = call;
+      this.targetQueueId = targetQueueId;
+      this.page = page;
+      this.callback = callback;
+      progress = call.response.getRedriveProgressBuilder();
+    }
+
+    void readKeys(int maxCount) {
+      Operation reads = new Operation();
+      long remainingCount = maxCount;
+      long remainingBytes = runtime.sizes.pageBytes();
+      for (KeyEntry entry : page.entries()) {
+        if (remainingCount == 0 || remainingBytes <= 0) {
+          break;
+        }
+        long messageBytes = 1L + entry.getMaxMessageBytes();
+        int count =
+            (int)
+                Longs.min(
+                    entry.getMessageCount(), remainingCount, 1 + remainingBytes / messageBytes);
+        remainingCount -= count;
+        remainingBytes -= count * messageBytes;
+        KeyMove move = new KeyMove(entry);
+        moves.add(move);
+        reads.addDependency();
+        reader.readMessages(
+            entry,
+            0,
+            count,
+            messages -> {
+              move.messages = messages;
+              reads.resolveDependency();
+            });
+      }
+      reads.start(this::refreshCatalogIfNeeded);
+    }
+
+    /** A source that the catalog lacks may have been created a moment ago. */
+    private void refreshCatalogIfNeeded() {
+      Stream<String> sourceNames =
+          moves.stream()
+              .flatMap(move -> move.messages.stream())
+              .map(message -> message.header().getSourceQueue());
+      if (targetQueueId != 0
+          || sourceNames.allMatch(
+              name -> name.isEmpty() || runtime.catalog.findQueueByName(name) != null)) {
+        acquireDestinations(null);
+        return;
+      }
+      runtime.catalog.refreshQueues(
+          failure ->
+              runtime.loop.execute(
+                  () -> runtime.scheduleTask(0, () -> acquireDestinations(failure))));
+    }
+
+    private void acquireDestinations(@Nullable Failure refreshFailure) {
+      if (refreshFailure != null) {
+        progress.setRefusal(refreshFailure);
+      }
+      moves.forEach(this::createCopies);
+      Operation operation = new Operation();
+      MessageWriter.Batch batch =
+          writer.prepareBatch(
+              moves.stream().flatMap(move -> move.copies.stream()).toList(), operation);
+      operation.start(() -> moveMessages(batch));
+    }
+
+    private void createCopies(KeyMove move) {
+      for (StoredMessage message : move.messages) {
+        if (message.getArrivalNumber() >= call.cursor.getRedriveCutoff()) {
+          return;
+        }
+        OptionalInt queueId =
+            holds.isHeld(message.header())
+                ? OptionalInt.empty()
+                : findDestination(message.header());
+        if (queueId.isEmpty()) {
+          move.blocked = true;
+          return;
+        }
+        move.copies.add(
+            DeadLetterMessages.createForRedrive(
+                message.toOutgoingMessage(move.entry), queueId.getAsInt()));
+      }
+    }
+
+    private OptionalInt findDestination(MessageRow message) {
+      int queueId = targetQueueId;
+      if (queueId == 0) {
+        String name = DeadLetterMessages.getSourceName(message, call.getQueueId(), runtime.catalog);
+        if (name.isEmpty()) {
+          return recordRefusal(
+              message,
+              FailureCode.INVALID_REQUEST,
+              "it has no recorded source queue, so it needs a target queue");
+        }
+        QueueDescriptor source = runtime.catalog.findQueueByName(name);
+        if (source == null) {
+          return recordRefusal(
+              message,
+              FailureCode.QUEUE_NOT_FOUND,
+              "its source queue \"" + name + "\" does not exist");
+        }
+        queueId = source.getQueueId();
+      }
+      Failure failure = runtime.checkAccess(call.principal, Principal.Right.SEND, queueId);
+      return failure == null
+          ? OptionalInt.of(queueId)
+          : recordRefusal(message, failure.getCode(), failure.getDetail());
+    }
+
+    private OptionalInt recordRefusal(MessageRow message, FailureCode code, String reason) {
+      if (!progress.hasRefusal()) {
+        progress.setRefusal(
+            Failures.create(
+                code,
+                "message %d-%d was not moved: %s"
+                    .formatted(message.getOriginShardId(), message.getNumber(), reason)));
+      }
+      return OptionalInt.empty();
+    }
+
+    private void moveMessages(MessageWriter.Batch batch) {
+      RowKey nextKey =
+          moves.size() < page.entries().size()
+              ? page.entries().get(moves.size()).rowKey
+              : page.nextKey();
+      int batchIndex = 0;
+      for (KeyMove move : moves) {
+        KeyEntry entry = move.entry;
+        int count = move.copies.size();
+        boolean inUse =
+            entry.getLease() != null
+                || entry.getHeadSequence() != move.headSequence
+                || outbox.hasRecords(entry.rowKey);
+        if (!inUse && count > 0) {
+          editor.discardMessages(entry, move.messages.subList(0, count));
+          if (count == move.messages.size() && entry.getMessageCount() > 0) {
+            // Only the last key can have been cut short by the page's limits.
+            nextKey = move == moves.get(moves.size() - 1) ? entry.rowKey : nextKey;
+          }
+          IntStream.range(batchIndex, batchIndex + count).forEach(batch::storeMessage);
+          progress.setMovedCount(progress.getMovedCount() + count);
+        }
+        if (inUse || move.blocked) {
+          progress.setSkippedCount(progress.getSkippedCount() + entry.getMessageCount());
+        }
+        batchIndex += count;
+      }
+      batch.forwardMessages(RedriveHandler.createReceiptKey(call.cursor));
+      keys.releasePurgedKeys(page.entries());
+      batch.close();
+      callback.accept(nextKey);
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package dev.tiller.queue;
+
+import static dev.tiller.queue.TestCluster.AUDIT;
+import static dev.tiller.queue.TestCluster.BILLING;
+import static dev.tiller.queue.TestCluster.DISPATCH;
+import static dev.tiller.queue.TestCluster.createMessage;
+import static dev.tiller.queue.TestCluster.getFailureCode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.AdminCursor;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.MessageOrigin;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.RedriveMessages;
+import dev.tiller.protocol.wire.RedriveProgress;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.ShardAdminRequest;
+import dev.tiller.protocol.wire.ShardAdminResponse;
+import dev.tiller.protocol.wire.ShardQueueStats;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.Principal;
+import dev.tiller.testsupport.RecordingCall;
+import dev.tiller.testsupport.TestPrincipal;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class RedriveTest {
+  private static final int DEAD = BILLING;
+
+  private final TestCluster cluster = new TestCluster(TestCluster.TINY_SIZES, 16 << 20);
+  private Principal principal = TestPrincipal.ADMIN;
+
+  @BeforeEach
+  void configureDeadLettering() {
+    for (int queueId : List.of(DISPATCH, AUDIT)) {
+      cluster.catalog.editSettings(
+          queueId, settings -> settings.setMaxAttempts(1).setDeadLetterQueueId(DEAD));
+    }
+  }
+
+  @Test
+  void messagesThatFailAgainAreMovedOnceInOrderAcrossASplit() {
+    List<String> keys = List.of("a", "b", "c", "d", "e", "f");
+    keys.forEach(
+        key -> cluster.sendMessages(DISPATCH, key, key + 1, key + 2, key + 3, key + 4, key + 5));
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 1000);
+    List<String> failedBodies = nackMessages(worker);
+    List<String> redrivenBodies = new ArrayList<>();
+
+    ShardAdminResponse response = runStep(openCursor());
+    assertThat(cluster.splitShard(RouteKeys.ofHash(DEAD, Integer.MIN_VALUE))).isTrue();
+    while (response.hasNextCursor()) {
+      response = runStep(response.getNextCursor());
+      redrivenBodies.addAll(nackMessages(worker));
+    }
+
+    assertThat(redrivenBodies).hasSize(30).containsExactlyInAnyOrderElementsOf(failedBodies);
+    keys.forEach(
+        key -> assertThat(redrivenBodies).filteredOn(body -> body.startsWith(key)).isSorted());
+    assertThat(countMessages(DEAD)).isEqualTo(30);
+  }
+
+  @Test
+  void repeatedStepGetsItsReceiptOnceItsMessagesAreStoredAndNeverMovesMore() {
+    deadLetterMessages(DISPATCH, "k", "1", "2", "3", "4", "5");
+    AdminCursor cursor = openCursor();
+    cluster.getShard(DISPATCH).setReachable(false);
+    assertThat(submitStep(cursor).isEnded()).isFalse();
+    cluster.failOver(DEAD);
+
+    RecordingCall retry = submitStep(cursor);
+    assertThat(retry.isEnded()).isFalse();
+    cluster.getShard(DISPATCH).setReachable(true);
+    cluster.loop.advanceMs(2000);
+    int movedCount = retry.getFinalResponse().getShardAdmin().getRedriveProgress().getMovedCount();
+    assertThat(countMessages(DISPATCH)).isEqualTo(movedCount).isBetween(1L, 4L);
+
+    cluster.loop.advanceMs(3 * TestCluster.TIMING.revocationRetentionMs());
+    assertThat(cluster.getShard(DEAD).countRows(Tables.REVOCATION)).isZero();
+    assertThat(runStep(cursor).getRedriveProgress().getMovedCount()).isZero();
+    assertThat(countMessages(DISPATCH)).isEqualTo(movedCount);
+  }
+
+  @Test
+  void keysThatAreLeasedForbiddenOrWithoutARecordedSourceStayAndTheOthersMove() {
+    deadLetterMessages(DISPATCH, "leased", "leased");
+    cluster.subscribeWorker(DEAD, 1).takeOnlyGrant();
+    deadLetterMessages(AUDIT, "forbidden", "forbidden");
+    deadLetterMessages(DISPATCH, "movable", "movable");
+    OutgoingMessage.Builder sent = createMessage(DEAD, "sent", "sent").toBuilder();
+    sent.addHeadersBuilder().setName("tiller-source-queue").setValue("dispatch");
+    cluster.openProducer(DEAD).send(1, sent.build());
+    principal = new TestPrincipal("operator", false, (right, queue) -> !queue.equals("audit"));
+
+    List<RedriveProgress> steps = new ArrayList<>();
+    ShardAdminResponse response =
+        ShardAdminResponse.newBuilder().setNextCursor(openCursor()).build();
+    while (response.hasNextCursor()) {
+      response = runStep(response.getNextCursor());
+      steps.add(response.getRedriveProgress());
+    }
+
+    assertThat(steps.stream().mapToLong(RedriveProgress::getSkippedCount).sum()).isEqualTo(3);
+    assertThat(steps).anyMatch(RedriveProgress::hasRefusal);
+    assertThat(countMessages(AUDIT)).isZero();
+    assertThat(cluster.subscribeWorker(DISPATCH, 5).drainMessages()).containsExactly("movable");
+  }
+
+  @Test
+  void senderCannotSetAnOrigin() {
+    OutgoingMessage message =
+        createMessage(DEAD, "k", "body").toBuilder()
+            .setOrigin(MessageOrigin.newBuilder().setSourceQueue("dispatch"))
+            .build();
+
+    assertThat(getFailureCode(cluster.openProducer(DEAD).send(1, message)))
+        .isEqualTo(FailureCode.INVALID_REQUEST);
+  }
+
+  private void deadLetterMessages(int queueId, String key, String... bodies) {
+    cluster.sendMessages(queueId, key, bodies);
+    nackMessages(cluster.subscribeWorker(queueId, bodies.length));
+  }
+
+  private List<String> nackMessages(TestWorker worker) {
+    List<String> bodies = new ArrayList<>();
+    for (List<Grant> grants = worker.takeGrants();
+        !grants.isEmpty();
+        grants = worker.takeGrants()) {
+      bodies.addAll(TestWorker.getBodies(grants));
+      grants.forEach(worker::nack);
+      cluster.loop.advanceMs(500);
+    }
+    return bodies;
+  }
+
+  private long countMessages(int queueId) {
+    return cluster.sumStatistic(queueId, ShardQueueStats::getReadyCount);
+  }
+
+  private AdminCursor openCursor() {
+    return runStep(AdminCursor.newBuilder().setRouteKey(RouteKeys.getQueueStart(DEAD)).build())
+        .getNextCursor();
+  }
+
+  private ShardAdminResponse runStep(AdminCursor cursor) {
+    RecordingCall call = submitStep(cursor);
+    cluster.loop.advanceMs(500);
+    assertThat(call.getFinalResponse().hasFailure()).isFalse();
+    return call.getFinalResponse().getShardAdmin();
+  }
+
+  private RecordingCall submitStep(AdminCursor cursor) {
+    ShardAdminRequest.Builder request =
+        ShardAdminRequest.newBuilder()
+            .setCursor(cursor)
+            .setRedriveMessages(RedriveMessages.getDefaultInstance());
+    return cluster.submitRequest(
+        cursor.getRouteKey(), Request.newBuilder().setShardAdmin(request), principal);
+  }
+}

@@ -1,0 +1,55 @@
+package dev.tiller.simulator.scenario;
+
+import static dev.tiller.simulator.scenario.Pipeline.INPUT;
+import static dev.tiller.simulator.scenario.Pipeline.KEY;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.Message;
+import dev.tiller.client.admin.MessageAdmin;
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.client.admin.RedriveOptions;
+import dev.tiller.client.admin.RedriveResult;
+import dev.tiller.simulator.cluster.SimulatedBroker;
+import dev.tiller.simulator.scenario.Pipeline.Application;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+class RedriveScenarioTest {
+  private static final String DEAD = "dead";
+  private static final int OUTAGE_MS = 9000;
+
+  @ScenarioTest
+  void continuationCountsTheStepWhoseReplyWasLostBeforeAFailover(Pipeline pipeline) {
+    pipeline.awaitResult(pipeline.getAdmin().createQueue(DEAD, QueueOptions.DEFAULT));
+    Stream.of("a", "b", "c")
+        .forEach(body -> pipeline.saveMessage(Message.of(DEAD, KEY, body.getBytes(UTF_8))));
+    List<SimulatedBroker> replicas = pipeline.listReplicas(DEAD);
+    Application application = pipeline.startApplication(replicas.subList(1, replicas.size()));
+    MessageAdmin admin = application.client().getAdminClient().getMessageAdmin();
+    RedriveOptions options = RedriveOptions.DEFAULT.withTargetQueue(INPUT);
+    RedriveResult first =
+        pipeline.awaitResult(admin.redriveMessages(DEAD, options.withMaxCount(1), count -> {}));
+
+    // A follower still answers the lookups of the queues, so the step is transmitted.
+    pipeline.blockPath(replicas.get(0).getProcess(), application.getProcess(), OUTAGE_MS);
+    var interrupted = admin.redriveMessages(DEAD, options.withCursor(first.cursor()), count -> {});
+    pipeline.runForMs(500);
+    pipeline.blockReplies(application, OUTAGE_MS);
+    RedriveResult unknown = pipeline.awaitResult(interrupted);
+    assertThat(unknown.failure().getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(pipeline.getStats(INPUT).ready()).isGreaterThan(1);
+    pipeline.replaceLeader(DEAD);
+    RedriveResult last =
+        pipeline.awaitResult(
+            admin.redriveMessages(DEAD, options.withCursor(unknown.cursor()), count -> {}));
+
+    assertThat(List.of(first, unknown, last))
+        .map(RedriveResult::movedCount)
+        .containsExactly(1L, 0L, 2L);
+    assertThat(last.cursor()).isNull();
+    pipeline.verifyEffects(Map.of(KEY, "abc"));
+  }
+}
