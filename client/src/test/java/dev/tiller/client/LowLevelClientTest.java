@@ -10,6 +10,9 @@ import static dev.tiller.protocol.wire.Request.BodyCase.SEND;
 import static dev.tiller.protocol.wire.Request.BodyCase.SUBSCRIBE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.client.proxy.ClientGroup;
+import dev.tiller.client.proxy.ResponseBudget;
+import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;
@@ -103,6 +106,48 @@ class LowLevelClientTest {
     cluster.loop.advanceMs(ScriptedCluster.REQUEST_TIMEOUT_MS);
 
     assertThat(cluster.getErrorCode(received)).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void receiveStopsAtItsByteLimitAndReturnsTheExcessUnattempted() {
+    var received = operations.receive("a", ReceiveOptions.DEFAULT.withMaxMessages(100));
+    Call subscription = cluster.takeCall(SUBSCRIBE);
+    String body = "x".repeat(Limits.MAX_BODY_BYTES);
+
+    for (int token = 1; token <= 7; token++) {
+      cluster.deliverGrants(subscription, 50, createGrant(QUEUE_A, token, body));
+    }
+    List<Call> nacks = cluster.takeCalls(NACK);
+    nacks.forEach(cluster::acceptCall);
+    cluster.acceptCall(subscription);
+
+    assertThat(nacks).hasSize(2).allMatch(nack -> nack.getRequest().getNack().getUnattempted());
+    assertThat(received.getNow(null)).hasSize(5);
+  }
+
+  @Test
+  void receiveReturnsAGrantThatItsBudgetRefuses() {
+    ResponseBudget budget =
+        new ResponseBudget() {
+          @Override
+          public void reserveResponse(long contentBytes, long objectCount) {
+            if (contentBytes > 0) {
+              throw new TillerException(ErrorCode.OVERLOADED, "no memory");
+            }
+          }
+
+          @Override
+          public boolean isFull() {
+            return true;
+          }
+        };
+    var received =
+        ClientGroup.startWithBudget(budget, () -> operations.receive("a", ReceiveOptions.DEFAULT));
+
+    cluster.deliverGrants(cluster.takeCall(SUBSCRIBE), 0, GRANT);
+
+    assertThat(cluster.takeCall(NACK).getRequest().getNack().getUnattempted()).isTrue();
+    assertThat(cluster.getErrorCode(received)).isEqualTo(ErrorCode.OVERLOADED);
   }
 
   @Test

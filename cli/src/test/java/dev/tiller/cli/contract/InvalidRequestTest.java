@@ -52,6 +52,17 @@ class InvalidRequestTest extends ContractFixture {
   }
 
   @Test
+  void refusesASmallFrameThatWouldDecodeToMillionsOfObjects() throws IOException {
+    RequestFrame frame =
+        RequestFrame.newBuilder()
+            .addAllRequests(Collections.nCopies(2_000_000, Request.getDefaultInstance()))
+            .build();
+
+    assertThat(exchangeBytes(cluster.getBroker(0), encodeFrame(frame.toByteArray())))
+        .isEqualTo(FailureCode.TOO_LARGE);
+  }
+
+  @Test
   void refusesASendWithAnOversizedBodyOrAWrongRouteKey() {
     long epoch = openProducer();
     ByteString key = ByteString.copyFromUtf8(KEY);

@@ -8,10 +8,19 @@ import dev.tiller.cli.SharedCluster;
 import dev.tiller.cli.http.HttpCaller.Reply;
 import dev.tiller.protocol.Limits;
 import io.vertx.core.Future;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -95,6 +104,45 @@ class HttpRefusalTest extends HttpFixture {
     }
     sendMessage("'body':'" + "x".repeat(Limits.MAX_BODY_BYTES) + "'");
     assertThat(receiveMessage().get("body").asText()).hasSize(Limits.MAX_BODY_BYTES);
+  }
+
+  @Test
+  void refusesRequestsWithTooManySmallItems() {
+    String headers =
+        IntStream.range(0, Limits.MAX_HEADER_COUNT)
+            .mapToObj(index -> "'" + index + "':''")
+            .collect(Collectors.joining(",", "'body':'','headers':{", "}"));
+    IntFunction<Reply> sender =
+        count ->
+            postSend(
+                epoch,
+                1,
+                String.join("},{'queue':'" + queue + "',", Collections.nCopies(count, headers)));
+    HttpCaller verboseCaller = http;
+    for (int index = 0; index <= 100; index++) {
+      verboseCaller = verboseCaller.withHeader("h" + index, "");
+    }
+
+    assertThat(sender.apply(1001).expectProblem(413, "TOO_LARGE")).contains("64000");
+    assertThat(sender.apply(2000).expectProblem(413, "TOO_LARGE")).contains("80000");
+    sender.apply(1000).expectSuccess();
+    assertThat(verboseCaller.get(queuePath).expectProblem(400, "INVALID_REQUEST"))
+        .contains("100 headers");
+  }
+
+  @Test
+  void closesAConnectionWithTooManyPipelinedRequestsOrUnfinishedHeaders() throws IOException {
+    String head = "POST " + queuePath + "/receive HTTP/1.1\r\nHost: localhost\r\n";
+    String longPoll = head + "Content-Length: 17\r\n\r\n{\"wait_ms\":60000}";
+    URI url = URI.create(cluster.getBroker(0).getHttpUrl());
+    for (String input : List.of(longPoll.repeat(33), head + "a:\r\n".repeat(250))) {
+      try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), url.getPort())) {
+        socket.setSoTimeout(50_000);
+        socket.getOutputStream().write(input.getBytes(StandardCharsets.US_ASCII));
+
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
+      }
+    }
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.tiller.client.StateChange;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.TokenGrant;
+import dev.tiller.protocol.Limits;
 import dev.tiller.verifier.cluster.LocalBroker;
 import dev.tiller.verifier.cluster.LocalCluster;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -69,6 +71,21 @@ class AuthenticationTest {
         .withHeader("Authorization", ("Bearer " + token).strip())
         .get("/v1/queues")
         .expectProblem(401, "UNAUTHENTICATED");
+  }
+
+  @Test
+  void largestMessagesPassThroughTls() {
+    secured.root().getAdminClient().createQueue("large", QueueOptions.DEFAULT).join();
+    Producer producer = secured.root().openProducer();
+    LowLevelClient operations = secured.root().getLowLevelClient();
+    byte[] body = new byte[Limits.MAX_BODY_BYTES];
+    for (int index = 0; index < 4; index++) {
+      new Random(index).nextBytes(body);
+      producer.send("large", "key" + index, body).join();
+
+      assertThat(operations.receive("large", ReceiveOptions.DEFAULT).join().get(0).body())
+          .isEqualTo(body);
+    }
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.util.AttributeKey;
@@ -38,12 +39,17 @@ public final class LimitedConnection extends ChannelDuplexHandler {
 
   private final Channel channel;
   private final OutputLimiter output;
+  private final HeaderCounter headerCounter;
   private ConnectionSlots.@Nullable Slot slot;
   private int unansweredCount;
 
   private LimitedConnection(Channel channel, MemoryPool outputPool) {
     this.channel = channel;
     output = OutputLimiter.install(channel, outputPool);
+    // Up to twice the limit, the request is decoded and gets a refusal.
+    headerCounter =
+        new HeaderCounter(
+            2 * MAX_HEADER_COUNT, () -> output.closeChannel("it has too many headers"));
   }
 
   /** Limits a new connection, or closes it if there is no slot. */
@@ -56,6 +62,8 @@ public final class LimitedConnection extends ChannelDuplexHandler {
     channel.attr(KEY).set(connection);
     channel.config().setWriteBufferWaterMark(ALWAYS_WRITABLE);
     channel.pipeline().addBefore(vertxContext.name(), null, connection);
+    String decoderName = channel.pipeline().context(HttpRequestDecoder.class).name();
+    channel.pipeline().addBefore(decoderName, null, connection.headerCounter);
     connection.acquireSlot(slots);
   }
 
@@ -82,6 +90,7 @@ public final class LimitedConnection extends ChannelDuplexHandler {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    headerCounter.onDecoded(message);
     if (message instanceof HttpRequest request) {
       checkRequest(request);
     }

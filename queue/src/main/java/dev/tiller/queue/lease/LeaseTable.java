@@ -94,7 +94,7 @@ public final class LeaseTable {
     leasesByWorker
         .computeIfAbsent(lease.workerId, unused -> new Long2ObjectOpenHashMap<>(2))
         .put(lease.firstToken, entry);
-    addLeaseBytes(entry, entry.getBaseBytes());
+    countLeaseBytes(entry, lease, 1);
     countLeasedMessages(lease.getUncommittedCount());
     isolatedAttempts.onLeaseStarted(entry);
   }
@@ -247,13 +247,17 @@ public final class LeaseTable {
   private void removeFromIndex(Lease lease) {
     Long2ObjectMap<KeyEntry> leases = leasesByWorker.get(lease.workerId);
     KeyEntry entry = leases.remove(lease.firstToken);
-    addLeaseBytes(entry, -entry.getBaseBytes());
+    countLeaseBytes(entry, lease, -1);
     if (leases.isEmpty()) {
       leasesByWorker.remove(lease.workerId);
     }
   }
 
-  private void addLeaseBytes(KeyEntry entry, long byteCount) {
+  /** The key's entry pays for the lease, except for the body number of each further message. */
+  private void countLeaseBytes(KeyEntry entry, Lease lease, long sign) {
+    long numberBytes = sign * Long.BYTES * (lease.tokenCount - 1);
+    runtime.pinnedMemory.addBytes(numberBytes);
+    long byteCount = sign * entry.getBaseBytes() + numberBytes;
     if (leaseBytesByQueue.addTo(entry.queue.queueId, byteCount) + byteCount == 0) {
       leaseBytesByQueue.remove(entry.queue.queueId);
     }

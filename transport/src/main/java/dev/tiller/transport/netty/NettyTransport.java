@@ -134,7 +134,7 @@ public final class NettyTransport implements Network, AutoCloseable {
   private void acceptChannel(Channel channel, Function<Connection, ConnectionHandler> acceptor) {
     SslContext context = tls.server();
     if (context != null) {
-      channel.pipeline().addLast(context.newHandler(channel.alloc()));
+      channel.pipeline().addLast(new CompactingSslHandler(context.newEngine(channel.alloc())));
     }
     NettyEventLoop loop =
         loops.stream()

@@ -1,0 +1,258 @@
+package dev.tiller.cli.flood;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tiller.cli.SharedCluster;
+import dev.tiller.cli.http.HttpCaller;
+import dev.tiller.client.Delivery;
+import dev.tiller.client.LowLevelClient;
+import dev.tiller.client.Producer;
+import dev.tiller.client.ReceiveOptions;
+import dev.tiller.client.StateChange;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.protocol.ProtocolVersion;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.verifier.cluster.Leaders;
+import dev.tiller.verifier.cluster.LocalBroker;
+import dev.tiller.verifier.cluster.LocalCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+
+/** Clients at the limits cannot end a broker with 1 GiB of heap, or starve a small client. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class FloodTest {
+  private static final Duration FLOOD_DURATION =
+      Duration.ofSeconds(Long.getLong("flood.seconds", 5));
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int DESCRIPTOR_LIMIT = 2048;
+  private static final String SMALL_QUEUE = "small";
+
+  private LocalCluster cluster;
+  private LocalBroker leader;
+  private TillerClient client;
+  private List<Flood.Payload> framePayloads;
+  private List<Flood.Payload> httpPayloads;
+  private int smallMessageCount;
+
+  @BeforeAll
+  void startCluster() throws IOException {
+    List<String> limitPrefix =
+        List.of("sh", "-c", "ulimit -n " + DESCRIPTOR_LIMIT + " && exec \"$@\"", "sh");
+    cluster =
+        LocalCluster.builder(3)
+            .configureBrokers(
+                broker ->
+                    broker
+                        .addCommandPrefix(limitPrefix)
+                        .addJvmFlags(SharedCluster.JVM_FLAGS)
+                        .addJvmFlags(List.of("-Xmx1g")))
+            .start();
+    leader = cluster.getBroker(0);
+    client = cluster.createClientBuilder().requestTimeout(TIMEOUT).build();
+    QueueOptions options = QueueOptions.DEFAULT.withLeaseDuration(TIMEOUT);
+    client.getAdminClient().createQueue(SMALL_QUEUE, options).join();
+    Leaders.moveAllLeaders(client, leader);
+    FloodData data = new FloodData(client);
+    framePayloads = FramePayloads.createPayloads(client, data, leader, cluster.getBroker(1));
+    httpPayloads = HttpPayloads.createPayloads(client, data, leader);
+  }
+
+  @AfterEach
+  void verifyThatNoBrokerExited() {
+    for (LocalBroker broker : cluster.getBrokers()) {
+      assertThat(broker.isAlive()).as(broker::readLogTail).isTrue();
+    }
+  }
+
+  @AfterAll
+  void stopCluster() {
+    client.closeAsync(Duration.ZERO).join();
+    cluster.close();
+  }
+
+  @Test
+  @Order(1)
+  void coversEveryRequestType() {
+    List<String> routes = new ArrayList<>();
+    JsonNode paths = HttpCaller.forBroker(leader).get("/openapi.json").expectSuccess().get("paths");
+    for (Map.Entry<String, JsonNode> path : paths.properties()) {
+      path.getValue()
+          .fieldNames()
+          .forEachRemaining(method -> routes.add(method + " " + path.getKey()));
+    }
+
+    assertThat(httpPayloads)
+        .map(Flood.Payload::type)
+        .usingElementComparator(String.CASE_INSENSITIVE_ORDER)
+        .containsAll(routes);
+    assertThat(framePayloads)
+        .map(Flood.Payload::type)
+        .containsAll(FramePayloads.listTypes(Request.getDescriptor()).toList());
+  }
+
+  /** It precedes the floods, after which these messages have failed and travel alone. */
+  @Test
+  @Order(2)
+  void receiveIsBoundedInBytes() {
+    String request =
+        "{'max_messages':10000,'max_messages_per_key':1000,'lease_ms':2000,'wait_ms':60000}";
+
+    JsonNode reply =
+        HttpCaller.forBroker(leader)
+            .post("/v1/queues/" + FloodData.LARGE_STATES + "/receive", request)
+            .expectSuccess();
+
+    assertThat(reply.get("deliveries").size()).isEqualTo(16);
+  }
+
+  @Test
+  @Order(3)
+  void peekIsBoundedInBytes() {
+    JsonNode reply =
+        HttpCaller.forBroker(leader)
+            .get("/v1/queues/" + FloodData.LARGE_BODIES + "/messages?limit=10000")
+            .expectSuccess();
+
+    assertThat(reply.get("messages").size()).isBetween(1, 6);
+    assertThat(reply.get("truncated").asBoolean()).isTrue();
+  }
+
+  @Test
+  void servesASmallClientDuringAFloodOfFrames() throws InterruptedException {
+    runFlood("frames", framePayloads, Integer.getInteger("flood.copies", 1));
+  }
+
+  @Test
+  void servesASmallClientDuringAFloodOfHttpRequests() throws InterruptedException {
+    runFlood("HTTP", httpPayloads, Integer.getInteger("flood.copies", 1));
+  }
+
+  /** The property is a regular expression that selects the types. */
+  @Test
+  @EnabledIfSystemProperty(named = "flood.types", matches = ".+")
+  void servesASmallClientDuringAFloodOfEachTypeAndOfAll() throws InterruptedException {
+    List<Flood.Payload> payloads =
+        Stream.concat(framePayloads.stream(), httpPayloads.stream())
+            .filter(payload -> payload.type().matches(System.getProperty("flood.types")))
+            .toList();
+    Map<String, List<Flood.Payload>> payloadsByType =
+        new TreeMap<>(payloads.stream().collect(Collectors.groupingBy(Flood.Payload::type)));
+    for (Map.Entry<String, List<Flood.Payload>> entry : payloadsByType.entrySet()) {
+      runFlood(entry.getKey(), entry.getValue(), 60 / entry.getValue().size());
+    }
+    runFlood("both protocols", payloads, 2);
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void idleConnectionsLockOutNeitherClientsNorBrokers() throws IOException {
+    byte[] hello =
+        FramePayloads.encodeFrame(ProtocolVersion.createHello("").build().toByteString());
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      for (int count = 0; count < DESCRIPTOR_LIMIT / 2; count++) {
+        for (int port :
+            List.of(
+                URI.create(leader.getHttpUrl()).getPort(), leader.getPort(), leader.getPort())) {
+          sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
+        }
+        sockets.get(sockets.size() - 1).getOutputStream().write(hello);
+      }
+
+      cluster.awaitReady(cluster.addBroker());
+      serveSmallClient(Duration.ZERO);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+    assertThat(leader.getLogFile()).content().doesNotContain("Too many open files");
+  }
+
+  private void runFlood(String name, List<Flood.Payload> payloads, int copyCount)
+      throws InterruptedException {
+    Leaders.moveAllLeaders(client, leader);
+    try (Flood flood = new Flood(payloads, copyCount)) {
+      String summary = serveSmallClient(FLOOD_DURATION);
+      if (System.getProperty("flood.seconds") != null) {
+        System.out.println(name + ": " + summary);
+      }
+    }
+    await("the release of all memory after the flood of " + name)
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> assertThat(readClientMemoryBytes()).isLessThan(100_000));
+  }
+
+  private double readClientMemoryBytes() {
+    return client
+        .getAdminClient()
+        .getBrokerMetrics(leader.getAddress())
+        .join()
+        .values()
+        .get("tiller.client.memory.bytes");
+  }
+
+  /**
+   * Sends, receives, commits and reads over new connections, the last time after {@code duration}.
+   */
+  private String serveSmallClient(Duration duration) {
+    long endNanos = System.nanoTime() + duration.toNanos();
+    HttpCaller http = HttpCaller.forBroker(leader);
+    List<Long> roundsMs = new ArrayList<>();
+    try (TillerClient smallClient = cluster.createClientBuilder().requestTimeout(TIMEOUT).build()) {
+      Producer producer = smallClient.openProducer();
+      long startNanos;
+      do {
+        startNanos = System.nanoTime();
+        processMessage(producer, smallClient.getLowLevelClient(), http);
+        roundsMs.add((System.nanoTime() - startNanos) / 1_000_000);
+      } while (startNanos < endNanos);
+    }
+    roundsMs.sort(null);
+    return "%d rounds, median %d ms, slowest %d ms"
+        .formatted(
+            roundsMs.size(), roundsMs.get(roundsMs.size() / 2), roundsMs.get(roundsMs.size() - 1));
+  }
+
+  private void processMessage(Producer producer, LowLevelClient operations, HttpCaller http) {
+    String text = "message " + smallMessageCount++;
+    producer.send(SMALL_QUEUE, "key", text.getBytes(UTF_8)).join();
+    Delivery delivery =
+        operations.receive(SMALL_QUEUE, ReceiveOptions.DEFAULT.withWaitTime(TIMEOUT)).join().get(0);
+    operations.commit(delivery.lease(), StateChange.set(delivery.body()), List.of()).join();
+    JsonNode reply =
+        await()
+            .atMost(TIMEOUT)
+            .pollDelay(Duration.ZERO)
+            .failFast(this::verifyThatNoBrokerExited)
+            .ignoreExceptions()
+            .until(
+                () -> http.get("/v1/queues/" + SMALL_QUEUE + "/keys/key/state"),
+                response -> response.status() == 200)
+            .expectSuccess();
+    assertThat(reply.get("state").asText()).isEqualTo(text);
+  }
+}

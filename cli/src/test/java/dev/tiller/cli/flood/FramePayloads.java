@@ -1,0 +1,259 @@
+package dev.tiller.cli.flood;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Descriptors.OneofDescriptor;
+import com.google.protobuf.Message;
+import com.google.protobuf.MessageOrBuilder;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.internal.lease.LeaseReference;
+import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.ProtocolVersion;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.Commit;
+import dev.tiller.protocol.wire.Hello;
+import dev.tiller.protocol.wire.LeaseHandle;
+import dev.tiller.protocol.wire.Nack;
+import dev.tiller.protocol.wire.OpenSession;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.ReadState;
+import dev.tiller.protocol.wire.Renew;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.RequestFrame;
+import dev.tiller.protocol.wire.Send;
+import dev.tiller.protocol.wire.SessionId;
+import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.verifier.cluster.Leaders;
+import dev.tiller.verifier.cluster.LocalBroker;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Requests of the binary protocol at their limits, for a broker that leads every shard. */
+final class FramePayloads {
+  /** Neither these nor their responses have a list. They are sent without arguments. */
+  private static final List<String> SMALL_TYPES =
+      List.of(
+          """
+          ping get_routing get_metrics lookup_queue close_session update_subscription transfer
+          agent.init_cluster agent.vouch_for_disk agent.describe_broker agent.internal
+          controller.put_queue controller.get_queue controller.delete_queue controller.internal
+          controller.get_cluster_status controller.drain_broker controller.remove_broker
+          controller.configure_cluster controller.split_shard controller.move_replica
+          controller.transfer_leader controller.create_token controller.get_token
+          controller.revoke_token controller.list_tokens
+          shard_admin.describe_key shard_admin.resolve_key shard_admin.purge_queue
+          shard_admin.list_producers shard_admin.describe_producer shard_admin.delete_producer
+          """
+              .split("\\s+"));
+
+  private static final int REQUESTS_PER_FRAME = 20;
+
+  private final TillerClient client;
+  private final LocalBroker leader;
+  private final List<Flood.Payload> payloads = new ArrayList<>();
+  private long workerCount;
+
+  private FramePayloads(TillerClient client, LocalBroker leader) {
+    this.client = client;
+    this.leader = leader;
+  }
+
+  static List<Flood.Payload> createPayloads(
+      TillerClient client, FloodData data, LocalBroker leader, LocalBroker relay) {
+    FramePayloads builder = new FramePayloads(client, leader);
+    SMALL_TYPES.forEach(
+        type -> builder.addFrame(builder.createRequest(type, FloodData.SINK), REQUESTS_PER_FRAME));
+    builder.addWrites(data);
+    builder.addSubscriptions();
+    builder.addReads(relay);
+    builder.addExpandingFrames();
+    return builder.payloads;
+  }
+
+  /** Returns the path of each alternative of the {@code body} fields within {@code type}. */
+  static Stream<String> listTypes(Descriptor type) {
+    return findBody(type).orElseThrow().getFields().stream()
+        .flatMap(
+            field ->
+                hasSubtypes(field)
+                    ? listTypes(field.getMessageType()).map(name -> field.getName() + "." + name)
+                    : Stream.of(field.getName()));
+  }
+
+  static byte[] encodeFrame(ByteString content) {
+    ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + content.size()).putInt(content.size());
+    content.copyTo(frame);
+    return frame.array();
+  }
+
+  /** A client's transfers are all refused alike. */
+  private static boolean hasSubtypes(FieldDescriptor field) {
+    return field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+        && !field.getName().equals("transfer")
+        && findBody(field.getMessageType()).isPresent();
+  }
+
+  private static Optional<OneofDescriptor> findBody(Descriptor type) {
+    return type.getOneofs().stream().filter(oneof -> oneof.getName().equals("body")).findAny();
+  }
+
+  private static String getType(MessageOrBuilder request) {
+    FieldDescriptor field =
+        request.getOneofFieldDescriptor(findBody(request.getDescriptorForType()).orElseThrow());
+    return field.getName()
+        + (hasSubtypes(field) ? "." + getType((Message) request.getField(field)) : "");
+  }
+
+  private static Message setType(Message.Builder request, List<String> path) {
+    FieldDescriptor field = request.getDescriptorForType().findFieldByName(path.get(0));
+    Object body =
+        path.size() == 1
+            ? request.getField(field)
+            : setType(request.newBuilderForField(field), path.subList(1, path.size()));
+    return request.setField(field, body).build();
+  }
+
+  private void addWrites(FloodData data) {
+    OutgoingMessage.Builder message =
+        OutgoingMessage.newBuilder().setRouteKey(getQueueStart(FloodData.SINK));
+    ByteString body = ByteString.copyFrom(new byte[Limits.MAX_BODY_BYTES]);
+    List<OutgoingMessage> largeMessages =
+        Collections.nCopies(15, message.clone().setBody(body).build());
+    addSend(Collections.nCopies(Limits.MAX_MESSAGES_PER_SEND, message.build()));
+    FloodData.HEADERS.forEach(
+        (name, value) -> message.addHeadersBuilder().setName(name).setValue(value));
+    for (List<OutgoingMessage> messages :
+        List.of(
+            largeMessages, Collections.nCopies(Limits.MAX_OUTPUTS_PER_COMMIT, message.build()))) {
+      addSend(messages);
+      LeaseHandle lease = LeaseReference.decodeText(data.createLease()).handle();
+      Commit.Builder commit =
+          Commit.newBuilder()
+              .setLease(lease)
+              .setMessageCount(1)
+              .setState(body.substring(0, Limits.MAX_STATE_BYTES))
+              .addAllOutputs(messages);
+      addFrame(createRequest(lease.getRouteKey()).setCommit(commit), 1);
+    }
+    LeaseHandle lease = LeaseReference.decodeText(data.createLease()).handle();
+    Request.Builder request = createRequest(lease.getRouteKey());
+    addFrame(request.setRenew(Renew.newBuilder().setLease(lease)), REQUESTS_PER_FRAME);
+    String error = "e".repeat(Limits.MAX_BODY_BYTES);
+    addFrame(request.setNack(Nack.newBuilder().setLease(lease).setIndex(1).setError(error)), 1);
+    SessionId.Builder session = SessionId.newBuilder().setRouteKey(lease.getRouteKey());
+    addFrame(
+        request.setOpenSession(OpenSession.newBuilder().setSession(session)), REQUESTS_PER_FRAME);
+  }
+
+  private void addSend(List<OutgoingMessage> messages) {
+    String name = "frames-" + payloads.size();
+    long routeKey = RouteKeys.ofProducerName(name);
+    Send.Builder send =
+        Send.newBuilder()
+            .setSession(SessionId.newBuilder().setRouteKey(routeKey).setName(name))
+            .setEpoch(client.getLowLevelClient().openProducer(name).join().epoch())
+            .setFirstSequence(1)
+            .addAllMessages(messages);
+    addFrame(createRequest(routeKey).setSend(send), 1);
+  }
+
+  private void addSubscriptions() {
+    Subscribe.Builder subscribe =
+        Subscribe.newBuilder()
+            .setCredit(Limits.MAX_CREDIT)
+            .setMaxRunLength(Limits.MAX_RUN_LENGTH)
+            .setLeaseMs(1000);
+    for (String queue : FloodData.FILLED_QUEUES) {
+      long routeKey = getQueueStart(queue);
+      subscribe.clearQueueIds().addQueueIds(RouteKeys.getQueueId(routeKey));
+      addFrame(createRequest(routeKey).setSubscribe(subscribe), REQUESTS_PER_FRAME);
+    }
+    long routeKey = getQueueStart(FloodData.SINK);
+    subscribe
+        .clearQueueIds()
+        .addAllQueueIds(
+            Collections.nCopies(Limits.MAX_QUEUES_PER_SUBSCRIPTION, RouteKeys.getQueueId(routeKey)))
+        .setReconnecting(true);
+    LongStream.range(0, Limits.MAX_CREDIT).forEach(subscribe::addHeldTokens);
+    addFrame(createRequest(routeKey).setSubscribe(subscribe), 3);
+  }
+
+  private void addReads(LocalBroker relay) {
+    for (String queue : FloodData.FILLED_QUEUES) {
+      addFrame(createRequest("shard_admin.peek_messages", queue), REQUESTS_PER_FRAME);
+    }
+    addFrame(createRequest("shard_admin.list_keys", FloodData.LARGE_KEYS), REQUESTS_PER_FRAME);
+    Request.Builder request = createRequest("shard_admin.get_queue_stats", FloodData.SINK);
+    for (int queueId = 0; queueId < 100_000; queueId++) {
+      request.getShardAdminBuilder().getGetQueueStatsBuilder().addQueueIds(queueId % 20);
+    }
+    addFrame(request, 1);
+    request = createRequest("controller.list_queues", FloodData.SINK);
+    request.getControllerBuilder().getListQueuesBuilder().setPageSize(10_000);
+    addFrame(request, REQUESTS_PER_FRAME);
+
+    ByteString key = ByteString.copyFromUtf8("k0");
+    long routeKey =
+        RouteKeys.ofKey(RouteKeys.getQueueId(getQueueStart(FloodData.LARGE_STATES)), key);
+    request =
+        createRequest(routeKey)
+            .setReadState(ReadState.newBuilder().setRouteKey(routeKey).setKey(key));
+    ByteString frame = addFrame(request, 1000);
+    int leaderId = client.getAdminClient().getBrokerMetrics(leader.getAddress()).join().brokerId();
+    addPayload("relay", relay, ProtocolVersion.createHello("").setRelayTargetId(leaderId), frame);
+  }
+
+  /** Adds frames that are almost only empty items, below and above the limit on decoded size. */
+  private void addExpandingFrames() {
+    for (int count : List.of(1_000_000, 8_000_000)) {
+      Send.Builder send =
+          Send.newBuilder()
+              .addAllMessages(Collections.nCopies(count, OutgoingMessage.getDefaultInstance()));
+      addFrame(createRequest(getQueueStart(FloodData.SINK)).setSend(send), 1);
+    }
+    addFrame(createRequest("ping", FloodData.SINK), 100_000);
+  }
+
+  private Request.Builder createRequest(String type, String queue) {
+    long routeKey = getQueueStart(queue);
+    Request.Builder request = createRequest(routeKey);
+    setType(request, List.of(type.split("\\.")));
+    if (request.hasShardAdmin()) {
+      request.getShardAdminBuilder().getCursorBuilder().setRouteKey(routeKey);
+    }
+    return request.hasController() ? request.setShardId(RouteKeys.CONTROLLER_SHARD_ID) : request;
+  }
+
+  private Request.Builder createRequest(long routeKey) {
+    return Request.newBuilder().setShardId(Leaders.awaitLedShard(client, routeKey).shardId());
+  }
+
+  private long getQueueStart(String queue) {
+    return RouteKeys.getQueueStart(client.getAdminClient().getQueue(queue).join().id());
+  }
+
+  private ByteString addFrame(Request.Builder request, int count) {
+    RequestFrame.Builder frame = RequestFrame.newBuilder();
+    for (int requestId = 1; requestId <= count; requestId++) {
+      if (request.hasSubscribe()) {
+        request.getSubscribeBuilder().setWorkerId(++workerCount);
+      }
+      frame.addRequests(request.setRequestId(request.hasUpdateSubscription() ? 0 : requestId));
+    }
+    ByteString encoded = frame.build().toByteString();
+    addPayload(getType(request), leader, ProtocolVersion.createHello(""), encoded);
+    return encoded;
+  }
+
+  private void addPayload(String type, LocalBroker broker, Hello.Builder hello, ByteString frame) {
+    payloads.add(
+        Flood.Payload.create(
+            type, broker.getPort(), encodeFrame(hello.build().toByteString()), encodeFrame(frame)));
+  }
+}

@@ -1,0 +1,144 @@
+package dev.tiller.cli.flood;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tiller.client.TillerClient;
+import dev.tiller.protocol.Limits;
+import dev.tiller.verifier.cluster.LocalBroker;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** HTTP requests at their limits. In a body, single quotes stand for double quotes. */
+final class HttpPayloads {
+  /** These are sent without a body. */
+  private static final List<String> SMALL_ROUTES =
+      """
+      GET /
+      GET /healthz
+      GET /readyz
+      GET /metrics
+      GET /openapi.json
+      GET /v1/cluster?all_shards=true
+      GET /v1/cluster/metrics
+      PUT /v1/queues/{queue}
+      GET /v1/queues/{queue}
+      POST /v1/queues/{queue}/purge
+      POST /v1/queues/{queue}/redrive
+      GET /v1/queues/{queue}/keys/{key}
+      POST /v1/producers/{id}/open
+      GET /v1/producers/{id}
+      DELETE /v1/producers/{id}
+      POST /v1/producers/{id}/reset
+      GET /v1/producers?limit=10000
+      POST /v1/leases/{lease}/renew
+      POST /v1/heads/{head}/retry
+      POST /v1/heads/{head}/discard
+      """
+          .lines()
+          .toList();
+
+  private static final Pattern PARAMETER = Pattern.compile("\\{(\\w+)}");
+
+  private final int port;
+  private final List<Flood.Payload> payloads = new ArrayList<>();
+  private final Map<String, String> parameters =
+      new HashMap<>(Map.of("queue", FloodData.SINK, "key", "k0", "id", "http", "head", "absent"));
+
+  private HttpPayloads(LocalBroker broker) {
+    port = URI.create(broker.getHttpUrl()).getPort();
+  }
+
+  static List<Flood.Payload> createPayloads(
+      TillerClient client, FloodData data, LocalBroker broker) {
+    HttpPayloads builder = new HttpPayloads(broker);
+    builder.parameters.put("lease", data.createLease());
+    SMALL_ROUTES.forEach(route -> builder.addRequest(route, ""));
+    builder.addWrites(client, data);
+    builder.addReads();
+    return builder.payloads;
+  }
+
+  private void addWrites(TillerClient client, FloodData data) {
+    String largestBody = "x".repeat(Limits.MAX_BODY_BYTES);
+    addRequest("POST /v1/leases/{lease}/nack", "{'error':'" + largestBody + "'}");
+    String headers =
+        FloodData.HEADERS.keySet().stream()
+            .map(name -> "'" + name + "':'v'")
+            .collect(Collectors.joining(",", "'body':'','headers':{", "}"));
+    String largeMessages = formatMessages(15, "'body':'" + largestBody + "'");
+    String headerMessages = formatMessages(Limits.MAX_OUTPUTS_PER_COMMIT, headers);
+    for (String messages :
+        List.of(
+            largeMessages,
+            headerMessages,
+            formatMessages(Limits.MAX_MESSAGES_PER_SEND, "'body':''"))) {
+      parameters.put("id", "http-" + payloads.size());
+      long epoch = client.getLowLevelClient().openProducer(parameters.get("id")).join().epoch();
+      addRequest(
+          "POST /v1/producers/{id}/send",
+          "{'epoch':%d,'first_sequence':1,'messages':%s}".formatted(epoch, messages));
+    }
+    parameters.put("lease", data.createLease());
+    String commit = "{'lease':'" + parameters.get("lease") + "','outputs':%s}";
+    addRequest("POST /v1/leases/{lease}/commit", commit.formatted(largeMessages));
+    addRequest("POST /v1/leases/{lease}/commit", commit.formatted(headerMessages));
+    for (String commits :
+        List.of(
+            formatArray(2, commit.formatted(largeMessages)),
+            formatArray(1000, commit.formatted(formatMessages(80, "'body':''"))),
+            formatArray(1000, commit.formatted(formatMessages(1000, "'body':''"))))) {
+      addRequest("POST /v1/commits", "{'commits':" + commits + "}");
+    }
+    parameters.put("queue", "absent");
+    addRequest("DELETE /v1/queues/{queue}", "");
+  }
+
+  private void addReads() {
+    addRequest("GET /v1/queues?limit=10000&counts=true", "");
+    for (String queue : FloodData.FILLED_QUEUES) {
+      parameters.put("queue", queue);
+      addRequest("GET /v1/queues/{queue}/messages?limit=10000", "");
+      int runLength = queue.equals(FloodData.LARGE_STATES) ? 1000 : 1;
+      addRequest(
+          "POST /v1/queues/{queue}/receive",
+          "{'max_messages':10000,'max_messages_per_key':%d,'lease_ms':1000,'wait_ms':60000}"
+              .formatted(runLength));
+    }
+    parameters.put("queue", FloodData.LARGE_KEYS);
+    addRequest("GET /v1/queues/{queue}/keys?limit=10000", "");
+    parameters.put("queue", FloodData.LARGE_STATES);
+    addRequest("GET /v1/queues/{queue}/keys/{key}/state", "");
+  }
+
+  private void addRequest(String route, String body) {
+    String request =
+        "%s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(
+                PARAMETER.matcher(route).replaceAll(match -> parameters.get(match.group(1))),
+                body.length(),
+                body.replace('\'', '"'));
+    // The replies of static routes fill a socket only if their requests are pipelined.
+    payloads.add(
+        Flood.Payload.create(
+            route.replaceAll("\\?.*", ""),
+            port,
+            new byte[0],
+            request
+                .repeat(route.startsWith("GET") && !route.contains("/v1/") ? 16 : 1)
+                .getBytes(UTF_8)));
+  }
+
+  private static String formatMessages(int count, String fields) {
+    return formatArray(count, "{'queue':'" + FloodData.SINK + "'," + fields + "}");
+  }
+
+  private static String formatArray(int count, String element) {
+    return "[" + String.join(",", Collections.nCopies(count, element)) + "]";
+  }
+}
