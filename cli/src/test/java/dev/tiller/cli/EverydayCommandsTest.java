@@ -5,6 +5,14 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tiller.client.Delivery;
+import dev.tiller.client.LowLevelClient;
+import dev.tiller.client.Producer;
+import dev.tiller.client.ReceiveOptions;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.MessageAdmin;
+import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.verifier.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -12,7 +20,10 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -222,6 +233,67 @@ class EverydayCommandsTest {
 
     assertThat(runJson("queue redrive dead").get("moved").asInt()).isEqualTo(1);
     assertThat(runJson("receive source").get("headers").toString()).isEqualTo("{\"trace\":\"1\"}");
+  }
+
+  @Test
+  void retriesMessageBeyondTheLongestListOfStuckKeys() throws IOException {
+    int keyCount = MessageAdmin.MAX_RESULT_COUNT + 1;
+    runJson("queue create stuck --max-attempts 1");
+    try (TillerClient client = cluster.createClientBuilder().build()) {
+      MessageAdmin admin = client.getAdminClient().getMessageAdmin();
+      LowLevelClient operations = client.getLowLevelClient();
+      Producer producer = client.openProducer();
+      IntStream.range(0, keyCount)
+          .mapToObj(index -> producer.send("stuck", "k" + index, new byte[0]))
+          .toList()
+          .forEach(CompletableFuture::join);
+      Set<String> messageIds = new HashSet<>();
+      while (messageIds.size() < keyCount) {
+        List<Delivery> deliveries =
+            operations.receive("stuck", ReceiveOptions.DEFAULT.withMaxMessages(2000)).join();
+        deliveries.forEach(delivery -> messageIds.add(delivery.messageId()));
+        deliveries.stream()
+            .map(delivery -> operations.nack(delivery.lease(), null, "failed"))
+            .toList()
+            .forEach(CompletableFuture::join);
+      }
+      admin
+          .listKeys("stuck", true, MessageAdmin.MAX_RESULT_COUNT)
+          .join()
+          .forEach(key -> messageIds.remove(key.headMessageId()));
+      assertThat(messageIds).hasSize(1);
+      String unlistedId = messageIds.iterator().next();
+
+      runJson("queue retry stuck --message " + unlistedId);
+
+      assertThat(runJson("receive stuck").get("message_id").asText()).isEqualTo(unlistedId);
+    } finally {
+      runJson("queue delete stuck --yes");
+    }
+  }
+
+  @Test
+  void listsCountsWhileQueuesAreDeleted() throws IOException {
+    try (TillerClient client = cluster.createClientBuilder().build()) {
+      AdminClient admin = client.getAdminClient();
+      List<String> names = IntStream.range(0, 60).mapToObj(index -> "deleted-" + index).toList();
+      names.stream()
+          .map(name -> admin.createQueue(name, QueueOptions.DEFAULT))
+          .toList()
+          .forEach(CompletableFuture::join);
+      CompletableFuture<Void> deletions = CompletableFuture.completedFuture(null);
+      assertThat(runJson("queue list --counts --prefix deleted-").get("queues"))
+          .hasSameSizeAs(names);
+
+      for (String name : names) {
+        deletions = deletions.thenCompose(unused -> admin.deleteQueue(name));
+      }
+
+      while (!deletions.isDone()) {
+        assertThat(runJson("queue list --parked --prefix deleted-").get("queues")).isEmpty();
+      }
+      deletions.join();
+    }
   }
 
   @Test

@@ -1,0 +1,145 @@
+package dev.tiller.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Routing;
+import dev.tiller.shard.Call;
+import dev.tiller.testsupport.MockBroker;
+import dev.tiller.transport.netty.NettyTransport;
+import dev.tiller.transport.netty.TlsContexts;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Administrative requests through a gateway whose broker is a mock. */
+class AdminScanTest {
+  private static final String HOST = "127.0.0.1";
+
+  private final BlockingQueue<Call> pageCalls = new LinkedBlockingQueue<>();
+  private NettyTransport transport;
+  private Gateway gateway;
+  private int httpPort;
+
+  @BeforeEach
+  void startGateway() throws IOException {
+    String brokerAddress = HOST + ":" + findFreePort();
+    transport = new NettyTransport("mock-broker", 1, TlsContexts.DISABLED, error -> {});
+    MockBroker.listen(
+        transport, transport.getLoops().get(0), brokerAddress, call -> onCall(call, brokerAddress));
+    httpPort = findFreePort();
+    gateway =
+        new Gateway(
+            new GatewayConfiguration(HOST + ":" + httpPort, brokerAddress, null),
+            new BrokerProbes(() -> "", CompletableFuture::new));
+  }
+
+  @AfterEach
+  void stopGateway() {
+    gateway.close();
+    transport.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GET /v1/queues/live/keys?stuck=true",
+        "GET /v1/queues/live/messages",
+        "POST /v1/queues/live/purge"
+      })
+  void endlessScanStopsWhenItsCallerDisconnects(String target) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), httpPort)) {
+      sendRequest(socket, target);
+      await().until(() -> !pageCalls.isEmpty());
+    }
+
+    await().until(() -> !answerNextPage());
+  }
+
+  @Test
+  void listWithCountsLeavesOutAQueueThatWasDeletedMeanwhile() throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), httpPort)) {
+      sendRequest(socket, "GET /v1/queues?counts=true");
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 200")
+          .contains("\"live\"")
+          .doesNotContain("deleted");
+    }
+  }
+
+  private static void sendRequest(Socket socket, String target) throws IOException {
+    String request =
+        target
+            + " HTTP/1.1\r\nHost: "
+            + HOST
+            + "\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+  }
+
+  /** Answers with an empty page that has a successor. Returns false if no request arrives. */
+  private boolean answerNextPage() throws InterruptedException {
+    Call call = pageCalls.poll(200, MILLISECONDS);
+    if (call != null) {
+      Response.Builder response = Response.newBuilder();
+      response.getShardAdminBuilder().setNextCursor(call.getRequest().getShardAdmin().getCursor());
+      transport.getLoops().get(0).execute(() -> call.respond(response));
+    }
+    return call != null;
+  }
+
+  private void onCall(Call call, String brokerAddress) {
+    Request request = call.getRequest();
+    if (request.hasShardAdmin() && !request.getShardAdmin().hasGetQueueStats()) {
+      pageCalls.add(call);
+    } else if (request.getLookupQueue().getName().equals("deleted")) {
+      call.fail(FailureCode.QUEUE_NOT_FOUND, "no such queue");
+    } else {
+      call.respond(createResponse(request, brokerAddress));
+    }
+  }
+
+  private static Response.Builder createResponse(Request request, String brokerAddress) {
+    Response.Builder response = Response.newBuilder();
+    if (request.hasGetRouting()) {
+      Routing.Builder routing = response.getRoutingBuilder();
+      routing.addBrokersBuilder().setBrokerId(1).setAddress(brokerAddress);
+      routing.addShardsBuilder().setStartKey(RouteKeys.CONTROLLER_KEY).addReplicaIds(1);
+      routing.addShardsBuilder().setShardId(1).setEndKey(RouteKeys.END_KEY).addReplicaIds(1);
+    } else if (request.hasLookupQueue()) {
+      response.getQueueBuilder().setQueueId(1);
+    } else if (request.hasController()) {
+      for (String name : List.of("deleted", "live")) {
+        response
+            .getControllerBuilder()
+            .getQueuePageBuilder()
+            .addQueuesBuilder()
+            .getQueueBuilder()
+            .setName(name);
+      }
+    }
+    return response;
+  }
+
+  private static int findFreePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+}
