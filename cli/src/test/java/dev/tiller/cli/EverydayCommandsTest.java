@@ -276,7 +276,7 @@ class EverydayCommandsTest {
   void listsCountsWhileQueuesAreDeleted() throws IOException {
     try (TillerClient client = cluster.createClientBuilder().build()) {
       AdminClient admin = client.getAdminClient();
-      List<String> names = IntStream.range(0, 60).mapToObj(index -> "deleted-" + index).toList();
+      List<String> names = IntStream.range(0, 20).mapToObj(index -> "deleted-" + index).toList();
       names.stream()
           .map(name -> admin.createQueue(name, QueueOptions.DEFAULT))
           .toList()

@@ -61,7 +61,7 @@ public final class Message {
     return new Message(queue, key, body, Collections.unmodifiableMap(merged), delay);
   }
 
-  /** Returns a copy that joins its key's order only {@code delay} after it is stored. */
+  /** Returns a copy that joins its key's order no earlier than {@code delay} after it is stored. */
   public Message withDelay(Duration delay) {
     return new Message(queue, key, body, headers, delay);
   }

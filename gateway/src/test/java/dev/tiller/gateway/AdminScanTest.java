@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -69,7 +70,8 @@ class AdminScanTest {
       await().until(() -> !pageCalls.isEmpty());
     }
 
-    await().until(() -> !answerNextPage());
+    // A purge ends by itself after 9 s.
+    await().atMost(Duration.ofSeconds(7)).until(() -> !answerNextPage());
   }
 
   @Test

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Nack;
+import dev.tiller.queue.runtime.Tables;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
@@ -67,6 +68,24 @@ class IdleQueueTest {
     cluster.loop.advanceMs(4 * TIMING.tickMs());
 
     assertThat(cluster.subscribeWorker(BILLING, 1).drainMessages()).hasSize(KEY_COUNT);
+  }
+
+  @Test
+  void newLeaderFinishesAnInterruptedTrimOfRevocations() {
+    leaseKeys(TestWorker::nack);
+    TestShard shard = cluster.getShard(DISPATCH);
+    shard.store.setBeforeSeal(
+        () -> {
+          shard.service.beforeSeal();
+          shard.store.setCommitsPaused(shard.countRows(Tables.REVOCATION) < KEY_COUNT);
+        });
+    cluster.loop.advanceMs(3 * TIMING.revocationRetentionMs());
+    assertThat(shard.countRows(Tables.REVOCATION)).isBetween(1L, KEY_COUNT - 1L);
+
+    cluster.failOver(DISPATCH);
+    cluster.loop.advanceMs(3 * TIMING.revocationRetentionMs());
+
+    assertThat(shard.countRows(Tables.REVOCATION)).isZero();
   }
 
   private void leaseKeys(BiConsumer<TestWorker, Grant> grantHandler) {

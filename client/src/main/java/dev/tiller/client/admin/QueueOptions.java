@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param retryBackoff the delay after the first failed attempt
  * @param maxRetryBackoff the limit to which that delay grows
  * @param maxHoldTime the time after a delivery beyond which renewals cannot extend its lease
- * @param maxDepth the number of messages above which sends are refused; 0 is unlimited
+ * @param maxDepth the number of messages, delayed ones included, above which sends are refused; 0
+ *     is unlimited
  * @param deadLetterQueue where messages go after {@code maxAttempts}; empty parks their keys
  *     instead
  * @param expectedRate the sends per second for which the queue is split in advance

@@ -37,23 +37,31 @@ final class RevocationLog {
   }
 
   /**
-   * Moves the horizon and deletes the rows below it, once per retention time.
+   * Moves the horizon once per retention time, and deletes the rows below it, including those that
+   * an earlier leader left.
    *
    * @param minLiveToken supplies the lowest token of a live lease, or the next token
    */
   void trimIfDue(LongSupplier minLiveToken) {
     long nowMs = shardRow.getTickClockMs();
-    long elapsedMs = nowMs - shardRow.getHorizonMovedAtMs();
-    if (trimming || elapsedMs < runtime.timing.revocationRetentionMs()) {
-      return;
+    if (nowMs - shardRow.getHorizonMovedAtMs() >= runtime.timing.revocationRetentionMs()) {
+      shardRow
+          .setTokenHorizon(Math.max(shardRow.getTokenHorizon(), shardRow.getNextTokenHorizon()))
+          .setHorizonMovedAtMs(nowMs)
+          .setNextTokenHorizon(minLiveToken.getAsLong());
     }
-    long horizon = shardRow.getNextTokenHorizon();
-    shardRow.setHorizonMovedAtMs(nowMs).setNextTokenHorizon(minLiveToken.getAsLong());
-    if (horizon > shardRow.getTokenHorizon()) {
-      shardRow.setTokenHorizon(horizon);
+    long horizon = shardRow.getTokenHorizon();
+    if (!trimming && shardRow.getTrimmedTokenHorizon() < horizon) {
       trimming = true;
       TableScan.scanTable(
-          runtime, Tables.REVOCATION, runtime.range, this::trimPage, () -> trimming = false);
+          runtime,
+          Tables.REVOCATION,
+          runtime.range,
+          this::trimPage,
+          () -> {
+            trimming = false;
+            shardRow.setTrimmedTokenHorizon(horizon);
+          });
     }
   }
 
