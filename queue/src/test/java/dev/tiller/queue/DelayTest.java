@@ -108,6 +108,26 @@ class DelayTest {
   }
 
   @Test
+  void messageStoredWhileAnotherBecomesDueKeepsItsDueTimeAcrossFailover() {
+    TestShard shard = cluster.getShard(DISPATCH);
+    TestProducer producer = cluster.openProducer(DISPATCH);
+    producer.send(1, createDelayed("first", 100), createDelayed("last", 60_000));
+    shard.store.setCommitsPaused(true);
+    cluster.loop.advanceMs(110);
+    shard.store.setCommitsPaused(false);
+    shard.pauseCommitsAfter(0);
+    producer.send(3, createDelayed("second", 100));
+    shard.resumeCommits();
+    producer.send(4, createDelayed("now", 0));
+
+    cluster.failOver(DISPATCH);
+    cluster.loop.advanceMs(110);
+
+    assertThat(cluster.subscribeWorker(DISPATCH, 1).drainMessages())
+        .containsExactly("first", "now", "second");
+  }
+
+  @Test
   void delayedMessagesCountTowardsTheDepthLimitOfTheShardThatHasThem() {
     cluster.catalog.editSettings(DISPATCH, settings -> settings.setMaxDepth(2));
     OutgoingMessage delayed = createDelayed("x", 10_000);

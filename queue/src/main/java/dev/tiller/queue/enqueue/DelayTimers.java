@@ -32,6 +32,7 @@ final class DelayTimers {
   private final ShardRuntime runtime;
   private final QueueStepRunner steps;
   private final DueHandler handler;
+  private final Consumer<RowKey> firstKeyListener;
   private final CoalescingTimer timer;
 
   /**
@@ -45,11 +46,31 @@ final class DelayTimers {
       new TreeSet<>(
           Comparator.comparingLong(Tables::getLeadingNumber).thenComparingLong(RowKey::routeKey));
 
-  DelayTimers(ShardRuntime runtime, QueueStepRunner steps, DueHandler handler) {
+  private boolean started;
+
+  /**
+   * After each step, {@code firstKeyListener} gets a lower bound on the queue's committed index
+   * keys.
+   */
+  DelayTimers(
+      ShardRuntime runtime,
+      QueueStepRunner steps,
+      DueHandler handler,
+      Consumer<RowKey> firstKeyListener) {
     this.runtime = runtime;
     this.steps = steps;
     this.handler = handler;
+    this.firstKeyListener = firstKeyListener;
     timer = runtime.createTimer(this::submitDueSteps);
+  }
+
+  /**
+   * Starts to submit steps. Every queue with stored index rows must have been scheduled, or a step
+   * would start at a new message and skip the earlier ones.
+   */
+  void start() {
+    started = true;
+    scheduleTimer();
   }
 
   /** Records that a queue may have committed index rows from {@code indexKey} on. */
@@ -67,7 +88,7 @@ final class DelayTimers {
   }
 
   private void scheduleTimer() {
-    if (!scheduledKeys.isEmpty()) {
+    if (started && !scheduledKeys.isEmpty()) {
       long delayMs = getFirstDueMs() + 1 - runtime.loop.getWallClockMs();
       // The wall clock may jump, so it is read again after each tick.
       timer.scheduleWithin(
@@ -90,6 +111,9 @@ final class DelayTimers {
         nextKey -> {
           if (nextKey != null) {
             scheduleKey(nextKey);
+          }
+          if (firstKeys.containsKey(queueId)) {
+            firstKeyListener.accept(firstKeys.get(queueId));
           }
           onFinished.run();
         });

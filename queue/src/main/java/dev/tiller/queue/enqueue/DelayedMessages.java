@@ -1,5 +1,7 @@
 package dev.tiller.queue.enqueue;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.TransferRecord;
@@ -39,13 +41,21 @@ public final class DelayedMessages {
   private final QueueStepRunner steps;
   private final DelayTimers timers;
 
+  /** The queue ID of each delayed message that is not yet committed. */
+  private final Multiset<Integer> uncommittedQueueIds = HashMultiset.create();
+
   DelayedMessages(
       ShardRuntime runtime, ShardMetadata metadata, QueueTable queues, MessageWriter writer) {
     this.runtime = runtime;
     this.queues = queues;
     rows = new DelayedRows(runtime.store, metadata, queues);
     steps = new QueueStepRunner(runtime, queues);
-    timers = new DelayTimers(runtime, steps, new DueMessageMover(runtime, queues, rows, writer));
+    timers =
+        new DelayTimers(
+            runtime,
+            steps,
+            new DueMessageMover(runtime, queues, rows, writer),
+            this::storeMinDueTime);
   }
 
   /** Deletes one page of a queue's delayed messages, from the row key {@code from}. */
@@ -88,12 +98,12 @@ public final class DelayedMessages {
             KeyRange range = runtime.getQueueRange(RouteKeys.getQueueId(row.key().routeKey()));
             repair.startRepairs(range, counts);
             if (counts.getDelayIndexRowCount() > 0) {
-              timers.scheduleKey(DelayedRows.getIndexBound(range, 0));
+              timers.scheduleKey(DelayedRows.getIndexBound(range, counts.getMinDueMs()));
             }
           }
           continuation.run();
         },
-        () -> {});
+        timers::start);
   }
 
   /** Stores a message whose delay starts now. */
@@ -115,7 +125,23 @@ public final class DelayedMessages {
 
   private void insertMessage(QueueState queue, TransferRecord record, long dueMs) {
     RowKey indexKey = rows.insertMessage(queue, record, dueMs);
-    runtime.store.afterCommit(() -> timers.scheduleKey(indexKey));
+    uncommittedQueueIds.add(queue.queueId);
+    runtime.store.afterCommit(
+        () -> {
+          uncommittedQueueIds.remove(queue.queueId);
+          timers.scheduleKey(indexKey);
+        });
+  }
+
+  /** Raises a queue's stored lowest due time, if {@code firstKey} bounds all its index rows. */
+  private void storeMinDueTime(RowKey firstKey) {
+    int queueId = RouteKeys.getQueueId(firstKey.routeKey());
+    if (!uncommittedQueueIds.contains(queueId) && !runtime.catalog.isDeleted(queueId)) {
+      QueueState queue = queues.getQueue(queueId);
+      if (queue.isLoaded() && !queue.getCounts().hasDelayIndexBuild()) {
+        queues.editCounts(queue).setMinDueMs(Tables.getLeadingNumber(firstKey));
+      }
+    }
   }
 
   private void scanFirstDueMs(RowKey from, RowKey to, Consumer<OptionalLong> callback) {

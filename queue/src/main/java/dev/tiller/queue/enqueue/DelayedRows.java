@@ -102,6 +102,10 @@ final class DelayedRows {
     RowKey indexKey = getIndexKey(queue, message.key());
     store.insert(indexKey, reference.toByteString());
     QueueRow.Builder counts = queues.editCounts(queue);
+    long dueMs = Tables.getLeadingNumber(indexKey);
+    if (counts.getDelayIndexRowCount() == 0 || dueMs < counts.getMinDueMs()) {
+      counts.setMinDueMs(dueMs);
+    }
     counts.setDelayIndexRowCount(counts.getDelayIndexRowCount() + 1);
     return indexKey;
   }
