@@ -259,14 +259,19 @@ public final class RaftNode {
 
   /**
    * Marks this replica verified because an operator states that its disk lost nothing. A false
-   * statement can lose committed entries.
+   * statement can lose committed entries. Returns false, and changes nothing, if the replica has no
+   * state or is known to have lost some.
    */
-  public void vouchForDisk() {
+  public boolean vouchForDisk() {
+    if (local.getVerification() == Verification.EMPTY || getMembership().getVotersCount() == 0) {
+      return false;
+    }
     local.markVerified(0);
     if (leader != null) {
       leader.advanceCommitIndex();
     }
     startElection();
+    return true;
   }
 
   /**

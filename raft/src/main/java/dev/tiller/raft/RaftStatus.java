@@ -37,7 +37,7 @@ public record RaftStatus(
     UNREACHABLE,
     /** It restarted, and its disk may have been rolled back. */
     UNVERIFIED,
-    /** It restarted without any state. */
+    /** It restarted without any state, or with a known loss. */
     EMPTY
   }
 }

@@ -30,6 +30,11 @@ public final class RecoveredState {
     replayTerm(entry.getTerm());
   }
 
+  /** Returns whether the replayed log holds, or directly follows, the given entry. */
+  public boolean containsEntry(long index, long entryTerm) {
+    return logMetadata.containsEntry(index, entryTerm);
+  }
+
   /** Replays the tombstone of the last deleted replica of the same group on this broker. */
   public void replayTombstone(Tombstone persistedTombstone) {
     tombstone = persistedTombstone;

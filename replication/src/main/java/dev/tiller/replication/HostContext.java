@@ -1,10 +1,13 @@
 package dev.tiller.replication;
 
+import dev.tiller.raft.RaftNode;
 import dev.tiller.replication.recovery.Recovery;
 import dev.tiller.replication.rows.BufferMemory;
 import dev.tiller.replication.store.DiskMonitor;
 import dev.tiller.replication.store.OpenStorage;
 import dev.tiller.replication.store.ShardStore;
+import dev.tiller.storage.CorruptionException;
+import dev.tiller.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -42,7 +45,8 @@ final class HostContext {
     backPressure = new BackPressure(settings.checkpoints(), memory, storage.getWal());
     directory = new ShardDirectory(environment.loops().size());
     snapshotThrottle = new SnapshotThrottle(settings.snapshots());
-    metrics = new ReplicationMetrics(environment.meterRegistry(), memory, disk, directory);
+    metrics = new ReplicationMetrics(environment.meterRegistry(), memory, disk, directory, storage);
+    metrics.damagedWalBatches.increment(recovered.damagedBatchCount());
     checkpoints = new CheckpointScheduler(this);
     for (int index = 0; index < environment.loops().size(); index++) {
       loops.add(
@@ -65,5 +69,28 @@ final class HostContext {
   void executeOnShardLoop(int shardId, int expectedLeaderId, Consumer<ReplicaLoop> task) {
     ReplicaLoop loop = loops.get(directory.assignLoop(shardId, expectedLeaderId));
     loop.eventLoop.execute(() -> task.accept(loop));
+  }
+
+  /** Starts the periodic tasks, after every loop's start has been queued. */
+  void startBackgroundTasks() {
+    checkpoints.start();
+    EventLoop eventLoop = environment.loops().get(0);
+    new StoreScrubber(settings.scrub(), storage, metrics, eventLoop).startPass();
+    new StoreRepairer(
+            settings, storage, disk, snapshotThrottle, metrics, eventLoop, this::onUnreadableShard)
+        .scheduleCheck();
+  }
+
+  private void onUnreadableShard(int shardId, CorruptionException damage) {
+    executeOnShardLoop(
+        shardId,
+        RaftNode.NO_REPLICA,
+        loop -> {
+          Replica replica = loop.shards.findReplica(shardId);
+          // An only replica keeps serving the rows that it can read.
+          if (replica != null && !replica.isOnlyVoter()) {
+            replica.onUnreadableRows(damage);
+          }
+        });
   }
 }

@@ -13,6 +13,7 @@ import dev.tiller.shard.RowStore;
 import dev.tiller.shard.ScanResult;
 import dev.tiller.shard.ShardContext;
 import dev.tiller.shard.ShardService;
+import dev.tiller.storage.CorruptionException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +49,7 @@ final class LeaderSession implements RowStore {
   private final MutationEncoder encoder = new MutationEncoder();
   private final ArrayDeque<SealedBatch> sealedBatches = new ArrayDeque<>();
   private final ArrayDeque<ProposedBatch> proposedBatches = new ArrayDeque<>();
+  private final Consumer<CorruptionException> damageHandler;
   private final ShardService service;
   private List<Runnable> openActions = new ArrayList<>();
   private long openBatch = 1;
@@ -69,6 +71,7 @@ final class LeaderSession implements RowStore {
     loop = replica.shard.loop;
     host = loop.host;
     range = replica.rows.getRange();
+    damageHandler = replica::onUnreadableRows;
     ShardContext context = new ShardContext(replica.shard.shardId, range, this, loop.eventLoop);
     service = host.environment.serviceFactory().apply(context);
   }
@@ -120,7 +123,8 @@ final class LeaderSession implements RowStore {
           if (!isStopped) {
             callback.onRead(value);
           }
-        });
+        },
+        damageHandler);
   }
 
   @Override
@@ -142,7 +146,10 @@ final class LeaderSession implements RowStore {
     }
     PageScan scan = replica.rows.buffers.startScan(start, end, maxRows, maxBytes);
     host.storage.submitRead(
-        () -> scan.readPage(host.storage.getStore()), loop.eventLoop, guardedCallback);
+        () -> scan.readPage(host.storage.getStore()),
+        loop.eventLoop,
+        guardedCallback,
+        damageHandler);
   }
 
   @Override

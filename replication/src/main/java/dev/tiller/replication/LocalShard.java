@@ -181,6 +181,12 @@ final class LocalShard {
       case SNAPSHOT_REPLY -> receiver.snapshotSenders.onReply(senderId, message.getSnapshotReply());
       case COMMITTED_ENTRY -> receiver.onCommitReported(message.getCommittedEntry());
       case CHECKPOINT_REQUEST -> receiver.rows.flushCheckpoint(() -> {});
+      case DAMAGE_REPORT -> receiver.onDamageReported(senderId);
+      case DISCARD_PERMIT -> {
+        if (receiver.damage.acceptPermit(message.getDiscardPermit())) {
+          discardDamagedReplica(receiver);
+        }
+      }
       case BODY_NOT_SET -> host.metrics.droppedMessages.increment();
     }
   }
@@ -194,6 +200,18 @@ final class LocalShard {
     if (replica != null) {
       replica.onTick();
     }
+  }
+
+  /** Leaves a tombstone that still votes, and that the leader answers with a snapshot. */
+  private void discardDamagedReplica(Replica damaged) {
+    SnapshotMetadata applied = damaged.node.getAppliedMetadata();
+    discardReplica(damaged, applied, new CheckpointBatch());
+    host.directory.releaseRange(damaged.rows.getRange());
+    startReplica(
+        ShardCheckpoint.getDefaultInstance(),
+        damaged.node.getVerificationAt(applied.getIndex() + 1));
+    host.metrics.discardedReplicas.increment();
+    LOG.warn("Discarded the damaged replica of shard {}; a healthy quorum has its data", shardId);
   }
 
   /** Returns the replica without rows that should handle {@code message}, starting it if needed. */
@@ -222,7 +240,9 @@ final class LocalShard {
     }
     state.raftState().replayTerm(log.getHardState().getTerm());
     state.raftState().replayTombstone(log.getHardState().getTombstone());
-    Replica started = new Replica(this, state, verification);
+    boolean hasLostData =
+        log.getHardState().getLostRecords() && verification != Verification.VERIFIED;
+    Replica started = new Replica(this, state, hasLostData ? Verification.EMPTY : verification);
     replica = started;
     started.start(state.checkpoint().getLeaderId() == loop.getBrokerId());
     return started;

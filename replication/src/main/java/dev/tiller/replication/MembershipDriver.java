@@ -6,6 +6,7 @@ import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.RaftStatus.FollowerStatus;
 import dev.tiller.raft.Role;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * Moves a led shard's membership towards a target one Raft change at a time, and transfers its
@@ -20,6 +21,7 @@ final class MembershipDriver {
 
   private final RaftNode node;
   private final int brokerId;
+  private final IntPredicate isFollowerDamaged;
   private final long[] recentCommitIndexes = new long[LAG_TICKS + 1];
   private long tickCount;
   private List<Integer> targetVoterIds = List.of();
@@ -27,7 +29,8 @@ final class MembershipDriver {
   private int successorId = RaftNode.NO_REPLICA;
   private long successorExpiryTick;
 
-  MembershipDriver(RaftNode node, int brokerId) {
+  MembershipDriver(RaftNode node, int brokerId, IntPredicate isFollowerDamaged) {
+    this.isFollowerDamaged = isFollowerDamaged;
     this.node = node;
     this.brokerId = brokerId;
   }
@@ -96,6 +99,7 @@ final class MembershipDriver {
             follower ->
                 !follower.active()
                     || !follower.verified()
+                    || isFollowerDamaged.test(follower.replicaId())
                     || follower.matchIndex() < Math.max(1, requiredIndex))
         .map(FollowerStatus::replicaId)
         .toList();

@@ -1,10 +1,12 @@
 package dev.tiller.replication;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.replication.rows.RowKeys;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore.ReadCallback;
+import dev.tiller.storage.CorruptionException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,10 +25,14 @@ final class ReadBatcher {
 
   /** Reads encoded keys off the loop, and passes their values to the callback on the loop. */
   interface BatchReader {
-    void readBatch(List<ByteString> keys, Consumer<List<@Nullable ByteString>> callback);
+    void readBatch(
+        List<ByteString> keys,
+        Consumer<List<@Nullable ByteString>> callback,
+        Consumer<CorruptionException> onDamage);
   }
 
-  private record Read(ByteString key, ReadCallback callback) {}
+  private record Read(
+      ByteString key, ReadCallback callback, Consumer<CorruptionException> onDamage) {}
 
   private final BatchReader reader;
 
@@ -40,24 +46,28 @@ final class ReadBatcher {
     this.reader = reader;
   }
 
-  void addRead(RowKey key, ReadCallback callback) {
+  void addRead(RowKey key, ReadCallback callback, Consumer<CorruptionException> onDamage) {
     readsByQueue
         .computeIfAbsent(RouteKeys.getQueueId(key.routeKey()), unused -> new ArrayDeque<>(1))
-        .add(new Read(RowKeys.encodeKey(key), callback));
+        .add(new Read(RowKeys.encodeKey(key), callback, onDamage));
   }
 
   void submitReads() {
     while (!readsByQueue.isEmpty() && inFlightCount < MAX_BATCHES_IN_FLIGHT) {
-      List<ByteString> keys = new ArrayList<>();
-      List<ReadCallback> callbacks = new ArrayList<>();
-      while (!readsByQueue.isEmpty() && keys.size() < MAX_BATCH_KEYS) {
-        Read read = takeNextRead();
-        keys.add(read.key());
-        callbacks.add(read.callback());
+      List<Read> batch = new ArrayList<>();
+      while (!readsByQueue.isEmpty() && batch.size() < MAX_BATCH_KEYS) {
+        batch.add(takeNextRead());
       }
-      inFlightCount++;
-      reader.readBatch(keys, values -> onBatchRead(callbacks, values));
+      submitBatch(batch);
     }
+  }
+
+  private void submitBatch(List<Read> batch) {
+    inFlightCount++;
+    reader.readBatch(
+        Lists.transform(batch, Read::key),
+        values -> onBatchRead(batch, values),
+        damage -> onBatchDamaged(batch, damage));
   }
 
   private Read takeNextRead() {
@@ -69,11 +79,22 @@ final class ReadBatcher {
     return reads.remove();
   }
 
-  private void onBatchRead(List<ReadCallback> callbacks, List<@Nullable ByteString> values) {
+  private void onBatchRead(List<Read> batch, List<@Nullable ByteString> values) {
     inFlightCount--;
     submitReads();
     for (int index = 0; index < values.size(); index++) {
-      callbacks.get(index).onRead(values.get(index));
+      batch.get(index).callback().onRead(values.get(index));
     }
+  }
+
+  /** A batch has keys of several shards, so each is read again alone to find the damaged ones. */
+  private void onBatchDamaged(List<Read> batch, CorruptionException damage) {
+    inFlightCount--;
+    if (batch.size() == 1) {
+      batch.get(0).onDamage().accept(damage);
+    } else {
+      batch.forEach(read -> submitBatch(List.of(read)));
+    }
+    submitReads();
   }
 }

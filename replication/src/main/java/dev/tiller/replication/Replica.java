@@ -11,6 +11,8 @@ import dev.tiller.raft.Role;
 import dev.tiller.raft.SnapshotMetadata;
 import dev.tiller.raft.Verification;
 import dev.tiller.replication.format.CommittedEntry;
+import dev.tiller.replication.format.DamageReport;
+import dev.tiller.replication.format.DiscardPermit;
 import dev.tiller.replication.format.PeerMessage;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.log.EntryPositions;
@@ -18,6 +20,8 @@ import dev.tiller.replication.rows.BufferStack;
 import dev.tiller.replication.rows.MutationDecoder;
 import dev.tiller.replication.rows.Split;
 import dev.tiller.replication.store.Records;
+import dev.tiller.replication.store.SoleCopyMarker;
+import dev.tiller.storage.CorruptionException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +53,8 @@ final class Replica {
   final ReplicaRows rows;
   final SnapshotSenders snapshotSenders;
   final MembershipDriver membershipDriver;
+  final ReplicaDamage damage;
+  private final FollowerRepairs followerRepairs;
   private final DeferredAppends deferredAppends;
   private final ReplicaLoop loop;
   private final HostContext host;
@@ -78,7 +84,14 @@ final class Replica {
     rows = new ReplicaRows(shard, node, state.checkpoint(), state.buffers());
     snapshotSenders = new SnapshotSenders(this);
     deferredAppends = new DeferredAppends(this);
-    membershipDriver = new MembershipDriver(node, loop.getBrokerId());
+    int electionTicks = host.settings.raft().electionTicks();
+    damage = new ReplicaDamage(node, electionTicks);
+    followerRepairs =
+        new FollowerRepairs(
+            node,
+            electionTicks,
+            onIntact -> rows.verifyStoredRows(onIntact, this::onUnreadableRows));
+    membershipDriver = new MembershipDriver(node, loop.getBrokerId(), followerRepairs::isDamaged);
   }
 
   /** Campaigns at once if this broker is expected to lead. A pre-vote disturbs no actual leader. */
@@ -95,6 +108,7 @@ final class Replica {
     stopSession();
     snapshotSenders.close();
     rows.close();
+    host.directory.setDamaged(shard.shardId, false);
   }
 
   @Nullable LeaderSession getSession() {
@@ -115,11 +129,23 @@ final class Replica {
         : node.getMembership();
   }
 
+  /** Returns whether the replica is verified, and would not count as empty after a restart. */
+  boolean isVerified() {
+    return node.isVerified() && !shard.log.hasStoredLoss();
+  }
+
+  boolean isOnlyVoter() {
+    return node.getMembership().getVotersList().equals(List.of(loop.getBrokerId()));
+  }
+
   boolean isCaughtUp() {
     boolean hasLeader = node.getLeaderId() != RaftNode.NO_REPLICA;
     // Without rows or a leader, only a stray vote request may have started this replica.
     return rows.isPresent()
-        ? hasLeader && node.isVerified() && node.getAppliedIndex() == node.getCommitIndex()
+        ? hasLeader
+            && isVerified()
+            && !damage.isPresent()
+            && node.getAppliedIndex() == node.getCommitIndex()
         : !hasLeader;
   }
 
@@ -133,7 +159,8 @@ final class Replica {
   }
 
   void onRaftMessage(RaftMessage message) {
-    if (message.getAppendRequest().getEntriesCount() > 0 && host.backPressure.shouldDropEntries()) {
+    if (message.getAppendRequest().getEntriesCount() > 0
+        && (host.backPressure.shouldDropEntries() || damage.shouldDropEntries())) {
       host.metrics.droppedMessages.increment();
       return;
     }
@@ -147,6 +174,33 @@ final class Replica {
   void onCommitReported(CommittedEntry entry) {
     node.onCommitReported(entry.getIndex(), entry.getTerm());
     advance();
+  }
+
+  /** Stops everything that reads this replica's rows. Halts the broker if no other voter exists. */
+  void onUnreadableRows(CorruptionException cause) {
+    if (isClosed || damage.isPresent() || !rows.isPresent()) {
+      return;
+    }
+    damage.markPresent();
+    host.directory.setDamaged(shard.shardId, true);
+    snapshotSenders.close();
+    if (isOnlyVoter()) {
+      stopSession();
+      host.environment.fatalErrorHandler().accept(SoleCopyMarker.createFailure(cause));
+      return;
+    }
+    LOG.error(
+        "Shard {} has unreadable rows; its replica will be rebuilt once a quorum of others is healthy",
+        shard.shardId,
+        cause);
+    transferLeadershipToAnyVoter();
+  }
+
+  void onDamageReported(int followerId) {
+    DiscardPermit permit = followerRepairs.onDamageReported(followerId);
+    if (permit != null && !damage.isPresent()) {
+      shard.sendMessage(followerId, PeerMessage.newBuilder().setDiscardPermit(permit));
+    }
   }
 
   void onPeerReset(int brokerId) {
@@ -174,10 +228,26 @@ final class Replica {
     rows.onTick();
     snapshotSenders.onTick();
     membershipDriver.onTick(session != null && !session.isSplitting());
+    advanceRepairs();
     if (session != null) {
       session.onTick();
     }
     advance();
+  }
+
+  private void advanceRepairs() {
+    followerRepairs.onTick();
+    damage.onTick();
+    if (node.isVerified()) {
+      shard.log.clearLoss();
+    }
+    if (damage.isPresent() && node.getRole() == Role.LEADER) {
+      membershipDriver.transferLeadership(node.getMembership().getVotersList());
+    } else if (damage.isPresent() && node.getLeaderId() != RaftNode.NO_REPLICA) {
+      shard.sendMessage(
+          node.getLeaderId(),
+          PeerMessage.newBuilder().setDamageReport(DamageReport.getDefaultInstance()));
+    }
   }
 
   /** Notes a durable write; returns true if it is the first since {@link #reportFlush}. */
@@ -205,7 +275,7 @@ final class Replica {
     if (node.isTransferringLeadership()) {
       deferredAppends.stopDeferring();
     }
-    long servingTerm = node.getServingTerm();
+    long servingTerm = damage.isPresent() ? 0 : node.getServingTerm();
     if (session != null && session.getTerm() != servingTerm) {
       stopSession();
     }

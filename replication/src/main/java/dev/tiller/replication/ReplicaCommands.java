@@ -58,7 +58,7 @@ final class ReplicaCommands implements ReplicaManager {
       loop.eventLoop.execute(() -> loop.start(brokerId, shards));
     }
     isStarted = true;
-    host.checkpoints.start();
+    host.startBackgroundTasks();
   }
 
   @Override
@@ -134,12 +134,7 @@ final class ReplicaCommands implements ReplicaManager {
 
   @Override
   public CompletableFuture<Boolean> vouchForReplica(int shardId) {
-    return runCommand(
-        shardId,
-        replica -> {
-          replica.node.vouchForDisk();
-          return true;
-        });
+    return runCommand(shardId, replica -> replica.node.vouchForDisk());
   }
 
   @Override

@@ -32,8 +32,8 @@ public final class ReplicaHost implements AutoCloseable {
   }
 
   /**
-   * Recovers the broker's data. Corrupt data is quarantined, and the broker then starts empty. No
-   * replica runs before {@link ReplicaManager#start}.
+   * Recovers the broker's data. Data that does not open is quarantined, and the broker then starts
+   * empty. No replica runs before {@link ReplicaManager#start}.
    *
    * @throws dev.tiller.storage.StorageException if the data is unreadable, or corrupt and the only
    *     copy of a shard

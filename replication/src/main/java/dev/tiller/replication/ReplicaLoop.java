@@ -5,11 +5,13 @@ import dev.tiller.replication.log.EntryPositions;
 import dev.tiller.replication.recovery.RecoveredShard;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore.ReadCallback;
+import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.wal.WalAppender;
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -55,9 +57,9 @@ final class ReplicaLoop {
     starvation = new StarvationDetector(host.settings.tickMs(), eventLoop.getMonotonicMs());
     reads =
         new ReadBatcher(
-            (keys, callback) ->
+            (keys, callback, onDamage) ->
                 host.storage.submitRead(
-                    () -> host.storage.getStore().multiGet(keys), eventLoop, callback));
+                    () -> host.storage.getStore().multiGet(keys), eventLoop, callback, onDamage));
   }
 
   void start(int localBrokerId, List<RecoveredShard> recoveredShards) {
@@ -103,8 +105,8 @@ final class ReplicaLoop {
     scheduleFlush();
   }
 
-  void readRow(RowKey key, ReadCallback callback) {
-    reads.addRead(key, callback);
+  void readRow(RowKey key, ReadCallback callback, Consumer<CorruptionException> onDamage) {
+    reads.addRead(key, callback, onDamage);
     scheduleFlush();
   }
 

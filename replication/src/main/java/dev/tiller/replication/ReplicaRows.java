@@ -10,12 +10,15 @@ import dev.tiller.replication.rows.BufferStack;
 import dev.tiller.replication.rows.Split;
 import dev.tiller.replication.rows.WriteBuffer;
 import dev.tiller.replication.store.CheckpointWriter;
+import dev.tiller.replication.store.RangeVerifier;
 import dev.tiller.replication.store.Records;
 import dev.tiller.replication.store.StoredRanges;
 import dev.tiller.shard.KeyRange;
+import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,6 +86,11 @@ final class ReplicaRows {
     boolean isInActiveBuffer =
         entry.getIndex() > checkpointIndex && entry.getIndex() <= node.getAppliedIndex();
     return isInActiveBuffer ? buffers.compactPayload(entry.getPayload()) : entry.getPayload();
+  }
+
+  /** Reads every checkpointed row, one page at a time, and then calls one of the two arguments. */
+  void verifyStoredRows(Runnable onIntact, Consumer<CorruptionException> onDamage) {
+    new RangeVerifier(host.storage, shard.loop.eventLoop, range, onIntact, onDamage).start();
   }
 
   /** Describes the applied state. */

@@ -33,7 +33,7 @@ final class ReplicaStatuses {
             membership.getLearnersList(),
             membership.getIndex(),
             membership.getIndex() <= status.commitIndex()),
-        replica.node.isVerified(),
+        replica.isVerified(),
         replica.node.getAppliedIndex(),
         replica.membershipDriver.listLaggingFollowers(),
         status.awaitedVoters().stream().map(ReplicaStatuses::describeAwaitedVoter).toList(),

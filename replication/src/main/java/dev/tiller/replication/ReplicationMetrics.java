@@ -2,6 +2,7 @@ package dev.tiller.replication;
 
 import dev.tiller.replication.rows.BufferMemory;
 import dev.tiller.replication.store.DiskMonitor;
+import dev.tiller.replication.store.OpenStorage;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 
@@ -25,9 +26,18 @@ final class ReplicationMetrics {
   final Counter splits;
   final Counter skippedSplits;
   final Counter removals;
+  final Counter scrubbedBytes;
+  final Counter scrubPasses;
+  final Counter discardedReplicas;
+  final Counter replacedStores;
+  final Counter damagedWalBatches;
 
   ReplicationMetrics(
-      MeterRegistry registry, BufferMemory memory, DiskMonitor disk, ShardDirectory directory) {
+      MeterRegistry registry,
+      BufferMemory memory,
+      DiskMonitor disk,
+      ShardDirectory directory,
+      OpenStorage storage) {
     proposedEntries = registry.counter(PREFIX + "proposed.entries");
     proposedBytes = registry.counter(PREFIX + "proposed.bytes");
     omittedBytes = registry.counter(PREFIX + "omitted.bytes");
@@ -44,6 +54,15 @@ final class ReplicationMetrics {
     splits = registry.counter(PREFIX + "splits.applied");
     skippedSplits = registry.counter(PREFIX + "splits.skipped");
     removals = registry.counter(PREFIX + "replicas.removed");
+    scrubbedBytes = registry.counter(PREFIX + "scrub.bytes");
+    scrubPasses = registry.counter(PREFIX + "scrub.passes");
+    discardedReplicas = registry.counter(PREFIX + "replicas.discarded");
+    replacedStores = registry.counter(PREFIX + "stores.replaced");
+    damagedWalBatches = registry.counter(PREFIX + "wal.batches.damaged");
+    registry.gauge(PREFIX + "replicas.damaged", directory, ShardDirectory::countDamagedReplicas);
+    registry.gauge(PREFIX + "stores.damaged", storage, open -> open.getStore().isDamaged() ? 1 : 0);
+    registry.gauge(
+        PREFIX + "stores.quarantined", storage, open -> open.getSource().countQuarantinedStores());
     registry.gauge(PREFIX + "buffer.bytes", memory, BufferMemory::getTotalBytes);
     registry.gauge("tiller.disk.free.bytes", disk, DiskMonitor::getFreeBytes);
     registry.gauge(PREFIX + "replicas", directory, shards -> shards.listRoutes().size());

@@ -20,7 +20,8 @@ public record ReplicationSettings(
     long deferralBytesPerSecond,
     Checkpoints checkpoints,
     Disk disk,
-    Snapshots snapshots) {
+    Snapshots snapshots,
+    Scrub scrub) {
   private static final int MIB = 1 << 20;
 
   /**
@@ -40,7 +41,8 @@ public record ReplicationSettings(
           MIB,
           new Checkpoints(BUFFER_BYTES, 4 * BUFFER_BYTES, 1024L * MIB, 30_000),
           new Disk(5_000, 3072L * MIB, 1024L * MIB),
-          new Snapshots(MIB, 128L * MIB, 4, 8));
+          new Snapshots(MIB, 128L * MIB, 4, 8),
+          new Scrub(4L * MIB, 600_000));
 
   public ReplicationSettings {
     requireAtLeast("tickMs", tickMs, 1);
@@ -98,6 +100,19 @@ public record ReplicationSettings(
       requireAtLeast("bytesPerSecond", bytesPerSecond, 1);
       requireAtLeast("maxTransferCount", maxTransferCount, 1);
       requireAtLeast("urgentWindowChunks", urgentWindowChunks, 1);
+    }
+  }
+
+  /**
+   * How the checkpoint store is read to find damage.
+   *
+   * @param bytesPerSecond the limit on one broker's reads
+   * @param intervalMs the time between the end of a pass and the start of the next
+   */
+  public record Scrub(long bytesPerSecond, long intervalMs) {
+    public Scrub {
+      requireAtLeast("bytesPerSecond", bytesPerSecond, 1);
+      requireAtLeast("intervalMs", intervalMs, 1);
     }
   }
 

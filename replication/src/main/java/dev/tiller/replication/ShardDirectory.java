@@ -24,6 +24,7 @@ final class ShardDirectory {
     volatile @Nullable ShardRoute route;
     volatile boolean isRemoved;
     volatile boolean isBeingCreated;
+    volatile boolean isDamaged;
 
     Entry(int loopIndex, int leaderId) {
       this.loopIndex = loopIndex;
@@ -84,6 +85,15 @@ final class ShardDirectory {
 
   boolean isBeingCreated(int shardId) {
     return getEntry(shardId).isBeingCreated;
+  }
+
+  /** Records whether an assigned shard's replica has unreadable rows. */
+  void setDamaged(int shardId, boolean isDamaged) {
+    getEntry(shardId).isDamaged = isDamaged;
+  }
+
+  long countDamagedReplicas() {
+    return entries.values().stream().filter(entry -> entry.isDamaged).count();
   }
 
   /** Publishes a replica's view. The route is null while it has no rows. */

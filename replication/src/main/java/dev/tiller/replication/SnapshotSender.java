@@ -145,7 +145,8 @@ final class SnapshotSender {
       host.storage.submitRead(
           () -> source.readChunks(count, settings.chunkBytes()),
           eventLoop,
-          chunks -> onChunksRead(source, chunks));
+          chunks -> onChunksRead(source, chunks),
+          replica::onUnreadableRows);
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,48 @@ class DeferredAppendsTest {
     cluster.waitUntil(() -> cluster.getBroker(3).findService(SHARD_ID) != null);
 
     assertThat(cluster.getTimeMs() - startMs).isLessThan(SETTINGS.tickMs() / 4);
+  }
+
+  @Test
+  void vouchedDeferredVoterGetsTheDeletionsOfOmittedValuesFromTheOtherSurvivor() {
+    deliverPartOfATickAndCrash();
+
+    for (int brokerId : List.of(3, 2)) {
+      cluster.getBroker(brokerId).start();
+      assertThat(vouchForReplica(brokerId)).isTrue();
+    }
+
+    cluster.assertStoresConverge();
+  }
+
+  @Test
+  void deferredVoterNeverServesAsTheOnlySurvivorWhateverIsVouchedFor() {
+    deliverPartOfATickAndCrash();
+    cluster.getBroker(1).disk = TestBroker.Disk.createEmpty();
+    cluster.getBroker(2).disk = TestBroker.Disk.createEmpty();
+    cluster.listBrokers().forEach(TestBroker::start);
+    cluster.advanceMs(2000);
+
+    assertThat(List.of(vouchForReplica(1), vouchForReplica(2), vouchForReplica(3)))
+        .containsExactly(false, false, true);
+
+    cluster.advanceMs(5000);
+    assertThat(cluster.findLeader(SHARD_ID)).isNull();
+  }
+
+  /** The deferred voter gets only the first of the requests that the leader releases together. */
+  private void deliverPartOfATickAndCrash() {
+    cluster.getBroker(3).maxFrameMessageCount = 1;
+    long omittedBytes = leader.getMetric("omitted.bytes");
+    while (leader.getMetric("omitted.bytes") == omittedBytes) {
+      incrementCounter();
+    }
+    cluster.advanceMs(10);
+    cluster.listBrokers().forEach(TestBroker::crash);
+  }
+
+  private boolean vouchForReplica(int brokerId) {
+    return cluster.await(cluster.getBroker(brokerId).getManager().vouchForReplica(SHARD_ID));
   }
 
   private void incrementCounter() {

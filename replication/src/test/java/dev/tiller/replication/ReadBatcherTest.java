@@ -10,6 +10,7 @@ import dev.tiller.shard.RowKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 class ReadBatcherTest {
@@ -18,7 +19,8 @@ class ReadBatcherTest {
 
   /** The value of each row is its encoded key. */
   private final ReadBatcher batcher =
-      new ReadBatcher((keys, callback) -> pendingBatches.add(() -> callback.accept(keys)));
+      new ReadBatcher(
+          (keys, callback, onDamage) -> pendingBatches.add(() -> callback.accept(keys)));
 
   @Test
   void readOvertakesTheWaitingReadsOfAnotherQueue() {
@@ -47,6 +49,7 @@ class ReadBatcherTest {
         value -> {
           assertThat(value).isEqualTo(RowKeys.encodeKey(key));
           completedKeys.add(key);
-        });
+        },
+        Assertions::fail);
   }
 }

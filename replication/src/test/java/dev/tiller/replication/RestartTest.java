@@ -12,7 +12,6 @@ import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestBroker.Disk;
 import dev.tiller.replication.fixture.TestCluster;
 import dev.tiller.shard.KeyRange;
-import dev.tiller.storage.CorruptionException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -114,19 +113,6 @@ class RestartTest {
     follower.start();
 
     assertRebuilt(follower);
-  }
-
-  @Test
-  void corruptionFoundByAReadHaltsTheBrokerWhichRestartsEmpty() {
-    cluster.assertStoresConverge();
-    TestBroker leader = cluster.awaitLeader(SHARD_ID);
-    leader.disk.store().isCorrupt = true;
-
-    assertThatThrownBy(() -> cluster.incrementCounters(1))
-        .hasCauseInstanceOf(CorruptionException.class);
-    leader.restart();
-
-    assertRebuilt(leader);
   }
 
   @Test

@@ -56,7 +56,8 @@ class SnapshotThrottleTest {
             SETTINGS.deferralBytesPerSecond(),
             SETTINGS.checkpoints(),
             SETTINGS.disk(),
-            new ReplicationSettings.Snapshots(256, 64, 2, 8));
+            new ReplicationSettings.Snapshots(256, 64, 2, 8),
+            SETTINGS.scrub());
     throttled.restart();
     cluster.awaitReadiness();
     cluster.awaitLeader(SHARD_ID).getManager().transferLeadership(SHARD_ID, 1);

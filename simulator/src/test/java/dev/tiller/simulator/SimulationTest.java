@@ -29,6 +29,9 @@ class SimulationTest {
             "tiller.keys.held",
             "tiller.keys.spilled",
             "tiller.controller.moves",
+            "tiller.replication.replicas.discarded",
+            "tiller.replication.stores.replaced",
+            "tiller.replication.wal.batches.damaged",
             "tiller.replication.snapshots.installed",
             "tiller.replication.splits.applied")
         .allSatisfy(count -> assertThat(count).isPositive());

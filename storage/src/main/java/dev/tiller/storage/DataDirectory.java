@@ -34,6 +34,7 @@ public final class DataDirectory implements AutoCloseable {
   private static final int MIN_FORMAT_VERSION = 1;
   private static final String FORMAT_FILE = "format";
   private static final Pattern FORMAT_PATTERN = Pattern.compile("tiller (\\d{1,9}) \\w+\n");
+  private static final String QUARANTINE_DIRECTORY = "quarantine";
   private static final String WAL_DIRECTORY = "wal";
   private static final String CHECKPOINT_DIRECTORY = "checkpoint";
   private static final Set<String> DIRECT_IO_FILE_SYSTEMS = Set.of("ext4", "xfs");
@@ -59,6 +60,7 @@ public final class DataDirectory implements AutoCloseable {
         DataDirectory directory = new DataDirectory(root, lockChannel);
         directory.acquireLock();
         directory.createStoreIfAbsent();
+        directory.getStoreReplacement().recoverFromCrash();
         return directory;
       } catch (IOException | RuntimeException e) {
         lockChannel.close();
@@ -100,14 +102,28 @@ public final class DataDirectory implements AutoCloseable {
     return root.toFile().getTotalSpace();
   }
 
+  /** Returns the means to replace the checkpoint store. */
+  public StoreReplacement getStoreReplacement() {
+    return new StoreReplacement(store.resolve(CHECKPOINT_DIRECTORY));
+  }
+
+  /** Returns the number of quarantined stores. Callable from any thread. */
+  public int countQuarantinedStores() {
+    String[] names = root.toFile().list((parent, name) -> name.startsWith(QUARANTINE_DIRECTORY));
+    return names == null ? 0 : names.length;
+  }
+
   /**
-   * Moves the closed log and checkpoint store to {@code quarantine}, replacing an earlier one, and
-   * creates empty ones. For corrupt data that other replicas can replace.
+   * Moves the closed log and checkpoint store to {@code quarantine}, or {@code quarantine-N} if
+   * that exists, and creates empty ones. Only an operator deletes those: they may hold a shard's
+   * last copy.
    */
   public void quarantine() {
-    Path quarantine = root.resolve("quarantine");
+    Path quarantine = root.resolve(QUARANTINE_DIRECTORY);
+    for (int number = 2; Files.exists(quarantine); number++) {
+      quarantine = root.resolve(QUARANTINE_DIRECTORY + "-" + number);
+    }
     try {
-      deleteRecursively(quarantine);
       Files.move(store, quarantine, StandardCopyOption.ATOMIC_MOVE);
       createStoreIfAbsent();
     } catch (IOException e) {
@@ -211,7 +227,7 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
-  private static void deleteRecursively(Path directory) throws IOException {
+  static void deleteRecursively(Path directory) throws IOException {
     if (Files.exists(directory)) {
       try (Stream<Path> paths = Files.walk(directory)) {
         for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {

@@ -27,6 +27,8 @@ import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DataDirectoryTest {
   @TempDir Path root;
@@ -82,6 +84,38 @@ class DataDirectoryTest {
       assertThat(root.resolve("quarantine/wal/data")).exists();
       directory.openCheckpointStore(RocksDbSettings.DEFAULTS, new SimpleMeterRegistry()).close();
     }
+  }
+
+  @Test
+  void laterQuarantineKeepsTheEarlierOne() throws IOException {
+    try (DataDirectory directory = DataDirectory.open(root)) {
+      for (String name : List.of("first", "second")) {
+        directory.openWalFileSystem().replaceFile(name, new byte[1]);
+        directory.quarantine();
+      }
+
+      assertThat(root.resolve("quarantine/wal/first")).exists();
+      assertThat(root.resolve("quarantine-2/wal/second")).exists();
+      assertThat(directory.countQuarantinedStores()).isEqualTo(2);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "checkpoint, checkpoint.new, original",
+    "checkpoint.old, checkpoint.new, replacement",
+    "checkpoint.old, checkpoint, replacement"
+  })
+  void crashWhileAStoreIsReplacedLeavesOneStore(
+      String originalName, String replacementName, String expectedContent) throws IOException {
+    Path store = root.resolve("store");
+    Files.createDirectories(store.resolve(originalName).resolve("original"));
+    Files.createDirectories(store.resolve(replacementName).resolve("replacement"));
+
+    DataDirectory.open(root).close();
+
+    assertThat(store.toFile().list()).containsExactly("checkpoint");
+    assertThat(store.resolve("checkpoint").toFile().list()).containsExactly(expectedContent);
   }
 
   @Test

@@ -49,7 +49,27 @@ record DiskStorage(
   }
 
   @Override
+  public CheckpointStore createReplacementStore() {
+    return directory.getStoreReplacement().createStore(settings.store().scaleToVolume(directory.getVolumeBytes()));
+  }
+
+  @Override
+  public void installReplacementStore() {
+    directory.getStoreReplacement().installStore();
+  }
+
+  @Override
+  public void deleteReplacedStore() {
+    directory.getStoreReplacement().deleteReplacedStore();
+  }
+
+  @Override
   public void quarantine() {
     directory.quarantine();
+  }
+
+  @Override
+  public int countQuarantinedStores() {
+    return directory.countQuarantinedStores();
   }
 }

@@ -1,5 +1,9 @@
 package dev.tiller.cli.cluster;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import dev.tiller.cli.common.DestructiveCommand;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerClient;
@@ -7,9 +11,12 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.BrokerDescription;
 import dev.tiller.transport.Addresses;
+import dev.tiller.verifier.Waiting;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -19,10 +26,14 @@ import picocli.CommandLine.Parameters;
     name = "vouch",
     description = {
       "Assert that a restarted broker's disk has lost nothing, so that its waiting shards can resume.",
-      "Use it only if the brokers that a shard waits for are gone permanently. Vouching for a disk that was restored from a backup or snapshot can lose saved messages."
+      "Use it only if the brokers that a shard waits for are gone permanently. Vouching for a disk that was restored from a backup or snapshot can lose saved messages.",
+      "It fails if a shard still waits afterwards. A shard needs a majority of intact disks, so vouching does not help when two of three are lost."
     },
     footer = {"  tiller broker vouch 2", "  tiller broker vouch broker-2:7400 --shard 0 --shard 5"})
 public final class VouchCommand extends DestructiveCommand {
+  /** A broker that has just started needs an election timeout to learn which voters answer. */
+  private static final Duration CONTACT_TIMEOUT = Duration.ofSeconds(2);
+
   @Parameters(paramLabel = "BROKER", description = "The broker's ID or address.")
   private String broker = "";
 
@@ -37,23 +48,58 @@ public final class VouchCommand extends DestructiveCommand {
   protected void runCommand(TillerClient client) {
     AdminClient admin = client.getAdminClient();
     BrokerDescription description = admin.describeBroker(resolveAddress(admin)).join();
+    if (description.replicas().isEmpty()) {
+      throw new IllegalStateException("broker " + broker + " holds no replica to vouch for");
+    }
     List<Integer> unverifiedIds =
         description.replicas().stream()
             .filter(replica -> !replica.verified())
+            .filter(this::isSelected)
             .map(BrokerDescription.Replica::shardId)
-            .filter(shardId -> shardIds.isEmpty() || shardIds.contains(shardId))
             .toList();
-    if (unverifiedIds.isEmpty()) {
-      printResult(
-          Map.of("shard_ids", unverifiedIds),
-          "No such replica is unverified; nothing was changed.");
-      return;
+    List<Integer> vouchedIds = List.of();
+    if (!unverifiedIds.isEmpty()) {
+      requireConfirmation(
+          "If the disk of broker %d has lost writes, shards %s can lose saved messages."
+              .formatted(description.brokerId(), unverifiedIds));
+      vouchedIds = admin.vouchForDisk(description, unverifiedIds).join();
     }
-    requireConfirmation(
-        "If the disk of broker %d has lost writes, shards %s can lose saved messages."
-            .formatted(description.brokerId(), unverifiedIds));
-    List<Integer> vouchedIds = admin.vouchForDisk(description, unverifiedIds).join();
-    printResult(Map.of("shard_ids", vouchedIds), "Vouched for shards " + vouchedIds + ".");
+    String outcome =
+        vouchedIds.isEmpty()
+            ? "No such replica is both unverified and intact; nothing was changed."
+            : "Vouched for shards " + vouchedIds + ".";
+    requireQuorums(admin, description.address(), outcome);
+    printResult(Map.of("shard_ids", vouchedIds), outcome);
+  }
+
+  private void requireQuorums(AdminClient admin, String address, String outcome) {
+    Waiting.waitUntil(() -> groupWaitingShards(admin, address).isEmpty(), CONTACT_TIMEOUT);
+    Map<String, List<Integer>> waitingShards = groupWaitingShards(admin, address);
+    if (!waitingShards.isEmpty()) {
+      StringBuilder message = new StringBuilder(outcome);
+      waitingShards.forEach(
+          (reason, ids) -> message.append(" Shards %s still wait: %s.".formatted(ids, reason)));
+      throw new IllegalStateException(
+          message
+              + " A shard needs a majority of verified replicas, and a replica that lost its data cannot be vouched for.");
+    }
+  }
+
+  /** Returns the IDs of the selected shards that have no quorum, by reason. */
+  private Map<String, List<Integer>> groupWaitingShards(AdminClient admin, String address) {
+    return admin.describeBroker(address).join().replicas().stream()
+        .filter(
+            replica ->
+                isSelected(replica) && replica.leaderId() == 0 && !replica.waitReason().isEmpty())
+        .collect(
+            groupingBy(
+                BrokerDescription.Replica::waitReason,
+                TreeMap::new,
+                mapping(BrokerDescription.Replica::shardId, toList())));
+  }
+
+  private boolean isSelected(BrokerDescription.Replica replica) {
+    return shardIds.isEmpty() || shardIds.contains(replica.shardId());
   }
 
   private String resolveAddress(AdminClient admin) {

@@ -19,7 +19,9 @@ import dev.tiller.protocol.wire.VouchForDisk;
 import dev.tiller.protocol.wire.VouchResult;
 import dev.tiller.shard.Call;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -149,24 +151,23 @@ final class AgentRequestHandler {
                 reports.stream()
                     .filter(report -> !report.getVerified())
                     .map(ReplicaReport::getRoute)
-                    // A replica without state has certainly lost its data.
-                    .filter(route -> route.getStartKey() != route.getEndKey())
                     .map(ShardRoute::getShardId)
                     .filter(shardId -> selectedIds.isEmpty() || selectedIds.contains(shardId))
                     .toList()));
   }
 
   private void vouchForReplicas(Call call, List<Integer> shardIds) {
-    LOGGER.warn("An operator vouched for the replicas of shards {}", shardIds);
     AgentEnvironment environment = context.environment();
-    CompletableFuture<?>[] results =
-        shardIds.stream()
-            .map(environment.replicas()::vouchForReplica)
-            .toArray(CompletableFuture<?>[]::new);
-    VouchResult result = VouchResult.newBuilder().addAllShardIds(shardIds).build();
+    Map<Integer, CompletableFuture<Boolean>> results = new TreeMap<>();
+    shardIds.forEach(id -> results.put(id, environment.replicas().vouchForReplica(id)));
     environment.runWhenComplete(
-        CompletableFuture.allOf(results),
-        unused -> sendResponse(call, AgentResponse.newBuilder().setVouchResult(result)));
+        CompletableFuture.allOf(results.values().toArray(CompletableFuture<?>[]::new)),
+        unused -> {
+          results.values().removeIf(isVouched -> !isVouched.join());
+          LOGGER.warn("An operator vouched for the replicas of shards {}", results.keySet());
+          VouchResult.Builder result = VouchResult.newBuilder().addAllShardIds(results.keySet());
+          sendResponse(call, AgentResponse.newBuilder().setVouchResult(result));
+        });
   }
 
   private static void sendInternalResponse(Call call, InternalResponse.Builder response) {

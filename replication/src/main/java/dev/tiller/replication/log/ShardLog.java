@@ -30,6 +30,7 @@ public final class ShardLog {
   private HardState hardState;
   private HardState checkpointedHardState = HardState.getDefaultInstance();
   private @Nullable TailRelocation relocation;
+  private boolean hasStoredLoss;
 
   public ShardLog(
       int shardId,
@@ -44,6 +45,7 @@ public final class ShardLog {
     this.loop = loop;
     this.hardState = hardState;
     this.positions = positions;
+    hasStoredLoss = hardState.getLostRecords();
   }
 
   public HardState getHardState() {
@@ -90,6 +92,22 @@ public final class ShardLog {
 
   public void setRemoved(boolean isRemoved) {
     hardState = hardState.toBuilder().setRemoved(isRemoved).build();
+  }
+
+  /** Returns whether the durable hard state says that records of this shard were lost. */
+  public boolean hasStoredLoss() {
+    return hasStoredLoss;
+  }
+
+  /** Durably records that the replica holds again whatever it lost. */
+  public void clearLoss() {
+    if (hardState.getLostRecords()) {
+      hardState = hardState.toBuilder().clearLostRecords().build();
+      CheckpointBatch batch = new CheckpointBatch();
+      addHardState(batch);
+      storage.getWriter().writeBatch(batch);
+      storage.getWriter().flushStore(() -> loop.execute(() -> hasStoredLoss = false));
+    }
   }
 
   /** Adds the hard state, if it has changed, to a batch that the caller writes next. */

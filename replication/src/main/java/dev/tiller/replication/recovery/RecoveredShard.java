@@ -20,8 +20,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Entries that had been applied before the restart are applied again as they stream past, so the
  * WAL is read once and the write buffers grow no larger than they were. The replica reads the
- * remaining entries back once a leader has committed them. Used by the recovering thread, and then
- * by the shard's loop.
+ * remaining entries back once a leader has committed them.
+ *
+ * <p>If a record is damaged, the log ends before it, as on a disk that was rolled back. Later
+ * entries count only once they continue that log. Used by the recovering thread, and then by the
+ * shard's loop.
  */
 public final class RecoveredShard {
   private final int shardId;
@@ -35,6 +38,10 @@ public final class RecoveredShard {
   private long unappliedBytes;
   private boolean isApplying = true;
   private boolean hasSkippedSplit;
+  private boolean mayHaveGap;
+
+  /** A record was lost, and no later entry has shown that the log is complete without it. */
+  private boolean hasLostRecord;
 
   RecoveredShard(int shardId, BufferMemory memory) {
     this.shardId = shardId;
@@ -78,6 +85,8 @@ public final class RecoveredShard {
 
   void setHardState(HardState hardState) {
     this.hardState = hardState;
+    // The damaged record may have been released before the entries that followed it.
+    mayHaveGap = hardState.getLostRecords();
   }
 
   void setCheckpoint(ShardCheckpoint checkpoint) {
@@ -116,9 +125,38 @@ public final class RecoveredShard {
     unappliedBytes = 0;
   }
 
+  /** Records that the WAL is damaged at the current position, whichever shard that affects. */
+  void onWalDamaged() {
+    mayHaveGap = true;
+  }
+
+  /** Records that a record of this shard may be missing at the current position. */
+  void onRecordLost() {
+    hasLostRecord |= checkpoint != null;
+  }
+
+  /**
+   * Returns whether a record that fails its checksum fits this shard, and if so records its loss.
+   */
+  boolean claimDamagedRecord(WalRecord record) {
+    Entry entry = Records.getEntry(record);
+    boolean isEntry = entry.getIndex() > 0 && record.getGeneration() <= hardState.getGeneration();
+    if (isEntry && record.getGeneration() < hardState.getGeneration()) {
+      return true;
+    }
+    boolean isClaimed = record.hasTerm() || (isEntry && (hasLostRecord || continuesLog(entry)));
+    if (isClaimed && (record.hasTerm() || entry.getIndex() > applied.getIndex())) {
+      onRecordLost();
+    }
+    return isClaimed;
+  }
+
   void finishReplay() {
     stopApplying();
-    if (positions.hasGapAfter(applied.getIndex())) {
+    boolean hasGap = positions.hasGapAfter(applied.getIndex());
+    if (hasLostRecord || (hasGap && mayHaveGap)) {
+      hardState = hardState.toBuilder().setLostRecords(true).build();
+    } else if (hasGap) {
       throw new CorruptionException(
           "the WAL lacks the entries of shard " + shardId + " after index " + applied.getIndex());
     }
@@ -132,9 +170,20 @@ public final class RecoveredShard {
     Entry entry = Records.getEntry(record);
     long index = entry.getIndex();
     if (record.hasRelocatedEntry()
-        && (index <= applied.getIndex() || positions.containsEntry(index))) {
+        && (index <= applied.getIndex()
+            || (positions.containsEntry(index)
+                && raftState.containsEntry(index, entry.getTerm())))) {
       // Replaying the copy would truncate later entries, which an interrupted relocation lacks.
       return;
+    }
+    if (mayHaveGap && !continuesLog(entry)) {
+      raftState.replayTerm(entry.getTerm());
+      hasLostRecord |= index > applied.getIndex();
+      return;
+    }
+    if (record.hasEntry()) {
+      // An append replaces all later entries, so the log is now exactly what it was then.
+      hasLostRecord = false;
     }
     raftState.replayEntry(entry);
     positions.addEntry(index, position, entry.getSerializedSize());
@@ -146,6 +195,15 @@ public final class RecoveredShard {
       unappliedBytes += entry.getSerializedSize();
       applyEntries(record.getAppliedIndex());
     }
+  }
+
+  /** Until the log reaches the applied state, it may start anew anywhere up to that state. */
+  private boolean continuesLog(Entry entry) {
+    long previousIndex = entry.getIndex() - 1;
+    return raftState.containsEntry(previousIndex, entry.getPreviousTerm())
+        || (previousIndex == applied.getIndex() && entry.getPreviousTerm() == applied.getTerm())
+        || (previousIndex < applied.getIndex()
+            && !raftState.containsEntry(applied.getIndex(), applied.getTerm()));
   }
 
   private void applyEntries(long maxIndex) {

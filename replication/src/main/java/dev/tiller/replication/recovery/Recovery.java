@@ -1,7 +1,9 @@
 package dev.tiller.replication.recovery;
 
+import dev.tiller.storage.OutOfSpaceException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.replication.format.HardState;
 import dev.tiller.replication.format.RouteRange;
 import dev.tiller.replication.format.ShardCheckpoint;
@@ -11,6 +13,7 @@ import dev.tiller.replication.store.HostStorage;
 import dev.tiller.replication.store.MetadataKind;
 import dev.tiller.replication.store.OpenStorage;
 import dev.tiller.replication.store.Records;
+import dev.tiller.replication.store.RepairableStore;
 import dev.tiller.replication.store.SoleCopyMarker;
 import dev.tiller.replication.store.StoredRanges;
 import dev.tiller.storage.CorruptionException;
@@ -18,6 +21,7 @@ import dev.tiller.storage.StorageException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.file.FileSystem;
+import dev.tiller.storage.wal.RecordHandler;
 import dev.tiller.storage.wal.WriteAheadLog;
 import java.util.List;
 import java.util.Map;
@@ -26,26 +30,35 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Opens a broker's data and rebuilds its shards in one pass over the WAL. It blocks. */
-public final class Recovery {
+public final class Recovery implements RecordHandler {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
+  /** A compaction of damaged rows can fail the first attempt. The store then opens without any. */
+  private static final int ATTEMPT_COUNT = 2;
 
   /**
    * What a broker found on its disk.
    *
    * @param memory accounts for the write buffers of {@code shards}
    * @param shards in order of shard ID
+   * @param damagedBatchCount the number of WAL batches that were replayed only in part
    */
   public record Result(
       OpenStorage.Parts storage,
       BufferMemory memory,
       List<RecoveredShard> shards,
-      Map<String, ByteString> localRecords) {}
+      Map<String, ByteString> localRecords,
+      int damagedBatchCount) {}
 
   private final BufferMemory memory;
   private final long maxUnappliedBytes;
   private final Map<Integer, RecoveredShard> shards = new TreeMap<>();
   private final Map<String, ByteString> localRecords = new TreeMap<>();
   private long unappliedBytes;
+  private int damagedBatchCount;
+
+  /** The position before which the checkpoint store needs no WAL record. */
+  private long neededPosition;
 
   private Recovery(long hashSeed, long maxUnappliedBytes) {
     this.memory = new BufferMemory(hashSeed);
@@ -53,19 +66,22 @@ public final class Recovery {
   }
 
   /**
-   * Recovers the data, or quarantines it and starts empty if it is corrupt.
+   * Recovers the data. If damage leaves no shard usable, it quarantines the data and starts empty.
    *
    * @param maxUnappliedBytes the limit on entries held in memory until they are known as applied
    * @throws StorageException if the data is unreadable, or corrupt and the only copy of a shard
    */
   public static Result recoverData(HostStorage storage, long hashSeed, long maxUnappliedBytes) {
-    try {
-      return new Recovery(hashSeed, maxUnappliedBytes).openData(storage);
-    } catch (CorruptionException e) {
-      LOG.error("Quarantining corrupt data; the replicas will be rebuilt from their peers", e);
-      storage.quarantine();
-      return new Recovery(hashSeed, maxUnappliedBytes).openData(storage);
+    for (int attempt = 1; attempt <= ATTEMPT_COUNT; attempt++) {
+      try {
+        return new Recovery(hashSeed, maxUnappliedBytes).openData(storage);
+      } catch (CorruptionException e) {
+        LOG.error("Attempt {} of {} to open the data found damage", attempt, ATTEMPT_COUNT, e);
+      }
     }
+    LOG.error("Quarantining the data; the replicas will be rebuilt from their peers");
+    storage.quarantine();
+    return new Recovery(hashSeed, maxUnappliedBytes).openData(storage);
   }
 
   private Result openData(HostStorage storage) {
@@ -76,12 +92,15 @@ public final class Recovery {
     try {
       store = storage.openCheckpointStore();
       readMetadata(store);
-      wal = storage.openWal(fileSystem, this::replayRecord);
-      verifyWalPosition(store, wal);
+      wal = storage.openWal(fileSystem, this);
+      verifyWalPosition(wal);
       shards.values().forEach(RecoveredShard::finishReplay);
+      storeLosses(store);
       deletePartialSnapshots(store);
-      OpenStorage.Parts parts = new OpenStorage.Parts(storage, wal, store, soleCopy);
-      return new Result(parts, memory, List.copyOf(shards.values()), localRecords);
+      OpenStorage.Parts parts =
+          new OpenStorage.Parts(storage, wal, new RepairableStore(storage, store), soleCopy);
+      return new Result(
+          parts, memory, List.copyOf(shards.values()), localRecords, damagedBatchCount);
     } catch (RuntimeException e) {
       if (wal != null) {
         wal.close();
@@ -89,9 +108,8 @@ public final class Recovery {
       if (store != null) {
         store.close();
       }
-      if (e instanceof CorruptionException && soleCopy.isPresent()) {
-        throw new StorageException(
-            "the only replica of a shard is corrupt; restore the data directory from a backup", e);
+      if (e instanceof CorruptionException damage && soleCopy.isPresent()) {
+        throw SoleCopyMarker.createFailure(damage);
       }
       throw e;
     }
@@ -110,9 +128,13 @@ public final class Recovery {
         store, (shardId, value) -> getShard(shardId).markSkippedSplit());
     MetadataKind.LOCAL_RECORD.readRecords(
         store, (name, value) -> localRecords.put(name.toStringUtf8(), value));
+    ByteString key = MetadataKind.WAL_POSITION.createKey(ByteString.EMPTY);
+    ByteString value = store.multiGet(List.of(key)).get(0);
+    neededPosition = value == null ? 0 : Records.parseRecord(Int64Value.parser(), value).getValue();
   }
 
-  private void replayRecord(long position, ByteString payload) {
+  @Override
+  public void onRecord(long position, ByteString payload) {
     WalRecord record = Records.parseRecord(WalRecord.parser(), payload);
     RecoveredShard shard = getShard(record.getShardId());
     unappliedBytes -= shard.getUnappliedBytes();
@@ -123,15 +145,72 @@ public final class Recovery {
     unappliedBytes += shard.getUnappliedBytes();
   }
 
+  @Override
+  public void onDamagedBatch(CorruptionException damage) {
+    LOG.error("Replaying the WAL around damage: {}", damage.getMessage());
+    damagedBatchCount++;
+    shards.values().forEach(RecoveredShard::onWalDamaged);
+  }
+
+  /**
+   * Attributes the loss to the shard that the record names, if it fits there. Should that be wrong,
+   * the true shard either shows a gap or looks rolled back, which the restart rule covers.
+   */
+  @Override
+  public void onDamagedRecord(long position, ByteString payload) {
+    if (position >= neededPosition && !attributeDamagedRecord(payload)) {
+      shards.values().forEach(RecoveredShard::onRecordLost);
+    }
+  }
+
+  @Override
+  public void onRecordsLost(long endPosition) {
+    if (endPosition > neededPosition) {
+      shards.values().forEach(RecoveredShard::onRecordLost);
+    }
+  }
+
+  private boolean attributeDamagedRecord(ByteString payload) {
+    try {
+      WalRecord record = WalRecord.parseFrom(payload);
+      RecoveredShard shard = shards.get(record.getShardId());
+      return shard != null && shard.claimDamagedRecord(record);
+    } catch (InvalidProtocolBufferException e) {
+      return false;
+    }
+  }
+
+  /** A loss must still be known when the damaged part of the WAL has been reused. */
+  private void storeLosses(CheckpointStore store) {
+    CheckpointBatch batch = new CheckpointBatch();
+    for (RecoveredShard shard : shards.values()) {
+      if (shard.getHardState().getLostRecords()) {
+        String finding = "shard " + shard.getShardId() + " may have lost WAL records";
+        if (shard.getApplied().getMembership().getVotersCount() == 1) {
+          throw new CorruptionException(finding);
+        }
+        LOG.error("{}; its replica counts as empty until a leader has verified it", finding);
+        batch.put(
+            MetadataKind.HARD_STATE.createKey(shard.getShardId()),
+            shard.getHardState().toByteString());
+      }
+    }
+    if (!batch.isEmpty()) {
+      try {
+        store.write(batch);
+        store.flush();
+      } catch (OutOfSpaceException e) {
+        LOG.warn("The volume is full; the first checkpoint will record the lost WAL records", e);
+      }
+    }
+  }
+
   /** Detects a deleted WAL, which looks new, and a store that silently lost its last flushes. */
-  private static void verifyWalPosition(CheckpointStore store, WriteAheadLog wal) {
-    ByteString key = MetadataKind.WAL_POSITION.createKey(ByteString.EMPTY);
-    ByteString value = store.multiGet(List.of(key)).get(0);
-    long position = value == null ? 0 : Records.parseRecord(Int64Value.parser(), value).getValue();
-    if (position < wal.getReleasedPosition() || position > wal.getDurablePosition()) {
+  private void verifyWalPosition(WriteAheadLog wal) {
+    if (neededPosition < wal.getReleasedPosition() || neededPosition > wal.getDurablePosition()) {
       throw new CorruptionException(
           "the checkpoint store needs the WAL from position %d, but it spans %d to %d"
-              .formatted(position, wal.getReleasedPosition(), wal.getDurablePosition()));
+              .formatted(neededPosition, wal.getReleasedPosition(), wal.getDurablePosition()));
     }
   }
 

@@ -16,6 +16,18 @@ public interface HostStorage {
   /** Opens the checkpoint store. */
   CheckpointStore openCheckpointStore();
 
+  /** Creates and opens an empty store. A restart deletes it unless it has been installed. */
+  CheckpointStore createReplacementStore();
+
+  /** Atomically and durably makes the replacement the checkpoint store. Both must be closed. */
+  void installReplacementStore();
+
+  /** Frees the space of the store that {@link #installReplacementStore} replaced. */
+  void deleteReplacedStore();
+
   /** Moves the closed WAL and checkpoint store out of use and creates empty ones. */
   void quarantine();
+
+  /** Returns the number of quarantined stores that an operator has not yet deleted. */
+  int countQuarantinedStores();
 }

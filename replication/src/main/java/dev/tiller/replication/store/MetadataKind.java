@@ -66,6 +66,19 @@ public enum MetadataKind {
         store, (name, value) -> consumer.accept(name.asReadOnlyByteBuffer().getInt(), value));
   }
 
+  boolean matchesKey(ByteString key) {
+    return key.startsWith(createPrefix(code));
+  }
+
+  static boolean isMetadataKey(ByteString key) {
+    return key.byteAt(0) == 0;
+  }
+
+  /** Inverts {@link #createKey(int)}. */
+  static int parseShardId(ByteString key) {
+    return key.substring(PREFIX_BYTES).asReadOnlyByteBuffer().getInt();
+  }
+
   private static ByteString createPrefix(int code) {
     return ByteString.copyFrom(new byte[] {0, (byte) code});
   }

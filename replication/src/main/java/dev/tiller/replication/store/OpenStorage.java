@@ -1,26 +1,20 @@
 package dev.tiller.replication.store;
 
 import dev.tiller.storage.CorruptionException;
-import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.wal.WriteAheadLog;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * A broker's open WAL and checkpoint store, and the way to use them off the event loops. The first
- * failure of a background task halts the broker; corrupt data is quarantined before that, so that
- * the next start is empty. Thread-safe.
+ * A broker's open WAL and checkpoint store, and the way to use them off the event loops. A failure
+ * of a background task halts the broker, unless the task handles it. Thread-safe.
  */
 public final class OpenStorage implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(OpenStorage.class);
-
   /** The parts of one broker's data. */
   public record Parts(
-      HostStorage source, WriteAheadLog wal, CheckpointStore store, SoleCopyMarker soleCopy) {}
+      HostStorage source, WriteAheadLog wal, RepairableStore store, SoleCopyMarker soleCopy) {}
 
   private final Parts parts;
   private final Executor readExecutor;
@@ -40,11 +34,15 @@ public final class OpenStorage implements AutoCloseable {
     this.writer = new CheckpointWriter(parts.store(), task -> submit(checkpointExecutor, task));
   }
 
+  public HostStorage getSource() {
+    return parts.source();
+  }
+
   public WriteAheadLog getWal() {
     return parts.wal();
   }
 
-  public CheckpointStore getStore() {
+  public RepairableStore getStore() {
     return parts.store();
   }
 
@@ -62,6 +60,23 @@ public final class OpenStorage implements AutoCloseable {
         () -> {
           T result = read.get();
           loop.execute(() -> callback.accept(result));
+        });
+  }
+
+  /** Like the other overload, but damaged data goes to {@code onDamage}, on {@code loop}. */
+  public <T> void submitRead(
+      Supplier<T> read,
+      Executor loop,
+      Consumer<T> callback,
+      Consumer<CorruptionException> onDamage) {
+    submitTask(
+        () -> {
+          try {
+            T result = read.get();
+            loop.execute(() -> callback.accept(result));
+          } catch (CorruptionException damage) {
+            loop.execute(() -> onDamage.accept(damage));
+          }
         });
   }
 
@@ -93,20 +108,7 @@ public final class OpenStorage implements AutoCloseable {
       }
     } catch (RuntimeException | OutOfMemoryError failure) {
       if (isStopped.compareAndSet(false, true)) {
-        quarantineIfCorrupt(failure);
         fatalErrorHandler.accept(failure);
-      }
-    }
-  }
-
-  private void quarantineIfCorrupt(Throwable failure) {
-    if (failure instanceof CorruptionException && !parts.soleCopy().isPresent()) {
-      try {
-        close();
-        parts.source().quarantine();
-        LOG.error("Quarantined corrupt data; a restart rebuilds the replicas from their peers");
-      } catch (RuntimeException e) {
-        failure.addSuppressed(e);
       }
     }
   }

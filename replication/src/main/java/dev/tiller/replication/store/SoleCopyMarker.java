@@ -1,5 +1,6 @@
 package dev.tiller.replication.store;
 
+import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
 import dev.tiller.storage.file.FileSystem;
@@ -24,6 +25,12 @@ public final class SoleCopyMarker {
     } catch (IOException e) {
       throw new StorageException("cannot list the WAL directory", e);
     }
+  }
+
+  /** Returns the error with which a broker stops when {@code damage} affects an only replica. */
+  public static StorageException createFailure(CorruptionException damage) {
+    return new StorageException(
+        "the only replica of a shard is corrupt; restore the data directory from a backup", damage);
   }
 
   public boolean isPresent() {

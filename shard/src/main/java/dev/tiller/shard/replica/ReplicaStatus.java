@@ -54,7 +54,7 @@ public record ReplicaStatus(
     UNREACHABLE,
     /** It restarted, and its disk may have been rolled back. */
     UNVERIFIED,
-    /** It restarted without any state. */
+    /** It restarted without any state, or with a known loss. */
     EMPTY
   }
 }

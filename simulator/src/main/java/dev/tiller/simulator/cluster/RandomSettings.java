@@ -78,6 +78,7 @@ final class RandomSettings {
     drawSetting("replication.snapshots.bytes-per-second", 50_000, 1 << 20);
     drawSetting("replication.snapshots.max-transfer-count", 1, 4);
     drawSetting("replication.snapshots.urgent-window-chunks", 2, 8);
+    drawSetting("replication.scrub.interval-ms", 1000, 5000);
     drawSetting("wal.sector-bytes", SimulatedDisk.SECTOR_BYTES);
     drawSetting("wal.block-bytes", 64);
     drawSetting("wal.buffer-bytes", 256, 1024);

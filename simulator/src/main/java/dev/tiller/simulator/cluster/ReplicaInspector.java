@@ -27,14 +27,17 @@ public final class ReplicaInspector {
     this.scheduler = cluster.getScheduler();
   }
 
-  /** Returns whether every broker runs, and every voter that any replica knows of is verified. */
+  /**
+   * Returns whether every broker runs on intact rows, and every voter that any replica knows of is
+   * verified.
+   */
   public boolean areAllVotersVerified() {
     Set<List<Integer>> voters = new HashSet<>();
     Set<List<Integer>> verifiedReplicas = new HashSet<>();
     for (SimulatedBroker machine : cluster.listBrokers()) {
       Broker broker = machine.findBroker();
       List<ReplicaStatus> replicas = findReplicas(machine);
-      if (broker == null || replicas == null) {
+      if (broker == null || replicas == null || machine.getDisk().hasDamagedRows()) {
         return false;
       }
       for (ReplicaStatus replica : replicas) {
@@ -71,7 +74,8 @@ public final class ReplicaInspector {
         .replace("ReplicaStatus", "\n  ");
   }
 
-  private @Nullable List<ReplicaStatus> findReplicas(SimulatedBroker machine) {
+  /** Returns the replicas of a broker, or null if it does not answer. */
+  public @Nullable List<ReplicaStatus> findReplicas(SimulatedBroker machine) {
     Broker broker = machine.findBroker();
     if (broker == null || broker.getControlAgent().getBrokerId() == 0) {
       return null;
@@ -83,6 +87,11 @@ public final class ReplicaInspector {
   }
 
   private @Nullable String findDifference() {
+    for (SimulatedBroker machine : cluster.listBrokers()) {
+      if (machine.getDisk().hasDamagedRows()) {
+        return machine + " has not replaced its damaged store";
+      }
+    }
     ClusterStatus status = cluster.awaitResult(cluster.getAdmin().getClusterStatus(true));
     for (ClusterStatus.Shard shard : status.shards()) {
       if (shard.health() != ClusterStatus.Health.HEALTHY) {

@@ -47,6 +47,7 @@ public final class SimulatedBroker {
   private SimulatedProcess process;
   private @Nullable Broker broker;
   private boolean removed;
+  private int quarantineCount;
 
   SimulatedBroker(SharedEnvironment shared, String host, BrokerIdentity identity) {
     this.shared = shared;
@@ -113,6 +114,12 @@ public final class SimulatedBroker {
     process.kill();
     shared.network().disconnectProcess(process, powerLost);
     disk.applyCrash(powerLost);
+  }
+
+  /** Cuts the power and flips a bit in a recent WAL record of a shard. */
+  public void damageWalRecord(int shardId) {
+    crashProcess(true);
+    disk.damageWalRecord(shardId, shared.settings().wal());
   }
 
   /** Delays every further disk operation of the current process. */
@@ -182,12 +189,31 @@ public final class SimulatedBroker {
     }
 
     @Override
+    public CheckpointStore createReplacementStore() {
+      return disk.createReplacementStore();
+    }
+
+    @Override
+    public void installReplacementStore() {
+      disk.installReplacementStore();
+    }
+
+    @Override
+    public void deleteReplacedStore() {}
+
+    @Override
+    public int countQuarantinedStores() {
+      return quarantineCount;
+    }
+
+    @Override
     public void quarantine() {
       if (!disk.hadBitFlipped()) {
         scheduler.reportViolation(
             process.getHost() + " quarantined a disk that was never corrupted");
       }
       scheduler.addCount("broker.quarantine", 1);
+      quarantineCount++;
       disk.eraseData();
     }
   }

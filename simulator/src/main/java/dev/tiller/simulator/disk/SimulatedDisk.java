@@ -1,11 +1,15 @@
 package dev.tiller.simulator.disk;
 
+import dev.tiller.shard.KeyRange;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.file.FileSystem;
+import dev.tiller.storage.wal.WalSettings;
 import java.io.IOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** One broker's data, which outlives its processes, and the faults of its disk. */
 public final class SimulatedDisk {
@@ -31,6 +35,8 @@ public final class SimulatedDisk {
   private long capacityBytes = Long.MAX_VALUE;
   private boolean syncFailing;
   private boolean bitFlipped;
+  private boolean shardDamaged;
+  private @Nullable SimulatedStore replacementStore;
 
   public SimulatedDisk(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -42,6 +48,15 @@ public final class SimulatedDisk {
 
   public CheckpointStore getStore() {
     return store;
+  }
+
+  public CheckpointStore createReplacementStore() {
+    replacementStore = new SimulatedStore(this);
+    return replacementStore;
+  }
+
+  public void installReplacementStore() {
+    store = Objects.requireNonNull(replacementStore).copyDurableContent();
   }
 
   /** Loses what was only in the process's memory, and with the power also unsynced writes. */
@@ -78,6 +93,22 @@ public final class SimulatedDisk {
     }
   }
 
+  /** Makes one checkpointed row of {@code range} unreadable, if there is one. */
+  public void damageRow(KeyRange range) {
+    shardDamaged = true;
+    store.damageRow(range, scheduler.getRandom());
+  }
+
+  /** Flips a bit in the mutations of a recent WAL record of a shard. The broker must be stopped. */
+  public void damageWalRecord(int shardId, WalSettings settings) {
+    shardDamaged = true;
+    new WalDamage(files, settings).flipBitInEntry(shardId, scheduler.getRandom());
+  }
+
+  public boolean hasDamagedRows() {
+    return store.hasDamagedRows();
+  }
+
   public boolean hadBitFlipped() {
     return bitFlipped;
   }
@@ -102,7 +133,7 @@ public final class SimulatedDisk {
         || (error instanceof IOException failure
             && OutOfSpaceException.isOutOfSpace(failure)
             && files.getSizeBytes() == 0)
-        || (error instanceof CorruptionException && bitFlipped)
+        || (error instanceof CorruptionException && (bitFlipped || shardDamaged))
         || (error.getCause() != null && explainsError(error.getCause()));
   }
 
@@ -114,6 +145,11 @@ public final class SimulatedDisk {
     return capacityBytes == Long.MAX_VALUE
         ? capacityBytes
         : Math.max(0, capacityBytes - files.getSizeBytes() - store.getUsage().fileBytes());
+  }
+
+  /** Returns whether a compaction has read the whole store since the last flush. */
+  boolean drawCompaction() {
+    return scheduler.drawChance(0.2);
   }
 
   void checkSync() throws IOException {

@@ -51,11 +51,14 @@ final class SimulatedFile implements BlockFile {
 
   void flipBit(RandomGenerator random) {
     if (durableContent.length > 0) {
-      int offset = random.nextInt(durableContent.length);
-      byte mask = (byte) (1 << random.nextInt(Byte.SIZE));
-      content[offset] ^= mask;
-      durableContent[offset] ^= mask;
+      flipBit(random.nextInt(durableContent.length), random);
     }
+  }
+
+  void flipBit(int offset, RandomGenerator random) {
+    byte mask = (byte) (1 << random.nextInt(Byte.SIZE));
+    content[offset] ^= mask;
+    durableContent[offset] ^= mask;
   }
 
   @Override

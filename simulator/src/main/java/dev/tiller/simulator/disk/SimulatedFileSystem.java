@@ -1,6 +1,5 @@
 package dev.tiller.simulator.disk;
 
-import dev.tiller.storage.file.BlockFile;
 import dev.tiller.storage.file.FileSystem;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -56,7 +55,7 @@ final class SimulatedFileSystem implements FileSystem {
   }
 
   @Override
-  public BlockFile openFile(String name) {
+  public SimulatedFile openFile(String name) {
     return files.computeIfAbsent(name, unused -> new SimulatedFile(disk, new byte[0]));
   }
 

@@ -1,6 +1,8 @@
 package dev.tiller.simulator.disk;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.replication.rows.RowKeys;
+import dev.tiller.shard.KeyRange;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
@@ -14,7 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +31,14 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
   private final List<CheckpointBatch> unflushedBatches = new ArrayList<>();
   private boolean corrupt;
 
+  /** As with a damaged block, reads of these keys fail even after the rows are rewritten. */
+  private final NavigableSet<ByteString> damagedKeys = new TreeSet<>(rows.comparator());
+
+  /** The store itself, or the one of which this is a snapshot. */
+  private SimulatedStore origin = this;
+
+  private boolean damageKnown;
+
   SimulatedStore(SimulatedDisk disk) {
     this.disk = disk;
   }
@@ -36,6 +48,8 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
     copy.rows.putAll(durableRows);
     copy.durableRows.putAll(durableRows);
     copy.corrupt = corrupt;
+    copy.damagedKeys.addAll(damagedKeys);
+    copy.damageKnown = damageKnown;
     return copy;
   }
 
@@ -50,24 +64,43 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
     corrupt = true;
   }
 
+  /** Makes one durable row of {@code range} unreadable, if there is one. */
+  void damageRow(KeyRange range, RandomGenerator random) {
+    List<ByteString> keys =
+        durableRows.keySet().stream().filter(key -> RowKeys.isInRange(key, range)).toList();
+    if (!keys.isEmpty()) {
+      damagedKeys.add(keys.get(random.nextInt(keys.size())));
+    }
+  }
+
+  boolean hasDamagedRows() {
+    return !damagedKeys.isEmpty();
+  }
+
+  @Override
+  public boolean isDamaged() {
+    return damageKnown;
+  }
+
   @Override
   public List<@Nullable ByteString> multiGet(List<ByteString> keys) {
-    verifyChecksums();
+    verifyChecksums(keys.stream().anyMatch(damagedKeys::contains));
     return keys.stream().map(rows::get).toList();
   }
 
   @Override
   public ScanResult scan(ByteString startKey, ByteString endKey, int maxRows, long maxBytes) {
-    verifyChecksums();
     List<KeyValue> page = new ArrayList<>();
     long remainingBytes = maxBytes;
     for (Map.Entry<ByteString, ByteString> row : rows.subMap(startKey, endKey).entrySet()) {
       page.add(new KeyValue(row.getKey(), row.getValue()));
       remainingBytes -= row.getKey().size() + (long) row.getValue().size();
       if (page.size() == maxRows || remainingBytes <= 0) {
+        verifyChecksums(!damagedKeys.subSet(startKey, true, row.getKey(), true).isEmpty());
         return new ScanResult(page, true);
       }
     }
+    verifyChecksums(!damagedKeys.subSet(startKey, endKey).isEmpty());
     return new ScanResult(page, false);
   }
 
@@ -79,6 +112,7 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
 
   @Override
   public void flush() {
+    verifyChecksums(hasDamagedRows() && !damageKnown && disk.drawCompaction());
     try {
       disk.checkFreeSpace(unflushedBatches.stream().mapToLong(CheckpointBatch::getSizeBytes).sum());
       disk.checkSync();
@@ -90,8 +124,10 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
 
   @Override
   public CheckpointSnapshot openSnapshot() {
-    verifyChecksums();
+    verifyChecksums(false);
     SimulatedStore snapshot = new SimulatedStore(disk);
+    snapshot.origin = this;
+    snapshot.damagedKeys.addAll(damagedKeys);
     snapshot.rows.putAll(rows);
     return snapshot;
   }
@@ -127,8 +163,9 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
   @Override
   public void close() {}
 
-  private void verifyChecksums() {
-    if (corrupt) {
+  private void verifyChecksums(boolean readsDamagedRow) {
+    if (corrupt || readsDamagedRow) {
+      origin.damageKnown = true;
       throw new CorruptionException("checksum mismatch in the checkpoint store");
     }
   }

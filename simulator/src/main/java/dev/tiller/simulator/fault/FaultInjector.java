@@ -13,12 +13,13 @@ import dev.tiller.simulator.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
 /**
  * Injects overlapping faults from a random subset of the kinds. Any number of brokers may fail at
- * once, but only one disk is damaged until every replica is verified again.
+ * once, but only one replica of each shard is damaged until every replica is verified again.
  */
 public final class FaultInjector {
   private static final int MAX_FAULT_MS = 4000;
@@ -28,6 +29,9 @@ public final class FaultInjector {
 
   /** Relays, hedged connects and the detection of slow brokers start only after some seconds. */
   private static final int LONG_FAULT_EXTENSION_MS = 6000;
+
+  private static final Set<Fault> DAMAGING_FAULTS =
+      Set.of(Fault.EMPTY_DISK, Fault.ROLLED_BACK_DISK, Fault.BIT_FLIP, Fault.SCATTERED_DAMAGE);
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
@@ -90,7 +94,7 @@ public final class FaultInjector {
       // The client must be left with a broker that can relay.
       return cluster.getReplicaCount() > 1 && !clientLinkFailed;
     }
-    if (fault != Fault.EMPTY_DISK && fault != Fault.ROLLED_BACK_DISK && fault != Fault.BIT_FLIP) {
+    if (!DAMAGING_FAULTS.contains(fault)) {
       return true;
     }
     // A flipped bit may be read at any later time, so its disk stays damaged.
@@ -141,6 +145,7 @@ public final class FaultInjector {
       case EMPTY_DISK -> damageDisk(broker, disk::eraseData, durationMs);
       case ROLLED_BACK_DISK -> damageDisk(broker, disk::restoreBackup, durationMs);
       case BIT_FLIP -> damageDisk(broker, disk::flipBit, durationMs);
+      case SCATTERED_DAMAGE -> new ScatteredDamage(cluster).damageShards(durationMs);
       case CLOCK_JUMP ->
           scheduler
               .drawElement(listProcesses())

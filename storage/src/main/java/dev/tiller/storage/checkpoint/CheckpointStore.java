@@ -36,6 +36,17 @@ public interface CheckpointStore extends CheckpointReader, AutoCloseable {
    */
   void reclaimSpace(ByteString startKey, ByteString endKey);
 
+  /** Scans like {@link #scan}, for a reader that needs the rows once, so nothing is cached. */
+  default ScanResult scanOnce(ByteString startKey, ByteString endKey, long maxBytes) {
+    return scan(startKey, endKey, Integer.MAX_VALUE, maxBytes);
+  }
+
+  /**
+   * Returns whether this or an earlier process has found damage. The store then still reads its
+   * intact rows and takes writes, but frees no space, so its owner must replace it.
+   */
+  boolean isDamaged();
+
   /** Returns the space available to this process on the store's volume. */
   long getFreeDiskBytes();
 

@@ -7,19 +7,24 @@ import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
+import dev.tiller.storage.file.LocalFileSystem;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -50,7 +55,10 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   /** Covers an operation's tag and two varint lengths, or the header of a batch. */
   private static final int OPERATION_OVERHEAD_BYTES = 12;
 
+  private static final String DAMAGE_MARKER_FILE = "DAMAGED";
+
   private final Path directory;
+  private final AtomicBoolean isDamaged;
   private final RocksDbOptions options;
   private final RocksDB database;
   private final BlobCollectionPolicy blobCollectionPolicy;
@@ -72,6 +80,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   private RocksDbCheckpointStore(
       Path directory, RocksDbOptions options, RocksDB database, MeterRegistry registry) {
     this.directory = directory;
+    this.isDamaged = new AtomicBoolean(options.getOptions().disableAutoCompactions());
     this.options = options;
     this.database = database;
     this.blobCollectionPolicy = new BlobCollectionPolicy(database);
@@ -96,6 +105,9 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   public static RocksDbCheckpointStore open(
       Path directory, RocksDbSettings settings, MeterRegistry registry) {
     RocksDbOptions options = new RocksDbOptions(settings);
+    options
+        .getOptions()
+        .setDisableAutoCompactions(Files.exists(directory.resolve(DAMAGE_MARKER_FILE)));
     try {
       RocksDB database = RocksDB.open(options.getOptions(), directory.toString());
       RocksDbCheckpointStore store =
@@ -113,6 +125,9 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
       CheckpointBatch sampleUpdates = new CheckpointBatch();
       sizeSample = SizeSampleLoader.loadSample(this, sampleUpdates);
       writeBatches(new CheckpointBatch(), sampleUpdates);
+    } catch (CorruptionException e) {
+      // The other rows are still usable, and the store's replacement gets a complete sample.
+      sizeSample = new SizeSample();
     } catch (RuntimeException e) {
       close();
       throw e;
@@ -188,7 +203,13 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
 
   @Override
   public ScanResult scan(ByteString startKey, ByteString endKey, int maxRows, long maxBytes) {
-    return runQuery("scan", () -> readRange(null, startKey, endKey, maxRows, maxBytes));
+    return runQuery("scan", () -> readRange(null, startKey, endKey, maxRows, maxBytes, true));
+  }
+
+  @Override
+  public ScanResult scanOnce(ByteString startKey, ByteString endKey, long maxBytes) {
+    return runQuery(
+        "scan", () -> readRange(null, startKey, endKey, Integer.MAX_VALUE, maxBytes, false));
   }
 
   /** Reads keys singly, because the Java binding's list multi-get reports an error as null. */
@@ -210,13 +231,17 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
       ByteString startKey,
       ByteString endKey,
       int maxRows,
-      long maxBytes)
+      long maxBytes,
+      boolean fillCache)
       throws RocksDBException {
     try (Slice upperBound = new Slice(endKey.toByteArray());
         ReadOptions readOptions = new ReadOptions();
         RocksIterator iterator =
             database.newIterator(
-                readOptions.setSnapshot(snapshot).setIterateUpperBound(upperBound))) {
+                readOptions
+                    .setSnapshot(snapshot)
+                    .setFillCache(fillCache)
+                    .setIterateUpperBound(upperBound))) {
       List<KeyValue> rows = new ArrayList<>();
       long sizeBytes = 0;
       for (iterator.seek(startKey.toByteArray()); iterator.isValid(); iterator.next()) {
@@ -275,7 +300,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
 
   @Override
   public void reclaimSpace(ByteString startKey, ByteString endKey) {
-    if (estimateTableFileBytes(startKey, endKey) == 0) {
+    if (isDamaged() || estimateTableFileBytes(startKey, endKey) == 0) {
       return;
     }
     runUpdate(
@@ -294,6 +319,24 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
           }
           blobCollectionPolicy.updateCollection(getFreeDiskBytes());
         });
+  }
+
+  @Override
+  public boolean isDamaged() {
+    return isDamaged.get();
+  }
+
+  /** After a compaction has read a damaged block, RocksDB takes no write until it is reopened. */
+  private void stopCompactions(StorageException damage) {
+    if (isDamaged.compareAndSet(false, true)) {
+      try {
+        new LocalFileSystem(directory, false).replaceFile(DAMAGE_MARKER_FILE, new byte[0]);
+        database.setOptions(
+            MutableColumnFamilyOptions.builder().setDisableAutoCompactions(true).build());
+      } catch (IOException | RocksDBException e) {
+        damage.addSuppressed(e);
+      }
+    }
   }
 
   @Override
@@ -340,7 +383,12 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
       }
       return query.call();
     } catch (RocksDBException e) {
-      throw translateException(operationName + " failed in checkpoint store " + directory, e);
+      StorageException failure =
+          translateException(operationName + " failed in checkpoint store " + directory, e);
+      if (failure instanceof CorruptionException) {
+        stopCompactions(failure);
+      }
+      throw failure;
     } finally {
       lifecycleLock.readLock().unlock();
     }
@@ -376,7 +424,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     public ScanResult scan(ByteString startKey, ByteString endKey, int maxRows, long maxBytes) {
       return runQuery(
           "snapshot scan",
-          () -> queryIfOpen(() -> readRange(snapshot, startKey, endKey, maxRows, maxBytes)));
+          () -> queryIfOpen(() -> readRange(snapshot, startKey, endKey, maxRows, maxBytes, true)));
     }
 
     private synchronized <T> T queryIfOpen(NativeQuery<T> query) throws RocksDBException {

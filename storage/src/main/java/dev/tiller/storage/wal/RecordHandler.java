@@ -1,10 +1,22 @@
 package dev.tiller.storage.wal;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.storage.CorruptionException;
 
 /** Receives the records of a write-ahead log during replay, in position order. */
 @FunctionalInterface
 public interface RecordHandler {
   /** Handles one record. {@code payload} has its own array and may be retained. */
   void onRecord(long position, ByteString payload);
+
+  /** Handles a damaged batch. If this returns, replay continues with the records that verify. */
+  default void onDamagedBatch(CorruptionException damage) {
+    throw damage;
+  }
+
+  /** Handles one record that fails its checksum. Any byte of {@code payload} may be wrong. */
+  default void onDamagedRecord(long position, ByteString payload) {}
+
+  /** Handles the loss of an unknown number of records that end before {@code endPosition}. */
+  default void onRecordsLost(long endPosition) {}
 }

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A cursor that decodes the log through one window of blocks. Not thread-safe. */
 final class RecordReader {
+  record DecodedRecord(long position, ByteString payload, boolean isIntact) {}
+
   /** The result of {@link #readBatchHeader} for a header that does not verify. */
   static final long INVALID_HEADER = -1;
 
@@ -52,6 +54,12 @@ final class RecordReader {
 
   /** Returns a record's payload, or null if it fails its checksum or passes {@code endPosition}. */
   @Nullable ByteString readRecord(long recordPosition, long endPosition) throws IOException {
+    DecodedRecord record = decodeRecord(recordPosition, endPosition);
+    return record != null && record.isIntact() ? record.payload() : null;
+  }
+
+  /** Returns a record even if it fails its checksum, or null if it passes {@code endPosition}. */
+  @Nullable DecodedRecord decodeRecord(long recordPosition, long endPosition) throws IOException {
     position = recordPosition;
     if (getPositionAfter(Integer.BYTES) > endPosition) {
       return null;
@@ -66,7 +74,8 @@ final class RecordReader {
     readBytes(payload);
     checksum.reset(recordPosition, sizeBytes);
     checksum.update(payload, 0, sizeBytes);
-    return readInt() == checksum.getValue() ? UnsafeByteOperations.unsafeWrap(payload) : null;
+    return new DecodedRecord(
+        recordPosition, UnsafeByteOperations.unsafeWrap(payload), readInt() == checksum.getValue());
   }
 
   /** Returns where the cursor would be after {@code dataBytes} and the stamps among them. */

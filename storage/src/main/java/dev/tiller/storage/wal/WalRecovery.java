@@ -1,8 +1,8 @@
 package dev.tiller.storage.wal;
 
-import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.file.FileSystem;
+import dev.tiller.storage.wal.RecordReader.DecodedRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -11,11 +11,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replays a log and classifies the first batch that does not verify.
+ * Replays a log and classifies each batch that does not verify.
  *
  * <p>A batch is written only after its predecessor is durable, and a sector is written atomically.
  * The batch is therefore torn only if one of its sectors lacks its stamp and no later batch exists.
- * Every other mismatch is corruption, even in the last batch.
+ * Every other mismatch is corruption, even in the last batch. A corrupt batch is never overwritten.
  */
 final class WalRecovery {
   /**
@@ -24,8 +24,6 @@ final class WalRecovery {
    * @param replayCandidates the first batch position at or after the end of each filled segment
    */
   record Result(long endPosition, List<Long> replayCandidates) {}
-
-  private record DecodedRecord(long position, ByteString payload) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(WalRecovery.class);
 
@@ -56,21 +54,19 @@ final class WalRecovery {
     List<Long> replayCandidates = new ArrayList<>();
     long position = manifest.replayPosition();
     while (position < manifest.getEndPosition()) {
-      long recordsEnd = reader.readBatchHeader(position);
-      boolean hasHeader = recordsEnd != RecordReader.INVALID_HEADER;
-      if (hasHeader != (reader.readStamp(position) == position)) {
-        throw createCorruption(position, "has a damaged header");
+      List<DecodedRecord> records = new ArrayList<>();
+      long nextPosition;
+      try {
+        nextPosition = readBatch(position, records);
+      } catch (CorruptionException damage) {
+        handler.onDamagedBatch(damage);
+        records.clear();
+        nextPosition = new BatchSalvage(manifest, reader, handler).salvageBatch(position);
       }
-      if (!hasHeader) {
-        eraseTail(position, position + settings.blockBytes());
+      if (nextPosition == position) {
         break;
       }
-      long nextPosition = WalFormat.alignUp(recordsEnd, settings.blockBytes());
-      if (!replayBatch(recordsEnd, handler)) {
-        requireUnwrittenSector(position, recordsEnd);
-        eraseTail(position, nextPosition);
-        break;
-      }
+      records.forEach(record -> handler.onRecord(record.position(), record.payload()));
       if (manifest.fillsSegment(position, nextPosition)) {
         replayCandidates.add(nextPosition);
       }
@@ -79,18 +75,28 @@ final class WalRecovery {
     return new Result(position, replayCandidates);
   }
 
-  private boolean replayBatch(long recordsEnd, RecordHandler handler) throws IOException {
-    List<DecodedRecord> records = new ArrayList<>();
-    while (reader.getPosition() < recordsEnd) {
-      long position = reader.getPosition();
-      ByteString payload = reader.readRecord(position, recordsEnd);
-      if (payload == null) {
-        return false;
-      }
-      records.add(new DecodedRecord(position, payload));
+  /** Returns the position of the next batch, or {@code position} if the log ends there. */
+  private long readBatch(long position, List<DecodedRecord> records) throws IOException {
+    long recordsEnd = reader.readBatchHeader(position);
+    boolean hasHeader = recordsEnd != RecordReader.INVALID_HEADER;
+    if (hasHeader != (reader.readStamp(position) == position)) {
+      throw createCorruption(position, "has a damaged header");
     }
-    records.forEach(record -> handler.onRecord(record.position(), record.payload()));
-    return true;
+    if (!hasHeader) {
+      eraseTail(position, position + settings.blockBytes());
+      return position;
+    }
+    long nextPosition = WalFormat.alignUp(recordsEnd, settings.blockBytes());
+    while (reader.getPosition() < recordsEnd) {
+      DecodedRecord record = reader.decodeRecord(reader.getPosition(), recordsEnd);
+      if (record == null || !record.isIntact()) {
+        requireUnwrittenSector(position, recordsEnd);
+        eraseTail(position, nextPosition);
+        return position;
+      }
+      records.add(record);
+    }
+    return nextPosition;
   }
 
   private void requireUnwrittenSector(long batchPosition, long recordsEnd) throws IOException {

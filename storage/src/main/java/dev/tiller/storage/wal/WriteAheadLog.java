@@ -69,8 +69,8 @@ public final class WriteAheadLog implements AutoCloseable {
    * Opens or creates a log and passes its records, all durable, to {@code replayHandler}. Replay
    * includes every unreleased record and may start with released ones.
    *
-   * @throws CorruptionException if durable data is damaged or missing; the records replayed so far
-   *     are then an incomplete history
+   * @throws CorruptionException if a file is missing, the manifest is damaged, or {@code
+   *     replayHandler} does not accept a damaged batch
    */
   public static WriteAheadLog open(
       WalSettings settings, WalEnvironment environment, RecordHandler replayHandler) {

@@ -246,6 +246,27 @@ class RocksDbCheckpointStoreTest {
   }
 
   @Test
+  void storeTakesWritesAfterAReadFoundDamage() throws IOException {
+    damageDataBlock();
+    assertThatThrownBy(() -> scanAll(store)).isInstanceOf(CorruptionException.class);
+
+    assertDamagedStoreTakesWrites();
+  }
+
+  @Test
+  void storeTakesWritesOnceReopenedAfterACompactionFoundDamage() throws IOException {
+    damageDataBlock();
+    putRows(SMALL_VALUE);
+    assertThatThrownBy(() -> store.reclaimSpace(START_KEY, END_KEY))
+        .isInstanceOf(CorruptionException.class);
+
+    store.close();
+    openStore();
+
+    assertDamagedStoreTakesWrites();
+  }
+
+  @Test
   void callsAfterCloseThrowInsteadOfUsingFreedMemory() {
     CheckpointSnapshot snapshot = store.openSnapshot();
     store.close();
@@ -272,6 +293,25 @@ class RocksDbCheckpointStoreTest {
         .isCloseTo(10L * LARGE_VALUE.size(), withinPercentage(1));
     assertThat(store.estimateRangeBytes(END_KEY, createKey(999_999)))
         .isCloseTo(4_000_000L, withinPercentage(40));
+  }
+
+  private void damageDataBlock() throws IOException {
+    Path file = closeAndFindFile(".sst");
+    byte[] content = Files.readAllBytes(file);
+    content[content.length / 3] ^= 1;
+    Files.write(file, content);
+    assertThat(openStore().isDamaged()).isFalse();
+  }
+
+  /** Writes enough files, and tombstones, to start compactions in an intact store. */
+  private void assertDamagedStoreTakesWrites() {
+    assertThat(store.isDamaged()).isTrue();
+    for (int count = 0; count < 12; count++) {
+      deleteRows();
+      store.flush();
+    }
+    putRows(SMALL_VALUE);
+    assertThat(store.multiGet(createKeys(1))).containsExactly(SMALL_VALUE);
   }
 
   private CheckpointStore openStore() {

@@ -35,9 +35,14 @@ final class WalFixture {
 
   /** Abandons the log as a killed process does, opens it again and returns the replayed records. */
   NavigableMap<Long, ByteString> reopenLog() {
+    NavigableMap<Long, ByteString> replayed = new TreeMap<>();
+    reopenLogWith(replayed::put);
+    return replayed;
+  }
+
+  void reopenLogWith(RecordHandler handler) {
     flushTasks.clear();
     backgroundTasks.clear();
-    NavigableMap<Long, ByteString> replayed = new TreeMap<>();
     WalEnvironment environment =
         new WalEnvironment(
             fileSystem,
@@ -46,9 +51,8 @@ final class WalFixture {
             FlushPacer.NONE,
             registry,
             fatalErrors::add);
-    log = WriteAheadLog.open(SETTINGS, environment, replayed::put);
+    log = WriteAheadLog.open(SETTINGS, environment, handler);
     appender = log.newAppender(Runnable::run, notifications::add);
-    return replayed;
   }
 
   long appendRecord(int payloadBytes) {

@@ -11,9 +11,13 @@ import dev.tiller.storage.wal.FakeFileSystem.Operation;
 import java.io.IOException;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Random;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Seeded fuzzing. The system property {@code tiller.fuzz.seeds} sets the number of seeds. */
@@ -39,6 +43,42 @@ class WalFuzzTest {
             .count();
 
     assertThat(reportedCount).isGreaterThan(SEED_COUNT);
+  }
+
+  @Test
+  void salvageReportsEveryLossAndKeepsAllOtherBatches() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      WalFixture fixture = new WalFixture(seed);
+      assertDoesNotThrow(() -> damageAndSalvage(fixture), "seed " + seed);
+    }
+  }
+
+  private static void damageAndSalvage(WalFixture fixture) {
+    Random random = fixture.random;
+    NavigableSet<Long> batchPositions = new TreeSet<>();
+    for (int count = 0; count < 10; count++) {
+      batchPositions.add(fixture.log.getAppendPosition());
+      random.ints(1 + random.nextInt(3), 0, 100).forEach(fixture::appendRecord);
+      fixture.runAllTasks();
+    }
+    int damagedBytes = random.nextBoolean() ? 1 : 1 + random.nextInt(300);
+    long start = random.nextLong(batchPositions.first(), batchPositions.last() - damagedBytes);
+    LongStream.range(start, start + damagedBytes)
+        .forEach(position -> fixture.flipBit(position, random.nextInt(Byte.SIZE)));
+
+    fixture.reopenLogWith(new SalvageHandler());
+    fixture.appendDurableRecord(10);
+    SalvageHandler handler = new SalvageHandler();
+    fixture.reopenLogWith(handler);
+
+    NavigableMap<Long, ByteString> intact = new TreeMap<>(fixture.appended);
+    intact
+        .subMap(batchPositions.floor(start), batchPositions.ceiling(start + damagedBytes))
+        .clear();
+    assertThat(handler.records).containsAllEntriesOf(intact);
+    assertThat(fixture.appended).containsAllEntriesOf(handler.records);
+    assertThat(handler.records.size() + handler.maxLostCount)
+        .isGreaterThanOrEqualTo(fixture.appended.size());
   }
 
   private static void runAndCrash(WalFixture fixture) {
@@ -114,6 +154,29 @@ class WalFuzzTest {
       } else {
         fixture.runRandomTask();
       }
+    }
+  }
+
+  private static final class SalvageHandler implements RecordHandler {
+    final NavigableMap<Long, ByteString> records = new TreeMap<>();
+    long maxLostCount;
+
+    @Override
+    public void onRecord(long position, ByteString payload) {
+      records.put(position, payload);
+    }
+
+    @Override
+    public void onDamagedBatch(CorruptionException damage) {}
+
+    @Override
+    public void onDamagedRecord(long position, ByteString payload) {
+      maxLostCount++;
+    }
+
+    @Override
+    public void onRecordsLost(long endPosition) {
+      maxLostCount = Integer.MAX_VALUE;
     }
   }
 }

@@ -1,0 +1,229 @@
+package dev.tiller.cli.broker;
+
+import static dev.tiller.cli.broker.InProcessCluster.BROKER_IDS;
+import static dev.tiller.cli.broker.InProcessCluster.TIMEOUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Bytes;
+import dev.tiller.cli.Tiller;
+import dev.tiller.client.Delivery;
+import dev.tiller.client.LowLevelClient;
+import dev.tiller.client.Producer;
+import dev.tiller.client.ReceiveOptions;
+import dev.tiller.client.StateChange;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.verifier.Waiting;
+import dev.tiller.verifier.cluster.Directories;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Damages real files. There is one queue per broker, and each queue is in a different shard. */
+class DamagedDiskTest {
+  private static final int MESSAGES_PER_QUEUE = 80;
+  private static final Map<String, String> NO_CHECKPOINTS =
+      Map.of("replication.checkpoints.interval-ms", "3600000");
+  private static final Map<String, String> EARLY_CHECKPOINTS =
+      Map.of("replication.checkpoints.interval-ms", "100");
+
+  private record CommandResult(int exitCode, String text) {}
+
+  private final List<String> sentBodies = new ArrayList<>();
+  private InProcessCluster cluster;
+
+  @BeforeEach
+  void startCluster(@TempDir Path directory) {
+    cluster = new InProcessCluster(directory, NO_CHECKPOINTS);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+    assertThat(cluster.getFatalErrors()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({".sst, 500", ".blob, 2000"})
+  void flippedBitInADifferentShardOfEachStoreCostsNoMessage(String fileType, int bodyBytes)
+      throws IOException {
+    sendMessages(bodyBytes);
+    cluster.stopBrokers();
+    cluster.startBrokers(EARLY_CHECKPOINTS);
+    awaitMetric("checkpoints");
+
+    flipBitsAndRestart(fileType);
+
+    assertEachMessageIsDeliveredOnce();
+    awaitMetric("stores.replaced");
+    cluster.awaitReadiness();
+  }
+
+  @Test
+  void flippedBitInADifferentShardOfEachWalCostsNoMessage() throws IOException {
+    sendMessages(500);
+
+    flipBitsAndRestart("segment-");
+
+    assertEachMessageIsDeliveredOnce();
+    awaitMetric("wal.batches.damaged");
+    cluster.awaitReadiness();
+  }
+
+  @Test
+  void vouchResumesShardsThatLostOneDiskAndFailsForThoseThatLostTwo() {
+    sendMessages(100);
+    cluster.stopBroker(3);
+    cluster.stopBroker(2);
+    cluster.startBroker(2, NO_CHECKPOINTS);
+
+    assertThat(runVouchCommand(2).exitCode()).isZero();
+    assertEachMessageIsDeliveredOnce();
+
+    cluster.stopBrokers();
+    Directories.deleteRecursively(cluster.getDataDirectory(1));
+    Directories.deleteRecursively(cluster.getDataDirectory(3));
+    cluster.startBrokers(NO_CHECKPOINTS);
+
+    CommandResult result = runVouchCommand(2);
+    assertThat(result.exitCode()).as(result.text()).isNotZero();
+    assertThat(result.text()).contains("still wait", "broker 1", "broker 3", "majority");
+    assertThat(runVouchCommand(1).text()).contains("holds no replica");
+  }
+
+  private void sendMessages(int bodyBytes) {
+    try (TillerClient client = cluster.connect();
+        Producer producer = client.openProducer()) {
+      // A lease that a failing leader granted must expire before its message is delivered.
+      QueueOptions options = QueueOptions.DEFAULT.withLeaseDuration(Duration.ofSeconds(10));
+      for (int queueNumber : BROKER_IDS) {
+        client.getAdminClient().createQueue("queue-" + queueNumber, options).join();
+        List<CompletableFuture<?>> sends = new ArrayList<>();
+        for (int index = 0; index < MESSAGES_PER_QUEUE; index++) {
+          String label = createLabel(queueNumber, index);
+          String body = label.repeat(bodyBytes / label.length());
+          sentBodies.add(body);
+          sends.add(producer.send("queue-" + queueNumber, "key", body.getBytes(UTF_8)));
+          if (index >= MESSAGES_PER_QUEUE - 2) {
+            // The last entry lets a restarted broker apply, and so checkpoint, all earlier ones.
+            sends.forEach(CompletableFuture::join);
+          }
+        }
+      }
+    }
+    // A deferred replica receives the entries within a tick.
+    Waiting.sleep(Duration.ofMillis(300));
+    cluster.awaitReadiness();
+  }
+
+  private void flipBitsAndRestart(String fileType) throws IOException {
+    cluster.stopBrokers();
+    for (int brokerId : BROKER_IDS) {
+      flipBit(
+          cluster.getDataDirectory(brokerId),
+          fileType,
+          createLabel(brokerId, MESSAGES_PER_QUEUE / 2));
+    }
+    cluster.startBrokers(EARLY_CHECKPOINTS);
+  }
+
+  private void assertEachMessageIsDeliveredOnce() {
+    List<String> bodies = new ArrayList<>();
+    try (TillerClient client = cluster.connect()) {
+      Waiting.waitUntil(
+          () -> {
+            BROKER_IDS.forEach(
+                number ->
+                    bodies.addAll(commitMessages(client.getLowLevelClient(), "queue-" + number)));
+            return bodies.size() >= sentBodies.size();
+          },
+          TIMEOUT);
+    }
+    assertThat(bodies.size()).isEqualTo(240);
+    assertThat(bodies).containsExactlyInAnyOrderElementsOf(sentBodies);
+  }
+
+  private void awaitMetric(String name) {
+    try (TillerClient client = cluster.connect()) {
+      for (int brokerId : BROKER_IDS) {
+        String address = cluster.getAddress(brokerId);
+        Waiting.requireWithin(
+            name + " on broker " + brokerId,
+            TIMEOUT,
+            () ->
+                client
+                        .getAdminClient()
+                        .getBrokerMetrics(address)
+                        .join()
+                        .values()
+                        .get("tiller.replication." + name)
+                    > 0);
+        assertThat(cluster.getDataDirectory(brokerId).resolve("quarantine")).doesNotExist();
+      }
+    }
+  }
+
+  private CommandResult runVouchCommand(int brokerId) {
+    StringWriter text = new StringWriter();
+    int exitCode =
+        Tiller.createCommandLine()
+            .setOut(new PrintWriter(text))
+            .setErr(new PrintWriter(text))
+            .execute(
+                "broker",
+                "vouch",
+                cluster.getAddress(brokerId),
+                "--yes",
+                "--bootstrap",
+                cluster.getBootstrap());
+    return new CommandResult(exitCode, text.toString());
+  }
+
+  private static List<String> commitMessages(LowLevelClient client, String queue) {
+    ReceiveOptions options =
+        ReceiveOptions.DEFAULT
+            .withMaxMessages(MESSAGES_PER_QUEUE)
+            .withMaxMessagesPerKey(MESSAGES_PER_QUEUE);
+    List<Delivery> deliveries = client.receive(queue, options).join();
+    deliveries.stream()
+        .map(delivery -> client.commit(delivery.lease(), StateChange.KEEP, List.of()))
+        .toList()
+        .forEach(CompletableFuture::join);
+    return deliveries.stream().map(delivery -> new String(delivery.body(), UTF_8)).toList();
+  }
+
+  private static void flipBit(Path directory, String fileType, String label) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path file :
+          paths.filter(path -> path.getFileName().toString().contains(fileType)).toList()) {
+        byte[] content = Files.readAllBytes(file);
+        int offset = Bytes.indexOf(content, label.getBytes(UTF_8));
+        if (offset >= 0) {
+          content[offset] ^= 1;
+          Files.write(file, content);
+          return;
+        }
+      }
+    }
+    throw new AssertionError("no " + fileType + " file in " + directory + " contains " + label);
+  }
+
+  private static String createLabel(int queueNumber, int index) {
+    return "<%d:%02d>".formatted(queueNumber, index);
+  }
+}

@@ -1,0 +1,105 @@
+package dev.tiller.replication;
+
+import dev.tiller.replication.store.DiskMonitor;
+import dev.tiller.replication.store.OpenStorage;
+import dev.tiller.storage.CorruptionException;
+import dev.tiller.transport.EventLoop;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replaces a damaged checkpoint store by a copy, within the rate limit of snapshots. Each pass
+ * copies the readable rows and reports the shards of the others. Passes repeat until those replicas
+ * have been discarded. One step runs at a time, on the loop or on the checkpoint writer.
+ */
+final class StoreRepairer {
+  private static final Logger LOG = LoggerFactory.getLogger(StoreRepairer.class);
+
+  private final ReplicationSettings settings;
+  private final OpenStorage storage;
+  private final DiskMonitor disk;
+  private final SnapshotThrottle throttle;
+  private final ReplicationMetrics metrics;
+  private final EventLoop eventLoop;
+  private final BiConsumer<Integer, CorruptionException> onUnreadableShard;
+  private boolean lacksSpace;
+
+  StoreRepairer(
+      ReplicationSettings settings,
+      OpenStorage storage,
+      DiskMonitor disk,
+      SnapshotThrottle throttle,
+      ReplicationMetrics metrics,
+      EventLoop eventLoop,
+      BiConsumer<Integer, CorruptionException> onUnreadableShard) {
+    this.settings = settings;
+    this.storage = storage;
+    this.disk = disk;
+    this.throttle = throttle;
+    this.metrics = metrics;
+    this.eventLoop = eventLoop;
+    this.onUnreadableShard = onUnreadableShard;
+  }
+
+  /** Schedules a check for damage, and so all later ones. Callable from any thread. */
+  void scheduleCheck() {
+    long delayMs = (long) settings.tickMs() * settings.raft().electionTicks();
+    eventLoop.execute(() -> eventLoop.schedule(delayMs, this::checkStore));
+  }
+
+  private void checkStore() {
+    if (storage.getStore().isDamaged()) {
+      storage.getWriter().submitTask(this::startPass);
+    } else {
+      scheduleCheck();
+    }
+  }
+
+  private void startPass() {
+    long pendingBytes = storage.getStore().getOrStartCopy().estimatePendingBytes();
+    long spareBytes = disk.getFreeBytes() - disk.scaleToCapacity(settings.disk().reserveBytes());
+    boolean lackedSpace = lacksSpace;
+    lacksSpace = pendingBytes > Math.max(0, spareBytes);
+    if (!lacksSpace) {
+      copyPage();
+      return;
+    }
+    if (!lackedSpace) {
+      LOG.error(
+          "Copying the damaged checkpoint store needs {} bytes, but {} are spare; enlarge or replace the disk",
+          pendingBytes,
+          spareBytes);
+    }
+    scheduleCheck();
+  }
+
+  private void copyPage() {
+    OptionalLong copiedBytes =
+        storage
+            .getStore()
+            .getOrStartCopy()
+            .copyNextPage(settings.snapshots().chunkBytes(), onUnreadableShard);
+    if (copiedBytes.isPresent()) {
+      eventLoop.execute(() -> scheduleNextPage(copiedBytes.getAsLong()));
+    } else if (storage.getStore().installCopy()) {
+      LOG.info("Replaced the damaged checkpoint store");
+      metrics.replacedStores.increment();
+      storage.submitTask(this::deleteReplacedStore);
+    } else {
+      scheduleCheck();
+    }
+  }
+
+  private void scheduleNextPage(long copiedBytes) {
+    long delayNanos =
+        copiedBytes == 0 ? 0 : throttle.reserveBytes(copiedBytes, eventLoop.getMonotonicNanos());
+    eventLoop.scheduleNanos(delayNanos, () -> storage.getWriter().submitTask(this::copyPage));
+  }
+
+  private void deleteReplacedStore() {
+    storage.getSource().deleteReplacedStore();
+    scheduleCheck();
+  }
+}

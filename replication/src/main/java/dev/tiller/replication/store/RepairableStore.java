@@ -1,0 +1,219 @@
+package dev.tiller.replication.store;
+
+import dev.tiller.storage.checkpoint.StoreUsage;
+import com.google.protobuf.ByteString;
+import dev.tiller.storage.checkpoint.CheckpointBatch;
+import dev.tiller.storage.checkpoint.CheckpointReader;
+import dev.tiller.storage.checkpoint.CheckpointSnapshot;
+import dev.tiller.storage.checkpoint.CheckpointStore;
+import dev.tiller.storage.checkpoint.ScanResult;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A checkpoint store that can be replaced by a {@link StoreCopy} while it is in use. Nothing else
+ * removes a damaged file: it holds rows of many shards, and no compaction can read it. Until the
+ * exchange, a restart uses the damaged store, which therefore takes every write too.
+ *
+ * <p>Any thread may read. Only the checkpoint writer may write, flush, open a snapshot or repair.
+ */
+public final class RepairableStore implements CheckpointStore {
+  private final HostStorage source;
+  private final MetadataMirror metadata;
+  private final Set<Snapshot> openSnapshots = ConcurrentHashMap.newKeySet();
+
+  /** Shared by the users of the stores, and exclusive for closing them. */
+  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+
+  private volatile CheckpointStore current;
+  private volatile @Nullable StoreCopy copy;
+  private boolean isClosed;
+
+  /** Takes ownership of {@code store} and reads its metadata, which blocks. */
+  public RepairableStore(HostStorage source, CheckpointStore store) {
+    this.source = source;
+    current = store;
+    metadata = new MetadataMirror(store);
+  }
+
+  /** Returns the copy of this damaged store, starting it if needed. */
+  public StoreCopy getOrStartCopy() {
+    StoreCopy started = copy;
+    if (started == null) {
+      started = new StoreCopy(current, source.createReplacementStore(), metadata);
+      copy = started;
+    }
+    return started;
+  }
+
+  /** Switches to the copy if it is complete and no snapshot is open; returns whether it did. */
+  public boolean installCopy() {
+    StoreCopy installed = copy;
+    if (installed == null || !installed.getPendingKeys().isEmpty() || !openSnapshots.isEmpty()) {
+      return false;
+    }
+    installed.getReplacement().flush();
+    lock.writeLock().lock();
+    try {
+      if (isClosed) {
+        return false;
+      }
+      closeStores();
+      source.installReplacementStore();
+      current = source.openCheckpointStore();
+      return true;
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+
+  @Override
+  public void write(CheckpointBatch batch) {
+    StoreCopy target = isDamaged() ? getOrStartCopy() : null;
+    current.write(batch);
+    metadata.applyBatch(batch);
+    if (target != null) {
+      target.applyBatch(batch);
+    }
+  }
+
+  @Override
+  public void flush() {
+    current.flush();
+  }
+
+  @Override
+  public CheckpointSnapshot openSnapshot() {
+    Snapshot snapshot = new Snapshot(current.openSnapshot(), copy);
+    openSnapshots.add(snapshot);
+    return snapshot;
+  }
+
+  @Override
+  public List<@Nullable ByteString> multiGet(List<ByteString> keys) {
+    return runQuery(() -> getReader().multiGet(keys));
+  }
+
+  @Override
+  public ScanResult scan(ByteString startKey, ByteString endKey, int maxRows, long maxBytes) {
+    return runQuery(() -> getReader().scan(startKey, endKey, maxRows, maxBytes));
+  }
+
+  @Override
+  public ScanResult scanOnce(ByteString startKey, ByteString endKey, long maxBytes) {
+    return runQuery(
+        () ->
+            copy == null
+                ? current.scanOnce(startKey, endKey, maxBytes)
+                : getReader().scan(startKey, endKey, Integer.MAX_VALUE, maxBytes));
+  }
+
+  @Override
+  public long estimateRangeBytes(ByteString startKey, ByteString endKey) {
+    return runQuery(() -> current.estimateRangeBytes(startKey, endKey));
+  }
+
+  @Override
+  public void reclaimSpace(ByteString startKey, ByteString endKey) {
+    runQuery(
+        () -> {
+          current.reclaimSpace(startKey, endKey);
+          return true;
+        });
+  }
+
+  @Override
+  public StoreUsage getUsage() {
+    return runQuery(
+        () -> {
+          StoreCopy target = copy;
+          StoreUsage usage = current.getUsage();
+          StoreUsage added = target == null ? new StoreUsage(0, 0) : target.getReplacement().getUsage();
+          return new StoreUsage(usage.fileBytes() + added.fileBytes(), usage.unflushedBytes() + added.unflushedBytes());
+        });
+  }
+
+  /** Does not block. */
+  @Override
+  public boolean isDamaged() {
+    return current.isDamaged();
+  }
+
+  @Override
+  public long getFreeDiskBytes() {
+    return runQuery(() -> current.getFreeDiskBytes());
+  }
+
+  @Override
+  public void close() {
+    lock.writeLock().lock();
+    try {
+      isClosed = true;
+      closeStores();
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+
+  private void closeStores() {
+    StoreCopy closed = copy;
+    copy = null;
+    current.close();
+    if (closed != null) {
+      closed.getReplacement().close();
+    }
+  }
+
+  private CheckpointReader getReader() {
+    StoreCopy target = copy;
+    return target == null
+        ? current
+        : new RoutingReader(current, target.getReplacement(), target.getPendingKeys());
+  }
+
+  private <T> T runQuery(Supplier<T> query) {
+    lock.readLock().lock();
+    try {
+      return query.get();
+    } finally {
+      lock.readLock().unlock();
+    }
+  }
+
+  private final class Snapshot implements CheckpointSnapshot {
+    private final List<CheckpointSnapshot> parts;
+    private final CheckpointReader reader;
+
+    Snapshot(CheckpointSnapshot original, @Nullable StoreCopy target) {
+      if (target == null) {
+        parts = List.of(original);
+        reader = original;
+      } else {
+        CheckpointSnapshot replacement = target.getReplacement().openSnapshot();
+        parts = List.of(original, replacement);
+        reader = new RoutingReader(original, replacement, target.getPendingKeys());
+      }
+    }
+
+    @Override
+    public List<@Nullable ByteString> multiGet(List<ByteString> keys) {
+      return reader.multiGet(keys);
+    }
+
+    @Override
+    public ScanResult scan(ByteString startKey, ByteString endKey, int maxRows, long maxBytes) {
+      return reader.scan(startKey, endKey, maxRows, maxBytes);
+    }
+
+    @Override
+    public void close() {
+      parts.forEach(CheckpointSnapshot::close);
+      openSnapshots.remove(this);
+    }
+  }
+}

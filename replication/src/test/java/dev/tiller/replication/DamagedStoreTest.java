@@ -1,0 +1,160 @@
+package dev.tiller.replication;
+
+import static dev.tiller.replication.fixture.CounterService.COUNTER_TABLE;
+import static dev.tiller.replication.fixture.TestCluster.SETTINGS;
+import static dev.tiller.replication.fixture.TestCluster.SHARD_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tiller.replication.fixture.TestBroker;
+import dev.tiller.replication.fixture.TestCluster;
+import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.Row;
+import dev.tiller.shard.RowKey;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Broker 1 leads. The durations are simulated time. */
+class DamagedStoreTest {
+  private static final long SCRUB_MS = SETTINGS.scrub().intervalMs();
+
+  private final TestCluster cluster = new TestCluster(1, 3, 3);
+
+  @BeforeEach
+  void storeRows() {
+    cluster.assertStoresConverge();
+  }
+
+  @Test
+  void damageToADifferentShardOnEachBrokerCostsOnlyThoseReplicas() {
+    for (TestBroker broker : cluster.listBrokers()) {
+      int shardId = 100 + broker.id;
+      cluster.createShard(shardId, new KeyRange(shardId, shardId + 1), List.of(1, 2, 3));
+      assertThat(incrementCounter(shardId)).isEqualTo(1);
+    }
+    cluster.awaitCheckpoints();
+
+    cluster.listBrokers().forEach(broker -> damageRow(broker.id, 100 + broker.id));
+    awaitRepairs();
+
+    for (TestBroker broker : cluster.listBrokers()) {
+      assertThat(broker.getMetric("snapshots.installed")).isEqualTo(1);
+      assertThat(broker.disk.store().listRows()).isEqualTo(listRows(1));
+      assertThat(incrementCounter(100 + broker.id)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void leaderThatReadsDamageHandsOverAndIsRebuiltUnderLoad() {
+    damageRow(1, 5);
+
+    cluster.waitUntil(
+        () -> {
+          cluster.startIncrement(5);
+          return cluster.getBroker(1).getMetric("snapshots.installed") == 1;
+        });
+
+    assertThat(cluster.getTimeMs()).as("before any scrub").isLessThan(SCRUB_MS);
+    awaitRepairs();
+  }
+
+  @Test
+  void damagedReplicaIsKeptAndCountsWhileAnotherIsDown() {
+    cluster.getBroker(3).crash();
+    damageRow(1, 5);
+
+    cluster.incrementCounters(2);
+    cluster.advanceMs(SCRUB_MS);
+
+    assertThat(cluster.getBroker(1).getMetric("replicas.damaged")).isEqualTo(1);
+    assertThat(cluster.getBroker(1).host.isReady()).isFalse();
+    assertThat(listRows(1)).isEqualTo(listRows(2));
+    cluster.getBroker(3).start();
+    awaitRepairs();
+  }
+
+  @Test
+  void twoDamagedReplicasAreRebuiltOneAtATime() {
+    damageRow(1, 5);
+    damageRow(2, 9);
+
+    cluster.waitUntil(
+        () -> {
+          assertThat(List.of(listRows(1), listRows(2))).contains(listRows(3));
+          return isRepaired(1) && isRepaired(2);
+        });
+    awaitRepairs();
+  }
+
+  @Test
+  void nothingIsDiscardedWhileNoReplicaIsIntact() {
+    List<Row> rows = listRows(1);
+    cluster.listBrokers().forEach(broker -> damageRow(broker.id, broker.id));
+    // Its scrub finds the first damage, while that of the others is still unknown.
+    cluster.getBroker(3).restart();
+
+    cluster.advanceMs(2 * SCRUB_MS);
+
+    cluster.listBrokers().forEach(broker -> assertThat(listRows(broker.id)).isEqualTo(rows));
+  }
+
+  @Test
+  void restartDuringTheRepairLosesNothing() {
+    damageRow(2, 5);
+    cluster.waitUntil(() -> cluster.getBroker(2).getMetric("replicas.discarded") == 1);
+
+    cluster.listBrokers().forEach(TestBroker::restart);
+
+    awaitRepairs();
+  }
+
+  @Test
+  void onlyReplicaIsKeptAndHaltsItsBrokerOnlyWhenItsServiceReadsTheDamage() {
+    TestCluster single = new TestCluster(1, 1, 1);
+    single.assertStoresConverge();
+    TestBroker broker = single.getBroker(1);
+    List<Row> rows = broker.disk.store().listRows();
+    broker.disk.store().damageRow(RowKey.of(COUNTER_TABLE, 0));
+
+    single.advanceMs(2 * SCRUB_MS);
+
+    assertThat(broker.getMetric("stores.damaged")).isEqualTo(1);
+    assertThatThrownBy(() -> single.incrementCounters(1))
+        .cause()
+        .hasMessageContaining("only replica");
+    assertThat(broker.disk.store().listRows()).isEqualTo(rows);
+  }
+
+  private void damageRow(int brokerId, long routeKey) {
+    cluster.getBroker(brokerId).disk.store().damageRow(RowKey.of(COUNTER_TABLE, routeKey));
+  }
+
+  private boolean isRepaired(int brokerId) {
+    return !cluster.getBroker(brokerId).disk.store().hasDamagedRows();
+  }
+
+  private List<Row> listRows(int brokerId) {
+    return cluster.getBroker(brokerId).disk.store().listRows();
+  }
+
+  private int incrementCounter(int shardId) {
+    CompletableFuture<Integer> count = new CompletableFuture<>();
+    cluster.awaitService(shardId).incrementCounter(shardId, count::complete);
+    return cluster.await(count);
+  }
+
+  private void awaitRepairs() {
+    cluster.waitUntil(
+        () -> cluster.listBrokers().stream().allMatch(broker -> isRepaired(broker.id)));
+    cluster.assertStoresConverge();
+    assertThat(cluster.listBrokers())
+        .allSatisfy(
+            broker -> {
+              assertThat(broker.quarantineCount).isZero();
+              assertThat(broker.host.listRoutes())
+                  .anyMatch(route -> route.getShardId() == SHARD_ID);
+            });
+  }
+}

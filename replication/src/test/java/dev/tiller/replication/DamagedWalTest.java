@@ -1,0 +1,113 @@
+package dev.tiller.replication;
+
+import static dev.tiller.replication.fixture.CounterService.COUNTER_TABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.replication.fixture.TestBroker;
+import dev.tiller.replication.fixture.TestCluster;
+import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.RowKey;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each of three shards has three rows that are only in the WAL, one per entry. */
+class DamagedWalTest {
+  private static final List<Integer> SHARD_IDS = List.of(101, 102, 103);
+  private static final int ROW_COUNT = 3;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, ROW_COUNT - 1})
+  void damageToADifferentShardOnEachBrokerLosesNothing(int rowIndex) {
+    TestCluster cluster = writeRowsAndCrash(3);
+
+    for (TestBroker broker : cluster.listBrokers()) {
+      damageRow(broker, 100 + broker.id, rowIndex);
+      broker.start();
+      assertThat(broker.quarantineCount).isZero();
+    }
+
+    SHARD_IDS.forEach(shardId -> assertRowsArePresent(cluster, shardId));
+    cluster.awaitReadiness();
+    cluster.listBrokers().forEach(TestBroker::crash);
+    cluster.getBroker(1).disk = TestBroker.Disk.createEmpty();
+    cluster.listBrokers().forEach(TestBroker::start);
+    SHARD_IDS.forEach(shardId -> assertRowsArePresent(cluster, shardId));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, ROW_COUNT - 1})
+  void shardThatLostAnEntryEverywhereWaitsEvenAfterTheWalIsReused(int rowIndex) {
+    TestCluster cluster = writeRowsAndCrash(3);
+    cluster.listBrokers().forEach(broker -> damageRow(broker, 101, rowIndex));
+    cluster.listBrokers().forEach(TestBroker::start);
+
+    cluster.incrementCounters(50);
+    cluster.awaitCheckpoints();
+    cluster.listBrokers().forEach(TestBroker::restart);
+    for (TestBroker broker : cluster.listBrokers()) {
+      assertThat(broker.getMetric("wal.batches.damaged")).as("found by one start").isEqualTo(1);
+      assertThat(cluster.await(broker.getManager().vouchForReplica(101))).isFalse();
+    }
+    cluster.advanceMs(5000);
+
+    assertThat(cluster.findLeader(101)).isNull();
+    assertRowsArePresent(cluster, 102);
+  }
+
+  @Test
+  void onlyReplicaDoesNotStartWithoutAnEntry() {
+    TestBroker broker = writeRowsAndCrash(1).getBroker(1);
+    damageRow(broker, 101, 1);
+
+    assertThatThrownBy(broker::start).hasMessageContaining("only replica");
+    assertThat(broker.quarantineCount).isZero();
+  }
+
+  private static TestCluster writeRowsAndCrash(int brokerCount) {
+    TestCluster cluster = new TestCluster(1, brokerCount, brokerCount);
+    List<Integer> voterIds = cluster.listBrokers().stream().map(broker -> broker.id).toList();
+    SHARD_IDS.forEach(id -> cluster.createShard(id, new KeyRange(id, id + 1), voterIds));
+    cluster.listBrokers().forEach(broker -> broker.checkpointThread.pause());
+    for (int rowIndex = 0; rowIndex < ROW_COUNT; rowIndex++) {
+      for (int shardId : SHARD_IDS) {
+        cluster
+            .awaitService(shardId)
+            .store
+            .put(createKey(shardId, rowIndex), createValue(shardId, rowIndex));
+      }
+      cluster.advanceMs(200);
+    }
+    cluster.listBrokers().forEach(TestBroker::crash);
+    return cluster;
+  }
+
+  private static void damageRow(TestBroker broker, int shardId, int rowIndex) {
+    broker.disk.files().flipBitIn(createLabel(shardId, rowIndex));
+  }
+
+  private static void assertRowsArePresent(TestCluster cluster, int shardId) {
+    for (int rowIndex = 0; rowIndex < ROW_COUNT; rowIndex++) {
+      CompletableFuture<ByteString> value = new CompletableFuture<>();
+      cluster.awaitService(shardId).store.get(createKey(shardId, rowIndex), value::complete);
+      assertThat(cluster.await(value)).isEqualTo(createValue(shardId, rowIndex));
+    }
+  }
+
+  private static RowKey createKey(int shardId, int rowIndex) {
+    return new RowKey(COUNTER_TABLE, shardId, ByteString.copyFromUtf8("" + rowIndex));
+  }
+
+  /** A sector's stamp may interrupt one of the repetitions. */
+  private static ByteString createValue(int shardId, int rowIndex) {
+    return ByteString.copyFromUtf8(createLabel(shardId, rowIndex).repeat(2));
+  }
+
+  private static String createLabel(int shardId, int rowIndex) {
+    return "<" + shardId + ":" + rowIndex + ">";
+  }
+}
