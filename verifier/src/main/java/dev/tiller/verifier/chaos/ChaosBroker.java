@@ -19,6 +19,7 @@ final class ChaosBroker {
   private final @Nullable FaultInjector injector;
   private boolean exitExpected;
   private boolean corrupted;
+  private boolean corruptionExitsAllowed;
 
   /** Must be called before the first start of {@code broker}. */
   ChaosBroker(LocalBroker broker, Set<FaultKind> faults) {
@@ -48,6 +49,12 @@ final class ChaosBroker {
 
   void setCorrupted(boolean corrupted) {
     this.corrupted = corrupted;
+    corruptionExitsAllowed = corrupted;
+  }
+
+  /** Accepts exits whose cause is corruption, which a compaction can find, but no quarantine. */
+  void allowCorruptionExits() {
+    corruptionExitsAllowed = true;
   }
 
   void setExitExpected(boolean exitExpected) {
@@ -83,12 +90,14 @@ final class ChaosBroker {
           this + " quarantined data that no fault had corrupted; see " + broker.getLogFile());
     }
     Directories.deleteRecursively(getQuarantine());
-    corrupted = false;
+    setCorrupted(false);
     return true;
   }
 
   private void requireNoUnexplainedExit() {
-    if (!broker.isAlive() && !exitExpected && !(corrupted && Files.exists(getQuarantine()))) {
+    if (!broker.isAlive()
+        && !exitExpected
+        && !(corruptionExitsAllowed && broker.readLogTail().contains("CorruptionException"))) {
       throw new IllegalStateException(
           "%s exited without a fault. Its log ends with:%n%s"
               .formatted(this, broker.readLogTail()));

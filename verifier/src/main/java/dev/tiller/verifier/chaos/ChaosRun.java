@@ -38,16 +38,25 @@ public record ChaosRun(
   /** Small enough that checkpoints, segment reuse and snapshots happen in most episodes. */
   private static final Map<String, String> BROKER_SETTINGS =
       Map.of(
-          "replication.checkpoints.wal-bytes", Integer.toString(128 << 20),
-          "replication.checkpoints.interval-ms", "3000",
-          "wal.max-segment-bytes", Integer.toString(16 << 20),
-          "wal.max-spare-bytes", Integer.toString(256 << 20));
+          "replication.checkpoints.wal-bytes",
+          Integer.toString(128 << 20),
+          "replication.checkpoints.interval-ms",
+          "3000",
+          "replication.scrub.bytes-per-second",
+          Integer.toString(128 << 20),
+          "replication.scrub.interval-ms",
+          "3000",
+          "wal.max-segment-bytes",
+          Integer.toString(16 << 20),
+          "wal.max-spare-bytes",
+          Integer.toString(256 << 20));
 
   public ChaosRun {
     if (brokerCount < MIN_REPLICATED_BROKER_COUNT
         && faults.stream().anyMatch(FaultKind::damagesDisk)) {
       throw new IllegalArgumentException(
-          "wipe, rollback and corrupt need at least 3 brokers, but the count is " + brokerCount);
+          "wipe, rollback, corrupt and corrupt-shards need at least 3 brokers, but the count is "
+              + brokerCount);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.tiller.verifier.chaos;
 
 import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.BrokerMetrics;
 import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.client.admin.ClusterStatus.Health;
 import dev.tiller.verifier.Waiting;
@@ -43,7 +44,7 @@ record ClusterRecovery(List<ChaosBroker> brokers, AdminClient admin, FaultLog lo
               .getBrokerMetrics(broker.getLocalBroker().getAddress())
               .thenApply(
                   metrics ->
-                      metrics.ready() ? List.<String>of() : List.of(broker + " is not ready"))
+                      isRecovered(metrics) ? List.<String>of() : List.of(broker + " is not ready"))
               .exceptionally(failure -> List.of(broker + ": " + failure.getMessage())));
     }
     probes.add(
@@ -61,5 +62,12 @@ record ClusterRecovery(List<ChaosBroker> brokers, AdminClient admin, FaultLog lo
             shard ->
                 "shard %d is %s: %s".formatted(shard.shardId(), shard.health(), shard.reason()))
         .toList();
+  }
+
+  /** Until a scrub has finished, a replica may have damage that its broker does not know of. */
+  private static boolean isRecovered(BrokerMetrics metrics) {
+    return metrics.ready()
+        && metrics.values().getOrDefault("tiller.replication.scrub.passes", 0.0) > 0
+        && metrics.values().getOrDefault("tiller.replication.stores.damaged", 0.0) == 0;
   }
 }

@@ -15,6 +15,7 @@ public enum FaultKind {
   WIPE,
   ROLLBACK,
   CORRUPT,
+  CORRUPT_SHARDS,
   DISK_FULL,
   SLOW_DISK,
   SYNC_FAILURE,
@@ -41,9 +42,12 @@ public enum FaultKind {
     return kinds;
   }
 
-  /** Returns whether synced data is lost, which the guarantees allow on one disk at a time. */
+  /**
+   * Returns whether synced data is lost, which the guarantees allow for one replica of each shard
+   * at a time.
+   */
   boolean damagesDisk() {
-    return this == WIPE || this == ROLLBACK || this == CORRUPT;
+    return this == WIPE || this == ROLLBACK || this == CORRUPT || this == CORRUPT_SHARDS;
   }
 
   boolean needsFaultInjector() {

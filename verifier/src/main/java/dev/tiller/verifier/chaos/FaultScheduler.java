@@ -58,6 +58,7 @@ final class FaultScheduler {
       case WIPE -> new DiskDamage(selector).wipeDisk();
       case ROLLBACK -> new DiskDamage(selector).rollBackDisk();
       case CORRUPT -> new DiskDamage(selector).corruptFiles();
+      case CORRUPT_SHARDS -> new ShardDamage(selector, admin).corruptShards();
       case SPLIT -> new TopologyFaults(selector, admin).splitShard();
       case MOVE -> new TopologyFaults(selector, admin).moveShard();
       case CONTROLLER_FAILOVER -> new TopologyFaults(selector, admin).killControllerLeader();

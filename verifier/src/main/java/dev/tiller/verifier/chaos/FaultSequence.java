@@ -8,7 +8,7 @@ import java.util.Set;
 
 /**
  * Draws the faults that overlap in each episode. Kinds come from repeated random permutations, so
- * that a short run covers all of them. An episode damages at most one disk.
+ * that a short run covers all of them. At most one fault of an episode damages disks.
  */
 final class FaultSequence {
   private static final int MAX_OVERLAPPING_FAULT_COUNT = 3;
