@@ -220,6 +220,11 @@ public final class RaftNode {
     return leader != null && leader.startTransfer(targetId);
   }
 
+  /** Makes this replica a follower that knows no leader. Any voter may win the next election. */
+  public void stepDown() {
+    becomeFollower();
+  }
+
   public boolean isTransferringLeadership() {
     return leader != null && leader.isTransferring();
   }

@@ -87,6 +87,25 @@ final class MembershipDriver {
     return false;
   }
 
+  /**
+   * Ends the leadership of a damaged replica once an intact voter can succeed it. A transfer alone
+   * can deadlock: its target must be verified, which can need a commit by all voters, one of which
+   * needs a snapshot that this replica cannot read.
+   */
+  void resignLeadership() {
+    List<Integer> voterIds = node.getMembership().getVotersList();
+    if (node.isGroupAvailable()
+        && (transferLeadership(voterIds) || node.isTransferringLeadership())) {
+      return;
+    }
+    if (node.getStatus().followers().stream()
+        .filter(follower -> voterIds.contains(follower.replicaId()))
+        .filter(follower -> follower.active() && !isFollowerDamaged.test(follower.replicaId()))
+        .anyMatch(follower -> follower.matchIndex() == node.getLastIndex())) {
+      node.stepDown();
+    }
+  }
+
   List<Integer> listLaggingFollowers() {
     return listFollowersBehind(LAG_TICKS);
   }

@@ -242,7 +242,7 @@ final class Replica {
       shard.log.clearLoss();
     }
     if (damage.isPresent() && node.getRole() == Role.LEADER) {
-      membershipDriver.transferLeadership(node.getMembership().getVotersList());
+      membershipDriver.resignLeadership();
     } else if (damage.isPresent() && node.getLeaderId() != RaftNode.NO_REPLICA) {
       shard.sendMessage(
           node.getLeaderId(),

@@ -101,6 +101,17 @@ class DamagedStoreTest {
   }
 
   @Test
+  void damagedLeaderResignsIfTheQuorumNeedsASnapshotFromIt() {
+    cluster.listBrokers().forEach(TestBroker::crash);
+    damageRow(1, 5);
+    cluster.getBroker(3).disk = TestBroker.Disk.createEmpty();
+
+    cluster.listBrokers().forEach(TestBroker::start);
+
+    awaitRepairs();
+  }
+
+  @Test
   void restartDuringTheRepairLosesNothing() {
     damageRow(2, 5);
     cluster.waitUntil(() -> cluster.getBroker(2).getMetric("replicas.discarded") == 1);

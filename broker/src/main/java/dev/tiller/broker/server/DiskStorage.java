@@ -50,7 +50,9 @@ record DiskStorage(
 
   @Override
   public CheckpointStore createReplacementStore() {
-    return directory.getStoreReplacement().createStore(settings.store().scaleToVolume(directory.getVolumeBytes()));
+    return directory
+        .getStoreReplacement()
+        .createStore(settings.store().scaleToVolume(directory.getVolumeBytes()));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.tiller.replication.recovery;
 
-import dev.tiller.storage.OutOfSpaceException;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -17,6 +16,7 @@ import dev.tiller.replication.store.RepairableStore;
 import dev.tiller.replication.store.SoleCopyMarker;
 import dev.tiller.replication.store.StoredRanges;
 import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.checkpoint.CheckpointStore;

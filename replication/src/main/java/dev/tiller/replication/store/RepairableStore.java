@@ -1,12 +1,12 @@
 package dev.tiller.replication.store;
 
-import dev.tiller.storage.checkpoint.StoreUsage;
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.checkpoint.CheckpointReader;
 import dev.tiller.storage.checkpoint.CheckpointSnapshot;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.checkpoint.ScanResult;
+import dev.tiller.storage.checkpoint.StoreUsage;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -133,8 +133,11 @@ public final class RepairableStore implements CheckpointStore {
         () -> {
           StoreCopy target = copy;
           StoreUsage usage = current.getUsage();
-          StoreUsage added = target == null ? new StoreUsage(0, 0) : target.getReplacement().getUsage();
-          return new StoreUsage(usage.fileBytes() + added.fileBytes(), usage.unflushedBytes() + added.unflushedBytes());
+          StoreUsage added =
+              target == null ? new StoreUsage(0, 0) : target.getReplacement().getUsage();
+          return new StoreUsage(
+              usage.fileBytes() + added.fileBytes(),
+              usage.unflushedBytes() + added.unflushedBytes());
         });
   }
 

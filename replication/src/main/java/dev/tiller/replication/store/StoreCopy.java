@@ -72,9 +72,10 @@ public final class StoreCopy {
     ByteString startKey = pending.lowerEndpoint().bytes();
     RowKey firstRow = RowKeys.decodeKey(startKey);
     Map.Entry<Integer, KeyRange> shard =
-        Iterables.find(
-            metadata.listShardRanges().entrySet(),
-            candidate -> candidate.getValue().contains(firstRow.routeKey()));
+        metadata.listShardRanges().entrySet().stream()
+            .filter(candidate -> candidate.getValue().contains(firstRow.routeKey()))
+            .findFirst()
+            .orElseThrow();
     cursor =
         pending.intersection(createTableRange(firstRow.table(), shard.getValue())).upperEndpoint();
     ScanResult page;

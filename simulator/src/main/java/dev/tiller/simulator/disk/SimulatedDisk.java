@@ -102,7 +102,8 @@ public final class SimulatedDisk {
   /** Flips a bit in the mutations of a recent WAL record of a shard. The broker must be stopped. */
   public void damageWalRecord(int shardId, WalSettings settings) {
     shardDamaged = true;
-    new WalDamage(files, settings).flipBitInEntry(shardId, scheduler.getRandom());
+    new WalDamage(files, settings, new SimulatedDisk(scheduler))
+        .flipBitInEntry(shardId, scheduler.getRandom());
   }
 
   public boolean hasDamagedRows() {

@@ -26,6 +26,14 @@ final class SimulatedFileSystem implements FileSystem {
     return copy;
   }
 
+  /** Copies the visible content to another disk, where this one's faults do not apply. */
+  SimulatedFileSystem copyToDisk(SimulatedDisk target) {
+    SimulatedFileSystem copy = new SimulatedFileSystem(target);
+    files.forEach(
+        (name, file) -> copy.files.put(name, new SimulatedFile(target, file.copyContent())));
+    return copy;
+  }
+
   /** Returns the number of files with a torn write. */
   int losePower(RandomGenerator random) {
     files.keySet().removeIf(name -> !durableFiles.containsKey(name) && random.nextBoolean());

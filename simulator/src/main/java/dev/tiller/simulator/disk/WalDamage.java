@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Damages one shard's part of a WAL that is not in use. {@code docs/storage.md} has the format. */
-record WalDamage(SimulatedFileSystem files, WalSettings settings) {
+record WalDamage(SimulatedFileSystem files, WalSettings settings, SimulatedDisk scratchDisk) {
   private static final int MANIFEST_HEADER_BYTES = 24;
 
   /** Older records are rarely needed, because a checkpoint covers them. */
@@ -67,7 +67,7 @@ record WalDamage(SimulatedFileSystem files, WalSettings settings) {
         };
     WalEnvironment environment =
         new WalEnvironment(
-            files.copyDurableContent(),
+            files.copyToDisk(scratchDisk),
             task -> {},
             task -> {},
             FlushPacer.NONE,

@@ -113,11 +113,16 @@ final class WalRecovery {
    * The next batch gets the same stamp, so leftovers would make a second tear look like corruption.
    */
   private void eraseTail(long batchPosition, long knownEndPosition) throws IOException {
-    long scanEnd = manifest.findSegment(knownEndPosition - 1).getEndPosition();
+    long segmentEnd = manifest.findSegment(knownEndPosition - 1).getEndPosition();
+    // Damage can span the end of one segment and the start of the next.
+    long scanEnd =
+        segmentEnd < manifest.getEndPosition()
+            ? manifest.findSegment(segmentEnd).getEndPosition()
+            : segmentEnd;
     long tornEnd = batchPosition;
     for (long sector = batchPosition; sector < scanEnd; sector += settings.sectorBytes()) {
       long stamp = reader.readStamp(sector);
-      requireNoLaterBatch(batchPosition, sector, stamp);
+      requireNoLaterWrite(batchPosition, segmentEnd, sector, stamp);
       if (stamp == batchPosition) {
         tornEnd = WalFormat.alignUp(sector + 1, settings.blockBytes());
       }
@@ -127,11 +132,7 @@ final class WalRecovery {
     for (Segment segment : manifest.segments()) {
       long sector = segment.startPosition();
       if (sector >= scanEnd) {
-        long stamp = blockReader.readStamp(sector);
-        requireNoLaterBatch(batchPosition, sector, stamp);
-        if (stamp == batchPosition) {
-          throw createCorruption(batchPosition, "has no header but continues at " + sector);
-        }
+        requireNoLaterWrite(batchPosition, segmentEnd, sector, blockReader.readStamp(sector));
       }
     }
     if (tornEnd > batchPosition) {
@@ -140,7 +141,10 @@ final class WalRecovery {
     }
   }
 
-  private void requireNoLaterBatch(long batchPosition, long sector, long stamp) {
+  private void requireNoLaterWrite(long batchPosition, long segmentEnd, long sector, long stamp) {
+    if (stamp == batchPosition && sector >= segmentEnd) {
+      throw createCorruption(batchPosition, "has no header but continues at " + sector);
+    }
     if (stamp > batchPosition && stamp <= sector && stamp % settings.blockBytes() == 0) {
       throw createCorruption(batchPosition, "is damaged and precedes the batch at " + stamp);
     }
