@@ -30,6 +30,7 @@ The contract orders only within a key, so the last option costs nothing that is 
 - **Leases have their own budget.** With one budget for all keys, 500,000 leases would push every ready key out of memory.
 - **Delayed messages need time order,** which the route key prefix forbids. They belong to the shard as a whole, stay in the
   left half of a split, and take the outbox when due. Bucketing them by coarse route key would have constrained split keys.
+  [delayed-messages.md](delayed-messages.md) replaced this.
 - **Counts are additive.** A split cannot count the messages of each half without a scan, so it divides by estimate. The error
   would block a half at its depth limit for ever, so a shard learns its error whenever the queue is provably empty.
 
