@@ -139,6 +139,27 @@ class BalancingTest {
   }
 
   @Test
+  void deletedQueuesWithAnExpectedRateLeaveABoundedNumberOfShards() {
+    FakeCluster cluster = FakeCluster.startCluster(3, 1);
+    ControllerRequest.Builder request =
+        FakeCluster.createPutRequest(
+            "wide", QueueChanges.newBuilder().setExpectedSendsPerS(60_000));
+    for (int count = 0; count < 20; count++) {
+      int queueId = cluster.executeRequest(request).getQueue().getQueue().getQueueId();
+      cluster.loop.advanceMs(5000);
+      cluster.executeRequest(FakeCluster.createDeleteRequest("wide", queueId));
+    }
+    int shardCount = cluster.shards.size();
+    assertThat(shardCount).isLessThanOrEqualTo(3 * 24);
+
+    cluster.addQueueLoad(cluster.createQueue("busy"), 120_000, 1200);
+    cluster.loop.advanceMs(120_000);
+
+    assertThat(cluster.shards).hasSizeGreaterThan(shardCount);
+    assertThat(cluster.computePeakRatio(FakeBroker::getLeaderLoad)).isLessThan(1.2);
+  }
+
+  @Test
   void splitsBySizeButNotByLoadWhileBalancingIsDisabled() {
     FakeCluster cluster = FakeCluster.startCluster(3, 1);
     cluster.executeRequest(

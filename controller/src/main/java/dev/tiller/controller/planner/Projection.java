@@ -126,8 +126,13 @@ final class Projection {
     assignShard(shard, shard.voters, leader);
   }
 
+  /** Returns an upper bound on the number of shards after the actions of this plan. */
+  int getMaxShardCount() {
+    return shardsByStartKey.size() + actions.size();
+  }
+
   void planSplit(ProjectedShard shard, SplitPoint point, String reason) {
-    if (shardsByStartKey.size() + actions.size() < PlannerSettings.MAX_SHARD_COUNT) {
+    if (getMaxShardCount() < PlannerSettings.MAX_SHARD_COUNT) {
       addAction(shard, new Action.Split(shard.getId(), point, reason));
     }
   }

@@ -19,6 +19,9 @@ final class SplitPlanner {
    */
   private static final int MAX_LOAD_SPLIT_FACTOR = 12;
 
+  /** Lower, so that the shards of deleted queues cannot prevent every split by load. */
+  private static final int MAX_ADVANCE_SPLIT_FACTOR = 8;
+
   private final Projection projection;
   private final PlannerSettings settings;
 
@@ -54,7 +57,11 @@ final class SplitPlanner {
           shard.view.state() != ShardView.State.BLOCKED
               && !shard.isMoving()
               && !shard.hasPlannedAction;
-      if (partCount > 1 && idle && shard.view.splittable() && shard.isFullyReplicated()) {
+      if (partCount > 1
+          && projection.getMaxShardCount() < MAX_ADVANCE_SPLIT_FACTOR * loopCount
+          && idle
+          && shard.view.splittable()
+          && shard.isFullyReplicated()) {
         KeyRange range = shard.intersectQueue(rate.queueId());
         long splitKey = range.start() + (range.end() - range.start()) * (partCount / 2) / partCount;
         projection.planSplit(
