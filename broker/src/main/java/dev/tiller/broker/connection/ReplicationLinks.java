@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.tiller.protocol.routing.HedgedConnection;
+import dev.tiller.protocol.routing.ReconnectBackoff;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.ReplicationHello;
 import dev.tiller.protocol.wire.ResponseFrame;
@@ -46,7 +47,11 @@ public final class ReplicationLinks implements PeerLink {
   /** A peer that is just joining refuses a few connections. */
   private static final int REFUSALS_BEFORE_WARNING = 50;
 
-  private static final int RECONNECT_DELAY_MS = 50;
+  private static final int MIN_RECONNECT_DELAY_MS = 50;
+
+  /** Short, because a broker has few peers, and its shards may be waiting for this one. */
+  private static final int MAX_RECONNECT_DELAY_MS = 250;
+
   private static final Logger LOG = LoggerFactory.getLogger(ReplicationLinks.class);
 
   private final List<EventLoop> loops;
@@ -79,6 +84,7 @@ public final class ReplicationLinks implements PeerLink {
     private final int loopIndex;
     private final int peerId;
     private final EventLoop loop;
+    private final ReconnectBackoff backoff;
     private @Nullable Connection connection;
     private long reconnectAtMs = Long.MIN_VALUE;
     private long confirmationDeadlineMs = Long.MAX_VALUE;
@@ -89,6 +95,7 @@ public final class ReplicationLinks implements PeerLink {
       this.loopIndex = loopIndex;
       this.peerId = peerId;
       loop = loops.get(loopIndex);
+      backoff = new ReconnectBackoff(loop, MIN_RECONNECT_DELAY_MS, MAX_RECONNECT_DELAY_MS);
     }
 
     void sendFrame(MessageLite frame) {
@@ -133,7 +140,7 @@ public final class ReplicationLinks implements PeerLink {
     public void onClosed(String reason) {
       connection = null;
       confirmationDeadlineMs = Long.MAX_VALUE;
-      reconnectAtMs = loop.getMonotonicMs() + RECONNECT_DELAY_MS;
+      reconnectAtMs = loop.getMonotonicMs() + backoff.drawDelayMs(established && refusalCount == 0);
     }
 
     /** Also starts the timeout, since nothing more is sent on a link that stays unwritable. */
