@@ -173,9 +173,14 @@ public final class Broker {
   }
 
   private ShardService createService(ShardContext context) {
+    QueueDependencies dependencies = Objects.requireNonNull(queueDependencies.get(context.loop()));
     return context.shardId() == RouteKeys.CONTROLLER_SHARD_ID
-        ? new ControllerService(context, settings.control(), environment.meterRegistry())
-        : new QueueService(context, Objects.requireNonNull(queueDependencies.get(context.loop())));
+        ? new ControllerService(
+            context,
+            dependencies.router()::sendToKey,
+            settings.control(),
+            environment.meterRegistry())
+        : new QueueService(context, dependencies);
   }
 
   private Hello createHello() {
@@ -187,7 +192,9 @@ public final class Broker {
 
   private void onBrokerCall(Call call) {
     if (call.getRequest().hasGetMetrics()) {
-      agent.checkReadiness(ready -> respondWithMetrics(call, ready && host.isReady()));
+      agent.runIfTokenValid(
+          call,
+          () -> agent.checkReadiness(ready -> respondWithMetrics(call, ready && host.isReady())));
     } else {
       agent.onCall(call);
     }

@@ -7,7 +7,10 @@ import dev.tiller.broker.request.RequestDispatcher;
 import dev.tiller.broker.security.BuiltInPrincipal;
 import dev.tiller.broker.security.ClusterCredential;
 import dev.tiller.controller.agent.ControlAgent;
+import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.ProtocolVersion;
+import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.ReplicationHello;
@@ -25,7 +28,12 @@ record HelloHandler(
     Relays relays) {
 
   void onHello(AcceptedConnection connection, Hello hello) {
-    if (hello.getFromBroker()) {
+    // Precedes authentication, whose refusal the caller would take as final.
+    String clusterId = agent.getClusterId();
+    if (ProtocolVersion.isOtherCluster(hello, clusterId)) {
+      Failure failure = Failures.createOtherCluster(clusterId, hello.getClusterId());
+      connection.closeWithFailure(failure.getCode(), failure.getDetail());
+    } else if (hello.getFromBroker()) {
       onBrokerHello(connection, hello);
     } else if (!credential.isEnabled() || credential.matchesRootToken(hello.getToken())) {
       serveRequests(connection, hello, BuiltInPrincipal.ROOT);
@@ -44,19 +52,11 @@ record HelloHandler(
     if (!credential.matchesSecret(hello.getToken())) {
       connection.closeWithFailure(
           FailureCode.UNAUTHENTICATED, "the cluster credential does not match");
-    } else if (isOtherCluster(hello.getClusterId())) {
-      connection.closeWithFailure(
-          FailureCode.UNAVAILABLE, "the broker belongs to cluster " + agent.getClusterId());
     } else if (hello.hasReplication()) {
       serveReplication(connection, hello.getReplication());
     } else {
       serveRequests(connection, hello, BuiltInPrincipal.BROKER);
     }
-  }
-
-  private boolean isOtherCluster(String clusterId) {
-    String ownClusterId = agent.getClusterId();
-    return !clusterId.isEmpty() && !ownClusterId.isEmpty() && !clusterId.equals(ownClusterId);
   }
 
   private void serveReplication(AcceptedConnection connection, ReplicationHello hello) {
@@ -67,6 +67,7 @@ record HelloHandler(
       return;
     }
     connection.completeHandshake(
+        agent.getClusterId(),
         new ReplicationReceiver(connection.getConnection(), hello.getSourceBrokerId(), host),
         Connection.MAX_FRAME_BYTES);
     connection.getConnection().moveToLoop(host.getReceivingLoop(hello.getSourceLoopIndex()));
@@ -82,7 +83,9 @@ record HelloHandler(
       relays.startRelay(connection, hello, maxFrameBytes);
     } else {
       connection.completeHandshake(
-          dispatcher.acceptConnection(connection.getConnection(), principal), maxFrameBytes);
+          agent.getClusterId(),
+          dispatcher.acceptConnection(connection.getConnection(), principal),
+          maxFrameBytes);
     }
   }
 }

@@ -13,14 +13,19 @@ public final class RefusalException extends RuntimeException {
 
   /** Creates a refusal. */
   public RefusalException(FailureCode code, String detail) {
-    super(detail, null, false, false);
-    failure = Failures.create(code, detail);
+    this(Failures.create(code, detail));
+  }
+
+  /** Creates a refusal with {@code failure}. */
+  public RefusalException(Failure failure) {
+    super(failure.getDetail(), null, false, false);
+    this.failure = failure;
   }
 
   /** Throws {@code failure}, unless it is null. */
   public static void throwIfPresent(@Nullable Failure failure) {
     if (failure != null) {
-      throw new RefusalException(failure.getCode(), failure.getDetail());
+      throw new RefusalException(failure);
     }
   }
 

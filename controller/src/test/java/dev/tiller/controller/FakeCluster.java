@@ -3,8 +3,11 @@ package dev.tiller.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.controller.service.ControllerService;
+import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.routing.ResponseHandler;
 import dev.tiller.protocol.wire.AgentRequest;
+import dev.tiller.protocol.wire.CatalogVersionLogged;
 import dev.tiller.protocol.wire.ClusterReport;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.ControllerResponse;
@@ -281,8 +284,22 @@ final class FakeCluster {
       controllerStore = new InMemoryRowStore(controllerLoop, shard.rows);
       controller =
           new ControllerService(
-              new ShardContext(0, shard.range, controllerStore, controllerLoop), settings, meters);
+              new ShardContext(0, shard.range, controllerStore, controllerLoop),
+              this::callShard,
+              settings,
+              meters);
     }
+  }
+
+  private void callShard(long routeKey, Request.Builder request, ResponseHandler handler) {
+    handler.onResponse(
+        shards.values().stream()
+            .filter(shard -> shard.range.contains(routeKey) && shard.leaderId != 0)
+            .findFirst()
+            .map(shard -> CatalogVersionLogged.newBuilder().setEndKey(shard.range.end()))
+            .map(Response.newBuilder()::setCatalogVersionLogged)
+            .orElse(Failures.createResponse(FailureCode.NOT_LEADER, "the shard has no leader"))
+            .build());
   }
 
   void finishMove(FakeShard shard, List<Integer> voterIds) {

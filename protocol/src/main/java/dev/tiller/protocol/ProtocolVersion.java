@@ -15,6 +15,13 @@ public final class ProtocolVersion {
     return Hello.newBuilder().setMinVersion(MIN).setMaxVersion(MAX).setToken(token);
   }
 
+  /** Returns whether {@code hello} and a broker's {@code clusterId} name different clusters. */
+  public static boolean isOtherCluster(Hello hello, String clusterId) {
+    return !clusterId.isEmpty()
+        && !hello.getClusterId().isEmpty()
+        && !clusterId.equals(hello.getClusterId());
+  }
+
   /** Returns the highest version that both sides support, if any. */
   public static OptionalInt negotiateVersion(Hello hello) {
     int version = Math.min(MAX, hello.getMaxVersion());

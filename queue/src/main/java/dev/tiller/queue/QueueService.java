@@ -124,16 +124,25 @@ public final class QueueService implements ShardService {
   private void onShardRowRead(@Nullable ByteString value) {
     QueueShard newShard = new QueueShard(runtime, new ShardMetadata(runtime, value), loadSampler);
     shard = newShard;
-    newShard.recoverState(
-        () -> {
-          recovered = true;
-          resumeCalls();
-        });
+    newShard.getCatalogBarrier().awaitCatalog(() -> newShard.recoverState(this::onRecovered));
+  }
+
+  private void onRecovered() {
+    recovered = true;
+    resumeCalls();
   }
 
   private void resumeCalls() {
     sendScheduler.setPaused(false);
-    drainWaitingCalls(requireNonNull(shard)::handleCall);
+    drainWaitingCalls(
+        call -> {
+          // The broker may have admitted the call with an older catalog.
+          if (call.getPrincipal().isRevoked()) {
+            call.fail(Failures.TOKEN_REVOKED);
+          } else {
+            requireNonNull(shard).handleCall(call);
+          }
+        });
   }
 
   private void drainWaitingCalls(Consumer<Call> handler) {

@@ -7,6 +7,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.queue.admin.AdminHandler;
+import dev.tiller.queue.admin.CatalogBarrier;
 import dev.tiller.queue.admin.DeletedQueueCleaner;
 import dev.tiller.queue.admin.KeyInspector;
 import dev.tiller.queue.admin.KeyResolver;
@@ -66,10 +67,12 @@ final class QueueShard implements KeyListener {
   private final AdminHandler adminHandler;
   private final DeletedQueueCleaner cleaner;
   private final CoalescingTimer tickTimer;
+  private final CatalogBarrier catalogBarrier;
 
   QueueShard(ShardRuntime runtime, ShardMetadata metadata, LoadSampler loadSampler) {
     this.runtime = runtime;
     this.metadata = metadata;
+    catalogBarrier = new CatalogBarrier(runtime, metadata);
     keys = new KeyTable(runtime, metadata, this);
     KeyEditor editor = new KeyEditor(runtime, metadata, keys, loadSampler);
     KeyStates states = new KeyStates(runtime, keys);
@@ -146,6 +149,7 @@ final class QueueShard implements KeyListener {
       case SUBSCRIBE -> subscriptions.onSubscribe(call);
       case OPEN_SESSION -> producers.sessionHandler.onOpenSession(call);
       case CLOSE_SESSION -> producers.sessionHandler.onCloseSession(call);
+      case LOG_CATALOG_VERSION -> catalogBarrier.onLogCatalogVersion(call);
       case READ_STATE -> stateReader.onReadState(call);
       case SHARD_ADMIN -> adminHandler.onAdminRequest(call);
       default -> call.fail(FailureCode.INVALID_REQUEST, "a queue shard cannot handle " + bodyCase);
@@ -157,6 +161,10 @@ final class QueueShard implements KeyListener {
     keys.writeDirtyRows();
     outbox.beforeSeal();
     metadata.writeRow();
+  }
+
+  CatalogBarrier getCatalogBarrier() {
+    return catalogBarrier;
   }
 
   Outbox getOutbox() {

@@ -63,6 +63,16 @@ public final class TestCatalog implements Catalog {
   }
 
   @Override
+  public boolean hasVersion(long version) {
+    return true;
+  }
+
+  @Override
+  public long getMinFencingToken() {
+    return 0;
+  }
+
+  @Override
   public long getDeletionCount() {
     return deletedIds.size();
   }

@@ -39,4 +39,10 @@ public interface Catalog {
 
   /** Returns a number that changes whenever a queue is deleted. */
   long getDeletionCount();
+
+  /** Returns whether this copy has the controller's changes up to {@code version}. */
+  boolean hasVersion(long version);
+
+  /** Returns a fencing token above those of each deleted queue whose name may be in use again. */
+  long getMinFencingToken();
 }

@@ -81,9 +81,9 @@ public final class AcceptedConnection implements ConnectionHandler {
   }
 
   /** Accepts the Hello and passes all further frames to {@code frameReceiver}. */
-  public void completeHandshake(FrameReceiver frameReceiver, int maxFrameBytes) {
+  public void completeHandshake(String clusterId, FrameReceiver frameReceiver, int maxFrameBytes) {
     attachReceiver(frameReceiver, maxFrameBytes);
-    connection.send(ResponseFrame.newBuilder().setVersion(version).build());
+    connection.send(ResponseFrame.newBuilder().setVersion(version).setClusterId(clusterId).build());
   }
 
   /** Passes all further events to {@code frameReceiver}, without answering the Hello. */

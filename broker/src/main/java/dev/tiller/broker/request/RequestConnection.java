@@ -174,7 +174,7 @@ final class RequestConnection implements FrameReceiver {
     Request request = call.getRequest();
     ByteBudget budget = dispatcher.findBudget(request);
     if (principal.isRevoked()) {
-      call.fail(FailureCode.UNAUTHENTICATED, "the token was revoked");
+      call.fail(Failures.TOKEN_REVOKED);
     } else if (request.hasOpenSession() && !principal.hasRightOnAnyQueue(Principal.Right.SEND)) {
       call.fail(FailureCode.PERMISSION_DENIED, "opening a producer needs a send right");
     } else if (budget != null && !call.tryReserve(budget)) {

@@ -256,6 +256,16 @@ public final class LeaderWarmup {
     }
 
     @Override
+    public boolean hasVersion(long version) {
+      return true;
+    }
+
+    @Override
+    public long getMinFencingToken() {
+      return 0;
+    }
+
+    @Override
     public long getDeletionCount() {
       return 0;
     }

@@ -11,6 +11,7 @@ import dev.tiller.client.CommitReceipt;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.LowLevelClient;
 import dev.tiller.client.Message;
+import dev.tiller.client.Producer;
 import dev.tiller.client.ProducerSession;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.SendReceipt;
@@ -19,6 +20,7 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.KeyInfo;
 import dev.tiller.client.admin.MessageAdmin;
+import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.TokenGrant;
 import dev.tiller.client.admin.TokenInfo;
 import java.io.IOException;
@@ -83,6 +85,7 @@ class StoredDataTest {
           for (String queue : List.of("failing", "recreated", "_dead-letter")) {
             consumeExactly(operations, queue);
           }
+          verifyFencingTokens(client, manifest);
         });
   }
 
@@ -119,6 +122,18 @@ class StoredDataTest {
                 "source.lease.4"))
         .map(name -> commitLease(operations, manifest.getProperty(name)).duplicate())
         .containsExactly(true, true, true, false, false);
+  }
+
+  private static void verifyFencingTokens(TillerClient client, Properties manifest) {
+    client.getAdminClient().createQueue("deleted", QueueOptions.DEFAULT).join();
+    for (String queue : List.of("deleted", "recreated", "source")) {
+      try (Producer producer = client.openProducer()) {
+        producer.send(queue, KEY, new byte[0]).join();
+      }
+      assertThat(receiveMessages(client.getLowLevelClient(), queue, 1).get(0).fencingToken())
+          .as(queue)
+          .isGreaterThan(Long.parseLong(manifest.getProperty(queue + ".fencing-token")));
+    }
   }
 
   private static void verifyAnonymousSession(LowLevelClient operations, Properties manifest) {

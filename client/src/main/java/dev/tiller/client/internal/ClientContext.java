@@ -4,6 +4,7 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.producer.RetryBudget;
 import dev.tiller.client.internal.worker.HandlerIsolation;
 import dev.tiller.protocol.ProtocolVersion;
+import dev.tiller.protocol.routing.ClusterPin;
 import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.ShardRouter;
 import dev.tiller.protocol.wire.Hello;
@@ -35,7 +36,7 @@ public final class ClientContext {
     Hello hello = ProtocolVersion.createHello(settings.token()).build();
     ConnectionPool pool =
         new ConnectionPool(
-            environment.loop(), environment.network(), () -> hello, settings.router());
+            environment.loop(), environment.network(), new ClusterPin(hello), settings.router());
     router = new ShardRouter(pool, settings.bootstrapAddresses());
     queues = new QueueDirectory(environment.loop(), router, settings.requestTimeoutMs());
     handlerIsolation = new HandlerIsolation(environment.loop());

@@ -3,7 +3,7 @@ package dev.tiller.controller.agent;
 import dev.tiller.controller.ControlSettings;
 import dev.tiller.controller.RefusalException;
 import dev.tiller.controller.metadata.ClusterMetadata;
-import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.Failures;
 import dev.tiller.transport.EventLoop;
 
 /** What the parts of one control agent share. */
@@ -30,9 +30,6 @@ record AgentContext(
 
   /** Returns the refusal of a request that needs a cluster. */
   RefusalException createNoClusterRefusal() {
-    return new RefusalException(
-        FailureCode.UNAVAILABLE,
-        "broker %s has not joined a cluster; run \"tiller cluster init\" or check its seed addresses"
-            .formatted(configuration.address()));
+    return new RefusalException(Failures.createNoCluster(configuration.address()));
   }
 }

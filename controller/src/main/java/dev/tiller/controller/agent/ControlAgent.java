@@ -3,6 +3,7 @@ package dev.tiller.controller.agent;
 import com.google.protobuf.ByteString;
 import dev.tiller.controller.StoppableLoop;
 import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.metadata.TokenPrincipal;
 import dev.tiller.controller.wire.BrokerRecord;
 import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.controller.wire.ShardRecord;
@@ -82,13 +83,35 @@ public final class ControlAgent implements AutoCloseable {
    * Answers a {@code GetRouting}, {@code LookupQueue} or {@code AgentRequest} on the agent's loop.
    */
   public void onCall(Call call) {
-    loop.execute(() -> requestHandler.onCall(call));
+    Runnable handler = () -> loop.execute(() -> requestHandler.onCall(call));
+    if (call.getRequest().hasAgent()) {
+      runIfTokenValid(call, handler);
+    } else {
+      // Sends and commits need these answers, also while the controller is unavailable.
+      handler.run();
+    }
   }
 
   /**
-   * Finds the principal of an access token. A cached token is accepted inline. Any other is refused
-   * with {@code UNAUTHENTICATED} if the controller does not know it either, and with a retriable
-   * failure if the controller cannot be asked.
+   * Runs {@code action}, or fails {@code call} if its token may have been revoked before this
+   * broker started. Requests to shards need no such check, because each shard logs revocations.
+   */
+  public void runIfTokenValid(Call call, Runnable action) {
+    if (synchronizer.isVerified() || !(call.getPrincipal() instanceof TokenPrincipal)) {
+      finishTokenCheck(call, null, action);
+    } else {
+      loop.execute(
+          () ->
+              synchronizer.refreshFromController(
+                  failure -> finishTokenCheck(call, failure, action)));
+    }
+  }
+
+  /**
+   * Finds the principal of an access token. A cached token is accepted, after a restart only once
+   * the controller has been tried. Any other is refused with {@code UNAUTHENTICATED} if the
+   * controller does not know it either, and with a retriable failure if the controller cannot be
+   * asked.
    */
   public void authenticateToken(
       String secret, Consumer<Principal> onAccepted, Consumer<Failure> onRefused) {
@@ -109,8 +132,10 @@ public final class ControlAgent implements AutoCloseable {
                         : "the token is unknown or revoked"));
           }
         };
-    if (secret.isEmpty() || metadata.findToken(secretHash) != null) {
+    if (secret.isEmpty()) {
       answer.onRefreshed(null);
+    } else if (metadata.findToken(secretHash) != null) {
+      synchronizer.runAfterFirstRefresh(() -> answer.onRefreshed(null));
     } else {
       loop.execute(() -> synchronizer.refreshFromController(answer));
     }
@@ -184,12 +209,27 @@ public final class ControlAgent implements AutoCloseable {
             .allMatch(route -> readyShardIds.contains(route.getShardId()));
   }
 
+  private static void finishTokenCheck(
+      Call call, @Nullable Failure refreshFailure, Runnable action) {
+    if (call.getPrincipal().isRevoked()) {
+      call.fail(Failures.TOKEN_REVOKED);
+    } else if (refreshFailure != null) {
+      call.fail(
+          refreshFailure.getCode(),
+          "a restarted broker needs the controller or the root token for this request; "
+              + refreshFailure.getDetail());
+    } else {
+      action.run();
+    }
+  }
+
   private void onJoined() {
     LOGGER.info("Running as broker {} of cluster {}", getBrokerId(), getClusterId());
     context.environment().listener().onJoined(getClusterId(), getBrokerId());
     context.environment().replicas().start(getBrokerId());
     onTopologyChanged();
     heartbeats.start();
+    synchronizer.requestRefresh();
   }
 
   private void onTopologyChanged() {

@@ -115,6 +115,10 @@ final class HeartbeatSender {
       controllerReachable = true;
       LOGGER.info("The controller is reachable again");
     }
+    if (!synchronizer.isVerified()) {
+      // Unlike a fetch, this reply may come from a deposed leader.
+      synchronizer.requestRefresh();
+    }
     if (reply.hasMetadataPage()) {
       MetadataUpdate update = new PageAssembler(reportedVersion).addPage(reply.getMetadataPage());
       if (update == null) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -30,13 +31,34 @@ final class MetadataSynchronizer {
 
   private final AgentContext context;
   private final AtomicBoolean refreshRequested = new AtomicBoolean();
+  private final CompletableFuture<Void> firstRefresh = new CompletableFuture<>();
   private List<Callback> waitingCallbacks = new ArrayList<>();
   private boolean refreshing;
   private boolean fetchingFromRequester;
   private int peerIndex;
+  private volatile boolean verified;
 
   MetadataSynchronizer(AgentContext context) {
     this.context = context;
+  }
+
+  /**
+   * Returns whether the controller has refreshed the cache since this process started. Until then
+   * the cache may list a token that this broker refused before its restart. Thread-safe.
+   */
+  boolean isVerified() {
+    return verified;
+  }
+
+  /**
+   * Runs {@code action} once a refresh from the controller has succeeded or failed. Thread-safe.
+   */
+  void runAfterFirstRefresh(Runnable action) {
+    if (firstRefresh.isDone()) {
+      action.run();
+    } else {
+      context.environment().runWhenComplete(firstRefresh, unused -> action.run());
+    }
   }
 
   /** Starts a refresh soon, unless an earlier call's refresh is unfinished. Thread-safe. */
@@ -126,6 +148,10 @@ final class MetadataSynchronizer {
     fetchUpdate(
         context.client().getController(),
         failure -> {
+          if (failure == null) {
+            verified = true;
+          }
+          firstRefresh.complete(null);
           Failure refusal =
               failure == null
                   ? null

@@ -33,6 +33,20 @@ record RefreshingCatalog(Catalog cache, MetadataSynchronizer synchronizer) imple
   }
 
   @Override
+  public boolean hasVersion(long version) {
+    boolean present = cache.hasVersion(version);
+    if (!present) {
+      synchronizer.requestRefresh();
+    }
+    return present;
+  }
+
+  @Override
+  public long getMinFencingToken() {
+    return cache.getMinFencingToken();
+  }
+
+  @Override
   public long getDeletionCount() {
     return cache.getDeletionCount();
   }

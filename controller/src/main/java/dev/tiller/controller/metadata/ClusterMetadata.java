@@ -50,7 +50,8 @@ public final class ClusterMetadata implements Catalog {
   private final NavigableMap<String, TokenRecord> tokensByName = new TreeMap<>();
   private final AtomicLong deletionCount = new AtomicLong();
   private volatile ClusterRecord cluster = ClusterRecord.getDefaultInstance();
-  private long version;
+  private volatile long version;
+  private volatile long minFencingToken;
 
   /** Creates a copy from all records of another, in order of version. */
   public static ClusterMetadata fromRecords(List<MetadataRecord> records) {
@@ -70,10 +71,16 @@ public final class ClusterMetadata implements Catalog {
     boolean queueDeleted = update.snapshot();
     ClusterRecord newCluster = cluster;
     for (MetadataRecord record : update.records()) {
+      if (record.hasCluster() && record.getVersion() > version) {
+        newCluster = record.getCluster();
+      }
+    }
+    // Published before the queues, so that it applies to the first grant of a new one.
+    minFencingToken = newCluster.getMinFencingToken();
+    for (MetadataRecord record : update.records()) {
       if (record.getVersion() > version) {
         addRecord(record);
         queueDeleted |= record.getDeleted() && record.hasQueue();
-        newCluster = record.hasCluster() ? record.getCluster() : newCluster;
       }
     }
     version = update.getVersion();
@@ -197,6 +204,16 @@ public final class ClusterMetadata implements Catalog {
   }
 
   @Override
+  public boolean hasVersion(long version) {
+    return this.version >= version;
+  }
+
+  @Override
+  public long getMinFencingToken() {
+    return minFencingToken;
+  }
+
+  @Override
   public long getDeletionCount() {
     return deletionCount.get();
   }
@@ -214,6 +231,11 @@ public final class ClusterMetadata implements Catalog {
   /** Returns the tombstones by version. */
   public NavigableMap<Long, MetadataRecord> getTombstones() {
     return Collections.unmodifiableNavigableMap(tombstones);
+  }
+
+  /** Returns the version of the last deletion of any record, or 0. */
+  public long getLastDeletionVersion() {
+    return tombstones.isEmpty() ? cluster.getTombstoneHorizon() : tombstones.lastKey();
   }
 
   /** Returns whether a record or a tombstone has the key of {@code record}. */

@@ -22,6 +22,7 @@ public final class ControllerService implements ShardService {
   private static final int MAX_WAITING_CALLS = 10_000;
 
   private final ShardContext context;
+  private final ShardCaller shards;
   private final ControlSettings settings;
   private final MeterRegistry meters;
   private final StoppableLoop loop;
@@ -30,8 +31,10 @@ public final class ControllerService implements ShardService {
   private @Nullable RequestDispatcher dispatcher;
 
   /** Starts the service for one period of leadership. */
-  public ControllerService(ShardContext context, ControlSettings settings, MeterRegistry meters) {
+  public ControllerService(
+      ShardContext context, ShardCaller shards, ControlSettings settings, MeterRegistry meters) {
     this.context = context;
+    this.shards = shards;
     this.settings = settings;
     this.meters = meters;
     loop = new StoppableLoop(context.loop());
@@ -66,7 +69,7 @@ public final class ControllerService implements ShardService {
       // This must be the first change: agents take metadata with the flag as the initial rows.
       store.putShard(ownShard.toBuilder().setAwaitingBootstrap(false));
     }
-    dispatcher = new RequestDispatcher(context.store(), store, loop, settings, meters);
+    dispatcher = new RequestDispatcher(context.store(), store, shards, loop, settings, meters);
     waitingCalls.forEach(dispatcher::dispatchCall);
     waitingCalls.clear();
   }

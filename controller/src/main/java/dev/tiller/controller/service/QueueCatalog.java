@@ -41,6 +41,7 @@ final class QueueCatalog {
 
   private final MetadataStore store;
   private final ClusterMetadata metadata;
+  private final MetadataBarrier barrier;
   private final EventLoop loop;
   private final ControlSettings settings;
 
@@ -49,9 +50,11 @@ final class QueueCatalog {
 
   private final Map<Integer, QueueRecord> wideQueues = new TreeMap<>();
 
-  QueueCatalog(MetadataStore store, EventLoop loop, ControlSettings settings) {
+  QueueCatalog(
+      MetadataStore store, MetadataBarrier barrier, EventLoop loop, ControlSettings settings) {
     this.store = store;
     this.metadata = store.getMetadata();
+    this.barrier = barrier;
     this.loop = loop;
     this.settings = settings;
     metadata.getQueues().values().forEach(this::addToIndexes);
@@ -174,6 +177,7 @@ final class QueueCatalog {
     QueueRecord defaults =
         QueueRecord.newBuilder().setQueue(descriptor).setCreatedAtMs(loop.getWallClockMs()).build();
     QueueRecord queue = applyChanges(principal, defaults, request.getChanges());
+    barrier.checkNameReusable(request.getName());
     store.putQueue(queue);
     store.putCluster(metadata.getCluster().toBuilder().setLastQueueNumber(queueNumber));
     addToIndexes(queue);

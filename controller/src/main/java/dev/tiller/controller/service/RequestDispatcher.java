@@ -4,10 +4,13 @@ import dev.tiller.controller.ControlSettings;
 import dev.tiller.controller.RefusalException;
 import dev.tiller.controller.RequestChecks;
 import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.metadata.TokenPrincipal;
 import dev.tiller.controller.wire.InternalRequest;
 import dev.tiller.controller.wire.InternalResponse;
+import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.ControllerResponse;
+import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
@@ -20,6 +23,7 @@ final class RequestDispatcher {
   private final RowStore rows;
   private final ClusterMetadata metadata;
   private final ControlSettings settings;
+  private final MetadataBarrier barrier;
   private final QueueCatalog queues;
   private final TokenRegistry tokens;
   private final HeartbeatResponder heartbeats;
@@ -30,6 +34,7 @@ final class RequestDispatcher {
   RequestDispatcher(
       RowStore rows,
       MetadataStore store,
+      ShardCaller shards,
       EventLoop loop,
       ControlSettings settings,
       MeterRegistry meters) {
@@ -38,7 +43,8 @@ final class RequestDispatcher {
     this.settings = settings;
     ClusterObserver observer = new ClusterObserver(store, loop, settings);
     ShardOperations operations = new ShardOperations(store, observer, loop, settings, meters);
-    queues = new QueueCatalog(store, loop, settings);
+    barrier = new MetadataBarrier(store, shards, loop, settings.brokerTimeoutMs());
+    queues = new QueueCatalog(store, barrier, loop, settings);
     tokens = new TokenRegistry(store, loop);
     heartbeats = new HeartbeatResponder(store, observer, operations, loop, settings);
     administration = new ClusterAdministration(store, observer, operations, heartbeats);
@@ -55,17 +61,41 @@ final class RequestDispatcher {
             call, RequestChecks.parseInternalRequest(call.getPrincipal(), request.getInternal()));
         return;
       }
+      // The broker admitted the call with its cache, which may be older.
+      if (call.getPrincipal() instanceof TokenPrincipal holder && holder.isRevokedIn(metadata)) {
+        rows.afterCommit(() -> call.fail(Failures.TOKEN_REVOKED));
+        return;
+      }
+      long previousVersion = metadata.getVersion();
       ControllerResponse.Builder response = executeRequest(call.getPrincipal(), request);
-      // A broker that misses a new queue or token asks for it. A stale entry causes no miss.
-      boolean invalidatesCaches =
-          request.hasDeleteQueue()
-              || request.hasRevokeToken()
-              || (request.hasPutQueue() && !response.getQueue().getCreated());
       Runnable respond = () -> call.respond(Response.newBuilder().setController(response));
-      rows.afterCommit(invalidatesCaches ? () -> heartbeats.runAfterPropagation(respond) : respond);
+      if (request.hasDeleteQueue() || request.hasRevokeToken()) {
+        confirmVersion(metadata.getLastDeletionVersion(), respond, () -> failUnconfirmed(call));
+      } else if (request.hasPutQueue() && !response.getQueue().getCreated()) {
+        // Old settings break no promise, so a shard that cannot confirm fails no update.
+        long version = metadata.getVersion();
+        confirmVersion(version > previousVersion ? version : 0, respond, respond);
+      } else {
+        // A broker that misses a new queue or token asks for it.
+        rows.afterCommit(respond);
+      }
     } catch (RefusalException refusal) {
       rows.afterCommit(() -> call.fail(refusal.getFailure()));
     }
+  }
+
+  private void confirmVersion(long version, Runnable onConfirmed, Runnable onTimeout) {
+    rows.afterCommit(
+        () ->
+            heartbeats.runAfterPropagation(
+                () -> barrier.confirmVersion(version, onConfirmed, onTimeout)));
+  }
+
+  private void failUnconfirmed(Call call) {
+    call.fail(
+        FailureCode.OUTCOME_UNKNOWN,
+        "the change is recorded, and completes when %s confirms it"
+            .formatted(barrier.describePendingShard()));
   }
 
   private ControllerResponse.Builder executeRequest(

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.FrameBatcher;
+import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Hello;
@@ -35,6 +36,7 @@ final class BrokerConnection implements ConnectionHandler {
 
   private final EventLoop loop;
   private final String address;
+  private final Handshake handshake;
   private final RouterSettings settings;
   private final Connection connection;
   private final FrameBatcher<Request> batcher;
@@ -45,6 +47,8 @@ final class BrokerConnection implements ConnectionHandler {
 
   private long nextRequestId = 1;
   private boolean established;
+  private long establishedAtMs;
+  private boolean acceptedWithoutCluster;
   private @Nullable Failure closeCause;
   private long closedAtMs;
   private boolean checkScheduled;
@@ -56,10 +60,17 @@ final class BrokerConnection implements ConnectionHandler {
   private int largestRequestBytes;
 
   BrokerConnection(
-      EventLoop loop, Network network, String address, Hello hello, RouterSettings settings) {
+      EventLoop loop,
+      Network network,
+      String address,
+      int relayTargetId,
+      Handshake handshake,
+      RouterSettings settings) {
     this.loop = loop;
     this.address = address;
+    this.handshake = handshake;
     this.settings = settings;
+    Hello hello = handshake.createHello().toBuilder().setRelayTargetId(relayTargetId).build();
     connection =
         new HedgedConnection(loop, network, address, hello, settings.connectTimeoutMs(), this);
     batcher = new FrameBatcher<>(loop, settings.frameSpacing(), this::writeFrame);
@@ -72,6 +83,11 @@ final class BrokerConnection implements ConnectionHandler {
 
   boolean isEstablished() {
     return established && closeCause == null;
+  }
+
+  /** Returns whether a member of the cluster ever accepted the connection. */
+  boolean wasAccepted() {
+    return established && !acceptedWithoutCluster;
   }
 
   /** Returns why the connection closed, as the refusal of a request that was never written. */
@@ -133,9 +149,7 @@ final class BrokerConnection implements ConnectionHandler {
       return;
     }
     if (!established) {
-      established = true;
-      unwrittenRequests.forEach(this::writeRequest);
-      unwrittenRequests.clear();
+      onHelloAccepted(frame);
     }
     for (Response response : frame.getResponsesList()) {
       long requestId = response.getRequestId();
@@ -163,7 +177,43 @@ final class BrokerConnection implements ConnectionHandler {
     close(reason);
   }
 
+  private void onHelloAccepted(ResponseFrame frame) {
+    String clusterId = frame.getClusterId();
+    acceptedWithoutCluster = frame.hasClusterId() && clusterId.isEmpty();
+    handshake.onAccepted(clusterId);
+    // This side may have learned its cluster after it sent the Hello.
+    Hello hello = handshake.createHello();
+    if (ProtocolVersion.isOtherCluster(hello, clusterId)) {
+      close(Failures.createOtherCluster(clusterId, hello.getClusterId()));
+      return;
+    }
+    established = true;
+    establishedAtMs = loop.getMonotonicMs();
+    unwrittenRequests.forEach(this::writeRequest);
+    unwrittenRequests.clear();
+  }
+
+  /** Only a new handshake can tell which cluster the broker has joined since. */
+  private void refuseWithoutCluster(Request request) {
+    Failure failure = Failures.createNoCluster(address);
+    PendingRequest pending = pendingRequests.remove(request.getRequestId());
+    if (pending != null) {
+      Response response = Response.newBuilder().setFailure(failure).build();
+      loop.execute(() -> pending.handler().onResponse(response));
+    }
+    // The retry of a request that needs no cluster must find the connection open.
+    if (pendingRequests.isEmpty()
+        && loop.getMonotonicMs() - establishedAtMs > settings.maxRetryDelayMs()) {
+      close(failure);
+    }
+  }
+
   private void writeRequest(Request request) {
+    if (acceptedWithoutCluster
+        && !(request.hasAgent() || request.hasGetMetrics() || request.hasPing())) {
+      refuseWithoutCluster(request);
+      return;
+    }
     largestRequestBytes = Math.max(largestRequestBytes, request.getSerializedSize());
     batcher.add(request);
   }

@@ -3,14 +3,12 @@ package dev.tiller.protocol.routing;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
-import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.Network;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,27 +19,27 @@ import org.jspecify.annotations.Nullable;
 public final class ConnectionPool {
   private final EventLoop loop;
   private final Network network;
-  private final Supplier<Hello> helloSupplier;
+  private final Handshake handshake;
   private final RouterSettings settings;
   private final @Nullable PoolGroup group;
   private final Map<String, Destination> destinations = new HashMap<>();
   private boolean closed;
 
-  /** Creates a pool whose connections start with the frame from {@code helloSupplier}. */
+  /** Creates a pool whose connections start with the frame from {@code handshake}. */
   public ConnectionPool(
-      EventLoop loop, Network network, Supplier<Hello> helloSupplier, RouterSettings settings) {
-    this(loop, network, helloSupplier, settings, null);
+      EventLoop loop, Network network, Handshake handshake, RouterSettings settings) {
+    this(loop, network, handshake, settings, null);
   }
 
   ConnectionPool(
       EventLoop loop,
       Network network,
-      Supplier<Hello> helloSupplier,
+      Handshake handshake,
       RouterSettings settings,
       @Nullable PoolGroup group) {
     this.loop = loop;
     this.network = network;
-    this.helloSupplier = helloSupplier;
+    this.handshake = handshake;
     this.settings = settings;
     this.group = group;
   }
@@ -103,8 +101,7 @@ public final class ConnectionPool {
 
   /** Connects to {@code address}, which relays to {@code relayTargetId} unless that is 0. */
   BrokerConnection openConnection(String address, int relayTargetId) {
-    Hello hello = helloSupplier.get().toBuilder().setRelayTargetId(relayTargetId).build();
-    return new BrokerConnection(loop, network, address, hello, settings);
+    return new BrokerConnection(loop, network, address, relayTargetId, handshake, settings);
   }
 
   @Nullable String findConnectedAddress(String address) {

@@ -12,11 +12,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Peer implements Destination {
   private static final int NO_RELAY_TARGET = 0;
+  private static final int MAX_RECONNECT_DELAY_MS = 2000;
+  private static final long DELAY_NOT_DRAWN = -1;
 
   private final ConnectionPool pool;
   private final RouterSettings settings;
   private final String address;
+  private final ReconnectBackoff backoff;
   private BrokerConnection direct;
+  private long reconnectDelayMs = DELAY_NOT_DRAWN;
   private @Nullable Failure previousFailure;
   private @Nullable BrokerConnection relayed;
   private long relayOpenedAtMs;
@@ -25,6 +29,8 @@ final class Peer implements Destination {
     this.pool = pool;
     this.settings = pool.getSettings();
     this.address = address;
+    backoff =
+        new ReconnectBackoff(pool.getLoop(), settings.maxRetryDelayMs(), MAX_RECONNECT_DELAY_MS);
     direct = pool.openConnection(address, NO_RELAY_TARGET);
   }
 
@@ -56,7 +62,10 @@ final class Peer implements Destination {
       return direct;
     }
     BrokerConnection established = findEstablished();
-    reconnectIfDue(established == null ? settings.maxRetryDelayMs() : settings.connectTimeoutMs());
+    if (direct.getCloseCause() != null && reconnectDelayMs == DELAY_NOT_DRAWN) {
+      reconnectDelayMs = backoff.drawDelayMs(direct.wasAccepted());
+    }
+    reconnectIfDue(established == null ? reconnectDelayMs : settings.connectTimeoutMs());
     if (established != null) {
       return established;
     }
@@ -84,6 +93,8 @@ final class Peer implements Destination {
     if (selectConnection() != null || isRelayRecent(nowMs)) {
       return;
     }
+    // Another broker has probably heard from this one, so the backoff does not apply.
+    reconnectIfDue(settings.maxRetryDelayMs());
     closeRelayed("replaced by another relay");
     relayed = pool.openConnection(relayAddress, brokerId);
     relayOpenedAtMs = nowMs;
@@ -111,7 +122,7 @@ final class Peer implements Destination {
     }
   }
 
-  private void reconnectIfDue(int delayMs) {
+  private void reconnectIfDue(long delayMs) {
     Failure closeCause = direct.getCloseCause();
     if (closeCause == null) {
       return;
@@ -127,5 +138,6 @@ final class Peer implements Destination {
       closeRelayed("replaced by a direct connection");
     }
     direct = pool.openConnection(address, NO_RELAY_TARGET);
+    reconnectDelayMs = DELAY_NOT_DRAWN;
   }
 }

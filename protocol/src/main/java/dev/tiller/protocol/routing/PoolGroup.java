@@ -1,12 +1,10 @@
 package dev.tiller.protocol.routing;
 
-import dev.tiller.protocol.wire.Hello;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.Network;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 
 /**
  * One {@link ConnectionPool} per loop, which together have one connection per address, so that the
@@ -19,15 +17,12 @@ public final class PoolGroup {
   private final List<ConnectionPool> pools;
   private final Map<String, Integer> indexesByAddress = new HashMap<>();
 
-  /** Creates pools whose connections start with the frame from {@code helloSupplier}. */
+  /** Creates pools whose connections start with the frame from {@code handshake}. */
   public PoolGroup(
-      List<EventLoop> loops,
-      Network network,
-      Supplier<Hello> helloSupplier,
-      RouterSettings settings) {
+      List<EventLoop> loops, Network network, Handshake handshake, RouterSettings settings) {
     pools =
         loops.stream()
-            .map(loop -> new ConnectionPool(loop, network, helloSupplier, settings, this))
+            .map(loop -> new ConnectionPool(loop, network, handshake, settings, this))
             .toList();
   }
 

@@ -86,7 +86,7 @@ public final class ShardMetadata {
 
   /** Returns the first of {@code count} consecutive new fencing tokens. */
   public long allocateTokens(int count) {
-    long firstToken = row.getNextToken();
+    long firstToken = Math.max(row.getNextToken(), runtime.catalog.getMinFencingToken());
     row.setNextToken(firstToken + count);
     return firstToken;
   }

@@ -1,16 +1,15 @@
-package dev.tiller.controller.agent;
+package dev.tiller.controller.metadata;
 
-import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.wire.TokenRecord;
 import dev.tiller.protocol.wire.TokenGrant;
 import dev.tiller.shard.Principal;
 
 /** The holder of a token. Each check reads the cache, so revocation affects open connections. */
-final class TokenPrincipal implements Principal {
+public final class TokenPrincipal implements Principal {
   private final ClusterMetadata metadata;
   private final TokenRecord token;
 
-  TokenPrincipal(ClusterMetadata metadata, TokenRecord token) {
+  public TokenPrincipal(ClusterMetadata metadata, TokenRecord token) {
     this.metadata = metadata;
     this.token = token;
   }
@@ -43,7 +42,12 @@ final class TokenPrincipal implements Principal {
 
   @Override
   public boolean isRevoked() {
-    return metadata.findToken(token.getSecretHash()) == null;
+    return isRevokedIn(metadata);
+  }
+
+  /** Checks a copy of the metadata that is at least as new as the cache. */
+  public boolean isRevokedIn(ClusterMetadata copy) {
+    return copy.findToken(token.getSecretHash()) == null;
   }
 
   private static boolean includesRight(TokenGrant grant, Right right) {

@@ -1,0 +1,120 @@
+package dev.tiller.controller.service;
+
+import dev.tiller.controller.RefusalException;
+import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.wire.ClusterRecord;
+import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.ShardRoute;
+import dev.tiller.transport.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Confirms changes that invalidate the brokers' caches. A version is confirmed once every shard has
+ * logged it, after which no leader serves with an older cache. One round confirms all the changes
+ * that wait. See journal/metadata-barrier.md. Owned by the shard's loop.
+ */
+final class MetadataBarrier {
+  private record Wait(long version, Runnable onConfirmed) {}
+
+  private final MetadataStore store;
+  private final ClusterMetadata metadata;
+  private final ShardCaller shards;
+  private final EventLoop loop;
+  private final int timeoutMs;
+
+  /** One per unanswered call, which the broker bounds for each connection. */
+  private final Set<Wait> waits = new LinkedHashSet<>();
+
+  private long requestedVersion;
+  private @Nullable BarrierRound round;
+
+  /** Resumes the confirmation of the deletions that an earlier leader committed. */
+  MetadataBarrier(MetadataStore store, ShardCaller shards, EventLoop loop, int timeoutMs) {
+    this.store = store;
+    this.metadata = store.getMetadata();
+    this.shards = shards;
+    this.loop = loop;
+    this.timeoutMs = timeoutMs;
+    requestedVersion = metadata.getLastDeletionVersion();
+    startRoundIfNeeded();
+  }
+
+  /** Confirms a committed version, and runs one of the actions. A timeout cancels nothing. */
+  void confirmVersion(long version, Runnable onConfirmed, Runnable onTimeout) {
+    if (version <= getConfirmedVersion()) {
+      onConfirmed.run();
+      return;
+    }
+    Wait wait = new Wait(version, onConfirmed);
+    waits.add(wait);
+    loop.schedule(
+        timeoutMs,
+        () -> {
+          if (waits.remove(wait)) {
+            onTimeout.run();
+          }
+        });
+    requestedVersion = Math.max(requestedVersion, version);
+    startRoundIfNeeded();
+  }
+
+  /**
+   * Refuses a queue name whose deletion is unconfirmed. A shard could still store the new queue's
+   * messages under the old ID, or issue a fencing token above those of the new queue.
+   */
+  void checkNameReusable(String name) {
+    long confirmedVersion = getConfirmedVersion();
+    if (metadata.getCluster().getTombstoneHorizon() > confirmedVersion
+        || metadata.getTombstones().tailMap(confirmedVersion, false).values().stream()
+            .anyMatch(tombstone -> tombstone.getQueue().getQueue().getName().equals(name))) {
+      throw new RefusalException(
+          FailureCode.UNAVAILABLE,
+          "queue \"%s\" cannot be created until %s confirms an earlier deletion"
+              .formatted(name, describePendingShard()));
+    }
+  }
+
+  String describePendingShard() {
+    return round == null
+        ? "every shard"
+        : "shard " + metadata.getShardAt(round.getPendingKey()).getRoute().getShardId();
+  }
+
+  private long getConfirmedVersion() {
+    return metadata.getCluster().getConfirmedVersion();
+  }
+
+  private void startRoundIfNeeded() {
+    long version = requestedVersion;
+    if (round != null || version <= getConfirmedVersion()) {
+      return;
+    }
+    round = new BarrierRound(version, shards, loop, token -> onRoundCompleted(version, token));
+    for (ShardRecord shard : metadata.getShards()) {
+      ShardRoute route = shard.getRoute();
+      if (route.getShardId() != RouteKeys.CONTROLLER_SHARD_ID) {
+        round.addRange(route.getStartKey(), route.getEndKey());
+      }
+    }
+  }
+
+  private void onRoundCompleted(long version, long nextFencingToken) {
+    round = null;
+    ClusterRecord cluster = metadata.getCluster();
+    store.putCluster(
+        cluster.toBuilder()
+            .setConfirmedVersion(version)
+            .setMinFencingToken(Math.max(cluster.getMinFencingToken(), nextFencingToken)));
+    for (Wait wait : List.copyOf(waits)) {
+      if (wait.version() <= version && waits.remove(wait)) {
+        wait.onConfirmed().run();
+      }
+    }
+    startRoundIfNeeded();
+  }
+}

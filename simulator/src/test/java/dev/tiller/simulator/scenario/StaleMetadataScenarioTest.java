@@ -1,0 +1,272 @@
+package dev.tiller.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tiller.broker.security.ClusterCredential;
+import dev.tiller.client.Delivery;
+import dev.tiller.client.LowLevelClient;
+import dev.tiller.client.Message;
+import dev.tiller.client.Producer;
+import dev.tiller.client.ReceiveOptions;
+import dev.tiller.client.StateChange;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.client.admin.TokenGrant;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.simulator.cluster.SimulatedBroker;
+import dev.tiller.simulator.cluster.SimulatedCluster;
+import dev.tiller.simulator.runtime.Scheduler;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Queue deletions and token revocations that a broker's metadata cache lacks. */
+class StaleMetadataScenarioTest {
+  private static final String QUEUE = "orders";
+  private static final String OTHER_QUEUE = "invoices";
+  private static final String KEY = "key";
+  private static final long HOUR_MS = 3_600_000;
+  private static final QueueOptions OPTIONS =
+      QueueOptions.DEFAULT.withLeaseDuration(Duration.ofMinutes(5));
+
+  private final SimulatedCluster cluster =
+      Stream.iterate(1L, seed -> seed + 1)
+          .map(StaleMetadataScenarioTest::startCluster)
+          .filter(candidate -> candidate.listBrokers().size() == 3)
+          .findFirst()
+          .orElseThrow();
+  private final Scheduler scheduler = cluster.getScheduler();
+  private final AdminClient admin = cluster.getAdmin();
+  private TillerClient application;
+
+  @BeforeEach
+  void createQueuesAndToken() {
+    cluster.awaitResult(admin.setBalancingEnabled(false));
+    cluster.awaitResult(admin.createQueue(QUEUE, OPTIONS));
+    cluster.awaitResult(admin.createQueue(OTHER_QUEUE, OPTIONS));
+    String token =
+        cluster.awaitResult(
+            admin.createToken("token", List.of(new TokenGrant("", true, true, true))));
+    application = cluster.createTokenClient(cluster.createClientThread("application"), token);
+    scheduler.runForMs(6000);
+  }
+
+  @Test
+  void fencingTokensRiseAcrossDeletions() {
+    long previousToken = 0;
+    for (int count = 0; count < 8; count++) {
+      for (int index = 0; index < 3; index++) {
+        Delivery delivery = sendAndReceive(cluster.getOperatorClient(), QUEUE);
+        assertThat(delivery.fencingToken()).isEqualTo(previousToken + 1);
+        previousToken = delivery.fencingToken();
+        LowLevelClient requests = cluster.getOperatorClient().getLowLevelClient();
+        cluster.awaitResult(requests.commit(delivery.lease(), StateChange.KEEP, List.of()));
+      }
+      assertThat(tryRecreateQueue(QUEUE)).isTrue();
+    }
+  }
+
+  @Test
+  void aShardThatCannotReachTheControllerSavesNoSendForARecreatedQueue() {
+    moveQueueToNewBrokers();
+    Producer producer = application.openProducer();
+    cluster.awaitResult(producer.send(createMessage(QUEUE)));
+    isolateNewBrokers(HOUR_MS);
+
+    boolean saved = tryRecreateQueue(QUEUE) && awaitSuccess(producer.send(createMessage(QUEUE)));
+
+    verifyMessageCountAfterPartition(QUEUE, saved ? 1 : 0);
+  }
+
+  @Test
+  void aShardThatCannotReachTheControllerCommitsNoOutputForARecreatedQueue() {
+    moveQueueToNewBrokers();
+    cluster.awaitResult(application.openProducer().send(createMessage(OTHER_QUEUE)));
+    cluster.awaitResult(application.openProducer().send(createMessage(QUEUE)));
+    isolateNewBrokers(HOUR_MS);
+
+    boolean recreated = tryRecreateQueue(OTHER_QUEUE);
+    if (recreated) {
+      application
+          .newWorker(QUEUE)
+          .start((message, transaction) -> transaction.send(OTHER_QUEUE, KEY, message.body()));
+      scheduler.runForMs(5000);
+    }
+
+    verifyMessageCountAfterPartition(OTHER_QUEUE, recreated ? 1 : 0);
+  }
+
+  @Test
+  void anUnconfirmedDeletionNamesItsShardAndSurvivesAControllerFailover() {
+    int shardId = moveQueueToNewBrokers();
+    isolateNewBrokers(HOUR_MS);
+
+    assertThatThrownBy(() -> cluster.awaitResult(admin.deleteQueue(OTHER_QUEUE)))
+        .hasMessageContainingAll("OUTCOME_UNKNOWN", "shard " + shardId + " confirms");
+    restartBrokers(cluster.listBrokers().subList(0, 3));
+    scheduler.runForMs(10_000);
+
+    assertThatThrownBy(() -> cluster.awaitResult(admin.createQueue(OTHER_QUEUE, OPTIONS)))
+        .hasMessageContainingAll("UNAVAILABLE", "shard " + shardId + " confirms");
+    cluster.awaitResult(admin.createQueue("unaffected", OPTIONS));
+    verifyMessageCountAfterPartition(OTHER_QUEUE, 0);
+  }
+
+  @Test
+  void aRevokedTokenDoesNotWorkAfterAllBrokersRestart() {
+    Producer producer = cluster.awaitResult(application.openProducerAsync("producer"));
+    cluster.awaitResult(producer.send(createMessage(QUEUE)));
+    postponeCacheSaves();
+    cluster.awaitResult(admin.revokeToken("token"));
+
+    restartBrokers(cluster.listBrokers());
+
+    verifyTokenIsRefused(producer);
+  }
+
+  @Test
+  void aRevokedTokenDoesNotWorkOnRestartedBrokersThatCannotReachTheController() {
+    moveQueueToNewBrokers();
+    Producer producer = cluster.awaitResult(application.openProducerAsync("producer"));
+    cluster.awaitResult(producer.send(createMessage(QUEUE)));
+    postponeCacheSaves();
+    cluster.awaitResult(admin.revokeToken("token"));
+
+    isolateNewBrokers(HOUR_MS);
+    restartBrokers(cluster.listBrokers().subList(3, 6));
+    for (SimulatedBroker broker : cluster.listBrokers().subList(0, 3)) {
+      cluster.getNetwork().blockPath("application", broker.toString(), HOUR_MS);
+    }
+    scheduler.runForMs(10_000);
+
+    verifyTokenIsRefused(producer);
+  }
+
+  @Test
+  void aChangedSettingDoesNotRevertOnRestartedBrokersThatCannotReachTheController() {
+    moveQueueToNewBrokers();
+    cluster.awaitResult(application.openProducer().send(createMessage(QUEUE)));
+    postponeCacheSaves();
+    cluster.awaitResult(admin.updateQueue(QUEUE, OPTIONS.withMaxDepth(1)));
+
+    isolateNewBrokers(HOUR_MS);
+    restartBrokers(cluster.listBrokers().subList(3, 6));
+
+    assertThat(awaitSuccess(application.openProducer().send(createMessage(QUEUE)))).isFalse();
+    verifyMessageCountAfterPartition(QUEUE, 1);
+  }
+
+  @Test
+  void aValidTokenWorksOnRestartedBrokersThatCannotReachTheController() {
+    assertThat(tryRecreateQueue(OTHER_QUEUE)).isTrue();
+    moveQueueToNewBrokers();
+
+    isolateNewBrokers(HOUR_MS);
+    restartBrokers(cluster.listBrokers().subList(3, 6));
+
+    assertThat(sendAndReceive(application, QUEUE).key()).isEqualTo(KEY);
+  }
+
+  private static SimulatedCluster startCluster(long seed) {
+    return new SimulatedCluster(
+        new Scheduler(seed, null),
+        new SimpleMeterRegistry(),
+        Map.of(
+            "control.cache-save-interval-ms",
+            "5000",
+            "control.planner.repair-delay-ms",
+            Long.toString(HOUR_MS)),
+        new ClusterCredential("secret"));
+  }
+
+  private void verifyTokenIsRefused(Producer producer) {
+    AdminClient tokenHolder = application.getAdminClient();
+    SimulatedBroker lastBroker = cluster.listBrokers().get(cluster.listBrokers().size() - 1);
+    List<CompletableFuture<?>> requests =
+        List.of(
+            producer.send(createMessage(QUEUE)),
+            application.getLowLevelClient().readState(QUEUE, KEY),
+            tokenHolder.listTokens(),
+            tokenHolder.describeBroker(lastBroker + ":1"),
+            tokenHolder.getBrokerMetrics(lastBroker + ":1"));
+    assertThat(requests).map(this::awaitSuccess).containsOnly(false);
+  }
+
+  private void verifyMessageCountAfterPartition(String queue, int expectedCount) {
+    isolateNewBrokers(0);
+    scheduler.runForMs(15_000);
+    cluster.awaitResult(admin.putQueue(queue, OPTIONS));
+    assertThat(cluster.awaitResult(admin.getMessageAdmin().getQueueStats(queue)).ready())
+        .isEqualTo(expectedCount);
+  }
+
+  /** The new queue makes each broker save its cache, which postpones the next save. */
+  private void postponeCacheSaves() {
+    scheduler.runForMs(6000);
+    cluster.awaitResult(admin.createQueue("saved", OPTIONS));
+    scheduler.runForMs(1000);
+  }
+
+  private boolean tryRecreateQueue(String queue) {
+    boolean deleted = awaitSuccess(admin.deleteQueue(queue));
+    assertThat(awaitSuccess(admin.createQueue(queue, OPTIONS))).isEqualTo(deleted);
+    return deleted;
+  }
+
+  /** Moves the shard of {@link #QUEUE} away from the controller's brokers, and returns its ID. */
+  private int moveQueueToNewBrokers() {
+    int shardId = findQueueShard().shardId();
+    for (int brokerId = 1; brokerId <= 3; brokerId++) {
+      cluster.addBroker();
+      scheduler.runForMs(3000);
+      cluster.awaitResult(admin.moveReplica(shardId, brokerId, brokerId + 3));
+      scheduler.runForMs(8000);
+    }
+    assertThat(findQueueShard().replicaIds()).containsExactly(4, 5, 6);
+    return shardId;
+  }
+
+  private ClusterStatus.Shard findQueueShard() {
+    long routeKey = RouteKeys.getQueueStart(cluster.awaitResult(admin.getQueue(QUEUE)).id());
+    return cluster.awaitResult(admin.getClusterStatus(true)).shards().stream()
+        .filter(shard -> shard.startKey() <= routeKey && routeKey < shard.endKey())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void isolateNewBrokers(long durationMs) {
+    for (SimulatedBroker oldBroker : cluster.listBrokers().subList(0, 3)) {
+      for (SimulatedBroker newBroker : cluster.listBrokers().subList(3, 6)) {
+        cluster.getNetwork().blockPath(oldBroker.toString(), newBroker.toString(), durationMs);
+        cluster.getNetwork().blockPath(newBroker.toString(), oldBroker.toString(), durationMs);
+      }
+    }
+  }
+
+  private static void restartBrokers(List<SimulatedBroker> brokers) {
+    brokers.forEach(broker -> broker.crashProcess(false));
+    brokers.forEach(SimulatedBroker::startProcess);
+  }
+
+  private Delivery sendAndReceive(TillerClient client, String queue) {
+    cluster.awaitResult(client.openProducer().send(createMessage(queue)));
+    ReceiveOptions options = ReceiveOptions.DEFAULT.withWaitTime(Duration.ofSeconds(5));
+    return cluster.awaitResult(client.getLowLevelClient().receive(queue, options)).get(0);
+  }
+
+  private boolean awaitSuccess(CompletableFuture<?> request) {
+    return cluster.awaitResult(request.handle((result, failure) -> failure == null));
+  }
+
+  private static Message createMessage(String queue) {
+    return Message.of(queue, KEY, new byte[0]);
+  }
+}
