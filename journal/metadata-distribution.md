@@ -28,7 +28,7 @@ an idle controller does not write to its disk.
   fetch, but never one that was already in flight.
 - A stale **hit** causes no request. Delete a queue, create it again and send: a stale broker would store the message under
   the deleted ID. The controller therefore answers a deletion, an update or a revocation only after every broker that is up
-  has reported the new version, or after 3 s.
+  has reported the new version, or after 3 s. That was not enough: see `metadata-barrier.md`.
 
 ## A wrong guess
 

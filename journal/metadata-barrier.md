@@ -1,0 +1,46 @@
+# Stale metadata and fencing tokens
+
+## Problem
+
+The controller answered a deletion or revocation once every broker that was up had it in memory, or after 3 s. On 07bf5f9,
+`StaleMetadataScenarioTest` shows what followed:
+
+- A shard whose replicas were cut off from the controller reported a send as saved, and committed an output, under the old ID of a
+  re-created queue. The new queue got neither.
+- Brokers that restarted before their next cache save accepted a revoked token, and used a queue's previous `max_depth`.
+- A re-created queue has a new ID and usually another shard, whose counter is unrelated: a key's fencing token went from 6 to 1.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning.
+
+| Option | Result |
+|---|---|
+| Save the cache before answering | It misses a broker that is down, cut off or rolled back, and rewrites the whole catalog on every broker for each deletion. |
+| A lease on the cache | Safety would depend on clocks, and sends on the controller. |
+| A restarted broker serves no token until it reaches the controller | Sends would depend on the controller after every restart. |
+| Only the deleted queue's shards log the deletion | Any shard can forward a send or an output to the old ID. |
+| Each shard logs the deleted IDs | It needs trimming, and a second mechanism for tokens. |
+| **Every shard logs the metadata version**, and a leader waits until its cache has that version | Chosen: one number in a row that every batch rewrites anyway. |
+
+The price is that one leaderless shard delays the answer, though not the effect elsewhere, and the reuse of that name. A leader waits only
+if its cache lacks the version and it reaches neither the controller nor a broker that has it.
+
+100 deletions over HTTP on three idle brokers of one shared machine, in one run each, took a median of 32 ms and at most 55 ms on
+07bf5f9, and 37 and 91 ms with the barrier. A round sends one request per shard. It was not measured on a large cluster.
+
+## Fencing tokens
+
+| Option | Result |
+|---|---|
+| The queue number in the token's high bits | 31 bits of queue number leave 22 below 2^53, above which JavaScript loses integers. |
+| The last token of each deleted name | Memory grows with the names, and format 1 did not record them. |
+| **One floor for the cluster**, which each round raises to the highest counter of any shard | Chosen. |
+
+No token exceeds the number of deliveries in the cluster's life, so 2.4 million a second take over 100 years to reach 2^53, and a
+restore can raise the floor. Data of format 1 has no confirmed version, so its deletions cause one round at the upgrade.
+
+## A test that proved too little
+
+The revocation scenario first passed with the leader's wait removed: its producer's session was on a shard whose broker knew of the
+revocation. It now also reads a state from the cut-off shard, and fails without the wait.
