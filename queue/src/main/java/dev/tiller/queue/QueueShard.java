@@ -18,6 +18,7 @@ import dev.tiller.queue.admin.RedriveHandler;
 import dev.tiller.queue.admin.RedriveMover;
 import dev.tiller.queue.delivery.RunLoader;
 import dev.tiller.queue.delivery.Subscriptions;
+import dev.tiller.queue.enqueue.GrowthLimiter;
 import dev.tiller.queue.enqueue.MessageWriter;
 import dev.tiller.queue.enqueue.SendAdmission;
 import dev.tiller.queue.enqueue.TransferReceiver;
@@ -51,6 +52,7 @@ final class QueueShard implements KeyListener {
   private final ShardMetadata metadata;
   private final KeyTable keys;
   private final Outbox outbox;
+  private final GrowthLimiter growth;
   private final TransferSources sources;
   private final MessageWriter writer;
   private final SendAdmission admission;
@@ -78,21 +80,24 @@ final class QueueShard implements KeyListener {
     KeyStates states = new KeyStates(runtime, keys);
 
     outbox = new Outbox(runtime, metadata);
+    growth = new GrowthLimiter(runtime.store, runtime.range, outbox);
     sources = new TransferSources(runtime);
     HoldTracker holds = new HoldTracker(runtime, outbox, sources);
-    writer = new MessageWriter(runtime, metadata, keys, editor, outbox);
+    writer = new MessageWriter(runtime, metadata, keys, editor, outbox, growth);
     admission = new SendAdmission(runtime, keys.getQueues(), outbox);
     stager = new BodyStager(runtime, outbox);
     stagedBodies = new StagedBodyReceiver(runtime, metadata);
     transferReceiver =
-        new TransferReceiver(runtime, sources, outbox, writer, admission, stager, stagedBodies);
+        new TransferReceiver(
+            runtime, sources, outbox, writer, admission, stager, stagedBodies, growth);
     producers = new Producers(runtime, metadata, outbox, writer, admission, stager);
 
-    leases = new LeaseTable(runtime, metadata, keys, editor);
+    leases = new LeaseTable(runtime, metadata, keys, editor, growth);
     leaseHandler = new LeaseHandler(runtime, keys, leases);
-    commitHandler = new CommitHandler(runtime, keys, states, leases, writer, outbox, stager);
+    commitHandler =
+        new CommitHandler(runtime, keys, states, leases, writer, outbox, stager, growth);
     stateReader = new StateReader(runtime, outbox);
-    deadLetterMover = new DeadLetterMover(runtime, keys, editor, writer);
+    deadLetterMover = new DeadLetterMover(runtime, keys, editor, writer, growth);
     RunLoader loader = new RunLoader(runtime, keys, states, outbox, holds);
     subscriptions = new Subscriptions(runtime, metadata, keys, leases, loader);
 
@@ -220,6 +225,7 @@ final class QueueShard implements KeyListener {
     }
     leases.onTick();
     producers.trimmer.onTick();
+    growth.onTick();
     stager.onTick();
     stagedBodies.onTick();
     deadLetterMover.onTick();

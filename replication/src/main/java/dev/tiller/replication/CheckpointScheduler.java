@@ -70,6 +70,13 @@ final class CheckpointScheduler {
     return utilization;
   }
 
+  /** Returns the most WAL that is retained for peers. Callable from any loop. */
+  long getMaxRetainedBytes() {
+    return host.disk.isFull()
+        ? wal.getUsage().allocatedBytes() / 2
+        : host.disk.scaleToCapacity(host.settings.disk().maxRetainedWalBytes());
+  }
+
   private void onTick() {
     tickCount++;
     double previousUtilization = utilization;
@@ -162,11 +169,7 @@ final class CheckpointScheduler {
     for (ReplicaLoop loop : host.loops) {
       retainedPosition = Math.min(retainedPosition, loop.getUnreplicatedPosition());
     }
-    long maxRetainedBytes =
-        host.disk.isFull()
-            ? wal.getUsage().allocatedBytes() / 2
-            : host.disk.scaleToCapacity(host.settings.disk().maxRetainedWalBytes());
-    retainedPosition = Math.max(retainedPosition, wal.getAppendPosition() - maxRetainedBytes);
+    retainedPosition = Math.max(retainedPosition, wal.getAppendPosition() - getMaxRetainedBytes());
     long position = Math.min(releasablePosition, retainedPosition);
     if (position > wal.getReleasedPosition()) {
       wal.release(position);
@@ -177,7 +180,7 @@ final class CheckpointScheduler {
   private long getBufferBytesLimit() {
     return Math.min(
         limits.bufferBytes(),
-        Math.max(MIN_BUFFER_BYTES, host.disk.scaleToCapacity(Long.MAX_VALUE) / 8));
+        Math.max(MIN_BUFFER_BYTES, host.disk.scaleToCapacity(Long.MAX_VALUE) / 16));
   }
 
   /** On a full disk the WAL cannot grow, so it must be reused well before it is exhausted. */

@@ -1,15 +1,18 @@
 package dev.tiller.replication;
 
+import com.google.common.collect.Comparators;
 import dev.tiller.raft.Membership;
+import dev.tiller.replication.format.PeerFrame;
+import dev.tiller.shard.DiskReserve;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 /**
- * The drain rates that peers with a full disk have recently reported to one loop, which owns this
- * object. A rate of 0 means no limit.
+ * The drain rates and reserves that peers with a full disk have recently reported to one loop,
+ * which owns this object. A rate of 0 means no limit.
  */
 final class DrainLimits {
-  private record Report(long bytesPerMs, long expiryTick) {}
+  private record Report(long bytesPerMs, DiskReserve reserve, long expiryTick) {}
 
   private final int timeoutTicks;
   private final Int2ObjectMap<Report> reportsByPeer = new Int2ObjectOpenHashMap<>(0);
@@ -24,15 +27,34 @@ final class DrainLimits {
     return lowerBytesPerMs > 0 ? lowerBytesPerMs : Math.max(firstBytesPerMs, secondBytesPerMs);
   }
 
+  static DiskReserve getReserve(PeerFrame frame) {
+    if (frame.getDiskReserveExhausted()) {
+      return DiskReserve.EXHAUSTED;
+    }
+    return frame.getDiskReserveLow() ? DiskReserve.LOW : DiskReserve.SUFFICIENT;
+  }
+
   void onTick() {
     tickCount++;
     reportsByPeer.values().removeIf(report -> report.expiryTick() <= tickCount);
   }
 
-  void onReport(int peerId, long bytesPerMs) {
+  void onReport(int peerId, long bytesPerMs, DiskReserve reserve) {
     if (bytesPerMs > 0) {
-      reportsByPeer.put(peerId, new Report(bytesPerMs, tickCount + timeoutTicks));
+      reportsByPeer.put(peerId, new Report(bytesPerMs, reserve, tickCount + timeoutTicks));
     }
+  }
+
+  /** Returns the reserve of the voter of {@code membership} that has the least. */
+  DiskReserve getLeastReserve(Membership membership) {
+    DiskReserve reserve = DiskReserve.SUFFICIENT;
+    for (int voterId : membership.getVotersList()) {
+      Report report = reportsByPeer.get(voterId);
+      if (report != null) {
+        reserve = Comparators.max(reserve, report.reserve());
+      }
+    }
+    return reserve;
   }
 
   /** Returns the lowest limit of the voters of {@code membership}. */

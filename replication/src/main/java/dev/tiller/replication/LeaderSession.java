@@ -1,5 +1,6 @@
 package dev.tiller.replication;
 
+import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.replication.rows.BufferedRow;
@@ -7,6 +8,7 @@ import dev.tiller.replication.rows.MutationEncoder;
 import dev.tiller.replication.rows.MutationType;
 import dev.tiller.replication.rows.PageScan;
 import dev.tiller.replication.rows.Split;
+import dev.tiller.shard.DiskReserve;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
@@ -62,6 +64,7 @@ final class LeaderSession implements RowStore {
   private boolean isWritable = true;
   private boolean isStopped;
   private long peerDrainBytesPerMs;
+  private DiskReserve peerDiskReserve = DiskReserve.SUFFICIENT;
 
   /** Creates the service, which may use this store at once. */
   LeaderSession(Replica replica, long term) {
@@ -72,6 +75,7 @@ final class LeaderSession implements RowStore {
     host = loop.host;
     range = replica.rows.getRange();
     damageHandler = replica::onUnreadableRows;
+    onTick();
     ShardContext context = new ShardContext(replica.shard.shardId, range, this, loop.eventLoop);
     service = host.environment.serviceFactory().apply(context);
   }
@@ -169,6 +173,11 @@ final class LeaderSession implements RowStore {
     return DrainLimits.selectLowerLimit(peerDrainBytesPerMs, host.getShardDrainBytesPerMs());
   }
 
+  @Override
+  public DiskReserve getDiskReserve() {
+    return Comparators.max(peerDiskReserve, host.disk.getReserve());
+  }
+
   long getTerm() {
     return term;
   }
@@ -200,6 +209,7 @@ final class LeaderSession implements RowStore {
 
   void onTick() {
     peerDrainBytesPerMs = loop.drainLimits.getLowestLimit(node.getMembership());
+    peerDiskReserve = loop.drainLimits.getLeastReserve(node.getMembership());
   }
 
   /** Proposes sealed batches as far as back-pressure and a leadership transfer allow. */

@@ -2,6 +2,7 @@ package dev.tiller.replication;
 
 import dev.tiller.replication.format.PeerFrame;
 import dev.tiller.replication.format.PeerMessage;
+import dev.tiller.shard.DiskReserve;
 import dev.tiller.transport.EventLoop;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
@@ -84,7 +85,10 @@ final class PeerOutbox {
 
   private void sendFrame(int brokerId, PeerQueue queue) {
     PeerFrame.Builder frame =
-        PeerFrame.newBuilder().setDrainBytesPerMs(host.getShardDrainBytesPerMs());
+        PeerFrame.newBuilder()
+            .setDrainBytesPerMs(host.getShardDrainBytesPerMs())
+            .setDiskReserveLow(host.disk.isReserveLow())
+            .setDiskReserveExhausted(host.disk.getReserve() == DiskReserve.EXHAUSTED);
     long frameBytes = 0;
     while (!queue.messages.isEmpty() && frameBytes < host.settings.maxBatchBytes()) {
       PeerMessage message = queue.messages.removeFirst();

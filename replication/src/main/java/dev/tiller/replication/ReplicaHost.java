@@ -108,10 +108,9 @@ public final class ReplicaHost implements AutoCloseable {
       }
       List<PeerMessage> run = messages.subList(startIndex, endIndex);
       if (loop.eventLoop.equals(currentLoop)) {
-        loop.onPeerMessages(sourceBrokerId, run, frame.getDrainBytesPerMs());
+        loop.onPeerMessages(sourceBrokerId, run, frame);
       } else {
-        loop.eventLoop.execute(
-            () -> loop.onPeerMessages(sourceBrokerId, run, frame.getDrainBytesPerMs()));
+        loop.eventLoop.execute(() -> loop.onPeerMessages(sourceBrokerId, run, frame));
       }
       startIndex = endIndex;
     }

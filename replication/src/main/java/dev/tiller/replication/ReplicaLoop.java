@@ -1,5 +1,6 @@
 package dev.tiller.replication;
 
+import dev.tiller.replication.format.PeerFrame;
 import dev.tiller.replication.format.PeerMessage;
 import dev.tiller.replication.log.EntryPositions;
 import dev.tiller.replication.recovery.RecoveredShard;
@@ -128,12 +129,12 @@ final class ReplicaLoop {
     shards.listReplicas().forEach(Replica::advance);
   }
 
-  void onPeerMessages(int senderId, List<PeerMessage> messages, long drainBytesPerMs) {
+  void onPeerMessages(int senderId, List<PeerMessage> messages, PeerFrame frame) {
     if (brokerId == 0) {
       // A frame can be read on this loop between the host's start and this loop's start task.
       return;
     }
-    drainLimits.onReport(senderId, drainBytesPerMs);
+    drainLimits.onReport(senderId, frame.getDrainBytesPerMs(), DrainLimits.getReserve(frame));
     for (int index = 0; index < messages.size(); index++) {
       PeerMessage message = messages.get(index);
       shards.getOrAddShard(message.getShardId()).onMessage(senderId, message);
@@ -156,6 +157,7 @@ final class ReplicaLoop {
     replicaCount = replicas.size();
     for (Replica replica : replicas) {
       position = Math.min(position, replica.getUnreplicatedPosition());
+      position = Math.min(position, replica.snapshotSenders.getNeededPosition());
       areAllCaughtUp &= replica.isCaughtUp();
       isAnyPeerAbsent |= replica.hasAbsentPeer();
     }

@@ -40,7 +40,7 @@ public record ReplicationSettings(
           16L * MIB,
           MIB,
           new Checkpoints(BUFFER_BYTES, 4 * BUFFER_BYTES, 1024L * MIB, 30_000),
-          new Disk(5_000, 3072L * MIB, 1024L * MIB),
+          new Disk(5_000, 3072L * MIB, 8192L * MIB),
           new Snapshots(MIB, 128L * MIB, 4, 8),
           new Scrub(4L * MIB, 600_000));
 

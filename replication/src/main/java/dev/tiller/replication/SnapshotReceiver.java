@@ -39,6 +39,7 @@ final class SnapshotReceiver {
     final SnapshotOffer offer;
     final KeyRange range;
     final long startMs;
+    long stateIndex;
     long receivedBytes;
     long receivedSequence;
     long acknowledgedSequence;
@@ -50,6 +51,7 @@ final class SnapshotReceiver {
       this.senderId = senderId;
       this.offer = offer;
       this.startMs = startMs;
+      stateIndex = offer.getCheckpoint().getApplied().getIndex();
       range = Records.toKeyRange(offer.getCheckpoint().getRange());
     }
   }
@@ -86,7 +88,7 @@ final class SnapshotReceiver {
     } else if (chunk.getSequence() <= current.acknowledgedSequence) {
       sendReply(senderId, chunk.getTransferId(), chunk.getSequence(), true);
     } else if (chunk.getSequence() == current.receivedSequence + 1) {
-      if (isValid(chunk, current) && !host.disk.isReserveLow()) {
+      if (isValid(chunk, current) && host.disk.canStoreSnapshot(current.offer.getUrgent())) {
         writeChunk(chunk, current);
       } else {
         abortTransfer();
@@ -131,7 +133,7 @@ final class SnapshotReceiver {
   private boolean shouldContinueTransfer(int senderId, SnapshotOffer offer) {
     return transfer != null
         && transfer.senderId != senderId
-        && transfer.offer.getCheckpoint().getApplied().getIndex() >= offer.getBaseIndex()
+        && transfer.stateIndex >= offer.getBaseIndex()
         && transfer.idleTicks < host.settings.raft().electionTicks();
   }
 
@@ -142,7 +144,7 @@ final class SnapshotReceiver {
         && offer.getBaseIndex() > replica.node.getCommitIndex()
         && snapshot.getIndex() >= shard.log.getHardState().getMinSnapshot().getIndex()
         && replica.node.needsSnapshot(snapshot)
-        && (replica.rows.isPresent() || !host.disk.isReserveLow());
+        && (replica.rows.isPresent() || host.disk.canStoreSnapshot(offer.getUrgent()));
   }
 
   private boolean startTransfer(Transfer started, Replica replica) {
@@ -211,11 +213,16 @@ final class SnapshotReceiver {
   private void writeChunk(SnapshotChunk chunk, Transfer current) {
     long sequence = chunk.getSequence();
     current.receivedSequence = sequence;
+    current.stateIndex = chunk.getStateIndex();
     current.hasLastChunk = chunk.hasCheckpoint();
     current.idleTicks = 0;
     CheckpointBatch batch = new CheckpointBatch();
     for (SnapshotRow row : chunk.getRowsList()) {
-      batch.put(row.getKey(), row.getValue());
+      if (row.getDeleted()) {
+        batch.delete(row.getKey());
+      } else {
+        batch.put(row.getKey(), row.getValue());
+      }
     }
     current.receivedBytes += batch.getSizeBytes();
     if (chunk.hasCheckpoint()) {
@@ -226,7 +233,10 @@ final class SnapshotReceiver {
       writer.flushStore(() -> eventLoop.execute(() -> onInstalled(current, checkpoint)));
     } else {
       long nowNanos = eventLoop.getMonotonicNanos();
-      long delayNanos = host.snapshotThrottle.reserveBytes(batch.getSizeBytes(), nowNanos);
+      long delayNanos =
+          chunk.getUpdate()
+              ? 0
+              : host.snapshotThrottle.reserveBytes(batch.getSizeBytes(), nowNanos);
       current.throttledUntilNanos = nowNanos + delayNanos;
       writer.writeBatch(batch);
       writer.submitTask(

@@ -1,11 +1,10 @@
 package dev.tiller.replication;
 
 import dev.tiller.replication.format.PeerMessage;
-import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.format.SnapshotChunk;
 import dev.tiller.replication.format.SnapshotOffer;
 import dev.tiller.replication.format.SnapshotReply;
-import dev.tiller.replication.store.SnapshotReader;
+import dev.tiller.replication.log.EntryPositions;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayDeque;
@@ -34,7 +33,7 @@ final class SnapshotSender {
   private final KeyRange range;
   private final ArrayDeque<SnapshotChunk> throttledChunks = new ArrayDeque<>();
   private final ArrayDeque<PeerMessage.Builder> unacknowledgedMessages = new ArrayDeque<>();
-  private @Nullable SnapshotReader reader;
+  private @Nullable SnapshotSource source;
 
   /** The offer has sequence 0. */
   private long acknowledgedSequence = -1;
@@ -82,16 +81,18 @@ final class SnapshotSender {
     }
     if (!reply.getAccepted() || acknowledgedSequence == lastSequence) {
       close();
-    } else if (reader != null) {
-      fillWindow(reader);
+    } else if (source != null) {
+      fillWindow();
     } else if (replica.rows.getRange().equals(range)) {
-      openReader();
+      source = new SnapshotSource(replica);
+      advanceState(source);
     } else {
       close();
     }
   }
 
   void onTick() {
+    fillWindow();
     if (!throttledChunks.isEmpty()) {
       SnapshotChunk.Builder keepAlive = SnapshotChunk.newBuilder().setTransferId(transferId);
       replica.shard.sendMessage(receiverId, PeerMessage.newBuilder().setSnapshotChunk(keepAlive));
@@ -107,54 +108,59 @@ final class SnapshotSender {
     }
   }
 
+  /** Returns whether the receiver has accepted the offer. */
+  boolean isStreaming() {
+    return source != null;
+  }
+
+  long getNeededPosition() {
+    return source == null ? EntryPositions.NO_POSITION : source.getNeededPosition();
+  }
+
   void close() {
+    if (isClosed) {
+      return;
+    }
     isClosed = true;
-    if (reader != null) {
-      host.storage.submitTask(reader::close);
+    if (source != null) {
+      source.close();
     }
     onClosed.run();
   }
 
-  private void openReader() {
-    ShardCheckpoint checkpoint = replica.rows.describeState();
-    replica.rows.writeCheckpoint();
-    Runnable open =
-        () -> {
-          SnapshotReader opened =
-              new SnapshotReader(host.storage.getStore().openSnapshot(), checkpoint);
-          eventLoop.execute(() -> onReaderOpened(opened));
-        };
-    host.storage.getWriter().submitTask(open);
+  private void advanceState(SnapshotSource advancedSource) {
+    isReading = true;
+    advancedSource.advanceState(() -> onChunksRead(List.of()));
   }
 
-  private void onReaderOpened(SnapshotReader opened) {
-    if (isClosed) {
-      host.storage.submitTask(opened::close);
-    } else {
-      reader = opened;
-      fillWindow(opened);
+  private void fillWindow() {
+    if (source == null || isReading || readSequence >= lastSequence) {
+      return;
     }
-  }
-
-  private void fillWindow(SnapshotReader source) {
     ReplicationSettings.Snapshots settings = host.settings.snapshots();
+    long inflightChunks = readSequence - acknowledgedSequence;
     int windowChunks = replica.node.isGroupAvailable() ? 1 : settings.urgentWindowChunks();
-    long count = acknowledgedSequence + windowChunks - readSequence;
-    if (!isReading && readSequence < lastSequence && count > 0) {
+    if (source.hasPendingChanges()) {
+      // Changes must keep up with the log, so they have its window.
+      if (inflightChunks * settings.chunkBytes() < host.settings.raft().maxInflightBytes()
+          && throttledChunks.isEmpty()
+          && source.canReadChanges()) {
+        isReading = true;
+        source.readChanges(this::onChunksRead, this::close);
+      }
+    } else if (source.shouldAdvanceState()) {
+      advanceState(source);
+    } else if (inflightChunks < windowChunks) {
       isReading = true;
-      host.storage.submitRead(
-          () -> source.readChunks(count, settings.chunkBytes()),
-          eventLoop,
-          chunks -> onChunksRead(source, chunks),
-          replica::onUnreadableRows);
+      source.readRows(windowChunks - inflightChunks, this::onChunksRead);
     }
   }
 
-  private void onChunksRead(SnapshotReader source, List<SnapshotChunk.Builder> chunks) {
+  private void onChunksRead(List<SnapshotChunk.Builder> chunks) {
     isReading = false;
     if (!isClosed) {
       chunks.forEach(this::scheduleChunk);
-      fillWindow(source);
+      fillWindow();
     }
   }
 
@@ -166,8 +172,10 @@ final class SnapshotSender {
     host.metrics.snapshotBytes.increment(chunk.getSerializedSize());
     throttledChunks.add(chunk);
     eventLoop.scheduleNanos(
-        host.snapshotThrottle.reserveBytes(
-            chunk.getSerializedSize(), eventLoop.getMonotonicNanos()),
+        chunk.getUpdate()
+            ? 0
+            : host.snapshotThrottle.reserveBytes(
+                chunk.getSerializedSize(), eventLoop.getMonotonicNanos()),
         () ->
             sendMessage(PeerMessage.newBuilder().setSnapshotChunk(throttledChunks.removeFirst())));
   }

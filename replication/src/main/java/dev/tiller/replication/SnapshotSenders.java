@@ -3,6 +3,7 @@ package dev.tiller.replication;
 import dev.tiller.raft.Memberships;
 import dev.tiller.raft.Role;
 import dev.tiller.replication.format.SnapshotReply;
+import dev.tiller.replication.log.EntryPositions;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -60,6 +61,19 @@ final class SnapshotSenders {
     if (!senders.isEmpty()) {
       List.copyOf(senders.values()).forEach(SnapshotSender::onTick);
     }
+  }
+
+  boolean isStreaming() {
+    return senders.values().stream().anyMatch(SnapshotSender::isStreaming);
+  }
+
+  /** Returns the lowest WAL position that a transfer needs. */
+  long getNeededPosition() {
+    long position = EntryPositions.NO_POSITION;
+    for (SnapshotSender sender : senders.values()) {
+      position = Math.min(position, sender.getNeededPosition());
+    }
+    return position;
   }
 
   void close() {

@@ -86,6 +86,7 @@ final class SplitAttempt {
             && splitKey > range.start()
             && splitKey < range.end()
             && replica.membershipDriver.isStable()
+            && !replica.snapshotSenders.isStreaming()
             && !replica.node.isTransferringLeadership();
     return canSplit ? session : null;
   }

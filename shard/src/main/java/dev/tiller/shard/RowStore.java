@@ -70,6 +70,14 @@ public interface RowStore {
     return getDrainBytesPerMs() > 0;
   }
 
+  /** Returns whether a voter has used half of its reserved disk space too. */
+  default boolean isDiskReserveLow() {
+    return getDiskReserve() != DiskReserve.SUFFICIENT;
+  }
+
+  /** Returns the reserve of the voter that has the least. */
+  DiskReserve getDiskReserve();
+
   /**
    * Returns the message bytes per millisecond that the shard may deliver while a voter's disk is
    * full, or 0 if none is.

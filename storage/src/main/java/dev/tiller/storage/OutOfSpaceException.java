@@ -6,7 +6,7 @@ import java.util.Locale;
 public final class OutOfSpaceException extends StorageException {
   private static final long serialVersionUID = 1L;
 
-  private OutOfSpaceException(String message, Throwable cause) {
+  public OutOfSpaceException(String message, Throwable cause) {
     super(message, cause);
   }
 

@@ -1,6 +1,7 @@
 package dev.tiller.testsupport;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.shard.DiskReserve;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
@@ -39,6 +40,7 @@ public final class InMemoryRowStore implements RowStore {
   private boolean inlineReads;
   private boolean overloaded;
   private long drainBytesPerMs;
+  private DiskReserve diskReserve = DiskReserve.SUFFICIENT;
   private boolean stopped;
 
   /** Creates a store that commits each batch to {@code committedRows} right after sealing it. */
@@ -145,6 +147,17 @@ public final class InMemoryRowStore implements RowStore {
   @Override
   public long getDrainBytesPerMs() {
     return drainBytesPerMs;
+  }
+
+  @Override
+  public DiskReserve getDiskReserve() {
+    return diskReserve;
+  }
+
+  /** Also reports a full disk, unless {@code diskReserve} is sufficient. */
+  public void setDiskReserve(DiskReserve diskReserve) {
+    this.diskReserve = diskReserve;
+    setDiskFull(isDiskReserveLow());
   }
 
   public void setOverloaded(boolean overloaded) {

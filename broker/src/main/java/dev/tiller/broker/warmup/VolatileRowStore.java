@@ -1,6 +1,7 @@
 package dev.tiller.broker.warmup;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.shard.DiskReserve;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
@@ -87,6 +88,11 @@ final class VolatileRowStore implements RowStore {
   @Override
   public boolean isOverloaded() {
     return false;
+  }
+
+  @Override
+  public DiskReserve getDiskReserve() {
+    return DiskReserve.SUFFICIENT;
   }
 
   @Override

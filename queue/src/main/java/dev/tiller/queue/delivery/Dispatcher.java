@@ -263,7 +263,8 @@ final class Dispatcher {
     Grant.Builder grant =
         Grant.newBuilder()
             .setLease(
-                leases.grantLease(entry, run.messages, subscription.workerId, principal, leaseMs))
+                leases.grantLease(
+                    entry, run.messages, run.state, subscription.workerId, principal, leaseMs))
             .setLeaseMs(leaseMs)
             .setAttempt(entry.getFailedAttempts() + 1);
     if (run.state != null) {

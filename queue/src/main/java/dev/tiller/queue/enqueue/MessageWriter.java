@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Stores messages in their keys' order if this shard has the key, and otherwise in the outbox. */
 public final class MessageWriter {
   private final ShardRuntime runtime;
+  private final GrowthLimiter growth;
   private final KeyTable keys;
   private final KeyEditor editor;
   private final Outbox outbox;
@@ -34,8 +35,10 @@ public final class MessageWriter {
       ShardMetadata metadata,
       KeyTable keys,
       KeyEditor editor,
-      Outbox outbox) {
+      Outbox outbox,
+      GrowthLimiter growth) {
     this.runtime = runtime;
+    this.growth = growth;
     this.keys = keys;
     this.editor = editor;
     this.outbox = outbox;
@@ -96,6 +99,7 @@ public final class MessageWriter {
     public void storeOutputs(RowKey owner) {
       Hold hold = hasRemoteMessages && entries.length > 1 ? outbox.createNextHold() : null;
       for (int index = 0; index < entries.length; index++) {
+        recordGrowth(index);
         // Whether a remote output needs a hold depends on the transfer that carries it.
         storeMessage(
             entries[index],
@@ -145,6 +149,14 @@ public final class MessageWriter {
         if (entry != null) {
           keys.releaseKey(entry);
         }
+      }
+    }
+
+    /** Counts a message that is new to this shard against its queue's disk allowance. */
+    void recordGrowth(int index) {
+      KeyEntry entry = entries[index];
+      if (entry != null) {
+        growth.recordMessage(entry, messages.get(index));
       }
     }
 

@@ -23,6 +23,7 @@ import java.util.List;
 /** Handles the requests of other shards, and stores each of their records exactly once. */
 public final class TransferReceiver {
   private final ShardRuntime runtime;
+  private final GrowthLimiter growth;
   private final TransferSources sources;
   private final Outbox outbox;
   private final MessageWriter writer;
@@ -38,8 +39,10 @@ public final class TransferReceiver {
       MessageWriter writer,
       SendAdmission admission,
       BodyStager stager,
-      StagedBodyReceiver stagedBodies) {
+      StagedBodyReceiver stagedBodies,
+      GrowthLimiter growth) {
     this.runtime = runtime;
+    this.growth = growth;
     this.sources = sources;
     this.outbox = outbox;
     this.writer = writer;
@@ -70,7 +73,8 @@ public final class TransferReceiver {
     if (runtime.overlapsQueue(queueId)) {
       reportIfRefusing(runtime.getQueueRange(queueId).start(), response);
     }
-    runtime.respondAfterCommit(call, Response.newBuilder().setTransfer(response));
+    // The answer is only a hint, and polls must not grow the log of a full disk.
+    call.respond(Response.newBuilder().setTransfer(response));
   }
 
   private void onStoreRecords(Call call, StoreRecords transfer) {
@@ -78,6 +82,10 @@ public final class TransferReceiver {
       if (transfer.getEndKey() != runtime.range.end()
           || !runtime.range.contains(record.getMessage().getRouteKey())) {
         call.fail(runtime.createWrongShard());
+        return;
+      }
+      if (growth.shouldDeferTransfer(record.getMessage().getRouteKey())) {
+        call.fail(FailureCode.OVERLOADED, "the disk is full");
         return;
       }
     }
@@ -146,9 +154,10 @@ public final class TransferReceiver {
       TransferRecord record = records.get(index);
       if (record.getPosition() > watermark) {
         watermark = record.getPosition();
+        batch.recordGrowth(index);
         batch.storeRecord(index, record);
       }
-      if (transfer.getHasSends()) {
+      if (transfer.getHasSends() || growth.isOutOfSpace(record.getMessage().getRouteKey())) {
         reportIfRefusing(record.getMessage().getRouteKey(), response);
       }
     }
@@ -158,8 +167,12 @@ public final class TransferReceiver {
   }
 
   private void reportIfRefusing(long routeKey, TransferResponse.Builder response) {
+    int queueId = RouteKeys.getQueueId(routeKey);
     if (admission.findRefusalReason(routeKey) != null) {
-      response.addRefusingQueueIds(RouteKeys.getQueueId(routeKey));
+      response.addRefusingQueueIds(queueId);
+    }
+    if (growth.isOutOfSpace(routeKey) && !response.getOutOfSpaceQueueIdsList().contains(queueId)) {
+      response.addOutOfSpaceQueueIds(queueId);
     }
   }
 }

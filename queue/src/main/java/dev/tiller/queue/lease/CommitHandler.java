@@ -9,6 +9,7 @@ import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.LeaseHandle;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.queue.enqueue.GrowthLimiter;
 import dev.tiller.queue.enqueue.MessageWriter;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyStates;
@@ -32,6 +33,7 @@ public final class CommitHandler {
   private static final int LATENCY_SAMPLE_INTERVAL = 61;
 
   private final ShardRuntime runtime;
+  private final GrowthLimiter growth;
   private final KeyTable keys;
   private final KeyStates states;
   private final LeaseTable leases;
@@ -48,8 +50,10 @@ public final class CommitHandler {
       LeaseTable leases,
       MessageWriter writer,
       Outbox outbox,
-      BodyStager stager) {
+      BodyStager stager,
+      GrowthLimiter growth) {
     this.runtime = runtime;
+    this.growth = growth;
     this.keys = keys;
     this.states = states;
     this.leases = leases;
@@ -139,6 +143,15 @@ public final class CommitHandler {
       runtime.failAfterCommit(call, failure);
       return;
     }
+    if (growth.shouldRefuseCommit(entry, lease, commit)) {
+      runtime.failAfterCommit(
+          call,
+          Failures.create(
+              FailureCode.OVERLOADED,
+              "the disk is full: the commit's outputs or state would grow a queue further"));
+      return;
+    }
+    growth.recordCommit(entry, lease, commit);
     leases.commitMessages(entry, lease, commit.getMessageCount());
     if (commit.hasState()) {
       states.writeState(entry, commit.getState());

@@ -3,6 +3,7 @@ package dev.tiller.queue.lease;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.queue.enqueue.DeadLetterMessages;
+import dev.tiller.queue.enqueue.GrowthLimiter;
 import dev.tiller.queue.enqueue.MessageWriter;
 import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
@@ -28,6 +29,7 @@ public final class DeadLetterMover {
   private static final int MAX_CONCURRENT_MOVES = 16;
 
   private final ShardRuntime runtime;
+  private final GrowthLimiter growth;
   private final KeyTable keys;
   private final KeyEditor editor;
   private final MessageWriter writer;
@@ -44,8 +46,13 @@ public final class DeadLetterMover {
 
   /** Creates a mover. */
   public DeadLetterMover(
-      ShardRuntime runtime, KeyTable keys, KeyEditor editor, MessageWriter writer) {
+      ShardRuntime runtime,
+      KeyTable keys,
+      KeyEditor editor,
+      MessageWriter writer,
+      GrowthLimiter growth) {
     this.runtime = runtime;
+    this.growth = growth;
     this.keys = keys;
     this.editor = editor;
     this.writer = writer;
@@ -95,6 +102,10 @@ public final class DeadLetterMover {
     OutgoingMessage copy =
         DeadLetterMessages.createForFailure(
             original, source, entry.getFailedAttempts(), entry.getLastError());
+    if (growth.isOutOfSpace(copy.getRouteKey())) {
+      runtime.scheduleTask(runtime.timing.tickMs(), () -> finishMove(entry));
+      return;
+    }
     long headSequence = entry.getHeadSequence();
     Operation operation = new Operation();
     MessageWriter.Batch batch = writer.prepareBatch(List.of(copy), operation);

@@ -2,6 +2,7 @@ package dev.tiller.queue.lease;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
@@ -10,6 +11,7 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.LeaseHandle;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.QueueSettings;
+import dev.tiller.queue.enqueue.GrowthLimiter;
 import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
@@ -33,6 +35,7 @@ public final class LeaseTable {
   private static final int MAX_BACKOFF_DOUBLINGS = 30;
 
   private final ShardRuntime runtime;
+  private final GrowthLimiter growth;
   private final ShardMetadata metadata;
   private final KeyTable keys;
   private final KeyEditor editor;
@@ -50,8 +53,14 @@ public final class LeaseTable {
   private long leasedMessageCount;
 
   /** Creates an empty table. */
-  public LeaseTable(ShardRuntime runtime, ShardMetadata metadata, KeyTable keys, KeyEditor editor) {
+  public LeaseTable(
+      ShardRuntime runtime,
+      ShardMetadata metadata,
+      KeyTable keys,
+      KeyEditor editor,
+      GrowthLimiter growth) {
     this.runtime = runtime;
+    this.growth = growth;
     this.metadata = metadata;
     this.keys = keys;
     this.editor = editor;
@@ -69,6 +78,7 @@ public final class LeaseTable {
   public LeaseHandle grantLease(
       KeyEntry entry,
       List<StoredMessage> messages,
+      @Nullable ByteString state,
       long workerId,
       Principal principal,
       int leaseMs) {
@@ -77,6 +87,7 @@ public final class LeaseTable {
     Lease lease =
         new Lease(metadata.allocateTokens(count), count, workerId, nowMs, nowMs + leaseMs);
     editor.startLease(entry, lease, messages);
+    growth.recordGrant(entry, lease, messages, state);
     indexLease(entry);
     LeaseHandle.Builder handle =
         LeaseHandle.newBuilder()
@@ -206,7 +217,9 @@ public final class LeaseTable {
   /** Ends a lease, then parks the key or retries after {@code delayMs} or the queue's backoff. */
   void failAttempt(KeyEntry entry, String error, OptionalLong delayMs) {
     revokeLease(entry);
-    editor.recordFailure(entry, error);
+    // The errors of a backlog's keys can be much larger than its messages.
+    editor.recordFailure(
+        entry, runtime.store.isDiskReserveLow() ? "not recorded: the disk is full" : error);
     QueueSettings settings = getSettings(entry);
     int attemptCount = entry.getFailedAttempts();
     if (settings.getMaxAttempts() > 0 && attemptCount >= settings.getMaxAttempts()) {

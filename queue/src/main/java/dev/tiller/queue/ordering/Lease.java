@@ -19,6 +19,12 @@ public final class Lease {
   /** Lets a commit delete body rows without a read. Null if the key has none. */
   long @Nullable [] bodyNumbers;
 
+  /** The stored size of each message. Null unless this leader granted it on a full disk. */
+  public int @Nullable [] messageBytes;
+
+  /** The stored size of the key's state. 0 if {@link #messageBytes} is null. */
+  public int stateBytes;
+
   /** Creates a lease with no committed message. */
   public Lease(long firstToken, int tokenCount, long workerId, long grantedAtMs, long deadlineMs) {
     this.firstToken = firstToken;

@@ -49,6 +49,9 @@ public final class Outbox {
   /** When the oldest incomplete group became the oldest. */
   private long lastProgressMs;
 
+  /** Spares each output a routing lookup until a destination has lacked space. */
+  private boolean hasOutOfSpaceReport;
+
   /** Creates an outbox, which must not be used before {@link #recoverRecords} has finished. */
   public Outbox(ShardRuntime runtime, ShardMetadata metadata) {
     this.runtime = runtime;
@@ -162,6 +165,18 @@ public final class Outbox {
   /** Returns whether sends to another shard's {@code routeKey} should be refused for now. */
   public boolean isRefusingSends(long routeKey) {
     return runtime.pinnedMemory.isExhausted() || sender.isRefusingSends(routeKey);
+  }
+
+  /**
+   * Returns whether this outbox or the destination lacks disk space for an output to {@code
+   * routeKey}.
+   */
+  public boolean isDestinationOutOfSpace(long routeKey) {
+    return (hasOutOfSpaceReport || runtime.store.isDiskFull()) && sender.isOutOfSpace(routeKey);
+  }
+
+  void onDestinationOutOfSpace() {
+    hasOutOfSpaceReport = true;
   }
 
   public boolean isEmpty() {

@@ -51,6 +51,11 @@ final class TransferSender {
     return stream != null && stream.isRefusingSends(RouteKeys.getQueueId(routeKey));
   }
 
+  boolean isOutOfSpace(long routeKey) {
+    TransferStream stream = findStream(routeKey);
+    return stream != null && stream.isOutOfSpace(RouteKeys.getQueueId(routeKey));
+  }
+
   private @Nullable TransferStream findStream(long routeKey) {
     ShardLocation destination = runtime.router.getTable().findShard(routeKey);
     if (destination == null) {

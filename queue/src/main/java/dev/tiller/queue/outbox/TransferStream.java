@@ -25,6 +25,9 @@ import java.util.List;
 final class TransferStream {
   private static final long ADMISSION_POLL_MS = 20;
 
+  /** The size of unacknowledged records from which a full disk takes no more outputs. */
+  private static final long MAX_FULL_DISK_BYTES = 1 << 20;
+
   private final ShardRuntime runtime;
   private final Outbox outbox;
   private final ShardLocation destination;
@@ -32,6 +35,7 @@ final class TransferStream {
   private final ArrayDeque<OutboxRecord> unsentRecords = new ArrayDeque<>();
   private final ArrayDeque<OutboxRecord> sentRecords = new ArrayDeque<>();
   private final IntSet refusingQueueIds = new IntOpenHashSet();
+  private final IntSet outOfSpaceQueueIds = new IntOpenHashSet(0);
   private long lastPosition;
   private long unsentBytes;
   private long sentBytes;
@@ -61,6 +65,11 @@ final class TransferStream {
 
   boolean isRefusingSends(int queueId) {
     return unsentBytes >= runtime.sizes.maxWindowBytes() || refusingQueueIds.contains(queueId);
+  }
+
+  boolean isOutOfSpace(int queueId) {
+    return outOfSpaceQueueIds.contains(queueId)
+        || (runtime.store.isDiskFull() && unsentBytes + sentBytes >= MAX_FULL_DISK_BYTES);
   }
 
   boolean hasStaleRange() {
@@ -191,6 +200,7 @@ final class TransferStream {
       if (refusingQueueIds.add(queueId)) {
         scheduleAdmissionPoll(queueId);
       }
+      recordSpace(queueId, response);
     }
     sendTransfers();
     outbox.onRecordsStored(records);
@@ -236,7 +246,17 @@ final class TransferStream {
                 response -> onAdmissionResponse(queueId, response)));
   }
 
+  private void recordSpace(int queueId, TransferResponse response) {
+    if (response.getOutOfSpaceQueueIdsList().contains(queueId)) {
+      outOfSpaceQueueIds.add(queueId);
+      outbox.onDestinationOutOfSpace();
+    } else {
+      outOfSpaceQueueIds.remove(queueId);
+    }
+  }
+
   private void onAdmissionResponse(int queueId, Response response) {
+    recordSpace(queueId, response.getTransfer());
     if (response.getTransfer().getRefusingQueueIdsCount() == 0) {
       refusingQueueIds.remove(queueId);
     } else if (refusingQueueIds.contains(queueId)) {

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Opens and closes producer sessions. Each reply waits for the sends that the session forwarded.
  */
 public final class SessionHandler {
+  private static final Failure DISK_FULL =
+      Failures.create(FailureCode.OVERLOADED, "new producers are refused: the disk is full");
+
   private final ShardRuntime runtime;
   private final ShardMetadata metadata;
   private final SessionTable sessions;
@@ -49,6 +52,8 @@ public final class SessionHandler {
     Failure failure = checkRequest(open);
     if (failure != null) {
       call.fail(failure);
+    } else if (id.getName().isEmpty() && runtime.store.isDiskReserveLow()) {
+      call.fail(DISK_FULL);
     } else if (id.getName().isEmpty()) {
       SessionId numberedId = id.toBuilder().setNumber(metadata.allocateNumber()).build();
       sessions.markAbsent(Session.getRowKey(numberedId));
@@ -125,6 +130,9 @@ public final class SessionHandler {
       return writeOpenedSession(call, id, session, row.toBuilder());
     }
     failure = names.checkOpen(open, row);
+    if (failure == null && row == null && runtime.store.isDiskReserveLow()) {
+      failure = DISK_FULL;
+    }
     return failure != null
         ? Response.newBuilder().setFailure(failure)
         : writeOpenedSession(call, id, session, names.startEpoch(open, row));

@@ -56,6 +56,11 @@ public final class StagedBodyReceiver {
         return;
       }
     }
+    if (runtime.store.isDiskFull()) {
+      // The bodies of refused commits would occupy space. Without numbers, the outbox carries them.
+      runtime.respondAfterCommit(call, Response.newBuilder());
+      return;
+    }
     ByteString marker = ByteString.copyFrom(Longs.toByteArray(request.getSourceStartKey()));
     long firstNumber = metadata.getRow().getNextNumber();
     for (int index = 0; index < request.getRouteKeysCount(); index++) {

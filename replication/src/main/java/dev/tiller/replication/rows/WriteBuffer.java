@@ -2,6 +2,7 @@ package dev.tiller.replication.rows;
 
 import dev.tiller.shard.RowKey;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ public final class WriteBuffer {
   private long sizeBytes;
 
   /** Creates an empty buffer. Clients choose keys, so they must not know {@code hashSeed}. */
-  WriteBuffer(long hashSeed) {
+  public WriteBuffer(long hashSeed) {
     this.hashSeed = hashSeed;
   }
 
@@ -32,22 +33,39 @@ public final class WriteBuffer {
   }
 
   /** Returns the memory that mutations have made this buffer allocate. It never decreases. */
-  long getSizeBytes() {
+  public long getSizeBytes() {
     return sizeBytes;
+  }
+
+  /** Applies those mutations of {@code decoder} whose keys precede {@code endKey}. */
+  public void applyMutationsBefore(MutationDecoder decoder, byte[] endKey) {
+    while (decoder.readMutation()) {
+      int keyOffset = decoder.getKeyOffset();
+      int keyEndOffset = keyOffset + decoder.getKeyLength();
+      if (Arrays.compareUnsigned(
+              decoder.getArray(), keyOffset, keyEndOffset, endKey, 0, endKey.length)
+          < 0) {
+        applyMutation(decoder);
+      }
+    }
   }
 
   void applyMutations(MutationDecoder decoder) {
     while (decoder.readMutation()) {
-      int tableNumber = decoder.getArray()[decoder.getKeyOffset()];
-      TableBuffer table = tables[tableNumber];
-      if (table == null) {
-        table = new TableBuffer(hashSeed);
-        tables[tableNumber] = table;
-      }
-      sizeBytes -= table.getSizeBytes();
-      table.applyMutation(decoder);
-      sizeBytes += table.getSizeBytes();
+      applyMutation(decoder);
     }
+  }
+
+  private void applyMutation(MutationDecoder mutation) {
+    int tableNumber = mutation.getArray()[mutation.getKeyOffset()];
+    TableBuffer table = tables[tableNumber];
+    if (table == null) {
+      table = new TableBuffer(hashSeed);
+      tables[tableNumber] = table;
+    }
+    sizeBytes -= table.getSizeBytes();
+    table.applyMutation(mutation);
+    sizeBytes += table.getSizeBytes();
   }
 
   /** Returns a copy of a row, or null if this buffer does not determine it. */

@@ -3,6 +3,7 @@ package dev.tiller.replication.store;
 import com.google.protobuf.ByteString;
 import dev.tiller.replication.rows.BufferMemory;
 import dev.tiller.replication.rows.RowKeys;
+import dev.tiller.shard.DiskReserve;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
 import dev.tiller.storage.OutOfSpaceException;
@@ -46,7 +47,7 @@ public final class DiskMonitor {
   private volatile long freeBytes;
   private volatile long capacityBytes;
   private volatile boolean isFull;
-  private volatile boolean isReserveLow;
+  private volatile DiskReserve reserve = DiskReserve.SUFFICIENT;
 
   /** The free space that will be left once the rows in memory are written. */
   private volatile long availableBytes;
@@ -81,7 +82,21 @@ public final class DiskMonitor {
 
   /** Returns whether half of the reserved space is used too. */
   public boolean isReserveLow() {
-    return isReserveLow;
+    return reserve != DiskReserve.SUFFICIENT;
+  }
+
+  /**
+   * Returns whether a snapshot may take more space. An urgent one may use most of the reserve,
+   * because nothing can be deleted from its shard until it is installed.
+   */
+  public boolean canStoreSnapshot(boolean isUrgent) {
+    return isUrgent
+        ? availableBytes >= scaleToCapacity(reserveBytes) / 8
+        : reserve != DiskReserve.EXHAUSTED;
+  }
+
+  public DiskReserve getReserve() {
+    return reserve;
   }
 
   /** Lowers a configured size to what suits a small volume. */
@@ -142,6 +157,14 @@ public final class DiskMonitor {
     }
   }
 
+  private DiskReserve classifyReserve() {
+    long scaledReserveBytes = scaleToCapacity(reserveBytes);
+    if (availableBytes >= scaledReserveBytes / 2) {
+      return DiskReserve.SUFFICIENT;
+    }
+    return availableBytes >= scaledReserveBytes / 8 * 3 ? DiskReserve.LOW : DiskReserve.EXHAUSTED;
+  }
+
   private void measureSpace() {
     WalUsage walUsage = storage.getWal().getUsage();
     StoreUsage storeUsage = storage.getStore().getUsage();
@@ -152,7 +175,7 @@ public final class DiskMonitor {
     boolean wasFull = isFull;
     boolean hasFailedWrite = walUsage.allocationFailed() || storage.getWriter().isOutOfSpace();
     isFull = hasFailedWrite || availableBytes < scaleToCapacity(reserveBytes);
-    isReserveLow = hasFailedWrite || availableBytes < scaleToCapacity(reserveBytes) / 2;
+    reserve = hasFailedWrite ? DiskReserve.EXHAUSTED : classifyReserve();
     if (isFull && !wasFull) {
       LOG.warn("The data volume has {} bytes free; sends are refused", freeBytes);
     } else if (wasFull && !isFull) {

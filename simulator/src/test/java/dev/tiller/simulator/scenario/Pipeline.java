@@ -83,25 +83,25 @@ final class Pipeline {
   private final SimulatedCluster cluster;
   private int applicationCount;
 
-  private Pipeline(long seed) {
+  private Pipeline(long seed, Map<String, String> settings) {
     this.seed = seed;
     scheduler =
         new Scheduler(seed, Boolean.getBoolean("scenario.trace") ? System.err::println : null);
-    cluster =
-        new SimulatedCluster(
-            scheduler,
-            meters,
-            Map.of(
-                "queue.timing.revocation-retention-ms",
-                "600000",
-                "max-pending-commit-bytes",
-                "1000"));
+    Map<String, String> fixedSettings = new TreeMap<>(settings);
+    fixedSettings.put("queue.timing.revocation-retention-ms", "600000");
+    fixedSettings.put("max-pending-commit-bytes", "1000");
+    cluster = new SimulatedCluster(scheduler, meters, fixedSettings);
   }
 
   /** Returns the pipelines of the first seeds that draw three brokers. */
   static Stream<Pipeline> createPipelines() {
+    return createConfiguredPipelines(Map.of());
+  }
+
+  /** Like {@link #createPipelines}, with {@code settings} instead of their random values. */
+  static Stream<Pipeline> createConfiguredPipelines(Map<String, String> settings) {
     return Stream.iterate(1L, seed -> seed + 1)
-        .map(Pipeline::new)
+        .map(seed -> new Pipeline(seed, settings))
         .filter(pipeline -> pipeline.listBrokers().size() == BROKER_COUNT)
         .limit(SEED_COUNT)
         .map(Pipeline::createQueues);

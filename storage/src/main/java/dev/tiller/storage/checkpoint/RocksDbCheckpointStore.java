@@ -398,6 +398,10 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     // The Java binding has no status subcode for a missing file, so only the text identifies it.
     String reason = String.valueOf(cause.getMessage());
     Status status = cause.getStatus();
+    // Nor has it a code for CompactionTooLarge, which RocksDB reports only after ENOSPC.
+    if (status != null && status.getCode() == Status.Code.Undefined) {
+      return new OutOfSpaceException(message, cause);
+    }
     boolean corrupt =
         (status != null && status.getCode() == Status.Code.Corruption)
             || reason.contains("No such file or directory")

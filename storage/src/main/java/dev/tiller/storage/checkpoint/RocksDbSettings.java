@@ -20,7 +20,7 @@ public record RocksDbSettings(
   public static final RocksDbSettings DEFAULTS =
       new RocksDbSettings(128L << 20, 64L << 20, 1024, 4, 192L << 20);
 
-  private static final int MIN_MEMTABLES_PER_VOLUME = 256;
+  private static final int MIN_MEMTABLES_PER_VOLUME = 512;
 
   public RocksDbSettings {
     if (cacheBytes <= 0 || memtableBytes <= 0 || minBlobBytes <= 0 || backgroundJobCount <= 0) {

@@ -1,0 +1,151 @@
+package dev.tiller.queue.enqueue;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.Commit;
+import dev.tiller.protocol.wire.Header;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.queue.ordering.KeyEntry;
+import dev.tiller.queue.ordering.Lease;
+import dev.tiller.queue.ordering.StoredMessage;
+import dev.tiller.queue.outbox.Outbox;
+import dev.tiller.shard.DiskReserve;
+import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.RowStore;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits the net growth of each queue while a replica's disk reserve is low. Stored messages and
+ * states count against their queue's allowance, and commits return it. A pipeline therefore drains
+ * at the rate of its last stage, while one that amplifies stops. The limit applies before a commit
+ * is decided; what has been decided can only be deferred. See {@code journal/full-disk.md}.
+ */
+public final class GrowthLimiter {
+  private static final long QUEUE_ALLOWANCE_BYTES = 64 << 10;
+  private static final long SHARD_ALLOWANCE_BYTES = 4 << 20;
+
+  /** The size of a row apart from its ordering key and its content. */
+  private static final int ROW_OVERHEAD_BYTES = 64;
+
+  private final RowStore store;
+  private final KeyRange range;
+  private final Outbox outbox;
+  private final Int2LongMap growthBytesByQueue = new Int2LongOpenHashMap(0);
+
+  /** Counts each queue up to its allowance, so that one large commit blocks only its queues. */
+  private long shardGrowthBytes;
+
+  /** Creates a limiter for which no queue has grown. */
+  public GrowthLimiter(RowStore store, KeyRange range, Outbox outbox) {
+    this.store = store;
+    this.range = range;
+    this.outbox = outbox;
+  }
+
+  /** Returns whether the queue of {@code routeKey}, in any shard, has used its allowance there. */
+  public boolean isOutOfSpace(long routeKey) {
+    if (!range.contains(routeKey)) {
+      return outbox.isDestinationOutOfSpace(routeKey);
+    }
+    return shardGrowthBytes > 0
+        && store.isDiskReserveLow()
+        && (shardGrowthBytes >= SHARD_ALLOWANCE_BYTES
+            || growthBytesByQueue.get(RouteKeys.getQueueId(routeKey)) >= QUEUE_ALLOWANCE_BYTES);
+  }
+
+  /** Returns whether {@code commit} would grow a queue that has used its allowance. */
+  public boolean shouldRefuseCommit(KeyEntry entry, Lease lease, Commit commit) {
+    if (store.isDiskFull() && store.isOverloaded()) {
+      // No replica has subtracted the uncommitted bytes from its free space yet.
+      return commit.getOutputsCount() > 0 || commit.hasState();
+    }
+    for (int index = 0; index < commit.getOutputsCount(); index++) {
+      if (isOutOfSpace(commit.getOutputs(index).getRouteKey())) {
+        return true;
+      }
+    }
+    return isOutOfSpace(entry.rowKey.routeKey()) && computeGrowthBytes(entry, lease, commit) > 0;
+  }
+
+  /** Returns whether decided messages for {@code routeKey} must wait in their source's outbox. */
+  boolean shouldDeferTransfer(long routeKey) {
+    return store.getDiskReserve() == DiskReserve.EXHAUSTED && isOutOfSpace(routeKey);
+  }
+
+  /** Notes what the commits of a new lease will free. Any other lease counts as freeing nothing. */
+  public void recordGrant(
+      KeyEntry entry, Lease lease, List<StoredMessage> messages, @Nullable ByteString state) {
+    if (store.isDiskFull()) {
+      lease.messageBytes =
+          messages.stream()
+              .mapToInt(
+                  message ->
+                      measureMessage(entry, message.body(), message.header().getHeadersList()))
+              .toArray();
+      lease.stateBytes = state == null ? 0 : measureRow(entry, state.size());
+    }
+  }
+
+  /** Counts the acknowledgements and the state of an accepted commit, without its outputs. */
+  public void recordCommit(KeyEntry entry, Lease lease, Commit commit) {
+    if (store.isDiskReserveLow()) {
+      addGrowth(entry.queue.queueId, computeGrowthBytes(entry, lease, commit));
+    }
+    if (lease.messageBytes != null) {
+      lease.stateBytes = measureNewState(entry, lease, commit);
+    }
+  }
+
+  /** Forgets all growth if the reserve has recovered. */
+  public void onTick() {
+    if (!store.isDiskReserveLow()) {
+      growthBytesByQueue.clear();
+      shardGrowthBytes = 0;
+    }
+  }
+
+  void recordMessage(KeyEntry entry, OutgoingMessage message) {
+    if (store.isDiskReserveLow()) {
+      addGrowth(
+          entry.queue.queueId, measureMessage(entry, message.getBody(), message.getHeadersList()));
+    }
+  }
+
+  private void addGrowth(int queueId, long addedBytes) {
+    long oldBytes = growthBytesByQueue.remove(queueId);
+    long newBytes = Math.max(0, oldBytes + addedBytes);
+    if (newBytes > 0) {
+      growthBytesByQueue.put(queueId, newBytes);
+    }
+    shardGrowthBytes +=
+        Math.min(newBytes, QUEUE_ALLOWANCE_BYTES) - Math.min(oldBytes, QUEUE_ALLOWANCE_BYTES);
+  }
+
+  private static long computeGrowthBytes(KeyEntry entry, Lease lease, Commit commit) {
+    long growthBytes = (long) measureNewState(entry, lease, commit) - lease.stateBytes;
+    for (int index = 0; lease.messageBytes != null && index < commit.getMessageCount(); index++) {
+      growthBytes -= lease.messageBytes[commit.getFirstIndex() + index];
+    }
+    return growthBytes;
+  }
+
+  private static int measureNewState(KeyEntry entry, Lease lease, Commit commit) {
+    if (commit.hasState()) {
+      return measureRow(entry, commit.getState().size());
+    }
+    return commit.getDeleteState() ? 0 : lease.stateBytes;
+  }
+
+  /** Includes the row of the message's key. */
+  private static int measureMessage(KeyEntry entry, ByteString body, List<Header> headers) {
+    int headerBytes = headers.stream().mapToInt(Header::getSerializedSize).sum();
+    return measureRow(entry, body.size() + headerBytes) + measureRow(entry, 0);
+  }
+
+  private static int measureRow(KeyEntry entry, int contentBytes) {
+    return ROW_OVERHEAD_BYTES + entry.rowKey.suffix().size() + contentBytes;
+  }
+}

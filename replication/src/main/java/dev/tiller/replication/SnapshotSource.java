@@ -1,0 +1,117 @@
+package dev.tiller.replication;
+
+import dev.tiller.raft.Entry;
+import dev.tiller.replication.format.ShardCheckpoint;
+import dev.tiller.replication.format.SnapshotChunk;
+import dev.tiller.replication.store.SnapshotReader;
+import dev.tiller.shard.KeyRange;
+import dev.tiller.transport.EventLoop;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Produces the chunks of one snapshot transfer. A long transfer advances to newer states of the
+ * shard, and sends the log's changes to the rows that it has already sent. Neither the transfer nor
+ * the installed replica then needs old WAL records, however large the shard is. One operation may
+ * run at a time. See {@code journal/snapshots.md}. Owned by the shard's loop.
+ */
+final class SnapshotSource {
+  /** The state advances once the WAL after it is one part in this many of what can be retained. */
+  private static final int RETAINED_WAL_DIVISOR = 8;
+
+  private final Replica replica;
+  private final HostContext host;
+  private final EventLoop eventLoop;
+  private final KeyRange range;
+  private final SnapshotReader reader;
+
+  /** The log index of the state from which rows are read. */
+  private long stateIndex;
+
+  /** The log index that the chunks produced so far reflect. */
+  private long forwardedIndex;
+
+  private boolean hasReadRows;
+
+  /** The caller invokes {@link #advanceState} next, in the same task. */
+  SnapshotSource(Replica replica) {
+    this.replica = replica;
+    host = replica.shard.loop.host;
+    eventLoop = replica.shard.loop.eventLoop;
+    range = replica.rows.getRange();
+    reader =
+        new SnapshotReader(
+            range, host.settings.snapshots().chunkBytes(), replica.shard.loop.random.nextLong());
+    forwardedIndex = replica.node.getAppliedIndex();
+  }
+
+  /** Returns the lowest WAL position that the transfer or its receiver needs. */
+  long getNeededPosition() {
+    return replica.shard.log.getPositions().getPositionAfter(forwardedIndex);
+  }
+
+  /** Each state yields some rows, so the transfer ends. A split leaves the rest to the log. */
+  boolean shouldAdvanceState() {
+    long neededBytes = host.storage.getWal().getAppendPosition() - getNeededPosition();
+    return hasReadRows
+        && neededBytes >= host.checkpoints.getMaxRetainedBytes() / RETAINED_WAL_DIVISOR
+        && replica.node.getAppliedIndex() > stateIndex
+        && replica.rows.getRange().equals(range);
+  }
+
+  /** Switches to the applied state, and then runs {@code onAdvanced}. */
+  void advanceState(Runnable onAdvanced) {
+    ShardCheckpoint checkpoint = replica.rows.describeState();
+    stateIndex = checkpoint.getApplied().getIndex();
+    hasReadRows = false;
+    replica.rows.writeCheckpoint();
+    Runnable open =
+        () -> {
+          reader.replaceSnapshot(host.storage.getStore().openSnapshot(), checkpoint);
+          eventLoop.execute(onAdvanced);
+        };
+    host.storage.getWriter().submitTask(open);
+  }
+
+  /** Returns whether {@link #readChanges} must precede any other operation. */
+  boolean hasPendingChanges() {
+    return forwardedIndex < stateIndex;
+  }
+
+  /** An entry can be applied before it is durable, and only then can it be read. */
+  boolean canReadChanges() {
+    return forwardedIndex < replica.node.getDurableIndex();
+  }
+
+  void readRows(long maxChunkCount, Consumer<List<SnapshotChunk.Builder>> callback) {
+    hasReadRows = true;
+    host.storage.submitRead(
+        () -> reader.readChunks(maxChunkCount), eventLoop, callback, replica::onUnreadableRows);
+  }
+
+  /** Reads part of the pending changes, or runs {@code onReleased} if the WAL lacks them. */
+  void readChanges(Consumer<List<SnapshotChunk.Builder>> callback, Runnable onReleased) {
+    replica.shard.log.readEntries(
+        forwardedIndex + 1,
+        Math.min(stateIndex, replica.node.getDurableIndex()),
+        host.settings.maxBatchBytes(),
+        entries -> {
+          if (entries.isEmpty()) {
+            onReleased.run();
+          } else {
+            forwardEntries(entries, callback);
+          }
+        });
+  }
+
+  void close() {
+    host.storage.submitTask(reader::close);
+  }
+
+  private void forwardEntries(List<Entry> entries, Consumer<List<SnapshotChunk.Builder>> callback) {
+    forwardedIndex += entries.size();
+    long maxBufferedBytes = hasPendingChanges() ? host.settings.maxBatchBytes() : 0;
+    host.storage.submitRead(
+        () -> reader.convertChanges(entries, maxBufferedBytes), eventLoop, callback);
+  }
+}

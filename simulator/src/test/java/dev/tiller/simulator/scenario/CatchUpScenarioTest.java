@@ -1,0 +1,69 @@
+package dev.tiller.simulator.scenario;
+
+import static dev.tiller.simulator.scenario.Pipeline.INPUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.client.Producer;
+import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.simulator.cluster.SimulatedBroker;
+import dev.tiller.simulator.scenario.Pipeline.Application;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class CatchUpScenarioTest {
+  private static final int BODY_BYTES = 900;
+  private static final int KEY_COUNT = 300;
+  private static final int SEND_INTERVAL_MS = 25;
+  private static final int LOAD_DURATION_MS = 20_000;
+
+  /** The snapshot takes about 14 s, in which the log grows by five times what is retained. */
+  static Stream<Pipeline> createPipelines() {
+    return Pipeline.createConfiguredPipelines(
+        Map.of(
+            "replication.disk.max-retained-wal-bytes", "200000",
+            "replication.snapshots.bytes-per-second", "20000",
+            "replication.snapshots.chunk-bytes", "1024",
+            "replication.max-batch-bytes", "8192",
+            "replication.raft.max-append-bytes", "8192",
+            "replication.raft.max-inflight-bytes", "65536"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("createPipelines")
+  void emptiedBrokerNeedsOneSnapshotPerShardUnderSustainedWrites(Pipeline pipeline) {
+    Application application = pipeline.startApplication();
+    Producer producer = application.client().openProducer();
+    application
+        .client()
+        .newWorker(INPUT)
+        .concurrency(16)
+        .start((message, transaction) -> transaction.setState(message.body()));
+    sendMessages(pipeline, producer, KEY_COUNT);
+    SimulatedBroker emptied = pipeline.listReplicas(INPUT).get(2);
+    double initialCount = pipeline.readCounter("tiller.replication.snapshots.installed");
+
+    emptied.crashProcess(false);
+    emptied.getDisk().eraseData();
+    emptied.startProcess();
+    sendMessages(pipeline, producer, LOAD_DURATION_MS / SEND_INTERVAL_MS);
+
+    List<ClusterStatus.Shard> shards =
+        pipeline.awaitResult(pipeline.getAdmin().getClusterStatus(true)).shards();
+    assertThat(shards).allMatch(shard -> shard.health() == ClusterStatus.Health.HEALTHY);
+    pipeline.verifyEffects(Map.of());
+    assertThat(pipeline.readCounter("tiller.replication.snapshots.installed") - initialCount)
+        .isEqualTo(shards.size());
+    assertThat(pipeline.readCounter("tiller.replication.snapshots.aborted")).isZero();
+  }
+
+  private static void sendMessages(Pipeline pipeline, Producer producer, int messageCount) {
+    for (int index = 0; index < messageCount; index++) {
+      String body = String.format("%" + BODY_BYTES + "d", index);
+      var unused = producer.send(Pipeline.createMessage("key" + index % KEY_COUNT, body));
+      pipeline.runForMs(SEND_INTERVAL_MS);
+    }
+  }
+}
