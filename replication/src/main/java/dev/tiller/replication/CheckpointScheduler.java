@@ -84,7 +84,6 @@ final class CheckpointScheduler {
         previousUtilization
             + ((isRunning.get() ? 1 : 0) - previousUtilization) / UTILIZATION_AVERAGING_TICKS;
     eventLoop.schedule(host.settings.tickMs(), this::onTick);
-    host.disk.onTick();
     long durablePosition = wal.getDurablePosition();
     boolean needsSpace = host.disk.isFull() && tickCount % RECLAIM_INTERVAL_TICKS == 0;
     boolean isDue =

@@ -29,6 +29,8 @@ public final class ReplicaHost implements AutoCloseable {
     host = new HostContext(environment, recovered);
     commands = new ReplicaCommands(host, recovered.shards());
     localRecords = new StoredLocalRecords(host.storage.getWriter(), recovered.localRecords());
+    // A broker writes local records before its replicas start.
+    host.disk.startMonitoring(environment.loops().get(0), host.settings.tickMs());
   }
 
   /**

@@ -9,6 +9,7 @@ import dev.tiller.shard.RowKey;
 import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.checkpoint.StoreUsage;
 import dev.tiller.storage.wal.WalUsage;
+import dev.tiller.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -104,8 +105,13 @@ public final class DiskMonitor {
     return Math.min(configuredBytes, capacityBytes / CAPACITY_DIVISOR);
   }
 
-  /** Repeats the writes that lacked space, and starts a measurement unless one is running. */
-  public void onTick() {
+  /** Measures the space and repeats the writes that lacked it every {@code intervalMs}. */
+  public void startMonitoring(EventLoop loop, int intervalMs) {
+    loop.execute(() -> onTick(loop, intervalMs));
+  }
+
+  private void onTick(EventLoop loop, int intervalMs) {
+    loop.schedule(intervalMs, () -> onTick(loop, intervalMs));
     storage.getWal().retryAllocation();
     storage.getWriter().retryWrites();
     if (isMeasuring.compareAndSet(false, true)) {
