@@ -9,6 +9,7 @@ import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.scenario.Pipeline.Application;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -60,10 +61,12 @@ class CatchUpScenarioTest {
   }
 
   private static void sendMessages(Pipeline pipeline, Producer producer, int messageCount) {
+    CompletableFuture<?>[] sends = new CompletableFuture<?>[messageCount];
     for (int index = 0; index < messageCount; index++) {
       String body = String.format("%" + BODY_BYTES + "d", index);
-      var unused = producer.send(Pipeline.createMessage("key" + index % KEY_COUNT, body));
+      sends[index] = producer.send(Pipeline.createMessage("key" + index % KEY_COUNT, body));
       pipeline.runForMs(SEND_INTERVAL_MS);
     }
+    pipeline.awaitResult(CompletableFuture.allOf(sends));
   }
 }

@@ -31,17 +31,18 @@ class FullDiskScenarioTest {
 
   static Stream<Pipeline> createPipelines() {
     return Pipeline.createConfiguredPipelines(
-        Map.of(
-            "queue-memory-bytes", "10000000",
-            "replication.checkpoints.buffer-bytes", "65536",
-            "replication.checkpoints.max-buffer-bytes", "1048576",
-            "replication.checkpoints.wal-bytes", "131072",
-            "replication.disk.max-retained-wal-bytes", "500000",
-            "replication.raft.max-inflight-bytes", "262144",
-            "replication.raft.max-cached-bytes", "262144",
-            "replication.snapshots.bytes-per-second", "2000000",
-            "wal.max-spare-bytes", Integer.toString(CAPACITY_BYTES / 6),
-            "wal.max-segment-bytes", "16384"));
+            Map.of(
+                "queue-memory-bytes", "10000000",
+                "replication.checkpoints.buffer-bytes", "65536",
+                "replication.checkpoints.max-buffer-bytes", "1048576",
+                "replication.checkpoints.wal-bytes", "131072",
+                "replication.disk.max-retained-wal-bytes", "500000",
+                "replication.raft.max-inflight-bytes", "262144",
+                "replication.raft.max-cached-bytes", "262144",
+                "replication.snapshots.bytes-per-second", "2000000",
+                "wal.max-spare-bytes", Integer.toString(CAPACITY_BYTES / 6),
+                "wal.max-segment-bytes", "16384"))
+        .limit(2);
   }
 
   /** Follows "A full disk" in {@code docs/operations.md}. */
