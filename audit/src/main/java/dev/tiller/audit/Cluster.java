@@ -84,7 +84,7 @@ final class Cluster {
 
   void waitUntilReady() {
     Requests.waitUntil(
-        "every /readyz returns 200", () -> listHttpUrls().stream().allMatch(this::isReady));
+        "every /safe-to-stop returns 200", () -> listHttpUrls().stream().allMatch(this::isReady));
   }
 
   void runCommand(String... command) {
@@ -96,7 +96,7 @@ final class Cluster {
 
   private boolean isReady(String url) {
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create(url).resolve("/readyz"))
+        HttpRequest.newBuilder(URI.create(url).resolve("/safe-to-stop"))
             .timeout(Duration.ofSeconds(2))
             .build();
     return httpClient

@@ -104,13 +104,6 @@ public final class Broker {
     return agent;
   }
 
-  /** Reports whether the broker has joined and its replicas are verified and caught up. */
-  public CompletableFuture<Boolean> checkReadiness() {
-    CompletableFuture<Boolean> readiness = new CompletableFuture<>();
-    agent.checkReadiness(ready -> readiness.complete(ready && host.isReady()));
-    return readiness;
-  }
-
   /** Returns why the broker refuses a client's token, if it does. A cached token needs no wait. */
   public CompletableFuture<Optional<Failure>> checkToken(String token) {
     CompletableFuture<Optional<Failure>> refusal = new CompletableFuture<>();

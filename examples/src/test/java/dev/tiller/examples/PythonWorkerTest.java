@@ -85,7 +85,8 @@ class PythonWorkerTest {
     String address = "127.0.0.1:" + Ports.findFreePair(port -> false);
     List<String> command =
         List.of("python3", "python/worker.py", "http://" + address, "input", "output");
-    BrokerProbes probes = new BrokerProbes(() -> "", CompletableFuture::new);
+    BrokerProbes probes =
+        new BrokerProbes(() -> "", CompletableFuture::new, CompletableFuture::new);
     try (Gateway gateway =
             new Gateway(
                 new GatewayConfiguration(address, broker.getBootstrap(), null),

@@ -1,5 +1,6 @@
 package dev.tiller.gateway;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -8,5 +9,10 @@ import java.util.function.Supplier;
  *
  * @param metrics returns the Prometheus text format
  */
-public record BrokerProbes(
-    Supplier<String> metrics, Supplier<CompletableFuture<Boolean>> readiness) {}
+public record BrokerProbes(Supplier<String> metrics, Probe canServe, Probe safeToStop) {
+  /** One condition of the broker. */
+  public interface Probe {
+    /** Returns the reason that the condition does not hold, or empty if it holds. */
+    CompletableFuture<Optional<String>> checkCondition();
+  }
+}

@@ -126,7 +126,10 @@ public final class Gateway implements AutoCloseable {
     RepairApi.addRoutes(api);
     ClusterApi.addRoutes(api);
     router.get("/healthz").handler(context -> sendText(context, 200, "ok\n"));
-    router.get("/readyz").handler(context -> sendReadiness(context, probes));
+    router.get("/readyz").handler(context -> sendProbeResult(context, probes.canServe(), "ready"));
+    router
+        .get("/safe-to-stop")
+        .handler(context -> sendProbeResult(context, probes.safeToStop(), "safe to stop"));
     router
         .get("/metrics")
         .blockingHandler(context -> sendText(context, 200, probes.metrics().get()));
@@ -135,11 +138,17 @@ public final class Gateway implements AutoCloseable {
     return router;
   }
 
-  private static void sendReadiness(RoutingContext context, BrokerProbes probes) {
-    Future.fromCompletionStage(probes.readiness().get(), context.vertx().getOrCreateContext())
+  private static void sendProbeResult(
+      RoutingContext context, BrokerProbes.Probe probe, String condition) {
+    Future.fromCompletionStage(probe.checkCondition(), context.vertx().getOrCreateContext())
         .onFailure(context::fail)
         .onSuccess(
-            ready -> sendText(context, ready ? 200 : 503, ready ? "ready\n" : "not ready\n"));
+            fault ->
+                sendText(
+                    context,
+                    fault.isEmpty() ? 200 : 503,
+                    fault.map(reason -> "not " + condition + ": " + reason).orElse(condition)
+                        + "\n"));
   }
 
   private static void sendText(RoutingContext context, int status, String text) {

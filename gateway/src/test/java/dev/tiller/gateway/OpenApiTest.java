@@ -74,7 +74,8 @@ class OpenApiTest {
   private static List<String> listRoutes() {
     Vertx vertx = Vertx.vertx();
     try (ClientCache clients = new ClientCache("unused.invalid:7400", TlsContexts.DISABLED)) {
-      BrokerProbes probes = new BrokerProbes(() -> "", CompletableFuture::new);
+      BrokerProbes probes =
+          new BrokerProbes(() -> "", CompletableFuture::new, CompletableFuture::new);
       return Gateway.createRouter(vertx, clients, probes, null, true).getRoutes().stream()
           .filter(route -> route.getPath() != null && !route.getPath().startsWith("/console/"))
           .map(

@@ -4,6 +4,7 @@ import dev.tiller.broker.Broker;
 import dev.tiller.broker.BrokerEnvironment;
 import dev.tiller.broker.BrokerIdentity;
 import dev.tiller.broker.BrokerSettings;
+import dev.tiller.controller.agent.AvailabilityProbes;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.storage.DataDirectory;
 import dev.tiller.transport.ClientLimits;
@@ -71,9 +72,8 @@ public final class BrokerServer implements AutoCloseable {
     }
   }
 
-  /** See {@link Broker#checkReadiness}. */
-  public CompletableFuture<Boolean> checkReadiness() {
-    return broker.checkReadiness();
+  public AvailabilityProbes getProbes() {
+    return broker.getControlAgent().getProbes();
   }
 
   /** See {@link Broker#checkToken}. */

@@ -114,7 +114,10 @@ final class RunCommand implements Callable<Integer> {
     Gateway gateway =
         new Gateway(
             configuration.gateway(),
-            new BrokerProbes(registry::scrape, server::checkReadiness),
+            new BrokerProbes(
+                registry::scrape,
+                server.getProbes()::checkCanServe,
+                server.getProbes()::checkSafeToStop),
             server::checkToken);
     Runnable shutDown =
         () -> {

@@ -5,10 +5,13 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tiller.cli.SharedCluster;
+import dev.tiller.cli.Tiller;
 import dev.tiller.cli.http.HttpCaller.Reply;
 import dev.tiller.protocol.Limits;
 import io.vertx.core.Future;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -205,6 +208,7 @@ class HttpRefusalTest extends HttpFixture {
     List<Future<Reply>> replies =
         List.of(
             http.sendRequest("PUT", queuePath + "-new", ""),
+            http.sendRequest("GET", "/v1/cluster", ""),
             http.sendRequest("GET", queuePath, ""),
             http.sendRequest("GET", queuePath + "/keys/k/state", ""),
             http.sendRequest("GET", queuePath + "-absent/keys/k/state", ""),
@@ -214,15 +218,33 @@ class HttpRefusalTest extends HttpFixture {
                 "POST", producerPath + "/send", formatSend(epoch, 2, "'key':'k','body':''")),
             http.sendRequest("POST", formatLeasePath(delivery, "renew"), "{'lease_ms':600000}"),
             http.sendRequest("POST", formatLeasePath(delivery, "commit"), "{}"));
-    Future.all(replies).timeout(10, TimeUnit.SECONDS).await();
+    Future<?> allReplies = Future.all(replies).timeout(10, TimeUnit.SECONDS);
+    assertThat(runFailingStatusCommand())
+        .contains("The controller is unavailable")
+        .doesNotContain("healthy");
+    allReplies.await();
     replies.forEach(reply -> reply.result().expectProblem(503, "UNAVAILABLE", "OUTCOME_UNKNOWN"));
     assertThat(http.get("/healthz").status()).isEqualTo(200);
     assertThat(http.get("/readyz").status()).isEqualTo(503);
+    assertThat(http.get("/metrics").body())
+        .containsPattern("(?m)^tiller_replication_replicas_leaderless [1-9]");
 
     SharedCluster.restoreBrokers(cluster);
     sendMessage("'key':'k','body':''");
     postLease(delivery, "commit", "{}").expectSuccess();
     assertThat(readQueueField("stored_total")).isEqualTo(2);
     assertThat(readQueueField("committed_total")).isEqualTo(1);
+  }
+
+  private String runFailingStatusCommand() {
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output);
+    int exitCode =
+        Tiller.createCommandLine()
+            .setOut(writer)
+            .setErr(writer)
+            .execute("cluster", "status", "--timeout=3s", "-b", cluster.getBroker(0).getAddress());
+    assertThat(exitCode).isEqualTo(1);
+    return output.toString();
   }
 }

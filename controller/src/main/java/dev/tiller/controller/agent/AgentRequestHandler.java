@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,14 +35,19 @@ final class AgentRequestHandler {
   private final AgentContext context;
   private final LocalView localView;
   private final MetadataSynchronizer synchronizer;
+  private final BooleanSupplier isStopping;
   private final BootstrapParticipant bootstrap;
   private final long incarnation;
 
   AgentRequestHandler(
-      AgentContext context, LocalView localView, MetadataSynchronizer synchronizer) {
+      AgentContext context,
+      LocalView localView,
+      MetadataSynchronizer synchronizer,
+      BooleanSupplier isStopping) {
     this.context = context;
     this.localView = localView;
     this.synchronizer = synchronizer;
+    this.isStopping = isStopping;
     bootstrap = new BootstrapParticipant(context);
     incarnation = context.environment().random().nextLong();
   }
@@ -110,6 +116,14 @@ final class AgentRequestHandler {
       case FETCH_METADATA ->
           sendInternalResponse(
               call, response.setMetadataPage(synchronizer.serveFetch(request.getFetchMetadata())));
+      case LIST_REPLICAS ->
+          localView.pollReplicas(
+              reports -> {
+                response
+                    .getReplicaListBuilder()
+                    .addAllReplicas(isStopping.getAsBoolean() ? List.of() : reports);
+                sendInternalResponse(call, response);
+              });
       case PREPARE_BOOTSTRAP ->
           sendInternalResponse(call, response.setBootstrapPromise(bootstrap.makePromise()));
       case BOOTSTRAP_ORDER ->

@@ -42,6 +42,7 @@ public final class ControlAgent implements AutoCloseable {
   private final MetadataSynchronizer synchronizer;
   private final HeartbeatSender heartbeats;
   private final AgentRequestHandler requestHandler;
+  private final AvailabilityProbes probes;
   private boolean removed;
 
   /**
@@ -67,7 +68,9 @@ public final class ControlAgent implements AutoCloseable {
     localView = new LocalView(context);
     synchronizer = new MetadataSynchronizer(context);
     heartbeats = new HeartbeatSender(context, localView, synchronizer);
-    requestHandler = new AgentRequestHandler(context, localView, synchronizer);
+    requestHandler =
+        new AgentRequestHandler(context, localView, synchronizer, heartbeats::isStopping);
+    probes = new AvailabilityProbes(context, localView, heartbeats);
   }
 
   /** Joins the cluster if necessary, and then calls {@code ReplicaManager.start}. Call it once. */
@@ -167,6 +170,10 @@ public final class ControlAgent implements AutoCloseable {
   public @Nullable String findBrokerAddress(int brokerId) {
     BrokerRecord broker = metadata.findBroker(brokerId);
     return broker == null ? null : broker.getAddress();
+  }
+
+  public AvailabilityProbes getProbes() {
+    return probes;
   }
 
   /** Reports whether every replica that this broker should have is verified and knows a leader. */

@@ -34,6 +34,7 @@ final class HeartbeatSender {
 
   private List<ShardRoute> reportedRoutes = List.of();
   private boolean controllerReachable = true;
+  private boolean receivedReply;
   private boolean stopping;
 
   HeartbeatSender(AgentContext context, LocalView localView, MetadataSynchronizer synchronizer) {
@@ -51,6 +52,14 @@ final class HeartbeatSender {
   void announceShutdown() {
     stopping = true;
     sendHeartbeat();
+  }
+
+  boolean isStopping() {
+    return stopping;
+  }
+
+  boolean wasLastHeartbeatAnswered() {
+    return receivedReply && controllerReachable;
   }
 
   /** Sends a heartbeat early if a local replica's range, members or leader changed. */
@@ -111,6 +120,7 @@ final class HeartbeatSender {
   }
 
   private void onReply(HeartbeatReply reply, long reportedVersion, Runnable sendNext) {
+    receivedReply = true;
     if (!controllerReachable) {
       controllerReachable = true;
       LOGGER.info("The controller is reachable again");

@@ -1,0 +1,97 @@
+package dev.tiller.controller.agent;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers whether this broker can serve requests and whether it is safe to stop. Each result is
+ * empty if the probe passes, and otherwise has the reason. Thread-safe.
+ */
+public final class AvailabilityProbes {
+  private static final Optional<String> NOT_JOINED =
+      Optional.of("the broker has not joined a cluster");
+
+  private final AgentContext context;
+  private final LocalView localView;
+  private final HeartbeatSender heartbeats;
+  private boolean stopCheckRunning;
+
+  /** Shared by the callers that arrive during a check, whose result would predate their call. */
+  private @Nullable CompletableFuture<Optional<String>> nextStopResult;
+
+  AvailabilityProbes(AgentContext context, LocalView localView, HeartbeatSender heartbeats) {
+    this.context = context;
+    this.localView = localView;
+    this.heartbeats = heartbeats;
+  }
+
+  /**
+   * Passes while the broker is in contact with any working shard. It forwards requests to every
+   * shard, so the state of its own replicas does not matter beyond that.
+   */
+  public CompletableFuture<Optional<String>> checkCanServe() {
+    CompletableFuture<Optional<String>> result = new CompletableFuture<>();
+    context
+        .getLoop()
+        .execute(
+            () ->
+                localView.pollReplicas(
+                    reports ->
+                        result.complete(
+                            findServingFault(
+                                reports.stream()
+                                    .anyMatch(report -> report.getRoute().getLeaderId() != 0)))));
+    return result;
+  }
+
+  /**
+   * Passes if each of the broker's shards keeps a quorum of verified, current replicas without it.
+   */
+  public synchronized CompletableFuture<Optional<String>> checkSafeToStop() {
+    if (nextStopResult == null) {
+      nextStopResult = new CompletableFuture<>();
+      context.getLoop().execute(this::startStopCheck);
+    }
+    return nextStopResult.copy();
+  }
+
+  private Optional<String> findServingFault(boolean hasReplicaWithLeader) {
+    if (!hasJoined()) {
+      return NOT_JOINED;
+    }
+    if (heartbeats.isStopping()) {
+      return Optional.of("the broker is stopping");
+    }
+    return hasReplicaWithLeader || heartbeats.wasLastHeartbeatAnswered()
+        ? Optional.empty()
+        : Optional.of("the broker reaches neither the controller nor a leader of its shards");
+  }
+
+  /** Runs one check at a time, since callers need no token and each check queries other brokers. */
+  private synchronized void startStopCheck() {
+    CompletableFuture<Optional<String>> result = nextStopResult;
+    if (stopCheckRunning || result == null) {
+      return;
+    }
+    nextStopResult = null;
+    if (!hasJoined()) {
+      result.complete(NOT_JOINED);
+      return;
+    }
+    stopCheckRunning = true;
+    StopCheck check =
+        new StopCheck(
+            context,
+            fault -> {
+              stopCheckRunning = false;
+              result.complete(fault);
+              startStopCheck();
+            });
+    localView.pollReplicas(check::start);
+  }
+
+  private boolean hasJoined() {
+    return context.metadata().findBroker(context.membership().getBrokerId()) != null;
+  }
+}

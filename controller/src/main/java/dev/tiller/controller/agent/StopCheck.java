@@ -1,0 +1,126 @@
+package dev.tiller.controller.agent;
+
+import dev.tiller.controller.wire.BrokerRecord;
+import dev.tiller.controller.wire.InternalRequest;
+import dev.tiller.controller.wire.ListReplicas;
+import dev.tiller.controller.wire.ReplicaReport;
+import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.protocol.wire.ShardRoute;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Determines once whether each shard of this broker keeps a quorum without it. It asks the other
+ * replicas, because the controller can still report a broker as healthy seconds after its restart.
+ * Owned by the agent's loop.
+ */
+final class StopCheck {
+  private final AgentContext context;
+  private final int brokerId;
+  private final Consumer<Optional<String>> callback;
+  private final Set<Integer> pendingPeerIds = new TreeSet<>();
+
+  /** By broker ID, then by shard ID. */
+  private final Map<Integer, Map<Integer, ReplicaReport>> reports = new HashMap<>();
+
+  private List<ShardRoute> routes = List.of();
+
+  /** {@code callback} receives the reason that a shard would be unavailable, if there is one. */
+  StopCheck(AgentContext context, Consumer<Optional<String>> callback) {
+    this.context = context;
+    this.callback = callback;
+    brokerId = context.membership().getBrokerId();
+  }
+
+  void start(List<ReplicaReport> localReports) {
+    // The cache has the shards of an emptied broker, and the replicas have the latest members.
+    routes =
+        Stream.concat(
+                localReports.stream().map(ReplicaReport::getRoute),
+                context.metadata().getShards().stream().map(ShardRecord::getRoute))
+            .filter(route -> route.getReplicaIdsList().contains(brokerId))
+            .toList();
+    routes.forEach(route -> pendingPeerIds.addAll(route.getReplicaIdsList()));
+    pendingPeerIds.add(brokerId);
+    onReports(brokerId, localReports);
+    List.copyOf(pendingPeerIds).forEach(this::requestReports);
+  }
+
+  private void requestReports(int peerId) {
+    Runnable onNoAnswer = () -> onReports(peerId, List.of());
+    BrokerRecord peer = context.metadata().findBroker(peerId);
+    if (peer == null) {
+      onNoAnswer.run();
+      return;
+    }
+    context.getLoop().schedule(context.getSettings().brokerTimeoutMs(), onNoAnswer);
+    context
+        .client()
+        .getAgent(peer.getAddress())
+        .sendRequest(
+            InternalRequest.newBuilder().setListReplicas(ListReplicas.getDefaultInstance()),
+            response -> onReports(peerId, response.getReplicaList().getReplicasList()),
+            failure -> onNoAnswer.run());
+  }
+
+  private void onReports(int peerId, List<ReplicaReport> peerReports) {
+    if (!pendingPeerIds.remove(peerId)) {
+      return;
+    }
+    Map<Integer, ReplicaReport> reportsByShard = new HashMap<>();
+    peerReports.forEach(report -> reportsByShard.put(report.getRoute().getShardId(), report));
+    reports.put(peerId, reportsByShard);
+    if (pendingPeerIds.isEmpty()) {
+      callback.accept(routes.stream().map(this::checkQuorum).flatMap(Optional::stream).findFirst());
+    }
+  }
+
+  private Optional<String> checkQuorum(ShardRoute route) {
+    List<String> faults = new ArrayList<>();
+    for (int peerId : route.getReplicaIdsList()) {
+      if (peerId != brokerId) {
+        describeFault(peerId, route.getShardId())
+            .ifPresent(fault -> faults.add("broker " + peerId + " " + fault));
+      }
+    }
+    int remainingCount = route.getReplicaIdsCount() - 1 - faults.size();
+    if (remainingCount > route.getReplicaIdsCount() / 2) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "shard %d would have no quorum: %s"
+            .formatted(
+                route.getShardId(),
+                faults.isEmpty() ? "it has too few replicas" : String.join("; ", faults)));
+  }
+
+  private Optional<String> describeFault(int peerId, int shardId) {
+    ReplicaReport report = getReport(peerId, shardId);
+    if (!report.hasRoute()) {
+      return Optional.of("is unreachable, is stopping or has no replica");
+    }
+    if (!report.getVerified()) {
+      return Optional.of("restarted and its disk is unverified");
+    }
+    ReplicaReport leaderReport = getReport(report.getRoute().getLeaderId(), shardId);
+    if (!leaderReport.getLeading()) {
+      return Optional.of("has no leader");
+    }
+    return leaderReport.getLaggingFollowerIdsList().contains(peerId)
+        ? Optional.of("lags behind the leader")
+        : Optional.empty();
+  }
+
+  private ReplicaReport getReport(int peerId, int shardId) {
+    return reports
+        .getOrDefault(peerId, Map.of())
+        .getOrDefault(shardId, ReplicaReport.getDefaultInstance());
+  }
+}
