@@ -93,6 +93,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
 
   /** Creates an empty store in {@code directory}, whose parent must exist. */
   public static void create(Path directory) {
+    RocksDbLibrary.loadLibrary(directory);
     try (RocksDbOptions options = new RocksDbOptions(RocksDbSettings.DEFAULTS)) {
       options.getOptions().setCreateIfMissing(true).setErrorIfExists(true);
       RocksDB.open(options.getOptions(), directory.toString()).closeE();
@@ -104,6 +105,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   /** Opens a store made by {@link #create}. A missing file is a {@link CorruptionException}. */
   public static RocksDbCheckpointStore open(
       Path directory, RocksDbSettings settings, MeterRegistry registry) {
+    RocksDbLibrary.loadLibrary(directory);
     RocksDbOptions options = new RocksDbOptions(settings);
     options
         .getOptions()

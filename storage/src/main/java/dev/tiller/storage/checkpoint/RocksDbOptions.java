@@ -42,10 +42,6 @@ final class RocksDbOptions implements AutoCloseable {
    */
   private static final long METADATA_PARTITION_BYTES = 64 << 10;
 
-  static {
-    RocksDbLibrary.load();
-  }
-
   private final Statistics statistics = new Statistics(EnumSet.allOf(HistogramType.class));
   private final Filter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final TablePropertiesCollectorFactory tombstoneCollector =
