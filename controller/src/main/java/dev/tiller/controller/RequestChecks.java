@@ -30,18 +30,11 @@ public final class RequestChecks {
   /** Requires a valid queue name on which the caller has some right. */
   public static void requireAnyRight(Principal principal, String queueName) {
     RefusalException.throwIfPresent(Validation.checkName("queue", queueName));
-    if (!hasAnyRight(principal, queueName)) {
+    if (!principal.canSeeQueue(queueName)) {
       throw new RefusalException(
           FailureCode.PERMISSION_DENIED,
           "token \"%s\" has no right on queue \"%s\"".formatted(principal.getName(), queueName));
     }
-  }
-
-  /** Returns whether the caller may know of a queue. */
-  public static boolean hasAnyRight(Principal principal, String queueName) {
-    return principal.hasRight(Principal.Right.SEND, queueName)
-        || principal.hasRight(Principal.Right.CONSUME, queueName)
-        || principal.hasRight(Principal.Right.ADMIN, queueName);
   }
 
   /** Returns the refusal of a request for a queue that does not exist. */

@@ -109,8 +109,7 @@ final class QueueShard implements KeyListener {
             runtime,
             new QueueStatistics(runtime, keys, outbox, subscriptions),
             new MessagePeeker(runtime, keys, holds),
-            new KeyInspector(
-                runtime, metadata, keys, outbox, holds, subscriptions, writer.getDelayedMessages()),
+            new KeyInspector(runtime, metadata, keys, outbox, holds, writer.getDelayedMessages()),
             new KeyResolver(runtime, keys, editor),
             purger,
             new RedriveHandler(

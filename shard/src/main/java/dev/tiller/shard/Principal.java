@@ -18,6 +18,13 @@ public interface Principal {
   /** Returns whether the caller has a right on a queue. The empty name stands for the cluster. */
   boolean hasRight(Right right, String queueName);
 
+  /** Returns whether the caller has any right on a queue, and so may know its name. */
+  default boolean canSeeQueue(String queueName) {
+    return hasRight(Right.SEND, queueName)
+        || hasRight(Right.CONSUME, queueName)
+        || hasRight(Right.ADMIN, queueName);
+  }
+
   /** Returns whether the caller has a right on at least one queue prefix. */
   default boolean hasRightOnAnyQueue(Right right) {
     return hasRight(right, "");

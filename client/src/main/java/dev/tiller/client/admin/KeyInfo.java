@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     MessageAdmin#discardHead}
  * @param lastError the error of the head's last failed attempt, or empty
  * @param holderWorkerId the ID of the worker that holds the lease, or empty
- * @param holderPrincipal the name of that worker's token, or empty if it is not connected
+ * @param holderPrincipal the name of that worker's token
  * @param remaining the time until the lease expires, the backoff ends or the first delayed message
  *     is due
  */

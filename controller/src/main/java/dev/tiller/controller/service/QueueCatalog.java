@@ -113,9 +113,15 @@ final class QueueCatalog {
     }
     NavigableSet<String> sources = deadLetterSources.get(queueId);
     if (sources != null) {
+      String source =
+          sources.stream()
+              .filter(principal::canSeeQueue)
+              .findFirst()
+              .map(visibleName -> "\"" + visibleName + "\"")
+              .orElse("a queue on which the token has no right");
       throw new RefusalException(
           FailureCode.CONFLICT,
-          "queue \"%s\" is the dead-letter queue of \"%s\"".formatted(name, sources.first()));
+          "queue \"%s\" is the dead-letter queue of %s".formatted(name, source));
     }
     removeFromIndexes(queue);
     store.deleteRecord(MetadataRecord.newBuilder().setQueue(queue));
@@ -151,8 +157,7 @@ final class QueueCatalog {
       if (!name.startsWith(prefix) || matches.size() == maxCount) {
         break;
       }
-      if (name.toLowerCase(Locale.ROOT).contains(substring)
-          && RequestChecks.hasAnyRight(principal, name)) {
+      if (name.toLowerCase(Locale.ROOT).contains(substring) && principal.canSeeQueue(name)) {
         matches.add(queue);
       }
     }

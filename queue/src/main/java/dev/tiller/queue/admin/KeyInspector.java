@@ -5,7 +5,6 @@ import dev.tiller.protocol.wire.DescribeKey;
 import dev.tiller.protocol.wire.KeyDescription;
 import dev.tiller.protocol.wire.KeyStatus;
 import dev.tiller.protocol.wire.ListKeys;
-import dev.tiller.queue.delivery.Subscriptions;
 import dev.tiller.queue.enqueue.DelayedMessages;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
@@ -31,7 +30,6 @@ public final class KeyInspector {
   private final KeyTable keys;
   private final Outbox outbox;
   private final HoldTracker holds;
-  private final Subscriptions subscriptions;
   private final DelayedMessages delayedMessages;
   private final MessageReader reader;
 
@@ -42,14 +40,12 @@ public final class KeyInspector {
       KeyTable keys,
       Outbox outbox,
       HoldTracker holds,
-      Subscriptions subscriptions,
       DelayedMessages delayedMessages) {
     this.runtime = runtime;
     this.metadata = metadata;
     this.keys = keys;
     this.outbox = outbox;
     this.holds = holds;
-    this.subscriptions = subscriptions;
     this.delayedMessages = delayedMessages;
     reader = new MessageReader(runtime.store);
   }
@@ -142,7 +138,7 @@ public final class KeyInspector {
     if (lease != null) {
       description
           .setHolderWorkerId(lease.workerId)
-          .setHolderPrincipal(subscriptions.getPrincipalName(lease.workerId))
+          .setHolderPrincipal(lease.principalName)
           .setLeaseAgeMs(nowMs - lease.grantedAtMs)
           .setRemainingMs(Math.max(0, lease.getDeadlineMs() - nowMs));
     }

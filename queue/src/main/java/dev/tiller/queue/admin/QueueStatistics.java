@@ -18,7 +18,6 @@ import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Principal;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -96,9 +95,7 @@ public final class QueueStatistics {
 
   private boolean hasAnyRight(Principal principal, int queueId) {
     QueueDescriptor queue = runtime.catalog.findQueue(queueId);
-    return queue != null
-        && Arrays.stream(Principal.Right.values())
-            .anyMatch(right -> principal.hasRight(right, queue.getName()));
+    return queue != null && principal.canSeeQueue(queue.getName());
   }
 
   private ShardQueueStats describeQueue(QueueState queue, long storedAtMs) {

@@ -129,12 +129,6 @@ public final class Subscriptions {
     return subscribers == null ? 0 : subscribers.subscriptionCount;
   }
 
-  /** Returns the name of a worker's principal, or the empty string if it is not subscribed. */
-  public String getPrincipalName(long workerId) {
-    Subscription subscription = subscriptionsByWorker.get(workerId);
-    return subscription == null ? "" : subscription.call.getPrincipal().getName();
-  }
-
   /** Ends the subscriptions that include a deleted queue. */
   public void closeDeletedQueues() {
     for (Subscription subscription : List.copyOf(subscriptionsByWorker.values())) {

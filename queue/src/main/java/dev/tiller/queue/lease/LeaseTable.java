@@ -85,7 +85,13 @@ public final class LeaseTable {
     int count = messages.size();
     long nowMs = metadata.getClockMs();
     Lease lease =
-        new Lease(metadata.allocateTokens(count), count, workerId, nowMs, nowMs + leaseMs);
+        new Lease(
+            metadata.allocateTokens(count),
+            count,
+            workerId,
+            principal.getName(),
+            nowMs,
+            nowMs + leaseMs);
     editor.startLease(entry, lease, messages);
     growth.recordGrant(entry, lease, messages, state);
     indexLease(entry);

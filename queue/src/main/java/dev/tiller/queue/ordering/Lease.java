@@ -9,6 +9,7 @@ public final class Lease {
   public final long firstToken;
   public final int tokenCount;
   public final long workerId;
+  public final String principalName;
   public final long grantedAtMs;
   int committedCount;
   long deadlineMs;
@@ -26,10 +27,17 @@ public final class Lease {
   public int stateBytes;
 
   /** Creates a lease with no committed message. */
-  public Lease(long firstToken, int tokenCount, long workerId, long grantedAtMs, long deadlineMs) {
+  public Lease(
+      long firstToken,
+      int tokenCount,
+      long workerId,
+      String principalName,
+      long grantedAtMs,
+      long deadlineMs) {
     this.firstToken = firstToken;
     this.tokenCount = tokenCount;
     this.workerId = workerId;
+    this.principalName = principalName;
     this.grantedAtMs = grantedAtMs;
     this.deadlineMs = deadlineMs;
     grantedDurationMs = (int) (deadlineMs - grantedAtMs);
@@ -40,6 +48,7 @@ public final class Lease {
         row.getFirstToken(),
         row.getTokenCount(),
         row.getWorkerId(),
+        row.getPrincipalName().intern(),
         row.getGrantedAtMs(),
         row.getDeadlineMs());
     committedCount = row.getCommittedCount();
@@ -93,6 +102,7 @@ public final class Lease {
         .setTokenCount(tokenCount)
         .setCommittedCount(committedCount)
         .setWorkerId(workerId)
+        .setPrincipalName(principalName)
         .setGrantedAtMs(grantedAtMs)
         .setDeadlineMs(deadlineMs)
         .build();

@@ -161,8 +161,13 @@ public final class ShardRuntime {
         ? null
         : Failures.create(
             FailureCode.PERMISSION_DENIED,
-            "\"%s\" lacks the %s right on queue \"%s\""
-                .formatted(principal.getName(), right, queue.getName()));
+            "\"%s\" lacks the %s right on queue %s"
+                .formatted(
+                    principal.getName(),
+                    right,
+                    principal.canSeeQueue(queue.getName())
+                        ? "\"" + queue.getName() + "\""
+                        : queueId));
   }
 
   /** Runs {@code action} when the service stops. */
