@@ -46,6 +46,21 @@ class GeneratedClientTest extends HttpFixture {
     http.post(producerPath + "/send", "null").expectProblem(400, "INVALID_REQUEST");
   }
 
+  /** A generated client cannot always distinguish an omitted field from a null one. */
+  @Test
+  void deletesStateWithoutNull() {
+    sendMessage("'key':'k','body':''");
+    sendMessage("'key':'k','body':''");
+    postLease(receiveMessage(), "commit", "{'state':'s','delete_state':false}").expectSuccess();
+    JsonNode delivery = receiveMessage();
+    assertJson(delivery.get("state"), "'s'");
+
+    postLease(delivery, "commit", "{'state':'t','delete_state':true}")
+        .expectProblem(400, "INVALID_REQUEST");
+    postLease(delivery, "commit", "{'delete_state':true}").expectSuccess();
+    assertJson(readState("k"), "{'state':null}");
+  }
+
   @Test
   void refusesEmptyPathParameter() {
     for (String path :

@@ -98,6 +98,11 @@ final class RequestBodies {
             changes.add(input.isNull() ? StateChange.DELETE : StateChange.set(input.readContent()));
         case "state_base64" ->
             changes.add(input.isNull() ? StateChange.DELETE : StateChange.set(input.readBase64()));
+        case "delete_state" -> {
+          if (!input.isNull() && input.readBoolean()) {
+            changes.add(StateChange.DELETE);
+          }
+        }
         case "outputs" ->
             outputs =
                 input.isNull() ? List.of() : input.readMessages(Limits.MAX_OUTPUTS_PER_COMMIT);
@@ -105,7 +110,7 @@ final class RequestBodies {
         case "lease" -> lease = input.readText();
         default ->
             throw input.createUnknownFieldError(
-                "state, state_base64, chained_state, outputs, lease");
+                "state, state_base64, delete_state, chained_state, outputs, lease");
       }
     }
     if (lease == null) {
@@ -115,7 +120,8 @@ final class RequestBodies {
       throw input.createError("\"lease\" differs from the lease in the path");
     }
     if (changes.size() > 1) {
-      throw input.createError("expected at most one of \"state\" and \"state_base64\"");
+      throw input.createError(
+          "expected at most one of \"state\", \"state_base64\" and \"delete_state\"");
     }
     StateChange change = changes.isEmpty() ? StateChange.KEEP : changes.get(0);
     return new Commit(lease, chained ? change.asChained() : change, outputs);
