@@ -2,6 +2,7 @@ package dev.tiller.broker.config;
 
 import com.google.common.primitives.Doubles;
 import dev.tiller.broker.BrokerSettings;
+import dev.tiller.storage.file.LocalFileSystem;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,6 +56,17 @@ public final class SettingValidator {
     // Otherwise a broker is reported down while it waits to reconnect to the controller.
     requireAtLeast("control.broker-timeout-ms", 2, "router.max-retry-delay-ms");
     checkHeapBudgets();
+    checkWalAlignment();
+  }
+
+  private void checkWalAlignment() {
+    long blockBytes = getValue("wal.block-bytes");
+    if (Objects.equals(values.get("buffered-wal"), false)
+        && blockBytes % LocalFileSystem.DIRECT_IO_ALIGNMENT_BYTES != 0) {
+      throw new IllegalArgumentException(
+          "setting wal.block-bytes is %d but must be a multiple of %d unless buffered-wal is true"
+              .formatted(blockBytes, LocalFileSystem.DIRECT_IO_ALIGNMENT_BYTES));
+    }
   }
 
   private void requireAtLeast(String name, int factor, String otherName) {

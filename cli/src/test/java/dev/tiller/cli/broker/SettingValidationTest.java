@@ -40,6 +40,7 @@ class SettingValidationTest {
     "router.ping-interval-ms, 1200, router.silence-timeout-ms is 1200 but must be at least 2 times",
     "router.ping-interval-ms, 40, router.frame-spacing.max-interval-ms (40)",
     "router.max-retry-delay-ms, 60000, control.broker-timeout-ms is 3000",
+    "wal.block-bytes, 512, multiple of 4096 unless buffered-wal",
     "queue-memory-bytes, 100000000000000, but the heap has"
   })
   void refusesValueThatWouldStopService(String name, String value, String expectedMessage) {
