@@ -19,6 +19,8 @@ import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardAdminResponse;
 import dev.tiller.protocol.wire.ShardQueueStats;
+import dev.tiller.queue.enqueue.DeadLetterMessages;
+import dev.tiller.queue.rows.MessageRow;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Principal;
 import dev.tiller.testsupport.RecordingCall;
@@ -108,6 +110,16 @@ class RedriveTest {
     assertThat(steps).anyMatch(RedriveProgress::hasRefusal);
     assertThat(countMessages(AUDIT)).isZero();
     assertThat(cluster.subscribeWorker(DISPATCH, 5).drainMessages()).containsExactly("movable");
+  }
+
+  @Test
+  void sourceHeaderOfFormat1CountsOnlyIfThatQueueHasThisDeadLetterQueue() {
+    MessageRow.Builder row = MessageRow.newBuilder();
+    row.addHeadersBuilder().setName("tiller-source-queue").setValue("dispatch");
+
+    assertThat(DeadLetterMessages.getSourceName(row.build(), DEAD, cluster.catalog))
+        .isEqualTo("dispatch");
+    assertThat(DeadLetterMessages.getSourceName(row.build(), AUDIT, cluster.catalog)).isEmpty();
   }
 
   @Test
