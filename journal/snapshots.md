@@ -21,6 +21,23 @@ the shard survives the sender's death in mid-transfer.
 The offer names the sender's first log index. Otherwise a late rejection from before an installation causes a second offer,
 which is ahead of the receiver under load, and the receiver would discard what it has just installed.
 
+## Snapshots under heavy writes
+
+A snapshot of one fixed state is useful only while the leader retains the log that follows it. A shard of 3.5 GiB takes 28 s at the
+rate limit, in which writes of 160 MiB/s exceed the 3 GiB that are retained. The same snapshot was then sent again and again.
+
+| Option; only the last was built | Cost |
+|---|---|
+| Retain the log without limit | The shared WAL grows by the whole broker's writes for the whole transfer. |
+| The receiver stores the log meanwhile | Space of write rate times duration, which must then be replayed while more arrives |
+| Forward applied entries from memory | A receiver that stalls for one flush needs hundreds of MiB of the sender's heap. |
+| **Advance to a newer state, and send the log's changes to the rows already sent** | The sender reads the shard's log back from the WAL. |
+
+The transfer advances whenever its state is an eighth of the retained WAL behind. Changes to unsent rows are skipped, a message
+that is stored and committed within one read cancels out, and a short transfer is unchanged. In `CatchUpScenarioTest`, 07bf5f9
+does not catch up on any of three seeds, and each shard now needs one snapshot. A receiver that is slower than the shard's writes still
+cannot catch up; slowing the shard to its speed would let one bad disk throttle clients.
+
 ## Bugs that tests found
 
 - **Deadlock on a stale commit index** (`RandomFaultTest`, 1 seed in 1,000). A leader that needed all three voters could not

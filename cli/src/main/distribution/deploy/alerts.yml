@@ -17,7 +17,7 @@ groups:
           summary: "Shards on {{ $labels.instance }} are unavailable. `tiller cluster status` gives the reason."
 
       - alert: TillerDiskFilling
-        expr: tiller_disk_free_bytes < 5 * 2^30 or predict_linear(tiller_disk_free_bytes[15m], 3600) < 0
+        expr: tiller_disk_free_bytes < 12 * 2^30 or predict_linear(tiller_disk_free_bytes[15m], 3600) < 0
         for: 5m
         labels: {severity: critical}
         annotations:

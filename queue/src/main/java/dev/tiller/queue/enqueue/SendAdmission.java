@@ -8,7 +8,7 @@ import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.ShardRuntime;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which queues have no room for sends. Commits and transfers are never refused. */
+/** Decides which queues have no room for sends. {@link GrowthLimiter} limits other writes. */
 public final class SendAdmission {
 
   private final ShardRuntime runtime;
