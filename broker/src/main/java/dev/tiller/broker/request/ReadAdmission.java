@@ -22,7 +22,7 @@ final class ReadAdmission {
   private static final int ITEM_BYTES = 512;
 
   /** What a broker knows of itself. The routing table is shared by all responses. */
-  private static final int REPORT_BYTES = 64 << 10;
+  private static final int REPORT_BYTES = 256 << 10;
 
   /** A page of rows, which its last message may exceed, and the keys that it loads. */
   private static final int PAGE_BYTES = 3 << 20;
@@ -30,6 +30,7 @@ final class ReadAdmission {
   private static final int LIST_BYTES = 16 << 20;
 
   private final EventLoop loop;
+  private final MemoryPool pool;
   private final MemoryPool.Account account;
   private final Consumer<ConnectionCall> dispatcher;
   private final ArrayDeque<ConnectionCall> waitingCalls = new ArrayDeque<>(0);
@@ -38,6 +39,7 @@ final class ReadAdmission {
 
   ReadAdmission(EventLoop loop, MemoryPool pool, Consumer<ConnectionCall> dispatcher) {
     this.loop = loop;
+    this.pool = pool;
     this.dispatcher = dispatcher;
     account = pool.openAccount();
   }
@@ -82,7 +84,10 @@ final class ReadAdmission {
 
   void releaseResponse(int responseBytes) {
     account.releaseBytes(responseBytes);
-    admitCalls();
+    // Otherwise this connection would take the memory back before any other has retried.
+    if (!pool.isHalfFull()) {
+      admitCalls();
+    }
   }
 
   private void admitCalls() {
@@ -109,7 +114,9 @@ final class ReadAdmission {
   /** Dispatches or refuses {@code call}, or returns false if it must go on waiting. */
   private boolean tryEndWait(ConnectionCall call) {
     int responseBytes = getResponseBytes(call.getRequest());
-    if (!call.isBackPressured() && account.tryReserve(responseBytes)) {
+    // Half the pool is for connections with one read, which many smaller reads would starve.
+    boolean hasTurn = account.getUsedBytes() == 0 || !pool.isHalfFull();
+    if (hasTurn && !call.isBackPressured() && account.tryReserve(responseBytes)) {
       call.setResponseBytes(responseBytes);
       dispatcher.accept(call);
       return true;
