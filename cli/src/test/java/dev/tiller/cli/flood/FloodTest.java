@@ -203,9 +203,10 @@ class FloodTest {
     }
     await("the release of all memory after the flood of " + name)
         .atMost(TIMEOUT)
-        .untilAsserted(() -> assertThat(readClientMemoryBytes()).isLessThan(100_000));
+        .untilAsserted(() -> assertThat(readClientMemoryBytes()).isLessThan(300_000));
   }
 
+  /** The result includes the 256 KiB that this request reserves. */
   private double readClientMemoryBytes() {
     return client
         .getAdminClient()

@@ -49,6 +49,7 @@ final class FramePayloads {
           controller.revoke_token controller.list_tokens
           shard_admin.describe_key shard_admin.resolve_key shard_admin.purge_queue
           shard_admin.list_producers shard_admin.describe_producer shard_admin.delete_producer
+          shard_admin.redrive_messages log_catalog_version
           """
               .split("\\s+"));
 

@@ -22,6 +22,7 @@ final class HttpPayloads {
       GET /
       GET /healthz
       GET /readyz
+      GET /safe-to-stop
       GET /metrics
       GET /openapi.json
       GET /v1/cluster?all_shards=true
