@@ -140,12 +140,12 @@ public final class RecoveredShard {
    */
   boolean claimDamagedRecord(WalRecord record) {
     Entry entry = Records.getEntry(record);
-    boolean isEntry = entry.getIndex() > 0 && record.getGeneration() <= hardState.getGeneration();
-    if (isEntry && record.getGeneration() < hardState.getGeneration()) {
+    if (entry.getIndex() > 0 && (checkpoint == null || entry.getIndex() <= applied.getIndex())) {
       return true;
     }
-    boolean isClaimed = record.hasTerm() || (isEntry && (hasLostRecord || continuesLog(entry)));
-    if (isClaimed && (record.hasTerm() || entry.getIndex() > applied.getIndex())) {
+    boolean isClaimed =
+        record.hasTerm() || (entry.getIndex() > 0 && (hasLostRecord || continuesLog(entry)));
+    if (isClaimed) {
       onRecordLost();
     }
     return isClaimed;

@@ -171,13 +171,14 @@ public final class Recovery implements RecordHandler {
   }
 
   private boolean attributeDamagedRecord(ByteString payload) {
+    WalRecord.Builder record = WalRecord.newBuilder();
     try {
-      WalRecord record = WalRecord.parseFrom(payload);
-      RecoveredShard shard = shards.get(record.getShardId());
-      return shard != null && shard.claimDamagedRecord(record);
+      record.mergeFrom(payload);
     } catch (InvalidProtocolBufferException e) {
-      return false;
+      LOG.debug("Only the leading fields of a damaged WAL record are readable", e);
     }
+    RecoveredShard shard = shards.get(record.getShardId());
+    return shard != null && shard.claimDamagedRecord(record.build());
   }
 
   /** A loss must still be known when the damaged part of the WAL has been reused. */

@@ -99,11 +99,11 @@ public final class SimulatedDisk {
     store.damageRow(range, scheduler.getRandom());
   }
 
-  /** Flips a bit in the mutations of a recent WAL record of a shard. The broker must be stopped. */
+  /** Flips a bit in a recent WAL record of a shard. The broker must be stopped. */
   public void damageWalRecord(int shardId, WalSettings settings) {
     shardDamaged = true;
     new WalDamage(files, settings, new SimulatedDisk(scheduler))
-        .flipBitInEntry(shardId, scheduler.getRandom());
+        .flipBitInRecord(shardId, scheduler.getRandom());
   }
 
   public boolean hasDamagedRows() {

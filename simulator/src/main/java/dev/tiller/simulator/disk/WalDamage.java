@@ -22,9 +22,9 @@ record WalDamage(SimulatedFileSystem files, WalSettings settings, SimulatedDisk 
   /** Older records are rarely needed, because a checkpoint covers them. */
   private static final int RECENT_RECORD_COUNT = 8;
 
-  /** Flips a bit in the last byte of the mutations of a recent entry, if there is one. */
-  void flipBitInEntry(int shardId, RandomGenerator random) {
-    List<Long> positions = listMutationPositions(shardId);
+  /** Flips a bit in any byte of a recent record, if there is one. */
+  void flipBitInRecord(int shardId, RandomGenerator random) {
+    List<Long> positions = drawPositionPerRecord(shardId, random);
     if (positions.isEmpty()) {
       return;
     }
@@ -43,22 +43,16 @@ record WalDamage(SimulatedFileSystem files, WalSettings settings, SimulatedDisk 
     }
   }
 
-  private List<Long> listMutationPositions(int shardId) {
+  private List<Long> drawPositionPerRecord(int shardId, RandomGenerator random) {
     List<Long> positions = new ArrayList<>();
     RecordHandler handler =
         new RecordHandler() {
           @Override
           public void onRecord(long position, ByteString payload) {
             WalRecord record = Records.parseRecord(WalRecord.parser(), payload);
-            if (record.getShardId() == shardId && Records.getEntry(record).hasPayload()) {
-              // The two cleared fields are all that follows the mutations.
-              int endOffset =
-                  record.toBuilder()
-                      .clearGeneration()
-                      .clearAppliedIndex()
-                      .build()
-                      .getSerializedSize();
-              positions.add(skipDataBytes(position, Integer.BYTES + endOffset - 1));
+            if (record.getShardId() == shardId) {
+              positions.add(
+                  skipDataBytes(position, random.nextInt(payload.size() + 2 * Integer.BYTES)));
             }
           }
 

@@ -22,6 +22,8 @@ final class RecordReader {
   private final ByteBuffer intView = ByteBuffer.wrap(intBytes);
   private long windowPosition;
   private long position;
+  private long invertedPosition = -1;
+  private int invertedMask;
 
   RecordReader(SegmentFiles files, ByteBuffer window, int readAheadBytes) {
     this.files = files;
@@ -33,6 +35,14 @@ final class RecordReader {
   /** Returns the position after the header or record that was read last. */
   long getPosition() {
     return position;
+  }
+
+  /**
+   * Makes later reads see the byte at {@code bytePosition} with the bits of {@code mask} inverted.
+   */
+  void setInvertedBits(long bytePosition, int mask) {
+    invertedPosition = bytePosition;
+    invertedMask = mask;
   }
 
   long readStamp(long sectorPosition) throws IOException {
@@ -103,6 +113,9 @@ final class RecordReader {
       int remainingBytes = destination.length - copiedBytes;
       int chunkBytes = Math.min(remainingBytes, sectorBytes - (int) (position & (sectorBytes - 1)));
       window.get(loadWindow(position, remainingBytes), destination, copiedBytes, chunkBytes);
+      if (invertedPosition >= position && invertedPosition < position + chunkBytes) {
+        destination[copiedBytes + (int) (invertedPosition - position)] ^= (byte) invertedMask;
+      }
       copiedBytes += chunkBytes;
       position += chunkBytes;
     }

@@ -77,6 +77,9 @@ class WalFuzzTest {
         .clear();
     assertThat(handler.records).containsAllEntriesOf(intact);
     assertThat(fixture.appended).containsAllEntriesOf(handler.records);
+    if (damagedBytes == 1) {
+      assertThat(handler.maxLostCount).isLessThanOrEqualTo(1);
+    }
     assertThat(handler.records.size() + handler.maxLostCount)
         .isGreaterThanOrEqualTo(fixture.appended.size());
   }
