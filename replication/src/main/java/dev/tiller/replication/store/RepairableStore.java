@@ -1,5 +1,6 @@
 package dev.tiller.replication.store;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.checkpoint.CheckpointReader;
@@ -7,6 +8,7 @@ import dev.tiller.storage.checkpoint.CheckpointSnapshot;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.checkpoint.ScanResult;
 import dev.tiller.storage.checkpoint.StoreUsage;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Any thread may read. Only the checkpoint writer may write, flush, open a snapshot or repair.
  */
 public final class RepairableStore implements CheckpointStore {
+  /** Reads queue behind a waiting installation, and a compaction may hold the lock for minutes. */
+  private static final Duration INSTALL_LOCK_TIMEOUT = Duration.ofMillis(100);
+
   private final HostStorage source;
   private final MetadataMirror metadata;
   private final Set<Snapshot> openSnapshots = ConcurrentHashMap.newKeySet();
@@ -51,14 +56,16 @@ public final class RepairableStore implements CheckpointStore {
     return started;
   }
 
-  /** Switches to the copy if it is complete and no snapshot is open; returns whether it did. */
+  /** Switches to the copy if it is complete and the store is not busy; returns whether it did. */
   public boolean installCopy() {
     StoreCopy installed = copy;
     if (installed == null || !installed.getPendingKeys().isEmpty() || !openSnapshots.isEmpty()) {
       return false;
     }
     installed.getReplacement().flush();
-    lock.writeLock().lock();
+    if (!Uninterruptibles.tryLockUninterruptibly(lock.writeLock(), INSTALL_LOCK_TIMEOUT)) {
+      return false;
+    }
     try {
       if (isClosed) {
         return false;

@@ -19,8 +19,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.LongSupplier;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
@@ -346,10 +349,23 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     return directory.toFile().getUsableSpace();
   }
 
-  private Meter registerCounter(String name, NativeQuery<Long> query) {
-    return FunctionCounter.builder(
-            name, this, store -> store.runQuery("statistics query", query).doubleValue())
-        .register(registry);
+  /** Reading the counter neither blocks nor fails while the store is being closed and replaced. */
+  private Meter registerCounter(String name, LongSupplier query) {
+    AtomicLong lastValue = new AtomicLong();
+    ToDoubleFunction<RocksDbCheckpointStore> readValue =
+        store -> {
+          if (lifecycleLock.readLock().tryLock()) {
+            try {
+              if (!closed) {
+                lastValue.set(query.getAsLong());
+              }
+            } finally {
+              lifecycleLock.readLock().unlock();
+            }
+          }
+          return lastValue.doubleValue();
+        };
+    return FunctionCounter.builder(name, this, readValue).register(registry);
   }
 
   @Override

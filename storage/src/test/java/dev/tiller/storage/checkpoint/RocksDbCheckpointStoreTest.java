@@ -267,6 +267,18 @@ class RocksDbCheckpointStoreTest {
   }
 
   @Test
+  void counterOfAClosedStoreKeepsItsLastValue() {
+    putRows(SMALL_VALUE);
+    store.flush();
+    FunctionCounter counter = registry.get("tiller.checkpoint.bytes").functionCounter();
+    double writtenBytes = counter.count();
+
+    store.close();
+
+    assertThat(counter.count()).isPositive().isEqualTo(writtenBytes);
+  }
+
+  @Test
   void callsAfterCloseThrowInsteadOfUsingFreedMemory() {
     CheckpointSnapshot snapshot = store.openSnapshot();
     store.close();
