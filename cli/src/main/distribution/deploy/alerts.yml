@@ -23,6 +23,27 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has under 5 GiB of free disk space, or will have none within an hour."
 
+      - alert: TillerDiskDamaged
+        expr: >-
+          tiller_replication_stores_damaged + tiller_replication_stores_replaced_total
+          + tiller_replication_wal_batches_damaged_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found damaged files since its start. Check its disk."
+
+      - alert: TillerDamageNotRepaired
+        expr: tiller_replication_stores_damaged + tiller_replication_replicas_damaged > 0
+        for: 2h
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} lacks the free space or the healthy replicas to repair its store. See docs/recovery.md."
+
+      - alert: TillerStoreQuarantined
+        expr: tiller_replication_stores_quarantined > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has a quarantined store. Delete it once `tiller cluster status` is healthy."
+
       - alert: TillerSendsRefused
         expr: sum by (job) (rate(tiller_sends_overloaded_total[2m])) > 0
         for: 5m
