@@ -70,6 +70,7 @@ public final class Simulation {
         throw new AssertionError(String.join("; ", violations));
       }
       inspector.awaitEqualReplicas();
+      workload.checkRevocation();
     } catch (AssertionError failure) {
       cluster.getScheduler().writeTrace(inspector::describeReplicas);
       throw failure;

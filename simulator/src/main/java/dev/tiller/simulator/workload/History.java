@@ -77,6 +77,13 @@ public final class History {
     check.addEvent(event, ++eventCount);
   }
 
+  /** Numbers an event that has a check of its own, and returns the number. */
+  long recordStep(String description) {
+    long number = ++eventCount;
+    scheduler.writeTrace(() -> "history " + number + " " + description);
+    return number;
+  }
+
   RecordedEvent.Delivered recordDelivery(ReceivedMessage message, byte @Nullable [] state) {
     String key = message.key();
     long address =
@@ -90,10 +97,7 @@ public final class History {
       scheduler.reportViolation("P1: the body of " + item.formatDescription() + " changed");
     }
     String earlierId = brokerMessageIds.putIfAbsent(item.number(), message.messageId());
-    // A redriven message is a new message to the broker.
-    if (earlierId != null
-        && !earlierId.equals(message.messageId())
-        && Item.decodeQueue(address) != Traffic.REDRIVEN_QUEUE) {
+    if (earlierId != null && !earlierId.equals(message.messageId())) {
       scheduler.reportViolation(
           "P2: %s has the IDs %s and %s"
               .formatted(item.formatDescription(), earlierId, message.messageId()));

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ final class Traffic {
   private final History history;
   private final int keyCount;
   private boolean stopped;
+  private boolean drained;
 
   Traffic(Scheduler scheduler, History history) {
     this.scheduler = scheduler;
@@ -64,6 +66,26 @@ final class Traffic {
     stopped = true;
   }
 
+  /** Ends the steps of {@link #repeatStep}. */
+  void stopSteps() {
+    drained = true;
+  }
+
+  /** Runs a step that is allowed to fail, and again some time after each outcome. */
+  void repeatStep(String name, int maxGapMs, Supplier<CompletableFuture<?>> step) {
+    if (drained) {
+      return;
+    }
+    Runnable repeat =
+        () ->
+            scheduler.scheduleAfterMs(
+                1 + scheduler.getRandom().nextInt(maxGapMs),
+                () -> repeatStep(name, maxGapMs, step));
+    CompletableFuture<?> outcome = step.get();
+    countOutcome(name, outcome);
+    observeOutcome(outcome, result -> repeat.run(), failure -> repeat.run());
+  }
+
   boolean drawMisbehavior(double probability) {
     return !stopped && scheduler.drawChance(probability);
   }
@@ -83,7 +105,7 @@ final class Traffic {
     return new Item(address, history.allocateId(), hopCount);
   }
 
-  /** Only unkeyed messages are delayed, since a delay changes a key's order. */
+  /** A delay changes a key's order, so {@link RemovalActor} sends the keyed delays. */
   Message createMessage(Item item) {
     Message message = History.toMessage(item);
     return message.key() == null && item.number() % 3 == 0

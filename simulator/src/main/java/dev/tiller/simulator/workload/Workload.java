@@ -25,7 +25,8 @@ public final class Workload {
   private final Scheduler scheduler;
   private final History history;
   private final Traffic traffic;
-  private final QueueOperator operator;
+  private final RemovalHistory removals;
+  private final RevocationActor revocation;
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
 
   /** Creates the queues and starts the clients. */
@@ -34,9 +35,15 @@ public final class Workload {
     this.scheduler = cluster.getScheduler();
     this.history = history;
     traffic = new Traffic(scheduler, history);
-    operator = new QueueOperator(cluster, traffic);
+    QueueOperator operator = new QueueOperator(cluster, traffic);
     operator.createQueues();
-    operator.runStep();
+    revocation = new RevocationActor(cluster, traffic);
+    removals = new RemovalHistory(scheduler, history);
+    TillerClient client = cluster.createRandomClient(cluster.createClientThread("operator"));
+    new RemovalActor(traffic, removals, cluster.getAdmin(), client).startSteps();
+    new RedriveActor(traffic, cluster.getOperatorClient()).startSteps();
+    revocation.startSteps();
+    operator.startSteps();
     for (int number = 1; number <= CLIENT_COUNT; number++) {
       startClient("client" + number);
     }
@@ -75,7 +82,13 @@ public final class Workload {
     if (problem != null) {
       throw new AssertionError("no progress: " + problem);
     }
-    operator.stopSteps();
+    traffic.stopSteps();
+    removals.checkDrainedQueue();
+  }
+
+  /** Checks that every broker of the healthy cluster refuses the revoked token. */
+  public void checkRevocation() {
+    revocation.checkHealthyCluster();
   }
 
   private void startClient(String host) {
@@ -93,6 +106,7 @@ public final class Workload {
   private @Nullable String findUndrainedQueue() {
     List<String> queues = new ArrayList<>(Traffic.QUEUE_NAMES);
     queues.add(QueueOperator.DEAD_LETTER_QUEUE);
+    queues.addAll(List.of(RemovalActor.QUEUE, RedriveActor.DEAD_LETTER_QUEUE, RedriveActor.QUEUE));
     // A redrive in progress can make either queue look empty, but not twice in a row.
     queues.addAll(
         List.of(History.formatQueueName(Traffic.REDRIVEN_QUEUE), QueueOperator.DEAD_LETTER_QUEUE));
