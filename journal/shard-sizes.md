@@ -27,4 +27,8 @@ would act on partial sizes meanwhile.
 
 ## Result
 
-For 20 values of 1 MB beside 20,000 small rows, 07bf5f9 estimated 0 bytes. The sample is within 1%.
+For 20 values of 1 MB beside 20,000 small rows, 07bf5f9 estimated 0 bytes. The sample is within 1%. A real shard with
+500 MB of states that were being rewritten reported 613 and 692 MB in two runs, and now reports 500.1 MB.
+
+Writing batches of 2,500-byte rows and deletions cost the writer 1,800, 1,828 and 1,713 ns of CPU per operation before, and 1,729,
+1,880 and 2,221 ns afterwards, in alternating runs on a shared machine.

@@ -38,6 +38,9 @@ that is stored and committed within one read cancels out, and a short transfer i
 does not catch up on any of three seeds, and each shard now needs one snapshot. A receiver that is slower than the shard's writes still
 cannot catch up; slowing the shard to its speed would let one bad disk throttle clients.
 
+Real brokers on tmpfs, one run each: 500 MB of states, 20 MB/s of sends that rewrite them, 256 MiB of retained WAL and a rate limit of
+32 MiB/s. 07bf5f9 installed four snapshots in a minute and was still behind. Now one of 663 MB, with its changes, takes 16 s.
+
 ## Bugs that tests found
 
 - **Deadlock on a stale commit index** (`RandomFaultTest`, 1 seed in 1,000). A leader that needed all three voters could not
