@@ -8,6 +8,12 @@ import java.util.function.LongFunction;
 
 /** Runs many asynchronous requests with a bound on the number in flight. */
 public final class RequestPipeline {
+  /** {@link #runAll}, or its equivalent in simulated time. */
+  @FunctionalInterface
+  public interface Runner {
+    void runAll(long count, int maxInFlight, LongFunction<CompletableFuture<?>> request);
+  }
+
   private RequestPipeline() {}
 
   /**

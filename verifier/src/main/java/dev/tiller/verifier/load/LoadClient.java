@@ -6,9 +6,6 @@ import dev.tiller.verifier.measurement.Recorder;
 import dev.tiller.verifier.verification.EffectSummary;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.time.Duration;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 
 /**
  * One {@link TillerClient} with the data that its I/O thread owns, so that no commit takes a lock.
@@ -18,28 +15,22 @@ import java.util.concurrent.ScheduledExecutorService;
  * @param handlerTimer ends the handlers' waits
  */
 @SuppressWarnings("ArrayRecordComponent") // payloadBuffer is scratch memory.
-record LoadClient(
+public record LoadClient(
     TillerClient client,
     Recorder recorder,
     EffectSummary commits,
     LongList createdKeys,
     byte[] payloadBuffer,
-    ScheduledExecutorService handlerTimer)
-    implements AutoCloseable {
+    HandlerTimer handlerTimer) {
 
-  static LoadClient create(TillerClient client, RunContext context) {
+  public static LoadClient create(
+      TillerClient client, RunContext context, HandlerTimer handlerTimer) {
     return new LoadClient(
         client,
         new Recorder(context.plan().schedule()),
         context.part().createEffectSummary(),
         new LongArrayList(),
         new byte[Limits.MAX_BODY_BYTES],
-        Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "handler-timer")));
-  }
-
-  @Override
-  public void close() {
-    client.close(Duration.ZERO);
-    handlerTimer.shutdownNow();
+        handlerTimer);
   }
 }

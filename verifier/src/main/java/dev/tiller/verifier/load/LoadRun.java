@@ -2,25 +2,17 @@ package dev.tiller.verifier.load;
 
 import dev.tiller.client.ClientBuilder;
 import dev.tiller.client.TillerClient;
-import dev.tiller.client.TillerException;
-import dev.tiller.client.Worker;
+import dev.tiller.verifier.RequestPipeline;
 import dev.tiller.verifier.Waiting;
 import dev.tiller.verifier.measurement.BrokerMonitor;
-import dev.tiller.verifier.measurement.CommitBursts;
 import dev.tiller.verifier.measurement.Event;
-import dev.tiller.verifier.measurement.Measurements;
-import dev.tiller.verifier.measurement.StallTracker;
 import dev.tiller.verifier.verification.EffectSummary;
-import dev.tiller.verifier.verification.Hashing;
 import dev.tiller.verifier.workload.Workload.Stage;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -51,12 +43,10 @@ public final class LoadRun implements AutoCloseable {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   private final RunContext context;
-  private final SplittableRandom random;
   private final TillerClient controlClient;
   private final List<LoadClient> clients = new ArrayList<>();
-  private final List<Worker> workers = new ArrayList<>();
-  private final List<StallTracker> stallTrackers;
-  private final SendTracker sendTracker;
+  private final List<ScheduledExecutorService> handlerTimers = new ArrayList<>();
+  private final LoadTraffic traffic;
   private final SendGenerator generator;
   private final RunQueues queues;
   private final DrainBarrier drainBarrier;
@@ -75,25 +65,16 @@ public final class LoadRun implements AutoCloseable {
    */
   public LoadRun(LoadPlan plan, Part part, ClientBuilder clientBuilder, int clientCount) {
     context = RunContext.create(plan, part);
-    random = new SplittableRandom(Hashing.hashPair(plan.workload().seed(), part.index()));
     clientBuilder
         .requestTimeout(REQUEST_TIMEOUT)
         .sendTimeout(SEND_TIMEOUT)
         .sendBufferBytes(2L * SendTracker.MAX_UNRESOLVED_BYTES);
     controlClient = clientBuilder.build();
     for (int index = 0; index < clientCount; index++) {
-      clients.add(LoadClient.create(clientBuilder.build(), context));
+      clients.add(LoadClient.create(clientBuilder.build(), context, startHandlerTimer()));
     }
-    stallTrackers =
-        plan.workload().stages().stream()
-            .map(
-                stage ->
-                    new StallTracker(
-                        plan.workload().queues().count(),
-                        context.listSharedQueues(stage.workers())))
-            .toList();
-    sendTracker = new SendTracker(part);
-    generator = new SendGenerator(context, clients, sendTracker, random.split());
+    traffic = new LoadTraffic(context, clients);
+    generator = traffic.getGenerator();
     queues = new RunQueues(controlClient.getAdminClient(), context);
     drainBarrier = new DrainBarrier(controlClient, context);
     monitor = new BrokerMonitor(controlClient.getAdminClient(), plan.schedule(), context.clock());
@@ -169,47 +150,17 @@ public final class LoadRun implements AutoCloseable {
 
   /** Starts the workers of every stage. */
   public void startWorkers() {
-    List<Stage> stages = context.getWorkload().stages();
-    for (int index = 0; index < stages.size(); index++) {
-      startWorkers(index, stages.get(index));
-    }
+    traffic.startWorkers();
   }
 
-  /**
-   * Starts workers for a stage in addition to those of the workload. {@code stage} must equal the
-   * workload's in its state size and outputs.
-   */
+  /** See {@link LoadTraffic#startWorkers(int, Stage)}. */
   public void startWorkers(int stageIndex, Stage stage) {
-    int first = (int) context.part().computeRangeStart(stage.workers());
-    int count = (int) context.part().computeRangeEnd(stage.workers()) - first;
-    for (int offset = 0; offset < count; offset++) {
-      LoadClient client = clients.get(workers.size() % clients.size());
-      List<String> queueNames =
-          context
-              .traffic()
-              .listAssignedQueues(first + offset, stage.workers())
-              .mapToObj(queue -> context.plan().formatQueueName(stageIndex, queue))
-              .toList();
-      StallTracker stalls = stallTrackers.get(stageIndex);
-      workers.add(
-          client
-              .client()
-              .newWorker(queueNames)
-              .concurrency(stage.concurrency())
-              .leaseDuration(Duration.ofMillis(stage.leaseMs()))
-              .autoRenew(false)
-              .onError(error -> context.errors().recordError("worker", error))
-              .startAsync(
-                  new StageHandler(context, client, stageIndex, stage, stalls, random.split())));
-    }
+    traffic.startWorkers(stageIndex, stage);
   }
 
-  /** Stops deliveries to the current workers. They finish their handlers until {@code timeout}. */
+  /** See {@link LoadTraffic#closeWorkers}. */
   public CompletableFuture<Void> closeWorkers(Duration timeout) {
-    return CompletableFuture.allOf(
-        workers.stream()
-            .map(worker -> worker.closeAsync(timeout))
-            .toArray(CompletableFuture[]::new));
+    return traffic.closeWorkers(timeout);
   }
 
   /** Sleeps until {@code seconds} after the end of the warm-up. */
@@ -220,7 +171,7 @@ public final class LoadRun implements AutoCloseable {
 
   /** Returns how often {@code event} has occurred in this part so far. Thread-safe. */
   public long countEvents(Event event) {
-    return clients.stream().mapToLong(client -> client.recorder().countEvents(event)).sum();
+    return traffic.countEvents(event);
   }
 
   /** Waits until this part has made {@code count} commits, and throws if they stop. */
@@ -258,20 +209,14 @@ public final class LoadRun implements AutoCloseable {
       LOGGER.warn("The run has stopped making progress before all its messages were committed");
     }
     // Resends may still be unresolved.
-    Waiting.waitUntil(() -> sendTracker.getUnresolvedBytes() == 0, CLOSE_TIMEOUT);
+    Waiting.waitUntil(traffic::areSendsResolved, CLOSE_TIMEOUT);
     monitor.awaitSamplesAfter(sendingEndUs);
     monitor.close();
     closeWorkers(CLOSE_TIMEOUT).join();
 
     long[] createdKeys = listCreatedKeys();
-    EffectSummary readBack = context.part().createEffectSummary();
-    try {
-      new StateReadBack(context, clients, readBack).readStates(createdKeys);
-    } catch (TillerException e) {
-      // The states that were not read fail the verification.
-      context.errors().recordError("read-back", e);
-    }
-    clients.forEach(LoadClient::close);
+    EffectSummary readBack = traffic.readStates(createdKeys, RequestPipeline::runAll);
+    closeClients();
     List<PartSummary> summaries =
         checkpoint == null
             ? List.of(createSummary())
@@ -303,48 +248,39 @@ public final class LoadRun implements AutoCloseable {
     generator.stop();
     executor.shutdownNow();
     monitor.close();
-    clients.forEach(LoadClient::close);
+    closeClients();
     controlClient.close(Duration.ZERO);
   }
 
   private long[] listCreatedKeys() {
     return LongStream.concat(
             checkpoint == null ? LongStream.empty() : LongStream.of(checkpoint.createdKeys()),
-            clients.stream().flatMapToLong(client -> client.createdKeys().longStream()))
+            traffic.listCreatedKeys())
         .toArray();
   }
 
   /** Summarizes the sends and commits of this process, whose clients must be closed. */
   private PartSummary createSummary() {
-    Map<String, List<CommitBursts.Burst>> commitBursts = new TreeMap<>();
-    for (int index = 0; index < stallTrackers.size(); index++) {
-      int stage = index;
-      stallTrackers
-          .get(stage)
-          .forEachSharedQueue(
-              (queue, bursts) ->
-                  commitBursts.put(context.plan().formatQueueName(stage, queue), bursts));
-    }
-    EffectSummary effects = context.part().createEffectSummary();
-    sendTracker.addEffectsTo(effects);
-    clients.forEach(client -> effects.addAll(client.commits()));
-    return new PartSummary(
-        context.plan(),
-        context.part(),
-        effects,
-        clients.stream()
-            .map(client -> client.recorder().createSnapshot())
-            .reduce(Measurements::mergeWith)
-            .orElseThrow(),
-        context.part().index() == 0 ? monitor.createSnapshot() : List.of(),
-        commitBursts,
-        context.errors().createSnapshot());
+    return traffic.createSummary(
+        context.part().index() == 0 ? monitor.createSnapshot() : List.of());
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A timer task cannot fail.
+  private HandlerTimer startHandlerTimer() {
+    ScheduledExecutorService timer =
+        Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "handler-timer"));
+    handlerTimers.add(timer);
+    return (delayUs, task) -> timer.schedule(task, delayUs, TimeUnit.MICROSECONDS);
+  }
+
+  private void closeClients() {
+    clients.forEach(client -> client.client().close(Duration.ZERO));
+    handlerTimers.forEach(ScheduledExecutorService::shutdownNow);
   }
 
   private DrainDetector.Report createReport(long seenChangeCount) {
     return new DrainDetector.Report(
-        sendTracker.getUnfailedCount()
-            + countEvents(Event.COMMITTED_OUTPUT)
+        traffic.countCreatedMessages()
             + countEarlierEvents(Event.SAVED_SEND)
             + countEarlierEvents(Event.COMMITTED_OUTPUT),
         countEvents(Event.COMMIT) + countEarlierEvents(Event.COMMIT),

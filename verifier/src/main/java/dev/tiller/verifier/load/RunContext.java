@@ -16,10 +16,14 @@ public record RunContext(
     ErrorLog errors) {
 
   public static RunContext create(LoadPlan plan, Part part) {
+    return create(plan, part, new RunClock());
+  }
+
+  public static RunContext create(LoadPlan plan, Part part, RunClock clock) {
     return new RunContext(
         plan,
         part,
-        new RunClock(),
+        clock,
         new TrafficModel(plan.workload()),
         new MessageFactory(plan),
         new ErrorLog());

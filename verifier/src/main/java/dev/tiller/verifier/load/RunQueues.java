@@ -27,18 +27,23 @@ public final class RunQueues {
 
   /** Creates this part's share of the queues. */
   public void createQueues() {
+    createQueues(RequestPipeline::runAll);
+  }
+
+  /** Creates this part's share of the queues with {@code runner}. */
+  public void createQueues(RequestPipeline.Runner runner) {
     long first = context.part().computeRangeStart(queueCount);
-    RequestPipeline.runAll(
+    runner.runAll(
         context.part().computeRangeEnd(queueCount) - first,
         Math.max(1, MAX_REQUESTS_IN_FLIGHT / context.part().count()),
         offset -> putQueue(first + offset));
     if (context.part().count() > 1 && context.getWorkload().backlogMessages() > 0) {
-      createBacklogQueues();
+      createBacklogQueues(runner);
     }
   }
 
   /** The backlog is sent before the common start, when other parts' queues may not exist yet. */
-  private void createBacklogQueues() {
+  private void createBacklogQueues(RequestPipeline.Runner runner) {
     int producerCount = context.getWorkload().producers().count();
     double trafficStart = (double) context.part().computeRangeStart(producerCount) / producerCount;
     double trafficEnd = (double) context.part().computeRangeEnd(producerCount) / producerCount;
@@ -47,7 +52,7 @@ public final class RunQueues {
             .filter(queue -> context.traffic().getQueueStart(queue) <= trafficEnd)
             .filter(queue -> context.traffic().getQueueStart(queue + 1) >= trafficStart)
             .toArray();
-    RequestPipeline.runAll(
+    runner.runAll(
         queues.length,
         Math.max(1, MAX_REQUESTS_IN_FLIGHT / context.part().count()),
         index -> putQueue((long) queues[(int) index] * stages.size()));

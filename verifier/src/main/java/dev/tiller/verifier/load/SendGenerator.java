@@ -4,7 +4,6 @@ import dev.tiller.verifier.measurement.Event;
 import dev.tiller.verifier.verification.Hashing;
 import dev.tiller.verifier.verification.Item;
 import dev.tiller.verifier.verification.KeyState;
-import dev.tiller.verifier.workload.Schedule.Interval;
 import dev.tiller.verifier.workload.TrafficModel;
 import dev.tiller.verifier.workload.Workload.Producers;
 import java.util.List;
@@ -35,6 +34,7 @@ final class SendGenerator {
   private final double trafficStart;
 
   private final double trafficShare;
+  private final ScheduleCursor cursor;
   private long messageCount;
   private long sessionCount;
   private volatile boolean stopped;
@@ -51,6 +51,7 @@ final class SendGenerator {
         new LoadSession[(int) context.part().computeRangeEnd(producers.count()) - firstProducer];
     trafficStart = (double) firstProducer / producers.count();
     trafficShare = (double) sessions.length / producers.count();
+    cursor = new ScheduleCursor(context.plan().schedule(), context.part(), trafficShare);
     maxProducersPerKey =
         KeyState.computeSourceCapacity(context.getWorkload().stages().get(0).stateBytes());
     for (int index = 0; index < sessions.length; index++) {
@@ -82,27 +83,35 @@ final class SendGenerator {
 
   /** Makes the scheduled sends and returns at the end of the schedule, or after {@link #stop}. */
   void runSchedule() {
-    // The offset keeps the parts of a run from sending at the same instants.
-    double sendsUntilNext = (context.part().index() + 0.5) / context.part().count();
-    List<Interval> steps = context.plan().schedule().steps();
-    int step = 0;
-    for (Interval segment : context.plan().schedule().segments()) {
-      step += segment.endUs() > steps.get(step).endUs() ? 1 : 0;
-      long deadlineUs = steps.get(step).endUs() + MAX_OVERRUN_US;
-      double sendsPerUs = segment.sendsPerSecond() * trafficShare / 1e6;
-      double exactCount = (segment.endUs() - segment.startUs()) * sendsPerUs;
-      long count = (long) Math.ceil(exactCount - sendsUntilNext);
-      for (long index = 0; index < count; index++) {
-        long scheduledUs = segment.startUs() + (long) ((index + sendsUntilNext) / sendsPerUs);
-        if (!awaitTurn(scheduledUs, SendTracker.MAX_UNRESOLVED_BYTES, deadlineUs)) {
-          clients.get(0).recorder().addEvents(Event.SKIPPED_SEND, stopped ? 0 : count - index);
-          break;
-        }
-        sendMessage(scheduledUs);
-      }
-      sendsUntilNext += count - exactCount;
+    for (long waitUs = sendDueMessages(); waitUs > 0; waitUs = sendDueMessages()) {
+      LockSupport.parkNanos(1000 * Math.min(waitUs, MAX_PARK_US));
     }
-    awaitTurn(context.plan().schedule().computeEndUs(), Long.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  /**
+   * Makes the sends that are due. Returns the microseconds until the next call, or 0 at the end.
+   */
+  long sendDueMessages() {
+    while (!stopped) {
+      long nowUs = context.clock().getElapsedUs();
+      if (!cursor.hasSend()) {
+        return Math.max(0, context.plan().schedule().computeEndUs() - nowUs);
+      }
+      long scheduledUs = cursor.getScheduledUs();
+      if (nowUs > cursor.getStepEndUs() + MAX_OVERRUN_US) {
+        long skippedCount = cursor.countRemainingInSegment();
+        clients.get(0).recorder().addEvents(Event.SKIPPED_SEND, skippedCount);
+        cursor.advanceBy(skippedCount);
+      } else if (nowUs < scheduledUs) {
+        return scheduledUs - nowUs;
+      } else if (tracker.getUnresolvedBytes() > SendTracker.MAX_UNRESOLVED_BYTES) {
+        return BACK_PRESSURE_POLL_US;
+      } else {
+        sendMessage(scheduledUs);
+        cursor.advanceBy(1);
+      }
+    }
+    return 0;
   }
 
   /** Ends {@link #runSchedule} early. Any thread may call it. */
@@ -117,29 +126,14 @@ final class SendGenerator {
   }
 
   private void awaitBacklogCapacity(long maxUnresolvedBytes) {
-    long nowUs = context.clock().getElapsedUs();
-    if (!awaitTurn(nowUs, maxUnresolvedBytes, nowUs + BACKLOG_TIMEOUT_US)) {
-      throw new IllegalStateException(
-          "backlog messages are still not saved after " + BACKLOG_TIMEOUT_US / 1_000_000 + " s");
-    }
-  }
-
-  /**
-   * Waits for {@code scheduledUs} and for capacity. Returns false at the deadline or if stopped.
-   */
-  private boolean awaitTurn(long scheduledUs, long maxUnresolvedBytes, long deadlineUs) {
-    while (!stopped) {
-      long nowUs = context.clock().getElapsedUs();
-      if (nowUs > deadlineUs) {
-        break;
+    long deadlineUs = context.clock().getElapsedUs() + BACKLOG_TIMEOUT_US;
+    while (stopped || tracker.getUnresolvedBytes() > maxUnresolvedBytes) {
+      if (stopped || context.clock().getElapsedUs() > deadlineUs) {
+        throw new IllegalStateException(
+            "backlog messages are still not saved after " + BACKLOG_TIMEOUT_US / 1_000_000 + " s");
       }
-      if (nowUs >= scheduledUs && tracker.getUnresolvedBytes() <= maxUnresolvedBytes) {
-        return true;
-      }
-      long waitUs = nowUs < scheduledUs ? scheduledUs - nowUs : BACK_PRESSURE_POLL_US;
-      LockSupport.parkNanos(1000 * Math.min(waitUs, MAX_PARK_US));
+      LockSupport.parkNanos(1000 * BACK_PRESSURE_POLL_US);
     }
-    return false;
   }
 
   private void sendMessage(long scheduledUs) {

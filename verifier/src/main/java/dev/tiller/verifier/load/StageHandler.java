@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The handler of one worker. It runs on its client's I/O thread. */
@@ -50,7 +49,6 @@ final class StageHandler implements AsyncHandler {
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // The timer task cannot fail.
   public CompletionStage<?> handle(ReceivedMessage message, Transaction transaction) {
     client.recorder().addEvents(Event.DELIVERY, 1);
     long handlerUs = StageBehavior.drawHandlerUs(stage, random);
@@ -62,9 +60,7 @@ final class StageHandler implements AsyncHandler {
     }
     CompletableFuture<Boolean> completion = new CompletableFuture<>();
 
-    client
-        .handlerTimer()
-        .schedule(() -> completion.complete(true), handlerUs, TimeUnit.MICROSECONDS);
+    client.handlerTimer().scheduleTask(handlerUs, () -> completion.complete(true));
     return completion;
   }
 

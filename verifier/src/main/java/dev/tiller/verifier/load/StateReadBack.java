@@ -32,11 +32,11 @@ final class StateReadBack {
   }
 
   /** Sorts {@code addresses} and reads the state of each. */
-  void readStates(long[] addresses) {
+  void readStates(long[] addresses, RequestPipeline.Runner runner) {
     // An address repeats if the outcome of the key's first commit was unknown.
     Arrays.parallelSort(addresses);
     LOGGER.info("Reading back the state of {} keys", addresses.length);
-    RequestPipeline.runAll(
+    runner.runAll(
         addresses.length,
         Math.min(MAX_READS_IN_FLIGHT, MAX_TOTAL_READS_IN_FLIGHT / context.part().count()),
         index ->

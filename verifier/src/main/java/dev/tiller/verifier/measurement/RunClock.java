@@ -3,6 +3,7 @@ package dev.tiller.verifier.measurement;
 import dev.tiller.verifier.Waiting;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.LongSupplier;
 
 /**
  * Monotonic time from the start of a run, which is negative before the start. The wall clock is
@@ -11,14 +12,28 @@ import java.time.Instant;
 public final class RunClock {
   private static final Duration UNSCHEDULED_START = Duration.ofDays(10);
 
-  private volatile long startNs = System.nanoTime() + UNSCHEDULED_START.toNanos();
+  private final LongSupplier monotonicNanos;
+  private volatile long startNs;
+
+  public RunClock() {
+    this(System::nanoTime);
+  }
+
+  public RunClock(LongSupplier monotonicNanos) {
+    this.monotonicNanos = monotonicNanos;
+    setStartAfter(UNSCHEDULED_START);
+  }
 
   public void setStart(Instant start) {
-    startNs = System.nanoTime() + Duration.between(Instant.now(), start).toNanos();
+    setStartAfter(Duration.between(Instant.now(), start));
+  }
+
+  public void setStartAfter(Duration delay) {
+    startNs = monotonicNanos.getAsLong() + delay.toNanos();
   }
 
   public long getElapsedUs() {
-    return (System.nanoTime() - startNs) / 1000;
+    return (monotonicNanos.getAsLong() - startNs) / 1000;
   }
 
   public void sleepUntil(long elapsedUs) {

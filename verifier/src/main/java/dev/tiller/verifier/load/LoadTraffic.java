@@ -1,0 +1,168 @@
+package dev.tiller.verifier.load;
+
+import dev.tiller.client.TillerException;
+import dev.tiller.client.Worker;
+import dev.tiller.verifier.RequestPipeline;
+import dev.tiller.verifier.measurement.BrokerUsage;
+import dev.tiller.verifier.measurement.CommitBursts;
+import dev.tiller.verifier.measurement.Event;
+import dev.tiller.verifier.measurement.Measurements;
+import dev.tiller.verifier.measurement.StallTracker;
+import dev.tiller.verifier.verification.EffectSummary;
+import dev.tiller.verifier.verification.Hashing;
+import dev.tiller.verifier.workload.Workload.Stage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+
+/**
+ * The producers and workers of one part, with the record of their effects. It starts no thread and
+ * never blocks, so it also runs in simulated time.
+ */
+public final class LoadTraffic {
+  private final RunContext context;
+  private final List<LoadClient> clients;
+  private final SplittableRandom random;
+  private final List<Worker> workers = new ArrayList<>();
+  private final List<StallTracker> stallTrackers;
+  private final SendTracker sendTracker;
+  private final SendGenerator generator;
+
+  /** Opens the producers. The caller closes {@code clients}. */
+  public LoadTraffic(RunContext context, List<LoadClient> clients) {
+    this.context = context;
+    this.clients = clients;
+    random =
+        new SplittableRandom(
+            Hashing.hashPair(context.getWorkload().seed(), context.part().index()));
+    stallTrackers =
+        context.getWorkload().stages().stream()
+            .map(
+                stage ->
+                    new StallTracker(
+                        context.getWorkload().queues().count(),
+                        context.listSharedQueues(stage.workers())))
+            .toList();
+    sendTracker = new SendTracker(context.part());
+    generator = new SendGenerator(context, clients, sendTracker, random.split());
+  }
+
+  /**
+   * Makes the sends that are due. Returns the microseconds until the next call, or 0 at the end.
+   */
+  public long sendDueMessages() {
+    return generator.sendDueMessages();
+  }
+
+  /** Starts the workers of every stage. */
+  public void startWorkers() {
+    List<Stage> stages = context.getWorkload().stages();
+    for (int index = 0; index < stages.size(); index++) {
+      startWorkers(index, stages.get(index));
+    }
+  }
+
+  /**
+   * Starts workers for a stage in addition to those of the workload. {@code stage} must equal the
+   * workload's in its state size and outputs.
+   */
+  public void startWorkers(int stageIndex, Stage stage) {
+    int first = (int) context.part().computeRangeStart(stage.workers());
+    int count = (int) context.part().computeRangeEnd(stage.workers()) - first;
+    for (int offset = 0; offset < count; offset++) {
+      LoadClient client = clients.get(workers.size() % clients.size());
+      List<String> queueNames =
+          context
+              .traffic()
+              .listAssignedQueues(first + offset, stage.workers())
+              .mapToObj(queue -> context.plan().formatQueueName(stageIndex, queue))
+              .toList();
+      StallTracker stalls = stallTrackers.get(stageIndex);
+      workers.add(
+          client
+              .client()
+              .newWorker(queueNames)
+              .concurrency(stage.concurrency())
+              .leaseDuration(Duration.ofMillis(stage.leaseMs()))
+              .autoRenew(false)
+              .onError(error -> context.errors().recordError("worker", error))
+              .startAsync(
+                  new StageHandler(context, client, stageIndex, stage, stalls, random.split())));
+    }
+  }
+
+  /** Stops deliveries to the current workers. They finish their handlers until {@code timeout}. */
+  public CompletableFuture<Void> closeWorkers(Duration timeout) {
+    return CompletableFuture.allOf(
+        workers.stream()
+            .map(worker -> worker.closeAsync(timeout))
+            .toArray(CompletableFuture[]::new));
+  }
+
+  /** Returns how often {@code event} has occurred so far. Thread-safe. */
+  public long countEvents(Event event) {
+    return clients.stream().mapToLong(client -> client.recorder().countEvents(event)).sum();
+  }
+
+  /** Returns the number of committed outputs and of sends that are saved or unresolved. */
+  public long countCreatedMessages() {
+    return sendTracker.getUnfailedCount() + countEvents(Event.COMMITTED_OUTPUT);
+  }
+
+  public boolean areSendsResolved() {
+    return sendTracker.getUnresolvedBytes() == 0;
+  }
+
+  /** Returns the addresses of the keys whose first state these workers committed. */
+  public LongStream listCreatedKeys() {
+    return clients.stream().flatMapToLong(client -> client.createdKeys().longStream());
+  }
+
+  /** Sorts {@code addresses}, reads the final state of each and returns the reads as effects. */
+  public EffectSummary readStates(long[] addresses, RequestPipeline.Runner runner) {
+    EffectSummary readBack = context.part().createEffectSummary();
+    try {
+      new StateReadBack(context, clients, readBack).readStates(addresses, runner);
+    } catch (TillerException e) {
+      // The states that were not read fail the verification.
+      context.errors().recordError("read-back", e);
+    }
+    return readBack;
+  }
+
+  /** Summarizes the sends and commits. The clients' threads must not be running. */
+  public PartSummary createSummary(List<BrokerUsage> brokerUsage) {
+    Map<String, List<CommitBursts.Burst>> commitBursts = new TreeMap<>();
+    for (int index = 0; index < stallTrackers.size(); index++) {
+      int stage = index;
+      stallTrackers
+          .get(stage)
+          .forEachSharedQueue(
+              (queue, bursts) ->
+                  commitBursts.put(context.plan().formatQueueName(stage, queue), bursts));
+    }
+    EffectSummary effects = context.part().createEffectSummary();
+    sendTracker.addEffectsTo(effects);
+    clients.forEach(client -> effects.addAll(client.commits()));
+    return new PartSummary(
+        context.plan(),
+        context.part(),
+        effects,
+        clients.stream()
+            .map(client -> client.recorder().createSnapshot())
+            .reduce(Measurements::mergeWith)
+            .orElseThrow(),
+        brokerUsage,
+        commitBursts,
+        context.errors().createSnapshot());
+  }
+
+  SendGenerator getGenerator() {
+    return generator;
+  }
+}
