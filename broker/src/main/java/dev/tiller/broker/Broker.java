@@ -16,11 +16,14 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.PoolGroup;
 import dev.tiller.protocol.routing.ShardRouter;
+import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.BrokerMetrics;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Routing;
+import dev.tiller.protocol.wire.Wait;
+import dev.tiller.protocol.wire.WaitReport;
 import dev.tiller.queue.QueueService;
 import dev.tiller.queue.runtime.QueueDependencies;
 import dev.tiller.queue.runtime.QueueMemory;
@@ -156,6 +159,8 @@ public final class Broker {
             environment.loops(),
             connection -> new AcceptedConnection(connection, resources, helloHandler::onHello));
     agent.start();
+    WaitSampler controlWaits = new WaitSampler(environment.controlLoop(), host.getWaitLog());
+    environment.controlLoop().execute(() -> controlWaits.startSampling(Wait.Stage.CONTROL_LOOP));
   }
 
   private QueueDependencies createQueueDependencies(
@@ -184,13 +189,27 @@ public final class Broker {
   }
 
   private void onBrokerCall(Call call) {
-    if (call.getRequest().hasGetMetrics()) {
+    if (call.getRequest().getGetMetrics().hasWaitsAfter()) {
+      agent.runIfTokenValid(call, () -> respondWithWaits(call));
+    } else if (call.getRequest().hasGetMetrics()) {
       agent.runIfTokenValid(
           call,
           () -> agent.checkReadiness(ready -> respondWithMetrics(call, ready && host.isReady())));
     } else {
       agent.onCall(call);
     }
+  }
+
+  private void respondWithWaits(Call call) {
+    int brokerId = agent.getBrokerId();
+    WaitReport.Builder report =
+        host.getWaitLog().createReport(call.getRequest().getGetMetrics().getWaitsAfter());
+    host.listRoutes().stream()
+        .filter(route -> route.getLeaderId() == brokerId)
+        .forEach(route -> report.addLedShardIds(route.getShardId()));
+    call.respond(
+        Response.newBuilder()
+            .setMetrics(BrokerMetrics.newBuilder().setBrokerId(brokerId).setWaits(report)));
   }
 
   private void respondWithMetrics(Call call, boolean ready) {

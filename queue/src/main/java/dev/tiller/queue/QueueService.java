@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Incident;
+import dev.tiller.protocol.wire.Wait;
 import dev.tiller.queue.ordering.LoadSampler;
 import dev.tiller.queue.producer.SendScheduler;
 import dev.tiller.queue.runtime.QueueDependencies;
@@ -49,6 +51,8 @@ public final class QueueService implements ShardService {
             runtime,
             (call, throttled, onReleased) ->
                 requireNonNull(shard).handleSend(call, throttled, onReleased));
+    runtime.waits.addCondition(Wait.Stage.RECOVERY, () -> !recovered);
+    runtime.waits.addCondition(Wait.Stage.SPLIT, () -> splitting);
     context.store().get(ShardMetadata.getRowKey(context.range().start()), this::onShardRowRead);
   }
 
@@ -99,6 +103,8 @@ public final class QueueService implements ShardService {
         || !recovered
         || splitting
         || requireNonNull(shard).getOutbox().getLagMs() >= timeoutMs) {
+      runtime.waits.recordIncident(
+          Incident.Kind.REFUSED_SPLIT, recovered ? "the outbox lags" : "the leader is recovering");
       onPrepared.accept(false);
       return;
     }
@@ -116,6 +122,7 @@ public final class QueueService implements ShardService {
       runtime.scheduleTask(SPLIT_POLL_MS, () -> pollSplit(splitKey, deadlineMs, onPrepared));
     } else {
       splitting = false;
+      runtime.waits.recordIncident(Incident.Kind.REFUSED_SPLIT, "the outbox did not drain in time");
       onPrepared.accept(false);
       resumeCalls();
     }

@@ -1,5 +1,6 @@
 package dev.tiller.replication;
 
+import dev.tiller.protocol.waits.WaitLog;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.replication.recovery.Recovery;
 import dev.tiller.replication.rows.BufferMemory;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** What the loops of one {@link ReplicaHost} share. Every part is thread-safe. */
 final class HostContext {
@@ -25,6 +27,7 @@ final class HostContext {
   final ShardDirectory directory;
   final SnapshotThrottle snapshotThrottle;
   final ReplicationMetrics metrics;
+  final WaitLog waitLog;
   final CheckpointScheduler checkpoints;
 
   /** Constant after construction. */
@@ -47,6 +50,10 @@ final class HostContext {
     snapshotThrottle = new SnapshotThrottle(settings.snapshots());
     metrics = new ReplicationMetrics(environment.meterRegistry(), memory, disk, directory, storage);
     metrics.damagedWalBatches.increment(recovered.damagedBatchCount());
+    LongSupplier wallClockMs = environment.loops().get(0)::getWallClockMs;
+    waitLog =
+        new WaitLog(
+            wallClockMs.getAsLong(), new WaitMetrics(environment.meterRegistry(), wallClockMs));
     checkpoints = new CheckpointScheduler(this);
     for (int index = 0; index < environment.loops().size(); index++) {
       loops.add(

@@ -2,7 +2,12 @@ package dev.tiller.replication;
 
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.waits.WaitProbes;
+import dev.tiller.protocol.waits.WaitSampler;
+import dev.tiller.protocol.wire.Incident;
+import dev.tiller.protocol.wire.Wait;
 import dev.tiller.raft.RaftNode;
+import dev.tiller.raft.RaftStatus.FollowerStatus;
 import dev.tiller.replication.rows.BufferedRow;
 import dev.tiller.replication.rows.MutationEncoder;
 import dev.tiller.replication.rows.MutationType;
@@ -18,6 +23,7 @@ import dev.tiller.shard.ShardService;
 import dev.tiller.storage.CorruptionException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -36,9 +42,9 @@ final class LeaderSession implements RowStore {
 
   private static final int EFFICIENT_BATCH_BYTES = 128 << 10;
 
-  private record SealedBatch(ByteString payload, List<Runnable> actions) {}
+  private record SealedBatch(ByteString payload, List<Runnable> actions, long sealedMs) {}
 
-  private record ProposedBatch(long index, int sizeBytes, List<Runnable> actions) {}
+  private record ProposedBatch(long index, int sizeBytes, List<Runnable> actions, long sealedMs) {}
 
   private record SplitRequest(Split split, CompletableFuture<Boolean> result) {}
 
@@ -52,6 +58,7 @@ final class LeaderSession implements RowStore {
   private final ArrayDeque<SealedBatch> sealedBatches = new ArrayDeque<>();
   private final ArrayDeque<ProposedBatch> proposedBatches = new ArrayDeque<>();
   private final Consumer<CorruptionException> damageHandler;
+  private final WaitProbes waits;
   private final ShardService service;
   private List<Runnable> openActions = new ArrayList<>();
   private long openBatch = 1;
@@ -76,7 +83,10 @@ final class LeaderSession implements RowStore {
     range = replica.rows.getRange();
     damageHandler = replica::onUnreadableRows;
     onTick();
-    ShardContext context = new ShardContext(replica.shard.shardId, range, this, loop.eventLoop);
+    waits = loop.waits.openProbes(replica.shard.shardId);
+    waits.addProbe(Wait.Stage.REPLICATION, this::getOldestSealMs, this::findMostAdvancedFollower);
+    ShardContext context =
+        new ShardContext(replica.shard.shardId, range, this, loop.eventLoop, waits);
     service = host.environment.serviceFactory().apply(context);
   }
 
@@ -223,7 +233,8 @@ final class LeaderSession implements RowStore {
       sealedBytes -= sizeBytes;
       proposedBytes += sizeBytes;
       proposedBatches.add(
-          new ProposedBatch(node.proposeEntry(batch.payload()), sizeBytes, batch.actions()));
+          new ProposedBatch(
+              node.proposeEntry(batch.payload()), sizeBytes, batch.actions(), batch.sealedMs()));
       host.metrics.proposedEntries.increment();
       host.metrics.proposedBytes.increment(sizeBytes);
     }
@@ -278,7 +289,25 @@ final class LeaderSession implements RowStore {
     isStopped = true;
     isWritable = false;
     service.stop();
+    waits.close();
+    if (isSplitting()) {
+      waits.recordIncident(Incident.Kind.REFUSED_SPLIT, "the leadership ended");
+    }
     failSplit();
+  }
+
+  private long getOldestSealMs() {
+    if (!proposedBatches.isEmpty()) {
+      return proposedBatches.getFirst().sealedMs();
+    }
+    return sealedBatches.isEmpty() ? WaitSampler.NOT_WAITING : sealedBatches.getFirst().sealedMs();
+  }
+
+  private int findMostAdvancedFollower() {
+    return node.getStatus().followers().stream()
+        .max(Comparator.comparingLong(FollowerStatus::matchIndex))
+        .map(FollowerStatus::replicaId)
+        .orElse(RaftNode.NO_REPLICA);
   }
 
   private void failSplit() {
@@ -327,7 +356,7 @@ final class LeaderSession implements RowStore {
     }
     if (isWritable) {
       ByteString payload = encoder.finishPayload(split);
-      sealedBatches.add(new SealedBatch(payload, openActions));
+      sealedBatches.add(new SealedBatch(payload, openActions, loop.eventLoop.getMonotonicMs()));
       sealedBytes += payload.size();
       openActions = new ArrayList<>();
       openBatch++;

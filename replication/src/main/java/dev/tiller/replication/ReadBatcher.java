@@ -3,6 +3,7 @@ package dev.tiller.replication;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.replication.rows.RowKeys;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore.ReadCallback;
@@ -42,14 +43,32 @@ final class ReadBatcher {
 
   private int inFlightCount;
 
+  /** Null once it has finished. */
+  private @Nullable Read newestRead;
+
+  /** The one read that is being timed, or null. */
+  private @Nullable Read sampledRead;
+
+  private long sampledReadStartMs;
+
   ReadBatcher(BatchReader reader) {
     this.reader = reader;
   }
 
   void addRead(RowKey key, ReadCallback callback, Consumer<CorruptionException> onDamage) {
+    newestRead = new Read(RowKeys.encodeKey(key), callback, onDamage);
     readsByQueue
         .computeIfAbsent(RouteKeys.getQueueId(key.routeKey()), unused -> new ArrayDeque<>(1))
-        .add(new Read(RowKeys.encodeKey(key), callback, onDamage));
+        .add(newestRead);
+  }
+
+  /** Returns when the timed read was first sampled. Once it has finished, the newest is timed. */
+  long sampleStartMs(long nowMs) {
+    if (sampledRead == null) {
+      sampledRead = newestRead;
+      sampledReadStartMs = nowMs;
+    }
+    return sampledRead == null ? WaitSampler.NOT_WAITING : sampledReadStartMs;
   }
 
   void submitReads() {
@@ -79,8 +98,17 @@ final class ReadBatcher {
     return reads.remove();
   }
 
-  private void onBatchRead(List<Read> batch, List<@Nullable ByteString> values) {
+  @SuppressWarnings("ReferenceEquality") // Equal reads finish separately.
+  private void finishBatch(List<Read> batch) {
     inFlightCount--;
+    for (Read read : batch) {
+      newestRead = read == newestRead ? null : newestRead;
+      sampledRead = read == sampledRead ? null : sampledRead;
+    }
+  }
+
+  private void onBatchRead(List<Read> batch, List<@Nullable ByteString> values) {
+    finishBatch(batch);
     submitReads();
     for (int index = 0; index < values.size(); index++) {
       batch.get(index).callback().onRead(values.get(index));
@@ -89,7 +117,7 @@ final class ReadBatcher {
 
   /** A batch has keys of several shards, so each is read again alone to find the damaged ones. */
   private void onBatchDamaged(List<Read> batch, CorruptionException damage) {
-    inFlightCount--;
+    finishBatch(batch);
     if (batch.size() == 1) {
       batch.get(0).onDamage().accept(damage);
     } else {

@@ -2,6 +2,7 @@ package dev.tiller.replication;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tiller.protocol.waits.WaitLog;
 import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.replication.format.PeerFrame;
 import dev.tiller.replication.format.PeerMessage;
@@ -49,6 +50,10 @@ public final class ReplicaHost implements AutoCloseable {
 
   public ReplicaManager getReplicaManager() {
     return commands;
+  }
+
+  public WaitLog getWaitLog() {
+    return host.waitLog;
   }
 
   public LocalRecords getLocalRecords() {

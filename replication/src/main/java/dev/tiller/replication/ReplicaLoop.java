@@ -1,5 +1,8 @@
 package dev.tiller.replication;
 
+import dev.tiller.protocol.waits.WaitProbes;
+import dev.tiller.protocol.waits.WaitSampler;
+import dev.tiller.protocol.wire.Wait;
 import dev.tiller.replication.format.PeerFrame;
 import dev.tiller.replication.format.PeerMessage;
 import dev.tiller.replication.log.EntryPositions;
@@ -21,7 +24,8 @@ import java.util.random.RandomGenerator;
  * loop unless a method says otherwise.
  */
 final class ReplicaLoop {
-  private record PendingWrite(long position, Replica replica, long writeSequence, long tick) {}
+  private record PendingWrite(
+      long position, Replica replica, long writeSequence, long tick, long startMs) {}
 
   final HostContext host;
   final EventLoop eventLoop;
@@ -29,6 +33,7 @@ final class ReplicaLoop {
   final WalAppender appender;
   final ShardTable shards;
   final DrainLimits drainLimits;
+  final WaitSampler waits;
 
   private final PeerOutbox outbox;
   private final ReadBatcher reads;
@@ -53,6 +58,7 @@ final class ReplicaLoop {
     eventLoop = host.environment.loops().get(loopIndex);
     appender = host.storage.getWal().newAppender(eventLoop, position -> reportFlushes());
     shards = new ShardTable(this);
+    waits = new WaitSampler(eventLoop, host.waitLog);
     drainLimits = new DrainLimits(host.settings.raft().electionTicks());
     outbox = new PeerOutbox(host, loopIndex);
     starvation = new StarvationDetector(host.settings.tickMs(), eventLoop.getMonotonicMs());
@@ -66,6 +72,7 @@ final class ReplicaLoop {
   void start(int localBrokerId, List<RecoveredShard> recoveredShards) {
     brokerId = localBrokerId;
     recoveredShards.forEach(shards::addRecoveredShard);
+    startWaitSampling();
     onTick();
   }
 
@@ -120,7 +127,8 @@ final class ReplicaLoop {
    * Reports {@code writeSequence} to {@code replica} once the record at the position is durable.
    */
   void trackWrite(long position, Replica replica, long writeSequence) {
-    pendingWrites.add(new PendingWrite(position, replica, writeSequence, tickCount));
+    pendingWrites.add(
+        new PendingWrite(position, replica, writeSequence, tickCount, eventLoop.getMonotonicMs()));
   }
 
   /** Continues what {@link BackPressure#shouldPauseReplication} has paused. */
@@ -139,6 +147,23 @@ final class ReplicaLoop {
       PeerMessage message = messages.get(index);
       shards.getOrAddShard(message.getShardId()).onMessage(senderId, message);
     }
+  }
+
+  private void startWaitSampling() {
+    WaitProbes probes = waits.openProbes(WaitSampler.NO_SHARD);
+    probes.addProbe(Wait.Stage.FLUSH, this::getFlushStartMs);
+    probes.addCondition(Wait.Stage.WRITE_BUFFER, host.backPressure::shouldRefuseSends);
+    probes.addProbe(Wait.Stage.READ, () -> reads.sampleStartMs(eventLoop.getMonotonicMs()));
+    ElectionProbe elections = new ElectionProbe(waits);
+    probes.addTask(nowMs -> elections.pollReplicas(shards.listReplicas(), brokerId, nowMs));
+    waits.startSampling(Wait.Stage.LOOP);
+  }
+
+  private long getFlushStartMs() {
+    PendingWrite write = pendingWrites.peekFirst();
+    return write == null || write.position() < host.storage.getWal().getDurablePosition()
+        ? WaitSampler.NOT_WAITING
+        : write.startMs();
   }
 
   private void onTick() {

@@ -1,5 +1,6 @@
 package dev.tiller.replication;
 
+import dev.tiller.protocol.wire.Incident;
 import dev.tiller.replication.format.CheckpointRequest;
 import dev.tiller.replication.format.PeerMessage;
 import dev.tiller.replication.rows.Split;
@@ -54,10 +55,17 @@ final class SplitAttempt {
   }
 
   private void continueSplit(OptionalLong splitKey, int remainingCheckpointCount) {
-    LeaderSession session =
-        splitKey.isPresent() ? findSplittableSession(splitKey.getAsLong()) : null;
-    if (session == null) {
+    LeaderSession session = replica.getSession();
+    if (session == null
+        || session.isSplitting()
+        || replica.rows.getRange().end() != expectedEndKey) {
+      // The command is repeated or out of date.
       result.complete(false);
+      return;
+    }
+    String refusalReason = findRefusalReason(splitKey);
+    if (refusalReason != null) {
+      refuseSplit(refusalReason);
     } else if (remainingCheckpointCount > 0) {
       requestFollowerCheckpoints();
       replica.rows.flushCheckpoint(() -> continueSplit(splitKey, remainingCheckpointCount - 1));
@@ -76,18 +84,24 @@ final class SplitAttempt {
     }
   }
 
-  private @Nullable LeaderSession findSplittableSession(long splitKey) {
-    LeaderSession session = replica.getSession();
+  private void refuseSplit(String reason) {
+    loop.waits.recordIncident(Incident.Kind.REFUSED_SPLIT, replica.shard.shardId, reason);
+    result.complete(false);
+  }
+
+  private @Nullable String findRefusalReason(OptionalLong splitKey) {
     KeyRange range = replica.rows.getRange();
-    boolean canSplit =
-        session != null
-            && !session.isSplitting()
-            && range.end() == expectedEndKey
-            && splitKey > range.start()
-            && splitKey < range.end()
-            && replica.membershipDriver.isStable()
-            && !replica.snapshotSenders.isStreaming()
-            && !replica.node.isTransferringLeadership();
-    return canSplit ? session : null;
+    if (splitKey.isEmpty()
+        || splitKey.getAsLong() <= range.start()
+        || splitKey.getAsLong() >= range.end()) {
+      return "no key divides the shard";
+    }
+    if (!replica.membershipDriver.isStable()) {
+      return "the membership is changing";
+    }
+    if (replica.snapshotSenders.isStreaming()) {
+      return "a snapshot is being sent";
+    }
+    return replica.node.isTransferringLeadership() ? "the leadership is being transferred" : null;
   }
 }

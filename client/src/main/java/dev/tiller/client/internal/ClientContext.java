@@ -7,7 +7,10 @@ import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.routing.ClusterPin;
 import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.ShardRouter;
+import dev.tiller.protocol.waits.WaitLog;
+import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.Hello;
+import dev.tiller.protocol.wire.Wait;
 import dev.tiller.transport.EventLoop;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -22,6 +25,8 @@ import java.util.random.RandomGenerator;
 public final class ClientContext {
   private final ClientEnvironment environment;
   private final ClientSettings settings;
+  private final WaitLog waitLog = new WaitLog();
+  private final WaitSampler waits;
   private final ShardRouter router;
   private final QueueDirectory queues;
   private final RetryBudget retryBudget;
@@ -37,7 +42,8 @@ public final class ClientContext {
     ConnectionPool pool =
         new ConnectionPool(
             environment.loop(), environment.network(), new ClusterPin(hello), settings.router());
-    router = new ShardRouter(pool, settings.bootstrapAddresses());
+    waits = new WaitSampler(environment.loop(), waitLog);
+    router = new ShardRouter(pool, settings.bootstrapAddresses(), waits);
     queues = new QueueDirectory(environment.loop(), router, settings.requestTimeoutMs());
     handlerIsolation = new HandlerIsolation(environment.loop());
     retryBudget = new RetryBudget(environment.loop(), router.getTable());
@@ -85,6 +91,15 @@ public final class ClientContext {
 
   public ResourceRegistry getResources() {
     return resources;
+  }
+
+  public WaitSampler getWaits() {
+    return waits;
+  }
+
+  WaitLog startWaitSampling() {
+    tryExecute(() -> waits.startSampling(Wait.Stage.CLIENT_LOOP));
+    return waitLog;
   }
 
   public boolean isLoopThread() {

@@ -14,6 +14,7 @@ import dev.tiller.client.internal.producer.DefaultNamedProducer;
 import dev.tiller.client.internal.producer.SendBuffer;
 import dev.tiller.client.internal.producer.SequentialProducer;
 import dev.tiller.client.internal.worker.DefaultWorkerBuilder;
+import dev.tiller.protocol.waits.WaitLog;
 import dev.tiller.protocol.wire.OpenSession;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,11 @@ public final class DefaultClient extends ClosingResource implements TillerClient
     lowLevelClient = new DefaultLowLevelClient(context);
     adminClient = new DefaultAdminClient(context);
     environment.loop().execute(this::refreshRouting);
+  }
+
+  /** Starts to record where this client's work waits, and returns the log. Call it at most once. */
+  public WaitLog startWaitSampling() {
+    return context.startWaitSampling();
   }
 
   @Override

@@ -1,12 +1,15 @@
 package dev.tiller.protocol.routing;
 
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.waits.WaitLog;
+import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.GetRouting;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Routing;
+import dev.tiller.protocol.wire.Wait;
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +26,7 @@ public final class ShardRouter {
 
   private final ConnectionPool pool;
   private final EventLoop loop;
+  private final WaitSampler waits;
   private final List<String> seedAddresses;
   private final RoutingTable table = new RoutingTable();
   private final List<Runnable> rangeListeners = new ArrayList<>();
@@ -36,10 +40,16 @@ public final class ShardRouter {
 
   /** Creates a router that first asks {@code seedAddresses}, at least one, for the routing. */
   public ShardRouter(ConnectionPool pool, List<String> seedAddresses) {
+    this(pool, seedAddresses, new WaitSampler(pool.getLoop(), new WaitLog()));
+  }
+
+  /** Creates a router that records the durations of sends and commits in {@code waits}. */
+  public ShardRouter(ConnectionPool pool, List<String> seedAddresses, WaitSampler waits) {
     if (seedAddresses.isEmpty()) {
       throw new IllegalArgumentException("seedAddresses must name at least one broker");
     }
     this.pool = pool;
+    this.waits = waits;
     this.loop = pool.getLoop();
     this.seedAddresses = List.copyOf(seedAddresses);
   }
@@ -114,10 +124,14 @@ public final class ShardRouter {
       pool.send(address, request, null);
       return address;
     }
+    Wait.Stage stage = request.hasSend() ? Wait.Stage.SEND_REQUEST : Wait.Stage.COMMIT_REQUEST;
+    long startMs =
+        request.hasSend() || request.hasCommit() ? waits.startWait() : WaitSampler.NOT_WAITING;
     pool.send(
         address,
         request,
         response -> {
+          waits.recordWait(stage, shard.getShardId(), brokerId, startMs);
           if (shard.getTargetId() == brokerId) {
             updateTarget(shard, address, response);
           }
@@ -133,6 +147,14 @@ public final class ShardRouter {
       refuseUnroutedRequest(handler);
     } else {
       sendToShard(shard, request, handler);
+    }
+  }
+
+  /** Records that a request for {@code routeKey} has waited to be sent since {@code startMs}. */
+  public void recordWait(Wait.Stage stage, long routeKey, long startMs) {
+    ShardLocation shard = waits.isRecordable(startMs) ? table.findShard(routeKey) : null;
+    if (shard != null) {
+      waits.recordWait(stage, shard.getShardId(), 0, startMs);
     }
   }
 

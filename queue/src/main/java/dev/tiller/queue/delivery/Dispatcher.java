@@ -31,6 +31,7 @@ final class Dispatcher {
   private final DeliveryResponder responder;
   private final BiConsumer<Subscription, Failure> accessFailureHandler;
   private final BacklogHints hints;
+  private final GrantProbe grantProbe;
   private final LowDiskPacer lowDiskPacer;
   private final DrainPacer drainPacer;
   private final CoalescingTimer drainTimer;
@@ -56,6 +57,7 @@ final class Dispatcher {
     this.responder = responder;
     this.accessFailureHandler = accessFailureHandler;
     hints = new BacklogHints(runtime, responder);
+    grantProbe = new GrantProbe(runtime);
     lowDiskPacer = new LowDiskPacer(runtime);
     drainPacer = new DrainPacer(runtime, keys);
     drainTimer = runtime.createTimer(this::retryPacedQueues);
@@ -147,6 +149,7 @@ final class Dispatcher {
     if (!subscribers.active && subscribers.queue.getReadyKeyCount() > 0) {
       subscribers.active = true;
       activeQueues.add(subscribers);
+      grantProbe.trackQueue(subscribers);
     }
   }
 
@@ -197,6 +200,7 @@ final class Dispatcher {
   private void startGrant(Attachment attachment) {
     Subscription subscription = attachment.subscription;
     KeyEntry entry = keys.takeReadyKey(attachment.subscribers.queue);
+    grantProbe.onKeyTaken(attachment.subscribers);
     lowDiskPacer.onGrantStarted();
     subscription.credit--;
     subscription.reservedCredit++;

@@ -1,5 +1,6 @@
 package dev.tiller.queue.delivery;
 
+import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.queue.ordering.QueueState;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 
@@ -23,6 +24,12 @@ final class QueueSubscribers {
   int loadingMessageCount;
 
   boolean active;
+
+  /** Whether the {@link GrantProbe} has this queue. */
+  boolean tracked;
+
+  /** The first sample since which the queue has always had a ready key. */
+  long backlogStartMs = WaitSampler.NOT_WAITING;
 
   QueueSubscribers(QueueState queue) {
     this.queue = queue;

@@ -1,11 +1,14 @@
 package dev.tiller.queue.outbox;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.routing.ShardLocation;
+import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Hold;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.protocol.wire.TransferResponse;
+import dev.tiller.protocol.wire.Wait;
 import dev.tiller.queue.rows.OutboxRow;
 import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.runtime.CoalescingTimer;
@@ -60,6 +63,10 @@ public final class Outbox {
     waitingReplies = new WaitingReplies(runtime);
     deletionTimer = runtime.createTimer(this::deleteStoredRows);
     runtime.addStopAction(() -> runtime.metrics.outboxRecords.add(-recordCount));
+    runtime.waits.addProbe(
+        Wait.Stage.TRANSFER,
+        () -> isEmpty() ? WaitSampler.NOT_WAITING : getOldestGroup().transferStartMs,
+        this::findAwaitedShardId);
   }
 
   /** Reads and resends the records of earlier leaders, then runs {@code onRecovered}. */
@@ -242,6 +249,7 @@ public final class Outbox {
     countRecords(-records.size());
     for (OutboxRecord record : records) {
       storedPositions.add(record.position);
+      record.stored = true;
       OutputGroup group = record.group;
       while (group != null && --group.dependencyCount == 0) {
         completeGroup(group);
@@ -252,6 +260,17 @@ public final class Outbox {
       lastProgressMs = runtime.loop.getMonotonicMs();
     }
     deletionTimer.scheduleWithin(DELETION_DELAY_MS);
+  }
+
+  private OutputGroup getOldestGroup() {
+    return incompleteGroups.get(incompleteGroups.firstLongKey());
+  }
+
+  private int findAwaitedShardId() {
+    OutboxRecord record = getOldestGroup().findUnstoredRecord();
+    ShardLocation shard =
+        record == null ? null : runtime.router.getTable().findShard(record.routeKey);
+    return shard == null ? 0 : shard.getShardId();
   }
 
   private void reportCompletion(Call call) {
@@ -302,7 +321,8 @@ public final class Outbox {
   private OutboxRecord addRecord(TransferRecord record, int rowBytes, OutputGroup group) {
     group.dependencyCount++;
     countRecords(1);
-    return new OutboxRecord(record, rowBytes, group);
+    group.lastRecord = new OutboxRecord(record, rowBytes, group);
+    return group.lastRecord;
   }
 
   private void countRecords(int count) {

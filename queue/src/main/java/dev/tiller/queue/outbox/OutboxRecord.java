@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** What stays in memory of an outbox row until its destination has stored it. */
 final class OutboxRecord {
   /** The heap size of a record with its group and their index entries. */
-  static final int HEAP_BYTES = 250;
+  static final int HEAP_BYTES = 270;
 
   final long position;
   final long routeKey;
@@ -22,6 +22,8 @@ final class OutboxRecord {
   final int rowBytes;
 
   final OutputGroup group;
+  final @Nullable OutboxRecord previousInGroup;
+  boolean stored;
 
   /** Present only until the row is committed. A transfer after that moment reads the row. */
   @Nullable TransferRecord content;
@@ -31,6 +33,7 @@ final class OutboxRecord {
     routeKey = record.getMessage().getRouteKey();
     this.rowBytes = rowBytes + record.getMessage().getHeadersCount() * DecodedSize.HEADER_BYTES;
     this.group = group;
+    previousInGroup = group.lastRecord;
   }
 
   static RowKey getRowKey(KeyRange range, long position) {

@@ -1,5 +1,6 @@
 package dev.tiller.queue.outbox;
 
+import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.shard.RowKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,10 +26,24 @@ final class OutputGroup {
 
   @Nullable OutputGroup successor;
 
+  /** When the first record was committed and passed to the sender. */
+  long transferStartMs = WaitSampler.NOT_WAITING;
+
+  /** The head of the list that {@link OutboxRecord#previousInGroup} links. */
+  @Nullable OutboxRecord lastRecord;
+
   OutputGroup(long position, int atomicCount, @Nullable RowKey owner) {
     this.position = position;
     this.atomicCount = atomicCount;
     this.owner = owner;
+  }
+
+  /** Returns a record that is not stored, in amortized constant time, or null. */
+  @Nullable OutboxRecord findUnstoredRecord() {
+    while (lastRecord != null && lastRecord.stored) {
+      lastRecord = lastRecord.previousInGroup;
+    }
+    return lastRecord;
   }
 
   /** Runs {@code action} once the group is complete, which may be now. */

@@ -32,7 +32,9 @@ final class TransferSender {
   /** Transfers committed records, which are in position order. */
   void sendRecords(List<OutboxRecord> records) {
     List<TransferStream> idleStreams = new ArrayList<>();
+    long nowMs = runtime.loop.getMonotonicMs();
     for (OutboxRecord record : records) {
+      record.group.transferStartMs = Math.min(record.group.transferStartMs, nowMs);
       TransferStream stream = findStream(record.routeKey);
       if (stream == null) {
         unroutedRecords.add(record);

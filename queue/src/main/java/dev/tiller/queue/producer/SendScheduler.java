@@ -1,8 +1,10 @@
 package dev.tiller.queue.producer;
 
+import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Send;
+import dev.tiller.protocol.wire.Wait;
 import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
@@ -55,6 +57,10 @@ public final class SendScheduler {
     this.handler = handler;
     window = new SendWindow(runtime);
     timer = runtime.createTimer(this::startWaitingSends);
+    runtime.waits.addProbe(
+        Wait.Stage.ADMISSION,
+        () ->
+            waitingSends.isEmpty() ? WaitSampler.NOT_WAITING : waitingSends.element().arrivalMs());
   }
 
   /** Starts, delays or refuses a {@link Send}. */

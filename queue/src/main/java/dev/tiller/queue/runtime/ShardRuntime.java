@@ -4,6 +4,7 @@ import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.ResponseHandler;
 import dev.tiller.protocol.routing.ShardRouter;
+import dev.tiller.protocol.waits.WaitProbes;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.QueueDescriptor;
@@ -32,6 +33,7 @@ public final class ShardRuntime {
   public final KeyRange range;
   public final RowStore store;
   public final EventLoop loop;
+  public final WaitProbes waits;
   public final Catalog catalog;
   public final ShardRouter router;
   public final QueueServiceSettings.Timing timing;
@@ -57,6 +59,7 @@ public final class ShardRuntime {
     range = context.range();
     store = context.store();
     loop = context.loop();
+    waits = context.waits();
     catalog = dependencies.catalog();
     router = dependencies.router();
     timing = dependencies.settings().timing();

@@ -48,6 +48,7 @@ import dev.tiller.protocol.wire.ShardReport;
 import dev.tiller.protocol.wire.SplitShard;
 import dev.tiller.protocol.wire.TransferLeader;
 import dev.tiller.protocol.wire.VouchForDisk;
+import dev.tiller.protocol.wire.WaitReport;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -218,6 +219,14 @@ public final class DefaultAdminClient implements AdminClient {
         address,
         Request.newBuilder().setGetMetrics(GetMetrics.getDefaultInstance()),
         ControlConversions::toBrokerMetrics);
+  }
+
+  /** Returns the waits and incidents that a broker has logged after {@code afterSequence}. */
+  public CompletableFuture<WaitReport> getWaitReport(String address, long afterSequence) {
+    return readBroker(
+        address,
+        Request.newBuilder().setGetMetrics(GetMetrics.newBuilder().setWaitsAfter(afterSequence)),
+        response -> response.getMetrics().getWaits());
   }
 
   @Override

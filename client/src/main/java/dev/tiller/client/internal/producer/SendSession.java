@@ -15,6 +15,7 @@ import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.SendResult;
 import dev.tiller.protocol.wire.SessionId;
 import dev.tiller.protocol.wire.SessionOpened;
+import dev.tiller.protocol.wire.Wait;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -49,6 +50,7 @@ final class SendSession {
   private @Nullable SessionId retiredId;
 
   private @Nullable Failure lastFailure;
+  private long lastBackoffEndMs = Long.MIN_VALUE;
   private long nextSequence;
   private long firstUnconfirmedSequence;
   private int inFlightCount;
@@ -181,6 +183,10 @@ final class SendSession {
   }
 
   private void attemptBatch(SessionOpened current, SendBatch batch) {
+    long acceptedMs = batch.sends.get(0).deadlineMs - context.getSettings().sendTimeoutMs();
+    Wait.Stage stage =
+        acceptedMs <= lastBackoffEndMs ? Wait.Stage.SEND_RETRY : Wait.Stage.SEND_WINDOW;
+    context.getRouter().recordWait(stage, homeKey, acceptedMs);
     batch.failure = null;
     batch.attemptedFirst = batches.getFirst() == batch;
     sendRequest(batch.createRequest(current), response -> onSendResponse(current, batch, response));
@@ -325,6 +331,7 @@ final class SendSession {
 
   /** Returns whether a request follows. */
   private boolean endBackoff() {
+    lastBackoffEndMs = context.getMonotonicMs();
     PendingSend oldest = peekWaitingSend();
     while (oldest != null && tracker.failIfNearDeadline(oldest)) {
       oldest = peekWaitingSend();

@@ -13,6 +13,7 @@ import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.LeaseHandle;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Wait;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,11 +138,13 @@ final class RunCommitter {
       return;
     }
     inFlightEndIndex = endIndex;
+    long startMs = context.getWaits().startWait();
     window.submitCommit(
-        outputBytes + commit.getState().size(), onResult -> sendCommit(commit, onResult));
+        outputBytes + commit.getState().size(), onResult -> sendCommit(commit, startMs, onResult));
   }
 
-  private void sendCommit(Commit.Builder commit, Runnable onResult) {
+  private void sendCommit(Commit.Builder commit, long startMs, Runnable onResult) {
+    context.getRouter().recordWait(Wait.Stage.COMMIT_WINDOW, lease.getRouteKey(), startMs);
     context
         .getRouter()
         .callKey(
