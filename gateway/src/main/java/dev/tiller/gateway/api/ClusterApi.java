@@ -16,6 +16,8 @@ public final class ClusterApi {
   /** A broker that is down must not delay the console's next sample for long. */
   private static final long METRICS_TIMEOUT_MS = 1000;
 
+  private static final long METRICS_BYTES_PER_BROKER = 32 << 10;
+
   private ClusterApi() {}
 
   public static void addRoutes(ApiRouter api) {
@@ -34,6 +36,11 @@ public final class ClusterApi {
     AdminClient admin = request.getClient().getAdminClient();
     return admin
         .getBrokerAddresses()
+        .thenApply(
+            addresses -> {
+              request.reserveBytes(addresses.size() * METRICS_BYTES_PER_BROKER);
+              return addresses;
+            })
         .thenCompose(
             addresses ->
                 FutureLists.collectResults(

@@ -55,7 +55,9 @@ public final class ProducerApi {
                     .putPOJO("producers", producers)
                     .put(
                         "next_after",
-                        producers.size() < limit ? null : producers.get(limit - 1).name()));
+                        producers.isEmpty() || (producers.size() < limit && !request.isReplyFull())
+                            ? null
+                            : producers.get(producers.size() - 1).name()));
   }
 
   private static CompletableFuture<?> deleteProducer(ApiRequest request) throws IOException {

@@ -35,6 +35,11 @@ public final class ApiRequest {
     return client.getAdminClient().getMessageAdmin();
   }
 
+  /** Reserves memory for the results of operations that start later, or throws the refusal. */
+  public void reserveBytes(long byteCount) {
+    memory.reserveBytes(byteCount);
+  }
+
   /** Returns whether the reply is so large that its list may have ended before its limit. */
   public boolean isReplyFull() {
     return memory.isFull();
