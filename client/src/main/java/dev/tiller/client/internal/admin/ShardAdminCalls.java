@@ -46,7 +46,8 @@ final class ShardAdminCalls {
         page -> {
           items.addAll(itemGetter.apply(page));
           return maxCount == Integer.MAX_VALUE
-              || items.isEmpty() || (items.size() < maxCount && !operation.getRetention().isFull());
+              || items.isEmpty()
+              || (items.size() < maxCount && !operation.getRetention().isFull());
         },
         () -> nextStep.accept(items.stream().limit(maxCount)));
   }
