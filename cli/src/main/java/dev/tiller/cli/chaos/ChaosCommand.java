@@ -43,9 +43,9 @@ public final class ChaosCommand implements Callable<Integer> {
       paramLabel = "FAULT",
       defaultValue = "all",
       description =
-          "Any of kill, pause, partition, power-loss, wipe, rollback, corrupt, disk-full,"
-              + " slow-disk, sync-failure, split, move and controller-failover; or all (the"
-              + " default) or none.")
+          "Any of kill, pause, partition, power-loss, wipe, rollback, corrupt, corrupt-shards,"
+              + " disk-full, slow-disk, sync-failure, split, move and controller-failover; or all"
+              + " (the default) or none.")
   private List<String> faultNames;
 
   @Option(
