@@ -189,8 +189,18 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     }
   }
 
+  /**
+   * Throws the error that has stopped the database, if any. After ENOSPC, RocksDB resumes only once
+   * no background job runs, and each flush request would start one that sleeps for a second. An
+   * empty write reports the error without a job.
+   */
+  private void requireWritable() {
+    writeBatches(new CheckpointBatch(), new CheckpointBatch());
+  }
+
   @Override
   public void flush() {
+    requireWritable();
     runUpdate(
         "flush",
         () -> {
@@ -308,6 +318,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     if (isDamaged() || estimateTableFileBytes(startKey, endKey) == 0) {
       return;
     }
+    requireWritable();
     runUpdate(
         "compaction",
         () -> {

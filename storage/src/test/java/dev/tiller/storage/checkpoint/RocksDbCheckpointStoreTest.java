@@ -8,6 +8,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -264,6 +265,33 @@ class RocksDbCheckpointStoreTest {
     openStore();
 
     assertDamagedStoreTakesWrites();
+  }
+
+  @Test
+  void flushThatLackedSpaceSucceedsWhileItIsRetriedContinuously() throws IOException {
+    List<Path> nextTableFiles =
+        IntStream.range(0, 30)
+            .mapToObj(number -> directory.resolve("%06d.sst".formatted(number)))
+            .toList();
+    for (Path file : nextTableFiles) {
+      Files.createSymbolicLink(file, Path.of("/dev/full"));
+    }
+    CheckpointBatch batch = new CheckpointBatch();
+    batch.put(START_KEY, SMALL_VALUE);
+    store.write(batch);
+    assertThatThrownBy(store::flush).isInstanceOf(OutOfSpaceException.class);
+
+    for (Path file : nextTableFiles) {
+      Files.deleteIfExists(file);
+    }
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .ignoreException(OutOfSpaceException.class)
+        .untilAsserted(store::flush);
+
+    store.close();
+    openStore();
+    assertThat(store.multiGet(List.of(START_KEY))).containsExactly(SMALL_VALUE);
   }
 
   @Test
