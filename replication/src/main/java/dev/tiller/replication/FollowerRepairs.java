@@ -50,12 +50,12 @@ final class FollowerRepairs {
   }
 
   /** Records a follower's report, and returns the answer if there is one yet. */
-  @Nullable DiscardPermit onDamageReported(int followerId) {
+  @Nullable DiscardPermit onDamageReported(int followerId, boolean isServing) {
     reportTicks.put(followerId, tickCount);
     if (followerId != reportTicks.firstKey()) {
       return null;
     }
-    long quorumIndex = node.getServingTerm() == 0 ? 0 : findQuorumIndex(followerId);
+    long quorumIndex = isServing ? findQuorumIndex(followerId) : 0;
     if (quorumIndex == 0) {
       areRowsVerified = false;
     } else if (areRowsVerified) {
@@ -65,6 +65,12 @@ final class FollowerRepairs {
       rowVerifier.accept(this::onRowsVerified);
     }
     return null;
+  }
+
+  /** Records that this replica's own rows are unreadable, which also ends their verification. */
+  void onOwnDamage() {
+    isVerifyingRows = false;
+    areRowsVerified = false;
   }
 
   private void onRowsVerified() {

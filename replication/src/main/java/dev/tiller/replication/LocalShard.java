@@ -182,8 +182,10 @@ final class LocalShard {
       case COMMITTED_ENTRY -> receiver.onCommitReported(message.getCommittedEntry());
       case CHECKPOINT_REQUEST -> receiver.rows.flushCheckpoint(() -> {});
       case DAMAGE_REPORT -> receiver.onDamageReported(senderId);
+      case ROW_REQUEST -> receiver.repair.onRowRequest(senderId, message.getRowRequest());
+      case ROW_REPLY -> receiver.repair.onRowReply(message.getRowReply());
       case DISCARD_PERMIT -> {
-        if (receiver.damage.acceptPermit(message.getDiscardPermit())) {
+        if (receiver.repair.acceptPermit(message.getDiscardPermit())) {
           discardDamagedReplica(receiver);
         }
       }

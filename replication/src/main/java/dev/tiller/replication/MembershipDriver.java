@@ -106,6 +106,10 @@ final class MembershipDriver {
     }
   }
 
+  List<Integer> listOtherVoters() {
+    return node.getMembership().getVotersList().stream().filter(id -> id != brokerId).toList();
+  }
+
   List<Integer> listLaggingFollowers() {
     return listFollowersBehind(LAG_TICKS);
   }

@@ -11,7 +11,6 @@ import dev.tiller.raft.Role;
 import dev.tiller.raft.SnapshotMetadata;
 import dev.tiller.raft.Verification;
 import dev.tiller.replication.format.CommittedEntry;
-import dev.tiller.replication.format.DamageReport;
 import dev.tiller.replication.format.DiscardPermit;
 import dev.tiller.replication.format.PeerMessage;
 import dev.tiller.replication.format.ShardCheckpoint;
@@ -53,7 +52,7 @@ final class Replica {
   final ReplicaRows rows;
   final SnapshotSenders snapshotSenders;
   final MembershipDriver membershipDriver;
-  final ReplicaDamage damage;
+  final ReplicaRepair repair;
   private final FollowerRepairs followerRepairs;
   private final DeferredAppends deferredAppends;
   private final ReplicaLoop loop;
@@ -85,13 +84,23 @@ final class Replica {
     snapshotSenders = new SnapshotSenders(this);
     deferredAppends = new DeferredAppends(this);
     int electionTicks = host.settings.raft().electionTicks();
-    damage = new ReplicaDamage(node, electionTicks);
     followerRepairs =
         new FollowerRepairs(
             node,
             electionTicks,
             onIntact -> rows.verifyStoredRows(onIntact, this::onUnreadableRows));
     membershipDriver = new MembershipDriver(node, loop.getBrokerId(), followerRepairs::isDamaged);
+    RowExchange rowExchange =
+        new RowExchange(
+            node, rows, host.storage, loop.eventLoop, host.settings.snapshots().chunkBytes());
+    repair =
+        new ReplicaRepair(
+            node,
+            membershipDriver,
+            rowExchange,
+            electionTicks,
+            shard::sendMessage,
+            isDamaged -> host.directory.setDamaged(shard.shardId, isDamaged));
   }
 
   /** Campaigns at once if this broker is expected to lead. A pre-vote disturbs no actual leader. */
@@ -108,7 +117,7 @@ final class Replica {
     stopSession();
     snapshotSenders.close();
     rows.close();
-    host.directory.setDamaged(shard.shardId, false);
+    repair.setDamaged(false);
   }
 
   @Nullable LeaderSession getSession() {
@@ -144,7 +153,7 @@ final class Replica {
     return rows.isPresent()
         ? hasLeader
             && isVerified()
-            && !damage.isPresent()
+            && !repair.isDamaged()
             && node.getAppliedIndex() == node.getCommitIndex()
         : !hasLeader;
   }
@@ -160,7 +169,7 @@ final class Replica {
 
   void onRaftMessage(RaftMessage message) {
     if (message.getAppendRequest().getEntriesCount() > 0
-        && (host.backPressure.shouldDropEntries() || damage.shouldDropEntries())) {
+        && (host.backPressure.shouldDropEntries() || repair.shouldDropEntries())) {
       host.metrics.droppedMessages.increment();
       return;
     }
@@ -178,12 +187,12 @@ final class Replica {
 
   /** Stops everything that reads this replica's rows. Halts the broker if no other voter exists. */
   void onUnreadableRows(CorruptionException cause) {
-    if (isClosed || damage.isPresent() || !rows.isPresent()) {
+    if (isClosed || repair.isDamaged() || !rows.isPresent()) {
       return;
     }
-    damage.markPresent();
-    host.directory.setDamaged(shard.shardId, true);
-    snapshotSenders.close();
+    repair.setDamaged(true);
+    followerRepairs.onOwnDamage();
+    snapshotSenders.abortTransfers();
     if (isOnlyVoter()) {
       stopSession();
       host.environment.fatalErrorHandler().accept(SoleCopyMarker.createFailure(cause));
@@ -197,8 +206,8 @@ final class Replica {
   }
 
   void onDamageReported(int followerId) {
-    DiscardPermit permit = followerRepairs.onDamageReported(followerId);
-    if (permit != null && !damage.isPresent()) {
+    DiscardPermit permit = followerRepairs.onDamageReported(followerId, session != null);
+    if (permit != null) {
       shard.sendMessage(followerId, PeerMessage.newBuilder().setDiscardPermit(permit));
     }
   }
@@ -237,16 +246,9 @@ final class Replica {
 
   private void advanceRepairs() {
     followerRepairs.onTick();
-    damage.onTick();
+    repair.onTick();
     if (node.isVerified()) {
       shard.log.clearLoss();
-    }
-    if (damage.isPresent() && node.getRole() == Role.LEADER) {
-      membershipDriver.resignLeadership();
-    } else if (damage.isPresent() && node.getLeaderId() != RaftNode.NO_REPLICA) {
-      shard.sendMessage(
-          node.getLeaderId(),
-          PeerMessage.newBuilder().setDamageReport(DamageReport.getDefaultInstance()));
     }
   }
 
@@ -275,7 +277,7 @@ final class Replica {
     if (node.isTransferringLeadership()) {
       deferredAppends.stopDeferring();
     }
-    long servingTerm = damage.isPresent() ? 0 : node.getServingTerm();
+    long servingTerm = repair.isDamaged() ? 0 : node.getServingTerm();
     if (session != null && session.getTerm() != servingTerm) {
       stopSession();
     }

@@ -40,6 +40,11 @@ final class SnapshotSenders {
     if (!canStartTransfer(receiverId)) {
       return;
     }
+    if (replica.repair.isDamaged()) {
+      // The receiver would discard its rows for a transfer that cannot finish.
+      replica.node.onSnapshotTransferEnded(receiverId);
+      return;
+    }
     if (!getThrottle().senderPermits.tryAcquire(!replica.node.isGroupAvailable())) {
       getThrottle().senderPermits.addWaiter(new PermitWaiter(this, receiverId));
       replica.node.onSnapshotTransferEnded(receiverId);
@@ -78,6 +83,10 @@ final class SnapshotSenders {
 
   void close() {
     isClosed = true;
+    abortTransfers();
+  }
+
+  void abortTransfers() {
     List.copyOf(senders.values()).forEach(SnapshotSender::close);
   }
 
@@ -89,7 +98,7 @@ final class SnapshotSenders {
   }
 
   private void retryTransfer(int receiverId) {
-    if (canStartTransfer(receiverId)) {
+    if (canStartTransfer(receiverId) && !replica.repair.isDamaged()) {
       startTransfer(receiverId);
     } else {
       getThrottle().senderPermits.notifyFirstWaiter();

@@ -89,9 +89,18 @@ class DamagedStoreTest {
   }
 
   @Test
-  void nothingIsDiscardedWhileNoReplicaIsIntact() {
-    List<Row> rows = listRows(1);
+  void replicasThatAreAllDamagedInDifferentRowsCompleteEachOther() {
     cluster.listBrokers().forEach(broker -> damageRow(broker.id, broker.id));
+
+    cluster.incrementCounters(1);
+
+    awaitRepairs();
+  }
+
+  @Test
+  void nothingIsDiscardedWhileNoReplicaCanReadARow() {
+    List<Row> rows = listRows(1);
+    cluster.listBrokers().forEach(broker -> damageRow(broker.id, 5));
     // Its scrub finds the first damage, while that of the others is still unknown.
     cluster.getBroker(3).restart();
 

@@ -58,16 +58,17 @@ class DamagedDiskTest {
     assertThat(cluster.getFatalErrors()).isEmpty();
   }
 
+  /** The block of a queue's first message also covers keys of other shards. */
   @ParameterizedTest
-  @CsvSource({".sst, 500", ".blob, 2000"})
-  void flippedBitInADifferentShardOfEachStoreCostsNoMessage(String fileType, int bodyBytes)
-      throws IOException {
+  @CsvSource({".sst, 500, 0", ".blob, 2000, 40"})
+  void flippedBitInADifferentShardOfEachStoreCostsNoMessage(
+      String fileType, int bodyBytes, int messageIndex) throws IOException {
     sendMessages(bodyBytes);
     cluster.stopBrokers();
     cluster.startBrokers(EARLY_CHECKPOINTS);
     awaitMetric("checkpoints");
 
-    flipBitsAndRestart(fileType);
+    flipBitsAndRestart(fileType, messageIndex);
 
     assertEachMessageIsDeliveredOnce();
     awaitMetric("stores.replaced");
@@ -78,7 +79,7 @@ class DamagedDiskTest {
   void flippedBitInADifferentShardOfEachWalCostsNoMessage() throws IOException {
     sendMessages(500);
 
-    flipBitsAndRestart("segment-");
+    flipBitsAndRestart("segment-", 40);
 
     assertEachMessageIsDeliveredOnce();
     awaitMetric("wal.batches.damaged");
@@ -131,13 +132,10 @@ class DamagedDiskTest {
     cluster.awaitReadiness();
   }
 
-  private void flipBitsAndRestart(String fileType) throws IOException {
+  private void flipBitsAndRestart(String fileType, int messageIndex) throws IOException {
     cluster.stopBrokers();
     for (int brokerId : BROKER_IDS) {
-      flipBit(
-          cluster.getDataDirectory(brokerId),
-          fileType,
-          createLabel(brokerId, MESSAGES_PER_QUEUE / 2));
+      flipBit(cluster.getDataDirectory(brokerId), fileType, createLabel(brokerId, messageIndex));
     }
     cluster.startBrokers(EARLY_CHECKPOINTS);
   }

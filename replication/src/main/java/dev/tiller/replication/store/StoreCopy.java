@@ -16,11 +16,12 @@ import dev.tiller.storage.checkpoint.ScanResult;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills the replacement of a damaged store while both take every write. A key range is complete in
  * the replacement once it has been copied or deleted. Unreadable rows therefore keep the copy
- * incomplete until their replica is discarded.
+ * incomplete until their replica is discarded, or another one supplies them.
  *
  * <p>Methods block. Only the checkpoint writer may call them, unless they say otherwise.
  */
@@ -85,14 +86,31 @@ public final class StoreCopy {
       onUnreadable.accept(shard.getKey(), damage);
       return OptionalLong.of(0);
     }
-    CheckpointBatch batch = new CheckpointBatch();
-    page.rows().forEach(row -> batch.put(row.key(), row.value()));
-    replacement.write(batch);
+    long copiedBytes = addPage(startKey, cursor.bytes(), page);
     if (page.limitReached()) {
       cursor = new StoreKey(page.getResumeKey());
     }
-    markComplete(startKey, cursor.bytes());
-    return OptionalLong.of(batch.getSizeBytes());
+    return OptionalLong.of(copiedBytes);
+  }
+
+  /** Adds the first rows of a key range, which must be the current ones, and returns their size. */
+  public long addPage(ByteString startKey, ByteString endKey, ScanResult page) {
+    CheckpointBatch batch = new CheckpointBatch();
+    page.rows().forEach(row -> batch.put(row.key(), row.value()));
+    replacement.write(batch);
+    markComplete(startKey, page.limitReached() ? page.getResumeKey() : endKey);
+    return batch.getSizeBytes();
+  }
+
+  /** Returns the lowest key of {@code range} that the replacement may lack, or null. */
+  public @Nullable ByteString findPendingKey(KeyRange range) {
+    for (int table = 1; table <= RowKey.MAX_TABLE; table++) {
+      RangeSet<StoreKey> keys = pendingKeys.subRangeSet(createTableRange(table, range));
+      if (!keys.isEmpty()) {
+        return keys.span().lowerEndpoint().bytes();
+      }
+    }
+    return null;
   }
 
   /** Callable from any thread. */

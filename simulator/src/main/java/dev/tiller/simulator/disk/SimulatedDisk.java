@@ -1,5 +1,6 @@
 package dev.tiller.simulator.disk;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.storage.CorruptionException;
@@ -9,6 +10,7 @@ import dev.tiller.storage.file.FileSystem;
 import dev.tiller.storage.wal.WalSettings;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One broker's data, which outlives its processes, and the faults of its disk. */
@@ -93,10 +95,13 @@ public final class SimulatedDisk {
     }
   }
 
-  /** Makes one checkpointed row of {@code range} unreadable, if there is one. */
-  public void damageRow(KeyRange range) {
+  /**
+   * Makes one checkpointed row of {@code range} unreadable, unless all are in {@code usedKeys}, and
+   * adds it there.
+   */
+  public void damageRow(KeyRange range, Set<ByteString> usedKeys) {
     shardDamaged = true;
-    store.damageRow(range, scheduler.getRandom());
+    store.damageRow(range, usedKeys, scheduler.getRandom());
   }
 
   /** Flips a bit in a recent WAL record of a shard. The broker must be stopped. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
@@ -64,12 +65,14 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
     corrupt = true;
   }
 
-  /** Makes one durable row of {@code range} unreadable, if there is one. */
-  void damageRow(KeyRange range, RandomGenerator random) {
+  void damageRow(KeyRange range, Set<ByteString> usedKeys, RandomGenerator random) {
     List<ByteString> keys =
-        durableRows.keySet().stream().filter(key -> RowKeys.isInRange(key, range)).toList();
+        durableRows.keySet().stream()
+            .filter(key -> RowKeys.isInRange(key, range) && !usedKeys.contains(key))
+            .toList();
     if (!keys.isEmpty()) {
       damagedKeys.add(keys.get(random.nextInt(keys.size())));
+      usedKeys.addAll(damagedKeys);
     }
   }
 

@@ -1,0 +1,133 @@
+package dev.tiller.replication;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.raft.RaftNode;
+import dev.tiller.replication.format.RowReply;
+import dev.tiller.replication.format.RowRequest;
+import dev.tiller.replication.format.SnapshotRow;
+import dev.tiller.replication.rows.RowKeys;
+import dev.tiller.replication.store.OpenStorage;
+import dev.tiller.shard.KeyRange;
+import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.checkpoint.KeyValue;
+import dev.tiller.storage.checkpoint.ScanResult;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Completes a damaged leader's rows from the other replicas when none of them is intact either.
+ * Such a shard serves no client, so its replicas reach the same applied index, and then have the
+ * same rows. The leader adds what it receives to the copy of its store. Owned by the shard's loop.
+ */
+final class RowExchange {
+  private final RaftNode node;
+  private final ReplicaRows rows;
+  private final OpenStorage storage;
+  private final Executor loop;
+  private final int pageBytes;
+  private @Nullable RowRequest unansweredRequest;
+
+  RowExchange(RaftNode node, ReplicaRows rows, OpenStorage storage, Executor loop, int pageBytes) {
+    this.node = node;
+    this.rows = rows;
+    this.storage = storage;
+    this.loop = loop;
+    this.pageBytes = pageBytes;
+  }
+
+  /** Asks for the first rows that the copy lacks, or runs {@code onComplete} if it lacks none. */
+  void requestMissingRows(Consumer<RowRequest> sender, Runnable onComplete) {
+    RowRequest.Builder request = RowRequest.newBuilder().setAppliedIndex(node.getAppliedIndex());
+    KeyRange range = rows.getRange();
+    runOnAppliedState(
+        () -> {
+          ByteString key =
+              storage.getStore().isDamaged()
+                  ? storage.getStore().getOrStartCopy().findPendingKey(range)
+                  : null;
+          loop.execute(
+              key == null
+                  ? onComplete
+                  : () -> sendRequest(request.setStartKey(key).build(), sender));
+        });
+  }
+
+  /** Replies with the requested rows that precede this replica's own damage, if there are any. */
+  void onRequest(RowRequest request, Consumer<RowReply> sender) {
+    if (!matchesAppliedState(request)) {
+      return;
+    }
+    ByteString endKey = getEndKey(request);
+    runOnAppliedState(
+        () -> {
+          ScanResult page = readIntactRows(request.getStartKey(), endKey, pageBytes);
+          if (page != null) {
+            RowReply.Builder reply =
+                RowReply.newBuilder().setRequest(request).setLimitReached(page.limitReached());
+            page.rows()
+                .forEach(
+                    row ->
+                        reply.addRows(
+                            SnapshotRow.newBuilder().setKey(row.key()).setValue(row.value())));
+            loop.execute(() -> sender.accept(reply.build()));
+          }
+        });
+  }
+
+  /** Stores the first reply to the last request, and returns whether {@code reply} is that one. */
+  boolean acceptReply(RowReply reply) {
+    RowRequest request = reply.getRequest();
+    List<KeyValue> received =
+        reply.getRowsList().stream()
+            .map(row -> new KeyValue(row.getKey(), row.getValue()))
+            .toList();
+    if (!request.equals(unansweredRequest)
+        || !matchesAppliedState(request)
+        || (reply.getLimitReached() && received.isEmpty())
+        || !received.stream().allMatch(row -> RowKeys.isInRange(row.key(), rows.getRange()))) {
+      return false;
+    }
+    unansweredRequest = null;
+    ByteString endKey = getEndKey(request);
+    ScanResult page = new ScanResult(received, reply.getLimitReached());
+    runOnAppliedState(
+        () -> {
+          if (storage.getStore().isDamaged()) {
+            storage.getStore().getOrStartCopy().addPage(request.getStartKey(), endKey, page);
+          }
+        });
+    return true;
+  }
+
+  private void sendRequest(RowRequest request, Consumer<RowRequest> sender) {
+    unansweredRequest = request;
+    sender.accept(request);
+  }
+
+  private boolean matchesAppliedState(RowRequest request) {
+    return request.getAppliedIndex() == node.getAppliedIndex()
+        && RowKeys.isInRange(request.getStartKey(), rows.getRange());
+  }
+
+  private ByteString getEndKey(RowRequest request) {
+    return RowKeys.encodeBound(
+        RowKeys.decodeKey(request.getStartKey()).table(), rows.getRange().end());
+  }
+
+  /** Runs {@code task} on the checkpoint writer while the store shows the current applied state. */
+  private void runOnAppliedState(Runnable task) {
+    rows.writeCheckpoint();
+    storage.getWriter().submitTask(task);
+  }
+
+  private @Nullable ScanResult readIntactRows(
+      ByteString startKey, ByteString endKey, int maxBytes) {
+    try {
+      return storage.getStore().scanOnce(startKey, endKey, maxBytes);
+    } catch (CorruptionException e) {
+      return maxBytes == 1 ? null : readIntactRows(startKey, endKey, maxBytes / 2);
+    }
+  }
+}
