@@ -1,9 +1,7 @@
 package dev.tiller.replication;
 
 import com.google.protobuf.ByteString;
-import dev.tiller.replication.rows.RowKeys;
 import dev.tiller.replication.store.OpenStorage;
-import dev.tiller.shard.RowKey;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.checkpoint.ScanResult;
 import dev.tiller.transport.EventLoop;
@@ -17,7 +15,7 @@ import org.slf4j.LoggerFactory;
  */
 final class StoreScrubber {
   private static final Logger LOG = LoggerFactory.getLogger(StoreScrubber.class);
-  private static final ByteString END_KEY = RowKeys.encodeBound(RowKey.MAX_TABLE, Long.MAX_VALUE);
+  private static final ByteString END_KEY = ByteString.fromHex("ff");
   private static final int PAGE_BYTES = 256 << 10;
 
   private final ReplicationSettings.Scrub settings;

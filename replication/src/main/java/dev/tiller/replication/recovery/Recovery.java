@@ -19,6 +19,7 @@ import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
+import dev.tiller.storage.checkpoint.CheckpointReader;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.file.FileSystem;
 import dev.tiller.storage.wal.RecordHandler;
@@ -91,14 +92,15 @@ public final class Recovery implements RecordHandler {
     WriteAheadLog wal = null;
     try {
       store = storage.openCheckpointStore();
-      readMetadata(store);
+      RepairableStore repairable = new RepairableStore(storage, store);
+      store = repairable;
+      readMetadata(repairable.getMetadata());
       wal = storage.openWal(fileSystem, this);
       verifyWalPosition(wal);
       shards.values().forEach(RecoveredShard::finishReplay);
       storeLosses(store);
-      deletePartialSnapshots(store);
-      OpenStorage.Parts parts =
-          new OpenStorage.Parts(storage, wal, new RepairableStore(storage, store), soleCopy);
+      deletePartialSnapshots(repairable);
+      OpenStorage.Parts parts = new OpenStorage.Parts(storage, wal, repairable, soleCopy);
       return new Result(
           parts, memory, List.copyOf(shards.values()), localRecords, damagedBatchCount);
     } catch (RuntimeException e) {
@@ -115,7 +117,7 @@ public final class Recovery implements RecordHandler {
     }
   }
 
-  private void readMetadata(CheckpointStore store) {
+  private void readMetadata(CheckpointReader store) {
     MetadataKind.HARD_STATE.readShardRecords(
         store,
         (shardId, value) ->
@@ -215,10 +217,10 @@ public final class Recovery implements RecordHandler {
     }
   }
 
-  private static void deletePartialSnapshots(CheckpointStore store) {
+  private static void deletePartialSnapshots(RepairableStore store) {
     CheckpointBatch batch = new CheckpointBatch();
     MetadataKind.PARTIAL_SNAPSHOT.readShardRecords(
-        store,
+        store.getMetadata(),
         (shardId, value) -> {
           RouteRange range = Records.parseRecord(RouteRange.parser(), value);
           StoredRanges.deleteRows(batch, Records.toKeyRange(range));

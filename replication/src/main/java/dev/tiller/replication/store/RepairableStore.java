@@ -46,6 +46,11 @@ public final class RepairableStore implements CheckpointStore {
     metadata = new MetadataMirror(store);
   }
 
+  /** Returns the {@link MetadataKind} records. Use it only before the checkpoint writer runs. */
+  public CheckpointReader getMetadata() {
+    return metadata;
+  }
+
   /** Returns the copy of this damaged store, starting it if needed. */
   public StoreCopy getOrStartCopy() {
     StoreCopy started = copy;
@@ -82,6 +87,7 @@ public final class RepairableStore implements CheckpointStore {
   @Override
   public void write(CheckpointBatch batch) {
     StoreCopy target = isDamaged() ? getOrStartCopy() : null;
+    metadata.addDuplicates(batch);
     current.write(batch);
     metadata.applyBatch(batch);
     if (target != null) {

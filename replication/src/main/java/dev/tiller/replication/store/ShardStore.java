@@ -18,7 +18,7 @@ public final class ShardStore {
   public ShardStore(OpenStorage storage) {
     this.storage = storage;
     MetadataKind.CHECKPOINT.readShardRecords(
-        storage.getStore(),
+        storage.getStore().getMetadata(),
         (shardId, value) -> {
           if (hasOneVoter(Records.parseRecord(ShardCheckpoint.parser(), value))) {
             soleCopyShardIds.add(shardId);
