@@ -1,6 +1,5 @@
 package dev.tiller.simulator.disk;
 
-import com.google.protobuf.ByteString;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.storage.CorruptionException;
@@ -95,13 +94,10 @@ public final class SimulatedDisk {
     }
   }
 
-  /**
-   * Makes one checkpointed row of {@code range} unreadable, unless all are in {@code usedKeys}, and
-   * adds it there.
-   */
-  public void damageRow(KeyRange range, Set<ByteString> usedKeys) {
+  /** Damages a row of {@code range} outside {@code usedTables}, and adds its table to those. */
+  public void damageRow(KeyRange range, Set<Byte> usedTables) {
     shardDamaged = true;
-    store.damageRow(range, usedKeys, scheduler.getRandom());
+    store.damageRow(range, usedTables, scheduler.getRandom());
   }
 
   /** Flips a bit in a recent WAL record of a shard. The broker must be stopped. */

@@ -65,14 +65,14 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
     corrupt = true;
   }
 
-  void damageRow(KeyRange range, Set<ByteString> usedKeys, RandomGenerator random) {
+  void damageRow(KeyRange range, Set<Byte> usedTables, RandomGenerator random) {
     List<ByteString> keys =
         durableRows.keySet().stream()
-            .filter(key -> RowKeys.isInRange(key, range) && !usedKeys.contains(key))
+            .filter(key -> RowKeys.isInRange(key, range) && !usedTables.contains(key.byteAt(0)))
             .toList();
     if (!keys.isEmpty()) {
       damagedKeys.add(keys.get(random.nextInt(keys.size())));
-      usedKeys.addAll(damagedKeys);
+      damagedKeys.forEach(key -> usedTables.add(key.byteAt(0)));
     }
   }
 
