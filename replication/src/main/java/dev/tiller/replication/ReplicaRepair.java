@@ -106,7 +106,8 @@ final class ReplicaRepair {
 
   /** A new service must not start while entries of the stopped one are unapplied. */
   private void onRowsComplete() {
-    if (isDamaged && node.getAppliedIndex() == node.getLastIndex()) {
+    if (isDamaged
+        && (node.getServingTerm() == 0 || node.getAppliedIndex() == node.getLastIndex())) {
       setDamaged(false);
     }
   }

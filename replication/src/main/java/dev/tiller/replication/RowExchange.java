@@ -12,6 +12,7 @@ import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.checkpoint.KeyValue;
 import dev.tiller.storage.checkpoint.ScanResult;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +84,7 @@ final class RowExchange {
         reply.getRowsList().stream()
             .map(row -> new KeyValue(row.getKey(), row.getValue()))
             .toList();
-    if (!request.equals(unansweredRequest)
+    if (!Objects.equals(request, unansweredRequest)
         || !matchesAppliedState(request)
         || (reply.getLimitReached() && received.isEmpty())
         || !received.stream().allMatch(row -> RowKeys.isInRange(row.key(), rows.getRange()))) {
