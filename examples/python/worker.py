@@ -20,6 +20,10 @@ RETRY_DELAY_S = 0.5
 # The outcome of a very old lease stays unknown, so its requests cannot be repeated without limit.
 MAX_ATTEMPT_COUNT = 120
 RETRYABLE_STATUSES = {429, 502, 503, 504}
+CLUSTER_HEADER = "Tiller-Cluster-Id"
+
+# The first reply adds its cluster's ID, so that any other cluster refuses the later requests.
+headers = {"Content-Type": "application/json"}
 
 
 class RequestError(Exception):
@@ -28,13 +32,14 @@ class RequestError(Exception):
 
 def post_json(url, body):
     """Returns the reply. Repeats a request that has no final answer, which is always safe."""
-    headers = {"Content-Type": "application/json"}
     if token := os.environ.get("TILLER_TOKEN"):
         headers["Authorization"] = f"Bearer {token}"
     request = urllib.request.Request(url, json.dumps(body).encode(), headers)
     for _ in range(MAX_ATTEMPT_COUNT):
         try:
             with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_S) as response:
+                if cluster_id := response.headers[CLUSTER_HEADER]:
+                    headers[CLUSTER_HEADER] = cluster_id
                 return json.load(response)
         except urllib.error.HTTPError as error:
             if error.code not in RETRYABLE_STATUSES:

@@ -7,6 +7,7 @@ import dev.tiller.gateway.api.ProducerApi;
 import dev.tiller.gateway.api.RepairApi;
 import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.http.ClientCache;
+import dev.tiller.gateway.http.ClusterGuard;
 import dev.tiller.gateway.http.LimitedConnection;
 import dev.tiller.gateway.http.OriginGuard;
 import dev.tiller.gateway.http.Problems;
@@ -119,6 +120,7 @@ public final class Gateway implements AutoCloseable {
       boolean loopback) {
     Router router = Router.router(vertx);
     router.route().handler(new OriginGuard(loopback && verifier == null));
+    router.route().handler(new ClusterGuard(probes.clusterId()));
     ApiRouter api = new ApiRouter(router, clients, verifier, new MemoryPool(LIMITS.requestBytes()));
     MessageApi.addRoutes(api);
     ProducerApi.addRoutes(api);

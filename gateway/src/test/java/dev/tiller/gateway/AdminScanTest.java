@@ -48,7 +48,7 @@ class AdminScanTest {
     gateway =
         new Gateway(
             new GatewayConfiguration(HOST + ":" + httpPort, brokerAddress, null),
-            new BrokerProbes(() -> "", CompletableFuture::new, CompletableFuture::new),
+            new BrokerProbes(() -> "", () -> "", CompletableFuture::new, CompletableFuture::new),
             null);
   }
 

@@ -25,9 +25,10 @@ class OpenApiTest {
     Set<String> described = new TreeSet<>();
     for (Map.Entry<String, JsonNode> path : readDescription().get("paths").properties()) {
       path.getValue()
-          .fieldNames()
-          .forEachRemaining(
-              method -> described.add(method.toUpperCase(Locale.ROOT) + " " + path.getKey()));
+          .propertyStream()
+          .map(Map.Entry::getKey)
+          .filter(name -> !name.equals("parameters"))
+          .forEach(method -> described.add(method.toUpperCase(Locale.ROOT) + " " + path.getKey()));
     }
     assertThat(described).containsExactlyInAnyOrderElementsOf(listRoutes());
   }
@@ -75,7 +76,7 @@ class OpenApiTest {
     Vertx vertx = Vertx.vertx();
     try (ClientCache clients = new ClientCache("unused.invalid:7400", TlsContexts.DISABLED)) {
       BrokerProbes probes =
-          new BrokerProbes(() -> "", CompletableFuture::new, CompletableFuture::new);
+          new BrokerProbes(() -> "", () -> "", CompletableFuture::new, CompletableFuture::new);
       return Gateway.createRouter(vertx, clients, probes, null, true).getRoutes().stream()
           .filter(route -> route.getPath() != null && !route.getPath().startsWith("/console/"))
           .map(

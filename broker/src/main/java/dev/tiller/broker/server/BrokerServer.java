@@ -76,6 +76,11 @@ public final class BrokerServer implements AutoCloseable {
     return broker.getControlAgent().getProbes();
   }
 
+  /** Returns the empty string until the broker has a cluster. */
+  public String getClusterId() {
+    return broker.getControlAgent().getClusterId();
+  }
+
   /** See {@link Broker#checkToken}. */
   public CompletableFuture<Optional<Failure>> checkToken(String token) {
     return broker.checkToken(token);

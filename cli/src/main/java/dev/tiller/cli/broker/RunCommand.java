@@ -115,6 +115,7 @@ final class RunCommand implements Callable<Integer> {
         new Gateway(
             configuration.gateway(),
             new BrokerProbes(
+                server::getClusterId,
                 registry::scrape,
                 server.getProbes()::checkCanServe,
                 server.getProbes()::checkSafeToStop),

@@ -30,6 +30,26 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpRefusalTest extends HttpFixture {
+  @Test
+  void requestForAnotherClusterHasNoEffect() {
+    String header = "Tiller-Cluster-Id";
+    String clusterId = http.get(queuePath).headers().get(header);
+    assertThat(clusterId)
+        .isEqualTo(http.get("/v1/cluster").expectSuccess().get("cluster_id").asText());
+
+    Reply refusal = http.withHeader(header, "other").put(queuePath, "{'max_attempts':77}");
+
+    refusal.expectProblem(503, "UNAVAILABLE");
+    assertThat(refusal.headers().get(header)).isEqualTo(clusterId);
+    assertThat(
+            http.withHeader(header, clusterId)
+                .get(queuePath)
+                .expectSuccess()
+                .get("max_attempts")
+                .asInt())
+        .isNotEqualTo(77);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
