@@ -380,6 +380,23 @@ class WorkerTest {
     assertThat(nack.getUnattempted()).isTrue();
   }
 
+  @Test
+  void isolatedHandlerThatOutlivesItsLeaseDoesNotBlockTheNextIsolatedRun() {
+    startManualWorker(configureWorker("a").concurrency(4).autoRenew(false));
+    Call subscription = cluster.takeCall(SUBSCRIBE);
+    cluster.deliverGrants(subscription, 0, createLongGrant(2, true));
+    cluster.answerCall(
+        cluster.takeCall(RENEW),
+        Response.newBuilder().setRenew(RenewResult.newBuilder().setRemainingMs(30_000)));
+    cluster.loop.advanceMs(30_000);
+
+    cluster.deliverGrants(subscription, 0, createLongGrant(3, true));
+    cluster.loop.advanceMs(5000);
+
+    assertThat(cluster.takeCall(RENEW).getRequest().getRenew().getLease().getFirstToken())
+        .isEqualTo(3);
+  }
+
   private static Grant createLongGrant(long token, boolean isolated) {
     return createGrant(QUEUE_A, token, "x").toBuilder()
         .setLeaseMs(30_000)

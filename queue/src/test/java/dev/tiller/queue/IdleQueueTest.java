@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Nack;
+import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.queue.runtime.Tables;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -29,7 +30,19 @@ class IdleQueueTest {
   void abandonedLeasesBecomeDeadLettersAfterAFailoverOrSplit(boolean splits) {
     cluster.catalog.editSettings(
         DISPATCH, settings -> settings.setMaxAttempts(1).setDeadLetterQueueId(BILLING));
-    leaseKeys((worker, grant) -> {});
+    cluster.sendToKeys(DISPATCH, "leased", KEY_COUNT, 0);
+    TestWorker worker =
+        cluster.subscribeWorker(
+            Subscribe.newBuilder()
+                .addQueueIds(DISPATCH)
+                .setCredit(2 * KEY_COUNT)
+                .setConfirmsIsolation(true));
+    assertThat(worker.takeGrants()).hasSize(KEY_COUNT);
+    cluster.loop.advanceMs(LEASE_MS + TIMING.tickMs());
+    List<Grant> lastAttempts = worker.takeGrants();
+    assertThat(lastAttempts).hasSize(KEY_COUNT).allMatch(Grant::getIsolated);
+    lastAttempts.forEach(worker::renew);
+    cluster.sendToKeys(DISPATCH, "backlog", BACKLOG_KEY_COUNT, 0);
 
     if (splits) {
       cluster.splitShard(RouteKeys.ofHash(DISPATCH, 1 << 31));

@@ -15,6 +15,7 @@ public final class Lease {
   long deadlineMs;
   boolean stateChanged;
   boolean awaitingStart;
+  boolean shared;
   private int grantedDurationMs;
 
   /** Lets a commit delete body rows without a read. Null if the key has none. */
@@ -54,6 +55,7 @@ public final class Lease {
     committedCount = row.getCommittedCount();
     stateChanged = committedCount > 0 && !row.getStateUnchanged();
     awaitingStart = row.getAwaitingStart();
+    shared = row.getShared();
     if (row.getGrantedDurationMs() != 0) {
       grantedDurationMs = row.getGrantedDurationMs();
     }
@@ -87,9 +89,18 @@ public final class Lease {
     return awaitingStart;
   }
 
+  /**
+   * Returns whether this is a last attempt whose worker may hold leases that the shard cannot see.
+   */
+  public boolean isShared() {
+    return shared;
+  }
+
   LeaseRow toRow() {
     LeaseRow.Builder row = LeaseRow.newBuilder();
-    row.setStateUnchanged(committedCount > 0 && !stateChanged).setAwaitingStart(awaitingStart);
+    row.setStateUnchanged(committedCount > 0 && !stateChanged)
+        .setAwaitingStart(awaitingStart)
+        .setShared(shared);
     if (deadlineMs - grantedAtMs != grantedDurationMs) {
       row.setGrantedDurationMs(grantedDurationMs);
     }

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Starts the runs of all workers of a client so that a crash during an isolated run is that run's
- * fault. Isolated runs never overlap. Other runs pause for one, but only for a limited time, so
- * that a slow handler cannot stop the client. Owned by the loop.
+ * fault. Isolated runs with live leases never overlap. Other runs pause for one, but only for a
+ * limited time, so that a slow handler cannot stop the client. Owned by the loop.
  */
 public final class HandlerIsolation {
   /** Limits both the wait for running handlers and the time for which an isolated run is alone. */
@@ -76,7 +76,8 @@ public final class HandlerIsolation {
   }
 
   private void selectIsolatedRun() {
-    if (isolatedRun != null || waitingIsolatedRuns.isEmpty()) {
+    // A handler that never returns must not keep the other messages from their last attempts.
+    if ((isolatedRun != null && !isolatedRun.hasLeaseEnded()) || waitingIsolatedRuns.isEmpty()) {
       return;
     }
     LeasedRun run = waitingIsolatedRuns.keySet().iterator().next();

@@ -34,6 +34,7 @@ final class LeasedRun {
   private final RunCommitter committer;
   private @Nullable LeaseRenewer renewer;
   private EventLoop.@Nullable Timer overrunTimer;
+  private long leaseDeadlineMs = Long.MAX_VALUE;
   private boolean handlersStarted;
   private boolean handlersStopped;
   private boolean executionEnded;
@@ -69,6 +70,10 @@ final class LeasedRun {
 
   boolean isIsolated() {
     return grant.getIsolated();
+  }
+
+  boolean hasLeaseEnded() {
+    return context.getMonotonicMs() >= leaseDeadlineMs;
   }
 
   int getLeaseMs() {
@@ -167,6 +172,7 @@ final class LeasedRun {
   }
 
   private void setLeaseDeadline(long deadlineMs) {
+    leaseDeadlineMs = deadlineMs;
     if (!handlersStopped) {
       execution.setStartDeadlineMs(deadlineMs);
     }
