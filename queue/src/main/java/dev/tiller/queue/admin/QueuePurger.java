@@ -76,7 +76,9 @@ public final class QueuePurger {
   void purgePage(RowKey from, Consumer<Progress> callback) {
     if (from.table() == Tables.DELAYED_MESSAGE) {
       delayedMessages.purgePage(
-          from, (purgedCount, nextKey) -> callback.accept(new Progress(purgedCount, nextKey)));
+          from,
+          PAGES_PER_STEP,
+          (purgedCount, nextKey) -> callback.accept(new Progress(purgedCount, nextKey)));
     } else {
       KeyPage.acquirePage(
           runtime, keys, from, runtime.sizes.pageRows(), page -> purgeKeys(page, callback));

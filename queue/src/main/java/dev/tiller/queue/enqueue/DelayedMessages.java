@@ -58,11 +58,13 @@ public final class DelayedMessages {
             this::storeMinDueTime);
   }
 
-  /** Deletes one page of a queue's delayed messages, from the row key {@code from}. */
-  public void purgePage(RowKey from, PurgeCallback callback) {
+  /**
+   * Deletes {@code pageCount} pages of a queue's delayed messages, from the row key {@code from}.
+   */
+  public void purgePage(RowKey from, int pageCount, PurgeCallback callback) {
     steps.submitPageStep(
         from,
-        1,
+        pageCount,
         (queue, page) -> {
           if (queue.getCounts().getLegacyPurgeNumber() == ALL_NUMBERS
               || runtime.catalog.isDeleted(queue.queueId)) {
