@@ -225,8 +225,33 @@ class ProducerTest {
   }
 
   @Test
+  void sendsToARecreatedQueueOnAnotherShardKeepTheirOrder() {
+    var first = sendText("a", "1");
+    Call stale = cluster.takeCall(SEND);
+    int newQueueId = ScriptedCluster.QUEUE_C + 1;
+    cluster.queueIds.put("a", newQueueId);
+    cluster.client.getLowLevelClient().readState("a", "updates-the-cache");
+    cluster.loop.runUntilIdle();
+    sendText("a", "2");
+    assertThat(cluster.takeCalls(SEND)).isEmpty();
+
+    cluster.refuseCall(stale, FailureCode.QUEUE_NOT_FOUND);
+    Call rerouted = cluster.takeCall(SEND);
+    assertThat(RouteKeys.getQueueId(getSend(rerouted).getMessages(0).getRouteKey()))
+        .isEqualTo(newQueueId);
+    cluster.acceptCall(rerouted);
+    cluster.skipBackoff();
+
+    assertThat(first).isCompleted();
+    assertThat(getBodies(cluster.takeCall(SEND))).containsExactly("2");
+  }
+
+  @Test
   void resolvesRecreatedQueueAfterItsOldIdIsRefused() {
     var stale = sendText("a", "1");
+    Call refused = cluster.takeCall(SEND);
+    cluster.queueIds.remove("a");
+    cluster.refuseCall(refused, FailureCode.QUEUE_NOT_FOUND);
     cluster.refuseCall(cluster.takeCall(SEND), FailureCode.QUEUE_NOT_FOUND);
     assertThat(cluster.getErrorCode(stale)).isEqualTo(ErrorCode.QUEUE_NOT_FOUND);
     cluster.queueIds.put("a", 11);

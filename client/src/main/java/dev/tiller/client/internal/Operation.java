@@ -34,6 +34,11 @@ public final class Operation<T> implements Resource {
   /** Names the missing destination, which the shard knows only by its ID. */
   private @Nullable TillerException missingQueueFailure;
 
+  /** Repeats the operation from the resolution of its queue names. */
+  private @Nullable Runnable resolutionStep;
+
+  private boolean namesVerified;
+
   private Operation(ClientContext context) {
     this.context = context;
   }
@@ -127,13 +132,12 @@ public final class Operation<T> implements Resource {
   }
 
   /**
-   * Passes a queue's ID to {@code nextStep}, or ends the operation. It bypasses the cache, so that
-   * a queue that another client has deleted and created again is found at once.
+   * Passes a queue's ID to {@code nextStep}, or ends the operation. {@code nextStep} runs a second
+   * time if a shard refuses the ID, which may have come from a stale broker.
    */
   public void resolveQueue(String name, IntConsumer nextStep) {
-    context
-        .getQueues()
-        .refreshName(name)
+    resolutionStep = () -> resolveQueue(name, nextStep);
+    lookUpName(name)
         .whenFinished(
             lookup -> {
               TillerException failure = lookup.getFailure();
@@ -151,6 +155,7 @@ public final class Operation<T> implements Resource {
    * the request is a duplicate.
    */
   public void resolveQueues(Collection<String> names, Consumer<ToIntFunction<String>> nextStep) {
+    resolutionStep = () -> resolveQueues(names, nextStep);
     Set<String> distinctNames = new LinkedHashSet<>(names);
     Map<String, Integer> queueIds = new HashMap<>();
     Runnable continueIfResolved =
@@ -161,9 +166,7 @@ public final class Operation<T> implements Resource {
         };
     continueIfResolved.run();
     for (String name : distinctNames) {
-      context
-          .getQueues()
-          .refreshName(name)
+      lookUpName(name)
           .whenFinished(
               lookup -> {
                 TillerException failure = lookup.getFailure();
@@ -178,6 +181,18 @@ public final class Operation<T> implements Resource {
     }
   }
 
+  /**
+   * Resolves the queue names again, through the controller. Returns false if that was done before.
+   */
+  public boolean tryVerifyNames() {
+    if (resolutionStep == null || namesVerified || missingQueueFailure != null) {
+      return false;
+    }
+    namesVerified = true;
+    runUnlessFinished(resolutionStep);
+    return true;
+  }
+
   @Override
   public void startClosing() {
     closingListener.run();
@@ -189,6 +204,11 @@ public final class Operation<T> implements Resource {
         new TillerException(
             mayHaveEffect ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.UNAVAILABLE,
             "the client was closed before the response arrived"));
+  }
+
+  private QueueDirectory.Lookup lookUpName(String name) {
+    QueueDirectory queues = context.getQueues();
+    return namesVerified ? queues.verifyName(name) : queues.refreshName(name);
   }
 
   private void retainResponse(Response response, Consumer<Response> nextStep) {
@@ -207,10 +227,11 @@ public final class Operation<T> implements Resource {
     return (response, earlierOutcomeUnknown) -> {
       if (response.hasFailure()) {
         TillerException failure = converter.apply(response.getFailure(), earlierOutcomeUnknown);
-        fail(
-            failure.getCode() == ErrorCode.QUEUE_NOT_FOUND && missingQueueFailure != null
-                ? missingQueueFailure
-                : failure);
+        if (failure.getCode() != ErrorCode.QUEUE_NOT_FOUND) {
+          fail(failure);
+        } else if (!tryVerifyNames()) {
+          fail(missingQueueFailure != null ? missingQueueFailure : failure);
+        }
       } else {
         runUnlessFinished(() -> nextStep.accept(response));
       }

@@ -12,9 +12,13 @@ import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +35,7 @@ public final class QueueDirectory {
 
   /** The pending or finished resolution of one name. */
   public static final class Lookup {
+    private final boolean verified;
     private @Nullable List<Consumer<Lookup>> listeners = new ArrayList<>(1);
     private int queueId = RouteKeys.MISSING_QUEUE_ID;
     private @Nullable TillerException failure;
@@ -38,7 +43,9 @@ public final class QueueDirectory {
     /** A caller has joined after the request was sent, so the response may predate its call. */
     private boolean joined;
 
-    private Lookup() {}
+    private Lookup(boolean verified) {
+      this.verified = verified;
+    }
 
     public boolean isFinished() {
       return listeners == null;
@@ -97,16 +104,46 @@ public final class QueueDirectory {
       pendingLookup.joined = true;
       return pendingLookup;
     }
-    Lookup lookup = new Lookup();
-    Failure invalidName = Validation.checkName("queue", name);
-    if (invalidName != null) {
-      lookup.failure = Errors.toException(invalidName);
-      lookup.notifyListeners();
-      return lookup;
+    Lookup lookup = startLookup(name, false);
+    if (!lookup.isFinished()) {
+      pendingLookups.put(name, lookup);
     }
-    pendingLookups.put(name, lookup);
-    sendLookup(name, lookup, loop.getMonotonicMs() + timeoutMs);
     return lookup;
+  }
+
+  /**
+   * Asks for the controller's current answer, because a shard has refused an ID as deleted. If it
+   * refuses this one too, the queue was missing at some time after this call. The request is not
+   * shared, so no other caller waits for the controller.
+   */
+  public Lookup verifyName(String name) {
+    return startLookup(name, true);
+  }
+
+  /** Does {@link #verifyName} for at least one name, and passes on the finished lookups. */
+  public void verifyNames(Set<String> names, Consumer<Map<String, Lookup>> callback) {
+    Map<String, Lookup> lookups = new HashMap<>();
+    for (String name : names) {
+      verifyName(name)
+          .whenFinished(
+              lookup -> {
+                lookups.put(name, lookup);
+                if (lookups.size() == names.size()) {
+                  callback.accept(lookups);
+                }
+              });
+    }
+  }
+
+  /**
+   * Returns why one of the results of {@link #verifyNames} lacks the controller's answer, or null.
+   */
+  public static @Nullable TillerException findVerificationFailure(Collection<Lookup> lookups) {
+    return lookups.stream()
+        .filter(lookup -> lookup.failure != null && !lookup.isQueueMissing())
+        .findFirst()
+        .map(Lookup::getFailure)
+        .orElse(null);
   }
 
   /** Drops a cached ID, because its queue was or may have been deleted. */
@@ -114,9 +151,22 @@ public final class QueueDirectory {
     resolvedLookups.remove(name);
   }
 
+  private Lookup startLookup(String name, boolean verified) {
+    Lookup lookup = new Lookup(verified);
+    Failure invalidName = Validation.checkName("queue", name);
+    if (invalidName != null) {
+      lookup.failure = Errors.toException(invalidName);
+      lookup.notifyListeners();
+      return lookup;
+    }
+    sendLookup(name, lookup, loop.getMonotonicMs() + timeoutMs);
+    return lookup;
+  }
+
   private void sendLookup(String name, Lookup lookup, long deadlineMs) {
     router.callAnyBroker(
-        Request.newBuilder().setLookupQueue(LookupQueue.newBuilder().setName(name)),
+        Request.newBuilder()
+            .setLookupQueue(LookupQueue.newBuilder().setName(name).setVerify(lookup.verified)),
         Math.max(1, deadlineMs - loop.getMonotonicMs()),
         (response, earlierOutcomeUnknown) -> {
           pendingLookups.remove(name, lookup);
@@ -141,7 +191,12 @@ public final class QueueDirectory {
         resolvedLookups.clear();
       }
       lookup.queueId = response.getQueue().getQueueId();
-      resolvedLookups.put(name, lookup);
+      // A delayed response or a stale broker must not restore the ID of a deleted queue.
+      resolvedLookups.merge(
+          name,
+          lookup,
+          BinaryOperator.maxBy(
+              Comparator.comparingInt(value -> RouteKeys.toQueueNumber(value.queueId))));
     }
     lookup.notifyListeners();
   }

@@ -12,6 +12,7 @@ import dev.tiller.protocol.wire.BrokerDescription;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.LocalReplica;
+import dev.tiller.protocol.wire.LookupQueue;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.ShardRoute;
@@ -57,7 +58,7 @@ final class AgentRequestHandler {
     try {
       switch (request.getBodyCase()) {
         case GET_ROUTING -> sendRouting(call);
-        case LOOKUP_QUEUE -> lookUpQueue(call, request.getLookupQueue().getName());
+        case LOOKUP_QUEUE -> lookUpQueue(call, request.getLookupQueue());
         case AGENT -> handleAgentRequest(call, request.getAgent());
         default -> throw RequestChecks.createUnknownRequestRefusal();
       }
@@ -74,18 +75,20 @@ final class AgentRequestHandler {
         reports -> call.respond(Response.newBuilder().setRouting(localView.getRouting())));
   }
 
-  private void lookUpQueue(Call call, String name) {
+  private void lookUpQueue(Call call, LookupQueue request) {
+    String name = request.getName();
     RequestChecks.requireAnyRight(call.getPrincipal(), name);
-    if (context.metadata().getQueues().containsKey(name)) {
-      answerLookup(call, name, null);
+    if (!request.getVerify() && context.metadata().getQueues().containsKey(name)) {
+      answerLookup(call, request, null);
     } else {
-      synchronizer.refreshFromController(failure -> answerLookup(call, name, failure));
+      synchronizer.refreshFromController(failure -> answerLookup(call, request, failure));
     }
   }
 
-  private void answerLookup(Call call, String name, @Nullable Failure refreshFailure) {
+  private void answerLookup(Call call, LookupQueue request, @Nullable Failure refreshFailure) {
+    String name = request.getName();
     QueueRecord queue = context.metadata().getQueues().get(name);
-    if (queue != null) {
+    if (queue != null && (refreshFailure == null || !request.getVerify())) {
       call.respond(Response.newBuilder().setQueue(queue.getQueue()));
     } else if (refreshFailure != null) {
       call.fail(refreshFailure);

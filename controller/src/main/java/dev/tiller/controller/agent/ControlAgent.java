@@ -97,10 +97,13 @@ public final class ControlAgent implements AutoCloseable {
 
   /**
    * Runs {@code action}, or fails {@code call} if its token may have been revoked before this
-   * broker started. Requests to shards need no such check, because each shard logs revocations.
+   * broker started or, for vouching, at any time. Requests to shards need no such check, because
+   * each shard logs revocations.
    */
   public void runIfTokenValid(Call call, Runnable action) {
-    if (synchronizer.isVerified() || !(call.getPrincipal() instanceof TokenPrincipal)) {
+    boolean cacheSuffices =
+        synchronizer.isVerified() && !call.getRequest().getAgent().hasVouchForDisk();
+    if (cacheSuffices || !(call.getPrincipal() instanceof TokenPrincipal)) {
       finishTokenCheck(call, null, action);
     } else {
       loop.execute(
@@ -223,7 +226,7 @@ public final class ControlAgent implements AutoCloseable {
     } else if (refreshFailure != null) {
       call.fail(
           refreshFailure.getCode(),
-          "a restarted broker needs the controller or the root token for this request; "
+          "the broker needs the controller or the root token for this request; "
               + refreshFailure.getDetail());
     } else {
       action.run();

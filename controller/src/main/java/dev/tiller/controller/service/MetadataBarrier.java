@@ -3,6 +3,7 @@ package dev.tiller.controller.service;
 import dev.tiller.controller.RefusalException;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.wire.ClusterRecord;
+import dev.tiller.controller.wire.QueueRecord;
 import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.FailureCode;
@@ -33,14 +34,17 @@ final class MetadataBarrier {
   private long requestedVersion;
   private @Nullable BarrierRound round;
 
-  /** Resumes the confirmation of the deletions that an earlier leader committed. */
+  /** Resumes the confirmation of the changes that an earlier leader committed. */
   MetadataBarrier(MetadataStore store, ShardCaller shards, EventLoop loop, int timeoutMs) {
     this.store = store;
     this.metadata = store.getMetadata();
     this.shards = shards;
     this.loop = loop;
     this.timeoutMs = timeoutMs;
-    requestedVersion = metadata.getLastDeletionVersion();
+    requestedVersion =
+        metadata.getQueues().values().stream()
+            .mapToLong(QueueRecord::getSettingsVersion)
+            .reduce(metadata.getLastDeletionVersion(), Math::max);
     startRoundIfNeeded();
   }
 

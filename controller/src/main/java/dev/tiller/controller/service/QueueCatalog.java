@@ -82,6 +82,9 @@ final class QueueCatalog {
         throw new RefusalException(
             FailureCode.CONFLICT, "queue \"" + name + "\" already exists with other settings");
       }
+      if (!updated.getQueue().equals(existing.getQueue())) {
+        updated = updated.toBuilder().setSettingsVersion(metadata.getVersion() + 1).build();
+      }
       removeFromIndexes(existing);
       store.putQueue(updated);
       addToIndexes(updated);
@@ -92,6 +95,11 @@ final class QueueCatalog {
   QueueEntry getQueue(Principal principal, String name) {
     RequestChecks.requireAnyRight(principal, name);
     return createEntry(requireQueue(name)).build();
+  }
+
+  /** Returns the version that a shard needs for the current settings of a queue. */
+  long getSettingsVersion(String name) {
+    return requireQueue(name).getSettingsVersion();
   }
 
   void deleteQueue(Principal principal, DeleteQueue request) {

@@ -66,15 +66,13 @@ final class RequestDispatcher {
         rows.afterCommit(() -> call.fail(Failures.TOKEN_REVOKED));
         return;
       }
-      long previousVersion = metadata.getVersion();
       ControllerResponse.Builder response = executeRequest(call.getPrincipal(), request);
       Runnable respond = () -> call.respond(Response.newBuilder().setController(response));
       if (request.hasDeleteQueue() || request.hasRevokeToken()) {
-        confirmVersion(metadata.getLastDeletionVersion(), respond, () -> failUnconfirmed(call));
+        confirmVersion(metadata.getLastDeletionVersion(), call, respond);
       } else if (request.hasPutQueue() && !response.getQueue().getCreated()) {
-        // Old settings break no promise, so a shard that cannot confirm fails no update.
-        long version = metadata.getVersion();
-        confirmVersion(version > previousVersion ? version : 0, respond, respond);
+        // A retry changes nothing, but must wait for the change that its first attempt made.
+        confirmVersion(queues.getSettingsVersion(request.getPutQueue().getName()), call, respond);
       } else {
         // A broker that misses a new queue or token asks for it.
         rows.afterCommit(respond);
@@ -84,11 +82,11 @@ final class RequestDispatcher {
     }
   }
 
-  private void confirmVersion(long version, Runnable onConfirmed, Runnable onTimeout) {
+  private void confirmVersion(long version, Call call, Runnable onConfirmed) {
     rows.afterCommit(
         () ->
             heartbeats.runAfterPropagation(
-                () -> barrier.confirmVersion(version, onConfirmed, onTimeout)));
+                () -> barrier.confirmVersion(version, onConfirmed, () -> failUnconfirmed(call))));
   }
 
   private void failUnconfirmed(Call call) {

@@ -212,8 +212,6 @@ public final class ShardRouter {
           chooseNextReplica(shard);
         }
       }
-      // The broker that resolves names may be cut off, and still list a deleted queue.
-      case QUEUE_NOT_FOUND -> anyBrokerIndex++;
       default -> {}
     }
   }

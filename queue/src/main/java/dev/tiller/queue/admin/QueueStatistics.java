@@ -3,7 +3,7 @@ package dev.tiller.queue.admin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tiller.protocol.RouteKeys;
-import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.GetQueueStats;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.ShardQueueStats;
@@ -42,10 +42,13 @@ public final class QueueStatistics {
   }
 
   void reportStatistics(AdminCall call, GetQueueStats request) {
-    if (request.getQueueIdsList().stream().anyMatch(this::isUnknownQueue)) {
-      // Leaving the queue out would report it as empty.
-      call.fail(FailureCode.STALE_METADATA, "a queue in queue_ids is not yet known");
-      return;
+    for (int queueId : request.getQueueIdsList()) {
+      if (runtime.overlapsQueue(queueId) && runtime.catalog.findQueue(queueId) == null) {
+        // Leaving the queue out would report it, or a newer queue of its name, as empty.
+        Failure failure = runtime.createUnknownQueue(queueId);
+        call.fail(failure.getCode(), failure.getDetail());
+        return;
+      }
     }
     Operation operation = new Operation();
     List<QueueState> reportedQueues = new ArrayList<>();
@@ -85,12 +88,6 @@ public final class QueueStatistics {
           }
           call.respond();
         });
-  }
-
-  private boolean isUnknownQueue(int queueId) {
-    return runtime.overlapsQueue(queueId)
-        && runtime.catalog.findQueue(queueId) == null
-        && !runtime.catalog.isDeleted(queueId);
   }
 
   private boolean hasAnyRight(Principal principal, int queueId) {

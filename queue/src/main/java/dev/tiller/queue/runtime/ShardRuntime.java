@@ -145,6 +145,13 @@ public final class ShardRuntime {
         "shard " + shardId + " has the route keys [" + range.start() + ", " + range.end() + ")");
   }
 
+  /** Returns the refusal of a request for a queue that the catalog lacks. */
+  public Failure createUnknownQueue(int queueId) {
+    return catalog.isDeleted(queueId)
+        ? createQueueNotFound(queueId)
+        : Failures.create(FailureCode.STALE_METADATA, "queue " + queueId + " is not yet known");
+  }
+
   /** Returns the refusal of a request for a deleted queue. */
   public static Failure createQueueNotFound(int queueId) {
     return Failures.create(FailureCode.QUEUE_NOT_FOUND, "queue " + queueId + " is deleted");
@@ -156,9 +163,7 @@ public final class ShardRuntime {
   public @Nullable Failure checkAccess(Principal principal, Principal.Right right, int queueId) {
     QueueDescriptor queue = catalog.findQueue(queueId);
     if (queue == null) {
-      return catalog.isDeleted(queueId)
-          ? createQueueNotFound(queueId)
-          : Failures.create(FailureCode.STALE_METADATA, "queue " + queueId + " is not yet known");
+      return createUnknownQueue(queueId);
     }
     return principal.hasRight(right, queue.getName())
         ? null

@@ -140,7 +140,12 @@ public final class SimulatedCluster {
 
   /** Creates a production client with default settings that presents {@code token}. */
   public TillerClient createTokenClient(SimulatedThread thread, String token) {
-    return createClient(thread, ClientSettings.createDefault(listClientSeeds()).withToken(token));
+    return createTokenClient(thread, token, listClientSeeds());
+  }
+
+  /** Creates a client with the default settings that first contacts {@code seeds}. */
+  public TillerClient createTokenClient(SimulatedThread thread, String token, List<String> seeds) {
+    return createClient(thread, ClientSettings.createDefault(seeds).withToken(token));
   }
 
   /** Runs the simulation until {@code future} succeeds. */

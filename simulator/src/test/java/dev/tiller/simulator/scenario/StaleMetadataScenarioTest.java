@@ -12,6 +12,7 @@ import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.StateChange;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.BrokerDescription;
 import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.TokenGrant;
@@ -21,9 +22,11 @@ import dev.tiller.simulator.cluster.SimulatedCluster;
 import dev.tiller.simulator.runtime.Scheduler;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,13 +49,15 @@ class StaleMetadataScenarioTest {
   private final Scheduler scheduler = cluster.getScheduler();
   private final AdminClient admin = cluster.getAdmin();
   private TillerClient application;
+  private String token;
+  private int clientCount;
 
   @BeforeEach
   void createQueuesAndToken() {
     cluster.awaitResult(admin.setBalancingEnabled(false));
     cluster.awaitResult(admin.createQueue(QUEUE, OPTIONS));
     cluster.awaitResult(admin.createQueue(OTHER_QUEUE, OPTIONS));
-    String token =
+    token =
         cluster.awaitResult(
             admin.createToken("token", List.of(new TokenGrant("", true, true, true))));
     application = cluster.createTokenClient(cluster.createClientThread("application"), token);
@@ -175,6 +180,95 @@ class StaleMetadataScenarioTest {
     assertThat(sendAndReceive(application, QUEUE).key()).isEqualTo(KEY);
   }
 
+  @Test
+  void aCachedQueueIdFailsNoSendToARecreatedQueue() {
+    Producer producer = cluster.awaitResult(application.openProducerAsync("producer"));
+    cluster.awaitResult(producer.send(createMessage(QUEUE)));
+    assertThat(tryRecreateQueue(QUEUE)).isTrue();
+
+    assertThat(cluster.awaitResult(producer.send(createMessage(QUEUE))).sequence()).isEqualTo(2);
+  }
+
+  @Test
+  void aBrokerWithAStaleCatalogFailsNoRequestForARecreatedQueue() {
+    SimulatedBroker staleBroker = addIsolatedBroker();
+    assertThat(tryRecreateQueue(QUEUE)).isTrue();
+    List<Message> messages = List.of(createMessage(QUEUE));
+    Supplier<TillerClient> clients = () -> createClientOf(staleBroker);
+
+    cluster.awaitResult(clients.get().openProducer().send(createMessage(QUEUE)));
+    LowLevelClient sender = clients.get().getLowLevelClient();
+    long epoch = cluster.awaitResult(sender.openProducer("producer", 0)).epoch();
+    cluster.awaitResult(sender.send("producer", epoch, 1, messages));
+    TillerClient committer = clients.get();
+    String lease = sendAndReceive(committer, OTHER_QUEUE).lease();
+    cluster.awaitResult(committer.getLowLevelClient().commit(lease, StateChange.KEEP, messages));
+    cluster.awaitResult(application.openProducer().send(createMessage(OTHER_QUEUE)));
+    List<Integer> attempts = new ArrayList<>();
+    clients
+        .get()
+        .newWorker(OTHER_QUEUE)
+        .start(
+            (message, transaction) -> {
+              attempts.add(message.attempt());
+              transaction.send(QUEUE, KEY, message.body());
+            });
+    scheduler.runForMs(20_000);
+
+    assertThat(attempts).containsExactly(1);
+    assertThat(cluster.awaitResult(clients.get().getLowLevelClient().readState(QUEUE, KEY)))
+        .isEmpty();
+    assertThat(
+            cluster
+                .awaitResult(clients.get().getAdminClient().getMessageAdmin().getQueueStats(QUEUE))
+                .ready())
+        .isEqualTo(4);
+    assertThat(
+            cluster.awaitResult(
+                clients.get().getLowLevelClient().receive(QUEUE, ReceiveOptions.DEFAULT)))
+        .hasSize(1);
+  }
+
+  @Test
+  void aRevokedTokenCannotVouchOnABrokerThatCannotReachTheController() {
+    String address = addIsolatedBroker() + ":1";
+    BrokerDescription broker =
+        cluster.awaitResult(application.getAdminClient().describeBroker(address));
+    cluster.awaitResult(admin.revokeToken("token"));
+
+    assertThat(awaitSuccess(application.getAdminClient().vouchForDisk(broker, List.of())))
+        .isFalse();
+    assertThat(awaitSuccess(admin.vouchForDisk(broker, List.of()))).isTrue();
+  }
+
+  @Test
+  void aChangeOfSettingsSucceedsOnlyOnceEveryShardHasConfirmedIt() {
+    int shardId = moveQueueToNewBrokers();
+    isolateNewBrokers(HOUR_MS);
+    QueueOptions options = OPTIONS.withMaxDepth(1);
+
+    assertThatThrownBy(() -> cluster.awaitResult(admin.updateQueue(QUEUE, options)))
+        .hasMessageContainingAll("OUTCOME_UNKNOWN", "shard " + shardId + " confirms");
+    cluster.awaitResult(admin.putQueue(OTHER_QUEUE, OPTIONS));
+    isolateNewBrokers(0);
+    scheduler.runForMs(15_000);
+    cluster.awaitResult(admin.updateQueue(QUEUE, options));
+  }
+
+  /** Adds a broker without replicas, which then reaches no other broker. */
+  private SimulatedBroker addIsolatedBroker() {
+    cluster.addBroker();
+    scheduler.runForMs(3000);
+    isolateNewBrokers(HOUR_MS);
+    scheduler.runForMs(5000);
+    return cluster.listBrokers().get(3);
+  }
+
+  private TillerClient createClientOf(SimulatedBroker broker) {
+    return cluster.createTokenClient(
+        cluster.createClientThread("client" + clientCount++), token, List.of(broker + ":1"));
+  }
+
   private static SimulatedCluster startCluster(long seed) {
     return new SimulatedCluster(
         new Scheduler(seed, null),
@@ -244,7 +338,7 @@ class StaleMetadataScenarioTest {
 
   private void isolateNewBrokers(long durationMs) {
     for (SimulatedBroker oldBroker : cluster.listBrokers().subList(0, 3)) {
-      for (SimulatedBroker newBroker : cluster.listBrokers().subList(3, 6)) {
+      for (SimulatedBroker newBroker : cluster.listBrokers().stream().skip(3).toList()) {
         cluster.getNetwork().blockPath(oldBroker.toString(), newBroker.toString(), durationMs);
         cluster.getNetwork().blockPath(newBroker.toString(), oldBroker.toString(), durationMs);
       }

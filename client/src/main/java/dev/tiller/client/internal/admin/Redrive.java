@@ -12,6 +12,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.RetryingRequest;
 import dev.tiller.protocol.wire.AdminCursor;
 import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.RedriveMessages;
 import dev.tiller.protocol.wire.RedriveProgress;
 import dev.tiller.protocol.wire.Request;
@@ -63,7 +64,10 @@ final class Redrive {
             targetQueueId = targetQueue == null ? 0 : queueIds.applyAsInt(targetQueue);
             startStep(decodeCursor(options.cursor(), queueIds.applyAsInt(deadLetterQueue)));
           } catch (TillerException refusal) {
-            operation.fail(refusal);
+            // The cursor may belong to a newer queue than the one that the broker knows.
+            if (!operation.tryVerifyNames()) {
+              operation.fail(refusal);
+            }
           }
         });
   }
@@ -115,6 +119,12 @@ final class Redrive {
   }
 
   private void onStepFailed(AdminCursor cursor, Failure cause, boolean earlierOutcomeUnknown) {
+    if (cause.getCode() == FailureCode.QUEUE_NOT_FOUND
+        && cursor.getRedriveCutoff() == 0
+        && movedCount + skippedCount == 0
+        && operation.tryVerifyNames()) {
+      return;
+    }
     // A step without a token moves nothing.
     failure =
         cursor.getRedriveToken() == 0

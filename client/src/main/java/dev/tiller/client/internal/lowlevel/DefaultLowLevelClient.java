@@ -112,7 +112,8 @@ public final class DefaultLowLevelClient implements LowLevelClient {
                       operation,
                       staged,
                       routed ->
-                          submitSend(operation, producerId, send.addAllMessages(routed).build())));
+                          submitSend(
+                              operation, producerId, send.clone().addAllMessages(routed).build())));
         });
   }
 
@@ -164,7 +165,8 @@ public final class DefaultLowLevelClient implements LowLevelClient {
                     operation,
                     staged,
                     routed ->
-                        submitCommit(operation, sender, commit.addAllOutputs(routed).build()));
+                        submitCommit(
+                            operation, sender, commit.clone().addAllOutputs(routed).build()));
               });
         });
   }

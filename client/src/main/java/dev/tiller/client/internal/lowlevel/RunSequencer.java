@@ -66,8 +66,12 @@ final class RunSequencer {
     @Override
     public void sendRequest(
         Request.Builder request, Supplier<RetryingRequest.Callback> callbackFactory) {
-      sendAction.complete(
-          () -> operation.runUnlessFinished(() -> sendPipelined(request, callbackFactory.get())));
+      Runnable action =
+          () -> operation.runUnlessFinished(() -> sendPipelined(request, callbackFactory.get()));
+      if (!sendAction.complete(action)) {
+        // The request replaces one that was refused, so the predecessors have been sent.
+        action.run();
+      }
     }
 
     private void sendPipelined(Request.Builder request, RetryingRequest.Callback callback) {

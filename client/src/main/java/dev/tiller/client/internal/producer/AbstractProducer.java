@@ -41,7 +41,7 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
     tracker = new SendTracker(context, stopsAtFailure, this::dropExpiredSends);
   }
 
-  /** Returns the session for a send that has its route key, or null if its shard is not known. */
+  /** Returns the session for a send that has its route key, or null if the send must wait. */
   abstract @Nullable SendSession selectSession(PendingSend send);
 
   abstract Collection<SendSession> getSessions();
@@ -145,14 +145,12 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
       return false;
     }
     TillerException failure = lookup.getFailure();
-    if (lookup.isQueueMissing() && send.hasSuppliedSequence()) {
-      // The sequence may have been stored before the queue was deleted, which only the shard knows.
-      send.isolated = true;
-    } else if (failure != null) {
+    // A supplied sequence may have been stored before the deletion, which only the shard knows.
+    if (failure != null && !(lookup.isQueueMissing() && send.hasSuppliedSequence())) {
       tracker.resolveFailed(send, failure);
       return true;
     }
-    send.message = send.staged.toOutgoingMessage(lookup.getQueueId(), context.getRandom());
+    send.setQueueId(lookup.getQueueId(), context.getRandom());
     SendSession session = selectSession(send);
     if (session == null) {
       context.getRouter().refreshRouting();

@@ -4,7 +4,10 @@ import dev.tiller.client.internal.ClientContext;
 import dev.tiller.protocol.routing.ShardLocation;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A producer with one session on each shard that it sends to, so that nothing is forwarded. */
@@ -12,7 +15,14 @@ public final class AnonymousProducer extends AbstractProducer {
   /** A session and the range of its shard when the session was created. */
   private record Assignment(SendSession session, long startKey, long endKey) {}
 
+  private static final int MIN_TRIM_SIZE = 1024;
+
   private final Map<Integer, Assignment> assignmentsByShardId = new HashMap<>(4);
+
+  /** The ID with which each queue's unresolved sends chose their sessions. */
+  private final Map<String, Integer> routedQueueIds = new HashMap<>(4);
+
+  private int trimSize = MIN_TRIM_SIZE;
 
   /** Creates a producer without sessions. */
   public AnonymousProducer(ClientContext context, SendBuffer buffer) {
@@ -22,7 +32,7 @@ public final class AnonymousProducer extends AbstractProducer {
   @Override
   @Nullable SendSession selectSession(PendingSend send) {
     ShardLocation shard = context.getRouter().getTable().findShard(send.message.getRouteKey());
-    if (shard == null) {
+    if (shard == null || !tryRecordQueueId(send.staged.queue(), send.getQueueId())) {
       return null;
     }
     Assignment assignment = assignmentsByShardId.get(shard.getShardId());
@@ -32,6 +42,33 @@ public final class AnonymousProducer extends AbstractProducer {
   @Override
   Collection<SendSession> getSessions() {
     return assignmentsByShardId.values().stream().map(Assignment::session).toList();
+  }
+
+  /**
+   * Returns false while the queue has unresolved sends with another ID, which a send through
+   * another session could overtake.
+   */
+  private boolean tryRecordQueueId(String name, int queueId) {
+    Integer routedId = routedQueueIds.get(name);
+    if (routedId != null && routedId == queueId) {
+      return true;
+    }
+    if (routedId != null && streamUnresolvedNames().anyMatch(name::equals)) {
+      return false;
+    }
+    if (routedQueueIds.size() >= trimSize) {
+      List<String> names = streamUnresolvedNames().toList();
+      routedQueueIds.keySet().retainAll(new HashSet<>(names));
+      trimSize = MIN_TRIM_SIZE + 2 * names.size();
+    }
+    routedQueueIds.put(name, queueId);
+    return true;
+  }
+
+  private Stream<String> streamUnresolvedNames() {
+    return getSessions().stream()
+        .flatMap(SendSession::streamSends)
+        .map(send -> send.staged.queue());
   }
 
   /**

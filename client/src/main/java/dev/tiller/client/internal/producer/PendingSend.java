@@ -4,8 +4,10 @@ import dev.tiller.client.SendReceipt;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.QueueDirectory;
 import dev.tiller.client.internal.StagedMessage;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,11 @@ final class PendingSend {
   @Nullable TillerException reportedFailure;
   QueueDirectory.@Nullable Lookup lookup;
 
+  /**
+   * The controller resolved the queue's name after the call, so {@code QUEUE_NOT_FOUND} is true.
+   */
+  boolean queueVerified;
+
   /** The message with its route key, once the send has a session. */
   OutgoingMessage message = OutgoingMessage.getDefaultInstance();
 
@@ -48,6 +55,22 @@ final class PendingSend {
     this.staged = staged;
     this.suppliedSequence = suppliedSequence;
     this.allocation = allocation;
+  }
+
+  int getQueueId() {
+    return RouteKeys.getQueueId(message.getRouteKey());
+  }
+
+  /**
+   * Sets the route key. A missing queue's sends get batches of their own, which the shard refuses
+   * unless they are duplicates.
+   */
+  void setQueueId(int queueId, RandomGenerator random) {
+    message = staged.toOutgoingMessage(queueId, random);
+    if (queueId == RouteKeys.MISSING_QUEUE_ID) {
+      isolated = true;
+      queueVerified = true;
+    }
   }
 
   boolean hasSuppliedSequence() {

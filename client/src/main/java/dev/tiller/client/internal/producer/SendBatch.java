@@ -1,7 +1,6 @@
 package dev.tiller.client.internal.producer;
 
 import dev.tiller.protocol.Limits;
-import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Send;
@@ -70,7 +69,6 @@ final class SendBatch {
   }
 
   private static boolean hasSameQueue(PendingSend first, PendingSend second) {
-    return RouteKeys.getQueueId(first.message.getRouteKey())
-        == RouteKeys.getQueueId(second.message.getRouteKey());
+    return first.getQueueId() == second.getQueueId();
   }
 }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +91,12 @@ final class SendSession {
       barriers.add(new Barrier(predecessor, ordinal));
       predecessor.successors.add(this);
     }
+  }
+
+  /** Returns the unresolved sends. */
+  Stream<PendingSend> streamSends() {
+    return Stream.concat(
+        batches.stream().flatMap(batch -> batch.sends.stream()), waitingSends.stream());
   }
 
   void enqueueSend(PendingSend send) {
@@ -252,8 +259,22 @@ final class SendSession {
             && (gap || batches.stream().anyMatch(batch -> batch.mayBeStored));
     if (identityLost || sequencesLost) {
       abandonIdentity(current, failure);
+    } else if (code == FailureCode.QUEUE_NOT_FOUND
+        && !oldest.sends.stream().allMatch(send -> send.queueVerified)) {
+      recovering = true;
+      dissolveRefusedBatches();
+      SendRerouter.rerouteSends(context, oldest, streamSends(), this::onSendsRerouted);
     } else {
       refuseOldestBatch(failure);
+    }
+  }
+
+  private void onSendsRerouted(@Nullable TillerException lookupFailure) {
+    if (lookupFailure == null || closed) {
+      recovering = false;
+      scheduleTransmit();
+    } else {
+      startBackoff(Failures.create(FailureCode.UNAVAILABLE, lookupFailure.getDetail()));
     }
   }
 
@@ -305,9 +326,6 @@ final class SendSession {
   }
 
   private void failBatch(SendBatch batch, Failure failure) {
-    if (failure.getCode() == FailureCode.QUEUE_NOT_FOUND) {
-      batch.sends.forEach(send -> context.getQueues().invalidateName(send.staged.queue()));
-    }
     TillerException exception = Errors.toException(failure, batch.mayBeStored);
     batch.sends.forEach(send -> tracker.resolveFailed(send, exception));
   }

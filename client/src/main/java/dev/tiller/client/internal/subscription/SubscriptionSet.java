@@ -33,6 +33,7 @@ public final class SubscriptionSet {
   private final ClientContext context;
   private final SubscriptionListener listener;
   private final CreditAllocator allocator;
+  private final int capacity;
   private final int leaseMs;
   private final Runnable rangeListener = this::assignQueuesToShards;
   private final Map<String, Integer> queueIdsByName = new LinkedHashMap<>();
@@ -70,6 +71,7 @@ public final class SubscriptionSet {
       ClientContext context, SubscriptionListener listener, int capacity, int leaseMs) {
     this.context = context;
     this.listener = listener;
+    this.capacity = capacity;
     this.leaseMs = leaseMs;
     allocator = new CreditAllocator(capacity, context.getTuning().recallDelayMs());
   }
@@ -78,7 +80,7 @@ public final class SubscriptionSet {
   public void subscribeQueues(Collection<String> names) {
     workerId = context.getRandom().nextLong();
     context.getRouter().addRangeListener(rangeListener);
-    names.forEach(this::resolveQueue);
+    names.forEach(name -> resolveQueue(name, false));
   }
 
   /** Ends all subscriptions. Grants arrive until {@link #hasOutstandingCredit} is false. */
@@ -161,6 +163,7 @@ public final class SubscriptionSet {
         .setWorkerId(workerId)
         .setLeaseMs(leaseMs)
         .setConfirmsIsolation(listener.confirmsIsolation())
+        .setSpansShards(capacity > 1 && shardCount > 1)
         .setMaxRunLength(runLength)
         .setMaxBytes(maxBytesPerShard)
         .setEndKey(shard.getEndKey())
@@ -200,7 +203,7 @@ public final class SubscriptionSet {
   void onSubscriptionFailed(Failure failure, List<Integer> queueIds) {
     lastFailure = failure;
     if (failure.getCode() == FailureCode.QUEUE_NOT_FOUND) {
-      queueIds.forEach(queueId -> resolveQueue(getQueueName(queueId)));
+      queueIds.forEach(queueId -> resolveQueue(getQueueName(queueId), true));
     } else if (!Failures.isRetriable(failure.getCode())) {
       listener.onError(Errors.toReadException(failure));
     }
@@ -220,9 +223,11 @@ public final class SubscriptionSet {
     allocateCredit();
   }
 
-  private void resolveQueue(String name) {
+  private void resolveQueue(String name, boolean verify) {
     if (!cancelled && resolvingNames.add(name)) {
-      context.getQueues().refreshName(name).whenFinished(lookup -> onQueueResolved(name, lookup));
+      QueueDirectory queues = context.getQueues();
+      QueueDirectory.Lookup lookup = verify ? queues.verifyName(name) : queues.refreshName(name);
+      lookup.whenFinished(finished -> onQueueResolved(name, finished));
     }
   }
 
@@ -236,7 +241,9 @@ public final class SubscriptionSet {
       if (failure.getCode() == ErrorCode.QUEUE_NOT_FOUND) {
         queueIdsByName.remove(name);
       }
-      context.getLoop().schedule(context.getTuning().errorRetryMs(), () -> resolveQueue(name));
+      context
+          .getLoop()
+          .schedule(context.getTuning().errorRetryMs(), () -> resolveQueue(name, false));
       listener.onError(failure);
     }
     if (resolvingNames.isEmpty()) {

@@ -10,10 +10,13 @@ import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Commit;
+import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.LeaseHandle;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Wait;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +37,9 @@ final class RunCommitter {
   private int inFlightEndIndex;
 
   private boolean resolvingQueue;
+
+  /** The exclusive end of the transactions whose output queues the controller has resolved. */
+  private int verifiedEndIndex;
 
   /** A commit was refused for its content, so transactions go singly to find the one at fault. */
   private boolean isolating;
@@ -134,7 +140,8 @@ final class RunCommitter {
     if (unresolved != null) {
       resolvingQueue = true;
       unresolved.whenFinished(
-          lookup -> context.getLoop().execute(() -> onQueueResolved(lookup, endIndex)));
+          lookup ->
+              context.getLoop().execute(() -> onQueuesResolved(lookup.getFailure(), endIndex)));
       return;
     }
     inFlightEndIndex = endIndex;
@@ -168,10 +175,9 @@ final class RunCommitter {
     }
   }
 
-  private void onQueueResolved(QueueDirectory.Lookup lookup, int endIndex) {
+  private void onQueuesResolved(@Nullable TillerException lookupFailure, int endIndex) {
     if (resolvingQueue) {
       resolvingQueue = false;
-      TillerException lookupFailure = lookup.getFailure();
       if (lookupFailure != null) {
         onFailure(endIndex, lookupFailure);
       }
@@ -185,7 +191,11 @@ final class RunCommitter {
       return;
     }
     inFlightEndIndex = 0;
-    if (response.hasFailure()) {
+    if (response.getFailure().getCode() == FailureCode.QUEUE_NOT_FOUND
+        && !earlierOutcomeUnknown
+        && verifiedEndIndex < endIndex) {
+      verifyOutputQueues(endIndex);
+    } else if (response.hasFailure()) {
       onFailure(endIndex, Errors.toLeaseException(response.getFailure(), earlierOutcomeUnknown));
     } else {
       committedCount = endIndex;
@@ -194,15 +204,30 @@ final class RunCommitter {
     idleListener.run();
   }
 
+  private void verifyOutputQueues(int endIndex) {
+    Set<String> names = new HashSet<>();
+    for (int index = committedCount; index < endIndex; index++) {
+      execution.getTransaction(index).getOutputs().forEach(output -> names.add(output.queue()));
+    }
+    verifiedEndIndex = endIndex;
+    resolvingQueue = true;
+    context
+        .getQueues()
+        .verifyNames(
+            names,
+            lookups -> {
+              TillerException lookupFailure =
+                  QueueDirectory.findVerificationFailure(lookups.values());
+              if (lookupFailure != null) {
+                verifiedEndIndex = 0;
+              }
+              onQueuesResolved(lookupFailure, endIndex);
+            });
+  }
+
   private void onFailure(int endIndex, TillerException cause) {
     if (isContentRefusal(cause) && !isolating) {
-      // The retry also resolves the names again, in case a queue was deleted and created anew.
       isolating = true;
-      for (int index = committedCount; index < endIndex; index++) {
-        for (StagedMessage output : execution.getTransaction(index).getOutputs()) {
-          context.getQueues().invalidateName(output.queue());
-        }
-      }
     } else {
       failure = cause;
       listeners.reportError(cause);
