@@ -7,15 +7,18 @@ The leases of a crashed worker expire together and are granted together, so they
 
 ## Options
 
-Only the last two were built.
+Only the last three were built.
 
 | Option | Assessment |
 |---|---|
 | A random backoff after an expiry | The keys are all ready again by the time the worker has restarted. |
 | Isolate after every expiry | One ordinary crash of a worker with 10,000 leases would run them one by one. |
-| An extra, isolated attempt | It also protects `max_attempts` 1, but runs a handler more often than the setting allows. |
+| An extra, isolated attempt | Rejected at first, because it exceeds the setting. Without it, `max_attempts` 1 and a last attempt after a nack still dead-lettered other messages. Chosen for those cases, except for a receive's only lease, whose expiry has no other cause. |
 | Lease one last attempt per queue and shard at a time | Chosen for receives, whose process the broker cannot identify. It does not cover other shards. |
 | The client runs last attempts one at a time, and confirms each start with a renewal | Chosen for Java workers. It covers all shards and queues. Without the confirmation, those that wait in the client would expire with the one that crashes. |
+
+Concurrent receives across shards stay exposed. One process that dies with two isolated leases gives the brokers the same history as two
+processes that each die of their own message. Only a process ID from the caller, or one turn for the whole cluster, would separate them.
 
 ## Result
 

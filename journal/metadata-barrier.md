@@ -29,6 +29,15 @@ if its cache lacks the version and it reaches neither the controller nor a broke
 100 deletions over HTTP on three idle brokers of one shared machine, in one run each, took a median of 32 ms and at most 55 ms on
 07bf5f9, and 37 and 91 ms with the barrier. A round sends one request per shard. It was not measured on a large cluster.
 
+A change of settings first reported success at the barrier's timeout, and its retry, which changes nothing, at once. The queue now records
+the version of its last change. Waiting for the current version instead would fail every `PUT` of an unchanged queue during an outage.
+
+## A deleted ID in a client
+
+Asking another broker after a refusal still failed the first request with a false `QUEUE_NOT_FOUND`. The client now repeats it with the
+controller's answer. A producer changes the route keys within the session, whose shard forwards them. Moving the sends to the new
+shard's session would need barriers in both directions, which can deadlock.
+
 ## Fencing tokens
 
 | Option | Result |
