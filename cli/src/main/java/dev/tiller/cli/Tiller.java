@@ -17,6 +17,7 @@ import dev.tiller.cli.producer.ProducerCommand;
 import dev.tiller.cli.queue.QueueCommand;
 import dev.tiller.cli.security.SecurityCommand;
 import dev.tiller.cli.simulate.SimulateCommand;
+import dev.tiller.cli.simulate.SimulateFleetCommand;
 import dev.tiller.cli.token.TokenCommand;
 import java.io.PrintWriter;
 import java.security.Security;
@@ -55,7 +56,8 @@ public final class Tiller {
           ProducerCommand.class,
           ClusterCommand.class,
           TokenCommand.class,
-          SimulateCommand.class);
+          SimulateCommand.class,
+          SimulateFleetCommand.class);
 
   private static final String DNS_CACHE_TTL_S = "1";
 

@@ -32,9 +32,14 @@ public final class ResultPrinter {
 
   static void printResult(LoadResult result, PrintWriter out) {
     printSteps(result.steps(), out);
+    out.printf("%nCPU, disk and network are per commit, for all brokers together.%n");
+    printVerdict(result, out);
+  }
+
+  /** Prints the totals, the errors and the result of the verification. */
+  public static void printVerdict(LoadResult result, PrintWriter out) {
     out.printf(
-        "%nCPU, disk and network are per commit, for all brokers together.%n"
-            + "In all: %d sends (%d refused, %d skipped), %d commits, %d redeliveries, %d resends.%n",
+        "In all: %d sends (%d refused, %d skipped), %d commits, %d redeliveries, %d resends.%n",
         result.sends(),
         result.refusedSends(),
         result.skippedSends(),

@@ -37,7 +37,7 @@ public final class Table {
             SIZE_UNITS.get(exponent - 1));
   }
 
-  void printTo(PrintWriter writer) {
+  public void printTo(PrintWriter writer) {
     int[] widths = new int[rows.stream().mapToInt(List::size).max().orElse(0)];
     for (List<String> row : rows) {
       for (int index = 0; index < row.size(); index++) {

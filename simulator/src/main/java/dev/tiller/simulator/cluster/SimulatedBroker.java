@@ -1,5 +1,6 @@
 package dev.tiller.simulator.cluster;
 
+import com.google.common.collect.Iterators;
 import dev.tiller.broker.Broker;
 import dev.tiller.broker.BrokerEnvironment;
 import dev.tiller.broker.BrokerIdentity;
@@ -7,6 +8,7 @@ import dev.tiller.broker.BrokerSettings;
 import dev.tiller.replication.store.HostStorage;
 import dev.tiller.simulator.disk.SimulatedDisk;
 import dev.tiller.simulator.network.SimulatedNetwork;
+import dev.tiller.simulator.runtime.Hardware;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.SimulatedProcess;
 import dev.tiller.simulator.runtime.SimulatedThread;
@@ -18,16 +20,18 @@ import dev.tiller.storage.wal.RecordHandler;
 import dev.tiller.storage.wal.WalEnvironment;
 import dev.tiller.storage.wal.WriteAheadLog;
 import dev.tiller.transport.ClientLimits;
-import dev.tiller.transport.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One machine: a disk, and the production broker that currently runs on it, if any. */
 public final class SimulatedBroker {
   /** What the brokers of one simulation share. */
-  record SharedEnvironment(
+  public record SharedEnvironment(
       Scheduler scheduler,
       SimulatedNetwork network,
       BrokerSettings settings,
@@ -44,12 +48,21 @@ public final class SimulatedBroker {
   private final BrokerIdentity identity;
   private final SimulatedDisk disk;
   private final List<SimulatedThread> diskThreads = new ArrayList<>();
+  private final @Nullable Hardware hardware;
+  private final List<SimulatedThread> loops = new ArrayList<>();
   private SimulatedProcess process;
   private @Nullable Broker broker;
   private boolean removed;
   private int quarantineCount;
 
   SimulatedBroker(SharedEnvironment shared, String host, BrokerIdentity identity) {
+    this(shared, host, identity, null);
+  }
+
+  /** Creates a machine. Without {@code hardware}, tasks take no time and disk delays are random. */
+  public SimulatedBroker(
+      SharedEnvironment shared, String host, BrokerIdentity identity, @Nullable Hardware hardware) {
+    this.hardware = hardware;
     this.shared = shared;
     this.scheduler = shared.scheduler();
     this.identity = identity;
@@ -64,6 +77,10 @@ public final class SimulatedBroker {
 
   public SimulatedProcess getProcess() {
     return process;
+  }
+
+  public List<SimulatedThread> getLoops() {
+    return loops;
   }
 
   /** Returns whether the broker has learned that it was removed from the cluster. */
@@ -82,20 +99,20 @@ public final class SimulatedBroker {
       return;
     }
     scheduler.writeTrace(() -> "start " + this);
-    process = new SimulatedProcess(scheduler, process.getHost());
+    process = new SimulatedProcess(scheduler, process.getHost(), hardware);
     diskThreads.clear();
-    List<EventLoop> loops = new ArrayList<>();
+    loops.clear();
     while (loops.size() < shared.settings().loopCount()) {
       loops.add(process.createThread(LOOP_WAKEUP_NANOS));
     }
     BrokerEnvironment environment =
         new BrokerEnvironment(
-            loops,
+            List.copyOf(loops),
             loops.get(0),
             shared.network(),
             CLIENT_LIMITS,
             createDiskThread(),
-            createDiskThread(),
+            createReadExecutor(),
             new Storage(),
             scheduler.getRandom().split(),
             shared.meters(),
@@ -142,9 +159,19 @@ public final class SimulatedBroker {
     return process.getHost();
   }
 
+  private Executor createReadExecutor() {
+    int threadCount = hardware == null ? 1 : shared.settings().readThreadCount();
+    Iterator<SimulatedThread> threads =
+        Iterators.cycle(Stream.generate(this::createDiskThread).limit(threadCount).toList());
+    return task -> threads.next().execute(task);
+  }
+
   private SimulatedThread createDiskThread() {
     SimulatedThread thread =
-        process.createThread(scheduler.drawValue(300_000, 2_000_000, 8_000_000));
+        process.createThread(
+            hardware != null
+                ? LOOP_WAKEUP_NANOS
+                : scheduler.drawValue(300_000, 2_000_000, 8_000_000));
     diskThreads.add(thread);
     return thread;
   }

@@ -2,6 +2,7 @@ package dev.tiller.simulator.disk;
 
 import dev.tiller.shard.KeyRange;
 import dev.tiller.simulator.runtime.Scheduler;
+import dev.tiller.simulator.runtime.Work;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.checkpoint.CheckpointStore;
@@ -154,7 +155,12 @@ public final class SimulatedDisk {
     return scheduler.drawChance(0.2);
   }
 
+  void chargeWork(Work work, long count) {
+    scheduler.chargeWork(work, count);
+  }
+
   void checkSync() throws IOException {
+    chargeWork(Work.DISK_SYNC, 1);
     if (syncFailing) {
       throw new InjectedException("input/output error");
     }

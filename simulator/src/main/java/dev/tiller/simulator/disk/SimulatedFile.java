@@ -1,5 +1,6 @@
 package dev.tiller.simulator.disk;
 
+import dev.tiller.simulator.runtime.Work;
 import dev.tiller.storage.file.BlockFile;
 import java.io.EOFException;
 import java.io.IOException;
@@ -10,25 +11,25 @@ import java.util.random.RandomGenerator;
 /** A file with separate visible and durable content. */
 final class SimulatedFile implements BlockFile {
   private final SimulatedDisk disk;
-  private byte[] content;
-  private byte[] durableContent;
+  private PagedContent pages;
 
   SimulatedFile(SimulatedDisk disk, byte[] durableContent) {
     this.disk = disk;
-    this.durableContent = durableContent.clone();
-    content = durableContent.clone();
+    pages = new PagedContent(durableContent);
   }
 
   SimulatedFile copyDurableContent() {
-    return new SimulatedFile(disk, durableContent);
+    return new SimulatedFile(disk, pages.copyDurableBytes());
   }
 
   byte[] copyContent() {
-    return content.clone();
+    return pages.copyVisibleBytes();
   }
 
   /** Keeps a random subset of the unsynced sectors, and returns whether that tore a write. */
   boolean losePower(RandomGenerator random) {
+    byte[] content = pages.copyVisibleBytes();
+    byte[] durableContent = pages.copyDurableBytes();
     byte[] result =
         Arrays.copyOf(
             durableContent, random.nextBoolean() ? content.length : durableContent.length);
@@ -44,50 +45,53 @@ final class SimulatedFile implements BlockFile {
       }
     }
     boolean torn = !Arrays.equals(result, content) && !Arrays.equals(result, durableContent);
-    content = result;
-    durableContent = result.clone();
+    pages = new PagedContent(result);
     return torn;
   }
 
   void flipBit(RandomGenerator random) {
-    if (durableContent.length > 0) {
-      flipBit(random.nextInt(durableContent.length), random);
+    int durableSizeBytes = pages.copyDurableBytes().length;
+    if (durableSizeBytes > 0) {
+      flipBit(random.nextInt(durableSizeBytes), random);
     }
   }
 
   void flipBit(int offset, RandomGenerator random) {
     byte mask = (byte) (1 << random.nextInt(Byte.SIZE));
+    byte[] content = pages.copyVisibleBytes();
+    byte[] durableContent = pages.copyDurableBytes();
     content[offset] ^= mask;
     durableContent[offset] ^= mask;
+    pages = new PagedContent(durableContent);
+    pages.write(ByteBuffer.wrap(content), 0);
   }
 
   @Override
   public void read(ByteBuffer destination, long offset) throws EOFException {
-    if (offset + destination.remaining() > content.length) {
-      throw new EOFException("read beyond " + content.length + " bytes");
+    if (offset + destination.remaining() > getSizeBytes()) {
+      throw new EOFException("read beyond " + getSizeBytes() + " bytes");
     }
-    destination.put(content, (int) offset, destination.remaining());
+    pages.read(destination, (int) offset);
   }
 
   @Override
   public void write(ByteBuffer source, long offset) throws IOException {
     int endOffset = (int) offset + source.remaining();
-    if (endOffset > content.length) {
-      disk.checkFreeSpace((long) endOffset - content.length);
-      content = Arrays.copyOf(content, endOffset);
+    if (endOffset > getSizeBytes()) {
+      disk.checkFreeSpace(endOffset - getSizeBytes());
     }
-    source.get(content, (int) offset, source.remaining());
+    disk.chargeWork(Work.DISK_BYTE, pages.write(source, (int) offset));
   }
 
   @Override
   public void sync() throws IOException {
     disk.checkSync();
-    durableContent = content.clone();
+    pages.sync();
   }
 
   @Override
   public long getSizeBytes() {
-    return content.length;
+    return pages.getSizeBytes();
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.tiller.simulator.disk;
 import com.google.protobuf.ByteString;
 import dev.tiller.replication.rows.RowKeys;
 import dev.tiller.shard.KeyRange;
+import dev.tiller.simulator.runtime.Work;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
@@ -30,6 +31,7 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
       new TreeMap<>(ByteString.unsignedLexicographicalComparator());
   private final NavigableMap<ByteString, ByteString> durableRows = new TreeMap<>(rows);
   private final List<CheckpointBatch> unflushedBatches = new ArrayList<>();
+  private @Nullable StoreUsage cachedUsage;
   private boolean corrupt;
 
   /** As with a damaged block, reads of these keys fail even after the rows are rewritten. */
@@ -87,12 +89,15 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
 
   @Override
   public List<@Nullable ByteString> multiGet(List<ByteString> keys) {
+    disk.chargeWork(Work.STORE_READ, 1);
+    disk.chargeWork(Work.STORE_ROW, keys.size());
     verifyChecksums(keys.stream().anyMatch(damagedKeys::contains));
     return keys.stream().map(rows::get).toList();
   }
 
   @Override
   public ScanResult scan(ByteString startKey, ByteString endKey, int maxRows, long maxBytes) {
+    disk.chargeWork(Work.STORE_READ, 1);
     List<KeyValue> page = new ArrayList<>();
     long remainingBytes = maxBytes;
     for (Map.Entry<ByteString, ByteString> row : rows.subMap(startKey, endKey).entrySet()) {
@@ -111,6 +116,9 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
   public void write(CheckpointBatch batch) {
     applyBatch(batch, rows);
     unflushedBatches.add(batch);
+    cachedUsage = null;
+    disk.chargeWork(Work.STORE_ROW, batch.getOperations().size());
+    disk.chargeWork(Work.DISK_BYTE, batch.getSizeBytes());
   }
 
   @Override
@@ -142,9 +150,12 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
 
   @Override
   public StoreUsage getUsage() {
-    long fileBytes = sumRowBytes(durableRows);
-    long growthBytes = unflushedBatches.isEmpty() ? 0 : sumRowBytes(rows) - fileBytes;
-    return new StoreUsage(fileBytes, Math.max(0, growthBytes));
+    if (cachedUsage == null) {
+      long fileBytes = sumRowBytes(durableRows);
+      long growthBytes = unflushedBatches.isEmpty() ? 0 : sumRowBytes(rows) - fileBytes;
+      cachedUsage = new StoreUsage(fileBytes, Math.max(0, growthBytes));
+    }
+    return cachedUsage;
   }
 
   private static long sumRowBytes(Map<ByteString, ByteString> summedRows) {
@@ -176,6 +187,7 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
   private void persistBatches(int batchCount) {
     unflushedBatches.subList(0, batchCount).forEach(batch -> applyBatch(batch, durableRows));
     unflushedBatches.clear();
+    cachedUsage = null;
   }
 
   private static void applyBatch(

@@ -38,7 +38,7 @@ final class Endpoint implements Connection {
     this.scheduler = network.getScheduler();
     this.thread = thread;
     this.path = path;
-    maxUnreadBytes = scheduler.drawValue(2000, 1 << 20);
+    maxUnreadBytes = network.drawBufferBytes();
     handler = handlerFactory.apply(this);
   }
 
@@ -104,8 +104,11 @@ final class Endpoint implements Connection {
 
   /** Runs {@code arrival} at the other end, after everything transmitted before. */
   void transmit(Runnable arrival) {
-    lastArrivalNanos = Math.max(lastArrivalNanos, network.drawArrivalNanos(path));
-    scheduler.scheduleAt(lastArrivalNanos, arrival);
+    scheduler.runAfterTask(
+        () -> {
+          lastArrivalNanos = Math.max(lastArrivalNanos, network.drawArrivalNanos(path));
+          scheduler.scheduleAt(lastArrivalNanos, arrival);
+        });
   }
 
   private void closePeer() {
@@ -146,6 +149,8 @@ final class Endpoint implements Connection {
 
   private Runnable createDelivery(MessageLite frame) {
     ByteString encoded = frame.toByteString();
+    FrameWork work = FrameWork.measureFrame(frame);
+    work.chargeRunningTask(scheduler);
     unreadBytes += encoded.size();
     return () -> {
       Endpoint receiver = peer;
@@ -160,6 +165,7 @@ final class Endpoint implements Connection {
       receiver.thread.execute(
           () -> {
             unreadBytes -= encoded.size();
+            work.chargeRunningTask(scheduler);
             receiver.receiveFrame(encoded);
           });
     };

@@ -24,17 +24,19 @@ public final class SimulatedNetwork implements Network {
   /** One direction between two hosts. */
   static final class Path {
     private final String sourceHost;
+    private final String targetHost;
     private final boolean loopback;
     private long blockedUntilNanos;
 
     Path(String sourceHost, String targetHost) {
       this.sourceHost = sourceHost;
+      this.targetHost = targetHost;
       loopback = sourceHost.equals(targetHost);
     }
   }
 
   private final Scheduler scheduler;
-  private final long maxLatencyNanos;
+  private final LinkModel links;
   private final Map<String, Binding> bindings = new HashMap<>();
   private final Map<List<String>, Path> paths = new HashMap<>();
   private final Set<Endpoint> openEndpoints = new LinkedHashSet<>();
@@ -43,8 +45,12 @@ public final class SimulatedNetwork implements Network {
   private double frameFaultProbability;
 
   public SimulatedNetwork(Scheduler scheduler) {
+    this(scheduler, new RandomLinks(scheduler));
+  }
+
+  public SimulatedNetwork(Scheduler scheduler, LinkModel links) {
     this.scheduler = scheduler;
-    maxLatencyNanos = scheduler.drawValue(200_000, 2_000_000, 8_000_000);
+    this.links = links;
   }
 
   @Override
@@ -110,6 +116,10 @@ public final class SimulatedNetwork implements Network {
     return scheduler;
   }
 
+  int drawBufferBytes() {
+    return links.drawBufferBytes();
+  }
+
   boolean drawFrameFault() {
     return frameFaultProbability > 0 && scheduler.drawChance(frameFaultProbability);
   }
@@ -118,7 +128,7 @@ public final class SimulatedNetwork implements Network {
     int delayMs = path.loopback ? 0 : sendDelaysMs.getOrDefault(path.sourceHost, 0);
     return Math.max(scheduler.getNowNanos(), path.blockedUntilNanos)
         + delayMs * Scheduler.NANOS_PER_MS
-        + scheduler.getRandom().nextLong(maxLatencyNanos);
+        + links.drawLatencyNanos(path.sourceHost, path.targetHost);
   }
 
   void removeEndpoint(Endpoint endpoint) {

@@ -17,7 +17,7 @@ public final class Scheduler {
   public static final long NANOS_PER_MS = 1_000_000;
 
   /** Far above any healthy run, so reaching it means that tasks repeat without progress. */
-  private static final long MAX_EVENT_COUNT = 20_000_000;
+  private static final long DEFAULT_MAX_EVENT_COUNT = 20_000_000;
 
   private record Event(long dueNanos, long sequence, Runnable action) implements Comparable<Event> {
     @Override
@@ -34,6 +34,8 @@ public final class Scheduler {
   private final @Nullable Consumer<String> traceOutput;
   private long nowNanos;
   private long eventCount;
+  private long maxEventCount = DEFAULT_MAX_EVENT_COUNT;
+  private @Nullable ThreadCosts runningThreadCosts;
   private @Nullable Throwable failure;
 
   public Scheduler(long seed, @Nullable Consumer<String> traceOutput) {
@@ -70,6 +72,31 @@ public final class Scheduler {
     return eventCount;
   }
 
+  /** Sets the number of events at which the run fails as a livelock. */
+  public void setMaxEventCount(long count) {
+    maxEventCount = count;
+  }
+
+  /** Adds to the duration of the running task, if its process has {@link Hardware}. */
+  public void chargeWork(Work work, long count) {
+    if (runningThreadCosts != null) {
+      runningThreadCosts.chargeWork(work, count);
+    }
+  }
+
+  /** Runs {@code effect} when the running task's duration has passed, or now if it has none. */
+  public void runAfterTask(Runnable effect) {
+    if (runningThreadCosts == null) {
+      effect.run();
+    } else {
+      runningThreadCosts.holdEffect(effect);
+    }
+  }
+
+  void setRunningThreadCosts(@Nullable ThreadCosts costs) {
+    runningThreadCosts = costs;
+  }
+
   /** Runs an action at a time. Actions for one time run in the order of the calls. */
   public void scheduleAt(long dueNanos, Runnable action) {
     events.add(new Event(Math.max(dueNanos, nowNanos), eventCount++, action));
@@ -89,8 +116,8 @@ public final class Scheduler {
       if (failure != null) {
         throw new AssertionError(failure.toString(), failure);
       }
-      if (eventCount > MAX_EVENT_COUNT) {
-        throw new AssertionError("livelock: more than " + MAX_EVENT_COUNT + " events");
+      if (eventCount > maxEventCount) {
+        throw new AssertionError("livelock: more than " + maxEventCount + " events");
       }
     }
     nowNanos = endNanos;

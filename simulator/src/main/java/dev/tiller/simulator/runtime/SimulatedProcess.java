@@ -2,6 +2,7 @@ package dev.tiller.simulator.runtime;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a broker or client: its threads and clocks, which a fault can pause or kill. */
 public final class SimulatedProcess {
@@ -9,12 +10,19 @@ public final class SimulatedProcess {
 
   private final Scheduler scheduler;
   private final String host;
+  private final @Nullable Hardware hardware;
   private final List<SimulatedThread> threads = new ArrayList<>();
   private long monotonicOffsetNanos;
   private long wallClockOffsetMs = WALL_CLOCK_ORIGIN_MS;
   private boolean alive = true;
 
   public SimulatedProcess(Scheduler scheduler, String host) {
+    this(scheduler, host, null);
+  }
+
+  /** Creates a process whose tasks take time on {@code hardware}, or none if that is null. */
+  public SimulatedProcess(Scheduler scheduler, String host, @Nullable Hardware hardware) {
+    this.hardware = hardware;
     this.scheduler = scheduler;
     this.host = host;
     monotonicOffsetNanos = scheduler.getRandom().nextLong(1L << 50);
@@ -22,7 +30,7 @@ public final class SimulatedProcess {
 
   /** Creates a thread that takes up to {@code maxWakeupNanos} to start on queued tasks. */
   public SimulatedThread createThread(long maxWakeupNanos) {
-    SimulatedThread thread = new SimulatedThread(scheduler, this, maxWakeupNanos);
+    SimulatedThread thread = new SimulatedThread(scheduler, this, maxWakeupNanos, hardware);
     threads.add(thread);
     return thread;
   }

@@ -1,6 +1,7 @@
 package dev.tiller.simulator.runtime;
 
 import dev.tiller.transport.EventLoop;
+import io.micrometer.core.instrument.Timer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -11,11 +12,21 @@ public final class SimulatedThread implements EventLoop {
   private final SimulatedProcess process;
   private final long maxWakeupNanos;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final @Nullable ThreadCosts costs;
   private boolean wakeupScheduled;
+  private boolean runningTask;
+  private int remainingTaskCount;
+  private long busyNanos;
+  private long busySinceNanos = Long.MAX_VALUE;
   private long stalledUntilNanos;
   private long delayNanos;
 
-  SimulatedThread(Scheduler scheduler, SimulatedProcess process, long maxWakeupNanos) {
+  SimulatedThread(
+      Scheduler scheduler,
+      SimulatedProcess process,
+      long maxWakeupNanos,
+      @Nullable Hardware hardware) {
+    costs = hardware == null ? null : new ThreadCosts(scheduler, hardware, () -> stalledUntilNanos);
     this.scheduler = scheduler;
     this.process = process;
     this.maxWakeupNanos = maxWakeupNanos;
@@ -37,6 +48,19 @@ public final class SimulatedThread implements EventLoop {
 
   @Override
   public void execute(Runnable task) {
+    if (runningTask) {
+      enqueueTask(task);
+    } else {
+      scheduler.runAfterTask(() -> enqueueTask(task));
+    }
+  }
+
+  /** Returns the total duration of the tasks, including their waits for a core or the disk. */
+  public long getBusyNanos() {
+    return busyNanos + Math.max(0, scheduler.getNowNanos() - busySinceNanos);
+  }
+
+  private void enqueueTask(Runnable task) {
     if (process.isAlive()) {
       tasks.add(task);
       scheduleWakeup();
@@ -71,10 +95,36 @@ public final class SimulatedThread implements EventLoop {
 
   /** Tasks that these tasks queue wait for the next wakeup, so other input can come between. */
   private void runQueuedTasks() {
-    int taskCount = scheduler.getNowNanos() < stalledUntilNanos ? 0 : tasks.size();
-    for (int index = 0; index < taskCount && process.isAlive(); index++) {
-      tasks.remove().run();
+    remainingTaskCount = scheduler.getNowNanos() < stalledUntilNanos ? 0 : tasks.size();
+    busySinceNanos = scheduler.getNowNanos();
+    runRemainingTasks();
+  }
+
+  private void runRemainingTasks() {
+    if (remainingTaskCount == 0 || !process.isAlive()) {
+      finishWakeup();
+      return;
     }
+    runningTask = true;
+    scheduler.setRunningThreadCosts(costs);
+    do {
+      scheduler.chargeWork(Work.TASK, 1);
+      tasks.remove().run();
+    } while (--remainingTaskCount > 0
+        && process.isAlive()
+        && (costs == null || !costs.hasSignificantCost()));
+    scheduler.setRunningThreadCosts(null);
+    runningTask = false;
+    if (costs == null) {
+      finishWakeup();
+    } else {
+      costs.spendChargedTime(this::runRemainingTasks);
+    }
+  }
+
+  private void finishWakeup() {
+    busyNanos = getBusyNanos();
+    busySinceNanos = Long.MAX_VALUE;
     wakeupScheduled = false;
     if (process.isAlive() && !tasks.isEmpty()) {
       scheduleWakeup();

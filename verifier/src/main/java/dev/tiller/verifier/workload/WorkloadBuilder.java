@@ -34,6 +34,12 @@ public final class WorkloadBuilder {
     return this;
   }
 
+  /** Sets the number of messages that each commit of the first stage sends to the second. */
+  public WorkloadBuilder setOutputCount(int outputCount) {
+    putValue(root.get("stages").get(0), "outputs", outputCount);
+    return this;
+  }
+
   public WorkloadBuilder setLoad(double sendsPerSecond, double warmupSeconds, double seconds) {
     return setField("rate.sends_per_s", sendsPerSecond)
         .setField("warmup_s", warmupSeconds)

@@ -1,0 +1,42 @@
+package dev.tiller.simulator.network;
+
+import com.google.protobuf.MessageLite;
+import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.RequestFrame;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.ResponseFrame;
+import dev.tiller.simulator.runtime.Scheduler;
+import dev.tiller.simulator.runtime.Work;
+
+/** The work that a frame causes for its sender, and again for its receiver. */
+record FrameWork(int sizeBytes, int messageCount) {
+  static FrameWork measureFrame(MessageLite frame) {
+    int messageCount = 0;
+    if (frame instanceof RequestFrame requests) {
+      for (Request request : requests.getRequestsList()) {
+        messageCount += countMessages(request);
+      }
+    } else if (frame instanceof ResponseFrame responses) {
+      for (Response response : responses.getResponsesList()) {
+        for (Grant grant : response.getDeliveries().getGrantsList()) {
+          messageCount += grant.getMessagesCount();
+        }
+      }
+    }
+    return new FrameWork(frame.getSerializedSize(), messageCount);
+  }
+
+  void chargeRunningTask(Scheduler scheduler) {
+    scheduler.chargeWork(Work.FRAME, 1);
+    scheduler.chargeWork(Work.NETWORK_BYTE, sizeBytes);
+    scheduler.chargeWork(Work.MESSAGE, messageCount);
+  }
+
+  private static int countMessages(Request request) {
+    return request.getSend().getMessagesCount()
+        + request.getCommit().getMessageCount()
+        + request.getCommit().getOutputsCount()
+        + request.getTransfer().getStoreRecords().getRecordsCount();
+  }
+}
