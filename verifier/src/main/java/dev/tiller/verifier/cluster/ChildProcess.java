@@ -5,6 +5,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** A child process that cannot outlive this JVM, even if this JVM gets SIGKILL. Thread-safe. */
 public final class ChildProcess implements AutoCloseable {
@@ -80,6 +82,14 @@ public final class ChildProcess implements AutoCloseable {
   /** Restricts all threads of this JVM to {@code cpuList}, in the syntax of taskset. */
   public static void pinCurrentProcess(String cpuList) {
     runUtility("taskset", "-a", "-p", "-c", cpuList, Long.toString(ProcessHandle.current().pid()));
+  }
+
+  /** Returns the CPUs on which this JVM may run. */
+  public static List<Integer> listAllowedCpus() {
+    String output =
+        runUtility("taskset", "-p", Long.toString(ProcessHandle.current().pid())).strip();
+    BigInteger mask = new BigInteger(output.substring(output.lastIndexOf(' ') + 1), 16);
+    return IntStream.range(0, mask.bitLength()).filter(mask::testBit).boxed().toList();
   }
 
   public long getPid() {

@@ -18,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +41,7 @@ public final class LoadRun implements AutoCloseable {
   /** The run ends when nothing was saved or committed for this long, plus the longest lease. */
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(45);
 
+  private static final long SEND_BUFFER_BYTES = 2L * SendTracker.MAX_UNRESOLVED_BYTES;
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
 
   private final RunContext context;
@@ -64,14 +66,22 @@ public final class LoadRun implements AutoCloseable {
    * @param clientCount the number of clients, each with one I/O thread
    */
   public LoadRun(LoadPlan plan, Part part, ClientBuilder clientBuilder, int clientCount) {
+    this(
+        plan,
+        part,
+        clientBuilder
+                .requestTimeout(REQUEST_TIMEOUT)
+                .sendTimeout(SEND_TIMEOUT)
+                .sendBufferBytes(SEND_BUFFER_BYTES)
+            ::build,
+        clientCount);
+  }
+
+  private LoadRun(LoadPlan plan, Part part, Supplier<TillerClient> clientFactory, int clientCount) {
     context = RunContext.create(plan, part);
-    clientBuilder
-        .requestTimeout(REQUEST_TIMEOUT)
-        .sendTimeout(SEND_TIMEOUT)
-        .sendBufferBytes(2L * SendTracker.MAX_UNRESOLVED_BYTES);
-    controlClient = clientBuilder.build();
+    controlClient = clientFactory.get();
     for (int index = 0; index < clientCount; index++) {
-      clients.add(LoadClient.create(clientBuilder.build(), context, startHandlerTimer()));
+      clients.add(LoadClient.create(clientFactory.get(), context, startHandlerTimer()));
     }
     traffic = new LoadTraffic(context, clients);
     generator = traffic.getGenerator();
@@ -84,6 +94,15 @@ public final class LoadRun implements AutoCloseable {
   public static LoadRun connect(LoadPlan plan, String bootstrap) {
     return new LoadRun(
         plan, Part.WHOLE_RUN, TillerClient.builder(bootstrap), computeDefaultClientCount());
+  }
+
+  /** Like {@link #connect}, but operations time out as they do in an application. */
+  public static LoadRun connectWithDefaultTimeouts(LoadPlan plan, String bootstrap) {
+    return new LoadRun(
+        plan,
+        Part.WHOLE_RUN,
+        TillerClient.builder(bootstrap).sendBufferBytes(SEND_BUFFER_BYTES)::build,
+        computeDefaultClientCount());
   }
 
   /** Leaves half of the processors to the generator, the timers and the garbage collector. */

@@ -1,5 +1,6 @@
 package dev.tiller.verifier.scenario;
 
+import dev.tiller.verifier.cluster.ChildProcess;
 import dev.tiller.verifier.cluster.LocalBroker;
 import dev.tiller.verifier.cluster.LocalCluster;
 import dev.tiller.verifier.load.LoadPlan;
@@ -19,6 +20,7 @@ import java.util.function.Consumer;
  */
 public record ScenarioContext(
     double scale, Path temporaryParent, Consumer<LocalBroker> brokerOverrides) {
+  private static final int MIN_CLIENT_CPU_COUNT = 4;
   private static final List<String> MEMORY_FLAGS =
       List.of("-Xms1g", "-Xmx1g", "-XX:+AlwaysPreTouch", "-XX:MaxDirectMemorySize=512m");
 
@@ -43,6 +45,21 @@ public record ScenarioContext(
         .start();
   }
 
+  /** Starts brokers on one CPU each, and moves this process to the other CPUs if enough remain. */
+  public LocalCluster startOneCoreCluster(int brokerCount) throws IOException {
+    List<String> cpus = ChildProcess.listAllowedCpus().stream().map(String::valueOf).toList();
+    if (cpus.size() >= brokerCount + MIN_CLIENT_CPU_COUNT) {
+      ChildProcess.pinCurrentProcess(String.join(",", cpus.subList(brokerCount, cpus.size())));
+    }
+    // On one CPU, the JVM would select the serial collector.
+    return startCluster(
+        brokerCount,
+        broker ->
+            broker
+                .pinToCpus(cpus.get(broker.getIndex() % cpus.size()))
+                .addJvmFlags(List.of("-XX:+AlwaysActAsServerClassMachine")));
+  }
+
   /** Connects a run of {@code workload}, with queues of its own, without starting it. */
   public LoadRun connectLoad(LocalCluster cluster, WorkloadBuilder workload) {
     return LoadRun.connect(LoadPlan.create(workload.build()), cluster.getBootstrap());
@@ -56,7 +73,12 @@ public record ScenarioContext(
 
   /** Runs {@code workload} to its end and verifies it. */
   public LoadResult runLoad(LocalCluster cluster, WorkloadBuilder workload) {
-    try (LoadRun run = connectLoad(cluster, workload)) {
+    return runLoad(cluster, LoadPlan.create(workload.build()));
+  }
+
+  /** Runs {@code plan} to its end and verifies it. */
+  public LoadResult runLoad(LocalCluster cluster, LoadPlan plan) {
+    try (LoadRun run = LoadRun.connect(plan, cluster.getBootstrap())) {
       run.prepareAndStart();
       return run.finishAndVerify();
     }

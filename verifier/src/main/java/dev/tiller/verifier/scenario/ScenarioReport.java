@@ -51,6 +51,18 @@ public final class ScenarioReport {
     return run;
   }
 
+  public void expectNoClientErrors(LoadResult run) {
+    long errorCount = run.errors().values().stream().mapToLong(Long::longValue).sum();
+    expectAtMost(run.workload() + ".client_errors", (double) errorCount, 0);
+  }
+
+  /** Checks the last step's p99, and that no send escaped the measurement by being skipped. */
+  public void expectP99AtMost(LoadResult run, double limitMs) {
+    addFigure(run.workload() + ".p50_ms", run.lastStep().latencyMs().p50());
+    expectAtMost(run.workload() + ".p99_ms", run.lastStep().latencyMs().p99(), limitMs);
+    expectAtMost(run.workload() + ".skipped_sends", (double) run.skippedSends(), 0);
+  }
+
   public boolean isPassed() {
     return figures.stream().allMatch(Figure::passed);
   }

@@ -3,10 +3,15 @@ package dev.tiller.verifier.scenario;
 import dev.tiller.verifier.scenario.cluster.BrokerLossScenario;
 import dev.tiller.verifier.scenario.cluster.ControllerOutageScenario;
 import dev.tiller.verifier.scenario.cluster.GrowAndShrinkScenario;
+import dev.tiller.verifier.scenario.cluster.OverloadedShardScenario;
+import dev.tiller.verifier.scenario.cluster.PausedBrokerScenario;
+import dev.tiller.verifier.scenario.cluster.QueueRampScenario;
 import dev.tiller.verifier.scenario.cluster.QueueSpreadScenario;
 import dev.tiller.verifier.scenario.cluster.RollingRestartScenario;
+import dev.tiller.verifier.scenario.cluster.SteadyPlacementScenario;
 import dev.tiller.verifier.scenario.cluster.WideQueueScenario;
 import dev.tiller.verifier.scenario.cluster.ZoneLossScenario;
+import dev.tiller.verifier.scenario.scale.ConstantBacklogScenario;
 import dev.tiller.verifier.scenario.scale.DedupStateScenario;
 import dev.tiller.verifier.scenario.scale.DeepBacklogScenario;
 import dev.tiller.verifier.scenario.scale.DurableAckScenario;
@@ -15,8 +20,10 @@ import dev.tiller.verifier.scenario.scale.FailoverStormScenario;
 import dev.tiller.verifier.scenario.scale.FullDiskScenario;
 import dev.tiller.verifier.scenario.scale.HotKeyScenario;
 import dev.tiller.verifier.scenario.scale.LargeStateScenario;
+import dev.tiller.verifier.scenario.scale.ManyOutputsScenario;
 import dev.tiller.verifier.scenario.scale.ManyQueuesScenario;
 import dev.tiller.verifier.scenario.scale.OverloadScenario;
+import dev.tiller.verifier.scenario.scale.SteadyDrainScenario;
 import java.util.List;
 
 /** The scenarios of {@code tiller scenario}. */
@@ -37,9 +44,18 @@ public final class Scenarios {
         new LargeStateScenario(),
         new HotKeyScenario(),
         new OverloadScenario(),
+        new ManyOutputsScenario(),
+        new ConstantBacklogScenario(15),
+        new ConstantBacklogScenario(60),
+        new SteadyDrainScenario(),
         new FullDiskScenario(),
         new GrowAndShrinkScenario(),
         new QueueSpreadScenario(),
+        new QueueRampScenario(),
+        new OverloadedShardScenario(),
+        new SteadyPlacementScenario(),
+        new PausedBrokerScenario(18, 30),
+        new PausedBrokerScenario(300, 400),
         new WideQueueScenario(),
         new BrokerLossScenario(),
         new ZoneLossScenario(),

@@ -37,8 +37,7 @@ record BackgroundLoad(ScenarioContext context, ScenarioReport report, LocalClust
       run.stopSending();
       LoadResult result = report.expectVerified(run.finishAndVerify());
       String name = result.workload();
-      long errorCount = result.errors().values().stream().mapToLong(Long::longValue).sum();
-      report.expectAtMost(name + ".client_errors", (double) errorCount, 0);
+      report.expectNoClientErrors(result);
       report.expectAtMost(name + ".max_stall_ms", result.lastStep().maxStallMs(), maxStallMs);
       report.addFigure(name + ".p99_ms", result.lastStep().latencyMs().p99());
       report.addFigure(name + ".max_latency_ms", result.lastStep().latencyMs().max());

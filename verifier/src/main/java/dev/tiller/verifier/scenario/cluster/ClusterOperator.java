@@ -27,6 +27,11 @@ final class ClusterOperator implements AutoCloseable {
   /** Longer than the controller needs to decide its next action on a small shard. */
   private static final Duration STABLE_PERIOD = Duration.ofSeconds(8);
 
+  private static final List<String> CHANGE_COUNTERS =
+      List.of(
+          "tiller.controller.splits",
+          "tiller.controller.moves",
+          "tiller.controller.leader.transfers");
   private static final int LOAD_SAMPLE_COUNT = 5;
 
   private final LocalCluster cluster;
@@ -110,6 +115,15 @@ final class ClusterOperator implements AutoCloseable {
                   && System.nanoTime() - changedAtNs.get() >= STABLE_PERIOD.toNanos();
             });
     return elapsedSeconds - STABLE_PERIOD.toSeconds();
+  }
+
+  /** Returns the splits, moves and leadership transfers that controllers have started so far. */
+  double countControllerChanges() {
+    return cluster.getBrokers().stream()
+        .map(broker -> getAdmin().getBrokerMetrics(broker.getAddress()).join().values())
+        .flatMapToDouble(
+            values -> CHANGE_COUNTERS.stream().mapToDouble(name -> values.getOrDefault(name, 0.0)))
+        .sum();
   }
 
   /** Samples a load of each broker for some seconds, and summarizes it as multiples of the mean. */

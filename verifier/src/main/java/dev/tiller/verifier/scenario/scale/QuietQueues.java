@@ -38,8 +38,7 @@ final class QuietQueues implements AutoCloseable {
     run.stopSending();
     LoadResult result = report.expectVerified(run.finishAndVerify());
     report.expectAtMost(result.workload() + ".refused_sends", (double) result.refusedSends(), 0);
-    report.expectAtMost(
-        result.workload() + ".p99_ms", result.lastStep().latencyMs().p99(), MAX_P99_MS);
+    report.expectP99AtMost(result, MAX_P99_MS);
   }
 
   @Override

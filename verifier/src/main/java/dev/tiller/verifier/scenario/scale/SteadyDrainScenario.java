@@ -1,0 +1,85 @@
+package dev.tiller.verifier.scenario.scale;
+
+import dev.tiller.verifier.Waiting;
+import dev.tiller.verifier.cluster.LocalCluster;
+import dev.tiller.verifier.load.LoadResult;
+import dev.tiller.verifier.load.LoadRun;
+import dev.tiller.verifier.measurement.Event;
+import dev.tiller.verifier.measurement.Measurements;
+import dev.tiller.verifier.scenario.Scenario;
+import dev.tiller.verifier.scenario.ScenarioContext;
+import dev.tiller.verifier.scenario.ScenarioReport;
+import dev.tiller.verifier.workload.WorkloadBuilder;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+
+/**
+ * Drains a backlog beside live traffic on the same queues. The first second, in which workers
+ * subscribe, and the last tenth of the backlog, in which shards become empty, are not judged.
+ */
+public final class SteadyDrainScenario implements Scenario {
+  private static final int BACKLOG_COUNT = 1_000_000;
+  private static final int LIVE_SENDS_PER_SECOND = 5000;
+  private static final int MAX_SECONDS = 3600;
+  private static final double JUDGED_FRACTION = 0.9;
+
+  @Override
+  public String getName() {
+    return "steady-drain";
+  }
+
+  @Override
+  public String getDescription() {
+    return "A backlog drains beside live traffic, with each second's commits within 25% of the mean.";
+  }
+
+  @Override
+  public void run(ScenarioContext context, ScenarioReport report) throws IOException {
+    int backlogCount = context.applyScale(BACKLOG_COUNT);
+    WorkloadBuilder workload =
+        new WorkloadBuilder("drain")
+            .setLoad(context.applyScale(LIVE_SENDS_PER_SECOND), 0, MAX_SECONDS)
+            .setField("backlog_messages", backlogCount);
+    long stageCount = workload.build().stages().size();
+    try (LocalCluster cluster = context.startCluster(3);
+        LoadRun run = context.connectLoad(cluster, workload)) {
+      context.warmUp(cluster, report);
+      run.prepareAndStart();
+      Waiting.waitUntil(
+          () ->
+              run.countEvents(Event.SAVED_SEND) - run.countEvents(Event.COMMIT) / stageCount
+                  <= backlogCount / 100,
+          Duration.ofMinutes(10));
+      run.stopSending();
+      LoadResult result = report.expectVerified(run.finishAndVerify());
+      DoubleSummaryStatistics commits =
+          summarizeCommits(result.timeline(), JUDGED_FRACTION * backlogCount * stageCount);
+      report.addFigure("drain.duration_s", result.backlogDrainS());
+      report.addFigure("drain.mean_commits_per_s", commits.getAverage());
+      report.expectAtLeast(
+          "drain.min_percent_of_mean", 100 * commits.getMin() / commits.getAverage(), 75);
+      report.expectAtMost(
+          "drain.max_percent_of_mean", 100 * commits.getMax() / commits.getAverage(), 125);
+    }
+  }
+
+  /**
+   * Summarizes the seconds after the first that end before {@code maxCommitCount} backlog commits.
+   */
+  private static DoubleSummaryStatistics summarizeCommits(
+      List<Measurements.Second> timeline, double maxCommitCount) {
+    DoubleSummaryStatistics commits = new DoubleSummaryStatistics();
+    long commitCount = timeline.get(0).commits();
+    for (Measurements.Second second : timeline.subList(1, timeline.size())) {
+      // Each timed commit ends a live message, which took two commits.
+      commitCount += second.commits() - 2 * second.timed();
+      if (commitCount > maxCommitCount && commits.getCount() > 0) {
+        break;
+      }
+      commits.accept((double) second.commits());
+    }
+    return commits;
+  }
+}
