@@ -10,6 +10,8 @@ import picocli.CommandLine.Option;
 
 /** The options for the main job and the flood on a simulated fleet. */
 final class FleetLoadOptions {
+  private static final int PRODUCER_COUNT = 24;
+
   @Option(
       names = "--rate",
       split = ",",
@@ -53,8 +55,8 @@ final class FleetLoadOptions {
   @Option(
       names = "--workers",
       paramLabel = "N",
-      description = "The producers, and the workers of each stage. Default: 96.")
-  private int workerCount = 96;
+      description = "The workers of each stage. Default: 48.")
+  private int workerCount = 48;
 
   @Option(names = "--no-presplit", description = "Create the queues without their expected rates.")
   private boolean noPresplit;
@@ -109,7 +111,7 @@ final class FleetLoadOptions {
     return new WorkloadBuilder(name)
         .setField("seed", seed)
         .setField("keys.zipf", keyZipf)
-        .setField("producers.count", workerCount)
+        .setField("producers.count", PRODUCER_COUNT)
         .setStageField("workers", workerCount)
         .setStageField("concurrency", 16)
         .setStageField("lease_ms", 10_000)

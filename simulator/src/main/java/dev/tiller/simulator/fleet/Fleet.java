@@ -2,14 +2,13 @@ package dev.tiller.simulator.fleet;
 
 import dev.tiller.broker.BrokerIdentity;
 import dev.tiller.broker.BrokerSettings;
-import dev.tiller.broker.config.SettingOverrides;
 import dev.tiller.broker.security.ClusterCredential;
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.ClusterOptions;
 import dev.tiller.client.internal.ClientEnvironment;
 import dev.tiller.client.internal.ClientSettings;
 import dev.tiller.client.internal.DefaultClient;
-import dev.tiller.controller.PlannerSettings;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.cluster.SimulatedCluster;
@@ -25,11 +24,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -39,21 +37,22 @@ import java.util.stream.LongStream;
 final class Fleet {
   private static final int ZONE_COUNT = 3;
   private static final int CLIENT_WAKEUP_NANOS = 100_000;
-  private static final long HEAP_BYTES = 4L << 30;
 
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
+  private final ClientSettings.Tuning clientTuning;
   private final List<String> addresses;
   private final List<FleetBroker> brokers = new ArrayList<>();
 
   Fleet(Scheduler scheduler, FleetSpec spec, LinkModel links) {
     this.scheduler = scheduler;
+    clientTuning = ScaledSettings.createClientTuning(spec);
     network = new SimulatedNetwork(scheduler, links);
     addresses =
         IntStream.rangeClosed(1, spec.brokerCount())
             .mapToObj(number -> "broker" + number + ":1")
             .toList();
-    BrokerSettings settings = createSettings(spec);
+    BrokerSettings settings = ScaledSettings.createBrokerSettings(spec);
     for (double speed : drawSpeeds(spec)) {
       startBroker(settings, speed, CostModel.createHardware(spec, speed));
     }
@@ -76,7 +75,7 @@ final class Fleet {
             512 << 20,
             0,
             RouterSettings.DEFAULT,
-            ClientSettings.Tuning.DEFAULT);
+            clientTuning);
     return new DefaultClient(
         new ClientEnvironment(
             thread, network, scheduler.getRandom().split(), thread, () -> true, () -> {}),
@@ -87,7 +86,11 @@ final class Fleet {
   void awaitResult(CompletableFuture<?> future) {
     scheduler.runUntil(
         future::isDone, SimulatedCluster.PROGRESS_TIMEOUT_MS, () -> "a request never completed");
-    future.join();
+    try {
+      future.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof TillerException cause ? cause : e;
+    }
   }
 
   /** Implements {@code RequestPipeline.Runner} in simulated time. */
@@ -156,25 +159,5 @@ final class Fleet {
     }
     Collections.shuffle(speeds, new Random(spec.seed()));
     return speeds;
-  }
-
-  /** Returns the defaults for a fixed heap, with the planner's rates divided by the cost scale. */
-  private static BrokerSettings createSettings(FleetSpec spec) {
-    PlannerSettings planner = BrokerSettings.DEFAULT.control().planner();
-    Map<String, String> overrides = new HashMap<>();
-    overrides.put("max-pending-commit-bytes", Long.toString(HEAP_BYTES / 16));
-    overrides.put("queue-memory-bytes", Long.toString(HEAP_BYTES / 100 * 45));
-    overrides.put(
-        "control.planner.min-split-operations-per-s",
-        scaleRate(planner.minSplitOperationsPerS(), spec));
-    overrides.put(
-        "control.planner.expected-sends-per-shard",
-        scaleRate(planner.expectedSendsPerShard(), spec));
-    overrides.putAll(spec.settings());
-    return SettingOverrides.applyOverrides(BrokerSettings.class, BrokerSettings.DEFAULT, overrides);
-  }
-
-  private static String scaleRate(long rate, FleetSpec spec) {
-    return Long.toString((long) Math.ceil(rate / spec.costScale()));
   }
 }

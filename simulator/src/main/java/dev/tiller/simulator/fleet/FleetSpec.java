@@ -9,7 +9,7 @@ import java.util.Map;
  *     rates that one thread can simulate
  * @param speedRatio the speed of the fastest broker's cores divided by that of the slowest
  * @param clientCount the number of clients of each load
- * @param settings overrides of the brokers' default settings
+ * @param settings overrides of the brokers' default settings, which are then scaled
  */
 public record FleetSpec(
     long seed,
@@ -25,11 +25,15 @@ public record FleetSpec(
   public FleetSpec {
     requireRange("the number of brokers", brokerCount, 1, 200);
     requireRange("the number of cores", coreCount, 1, 64);
-    requireRange("the cost scale", costScale, 0.1, 1000);
+    requireRange("the cost scale", costScale, 1, 200);
     requireRange("the speed ratio", speedRatio, 1, 100);
     requireRange("the minimum round trip", minRoundTripMs, 0, 1000);
     requireRange("the maximum round trip", maxRoundTripMs, minRoundTripMs, 1000);
     requireRange("the number of clients", clientCount, 1, 1000);
+  }
+
+  long divideByScale(long realValue) {
+    return (long) Math.ceil(realValue / costScale);
   }
 
   static void requireRange(String name, double value, double min, double max) {

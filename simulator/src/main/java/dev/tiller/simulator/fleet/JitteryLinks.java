@@ -17,6 +17,9 @@ final class JitteryLinks implements LinkModel {
   /** The high water mark of the real transport. */
   private static final int BUFFER_BYTES = 8 << 20;
 
+  /** Netty reads a connection 16 times per poll, into buffers of at most 64 KiB. */
+  private static final int MAX_READ_BYTES = 1 << 20;
+
   private record Congestion(double level, long endMs) {}
 
   private final Scheduler scheduler;
@@ -48,7 +51,12 @@ final class JitteryLinks implements LinkModel {
 
   @Override
   public int drawBufferBytes() {
-    return BUFFER_BYTES;
+    return (int) spec.divideByScale(BUFFER_BYTES);
+  }
+
+  @Override
+  public long getMaxReadBytes() {
+    return spec.divideByScale(MAX_READ_BYTES);
   }
 
   private double drawLevel(String host) {

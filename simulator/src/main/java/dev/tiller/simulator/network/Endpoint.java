@@ -10,6 +10,8 @@ import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.SimulatedThread;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -17,17 +19,23 @@ import org.jspecify.annotations.Nullable;
 final class Endpoint implements Connection {
   private static final int MAX_FRAME_DELAY_MS = 2000;
 
+  private record ArrivedFrame(Endpoint sender, ByteString encoded, FrameWork work) {}
+
   private final SimulatedNetwork network;
   private final Scheduler scheduler;
   private final SimulatedThread thread;
   private final SimulatedNetwork.Path path;
   private final ConnectionHandler handler;
   private final int maxUnreadBytes;
+  private final Queue<ArrivedFrame> socketBuffer = new ArrayDeque<>();
   private @Nullable Endpoint peer;
   private long lastArrivalNanos;
   private long unreadBytes;
   private int maxIncomingFrameBytes = MAX_FRAME_BYTES;
   private boolean closed;
+
+  /** The size of the incoming frames in the task queue of the thread. */
+  private long queuedBytes;
 
   Endpoint(
       SimulatedNetwork network,
@@ -38,7 +46,7 @@ final class Endpoint implements Connection {
     this.scheduler = network.getScheduler();
     this.thread = thread;
     this.path = path;
-    maxUnreadBytes = network.drawBufferBytes();
+    maxUnreadBytes = network.getLinks().drawBufferBytes();
     handler = handlerFactory.apply(this);
   }
 
@@ -162,13 +170,24 @@ final class Endpoint implements Connection {
         return;
       }
       scheduler.writeTrace(() -> describeFrame(frame, receiver));
-      receiver.thread.execute(
-          () -> {
-            unreadBytes -= encoded.size();
-            work.chargeRunningTask(scheduler);
-            receiver.receiveFrame(encoded);
-          });
+      receiver.socketBuffer.add(new ArrivedFrame(this, encoded, work));
+      receiver.readSocketBuffer();
     };
+  }
+
+  private void readSocketBuffer() {
+    while (!socketBuffer.isEmpty() && queuedBytes < network.getLinks().getMaxReadBytes()) {
+      ArrivedFrame frame = socketBuffer.remove();
+      queuedBytes += frame.encoded().size();
+      thread.execute(
+          () -> {
+            queuedBytes -= frame.encoded().size();
+            frame.sender().unreadBytes -= frame.encoded().size();
+            frame.work().chargeRunningTask(scheduler);
+            receiveFrame(frame.encoded());
+            readSocketBuffer();
+          });
+    }
   }
 
   private void receiveFrame(ByteString frame) {

@@ -7,4 +7,7 @@ public interface LinkModel {
 
   /** Returns the unread bytes above which a new connection is not writable. */
   int drawBufferBytes();
+
+  /** Returns the bytes of one connection after which a thread turns to its other work. */
+  long getMaxReadBytes();
 }

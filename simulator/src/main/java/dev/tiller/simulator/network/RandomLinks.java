@@ -21,4 +21,9 @@ final class RandomLinks implements LinkModel {
   public int drawBufferBytes() {
     return scheduler.drawValue(2000, 1 << 20);
   }
+
+  @Override
+  public long getMaxReadBytes() {
+    return Long.MAX_VALUE;
+  }
 }

@@ -116,8 +116,8 @@ public final class SimulatedNetwork implements Network {
     return scheduler;
   }
 
-  int drawBufferBytes() {
-    return links.drawBufferBytes();
+  LinkModel getLinks() {
+    return links;
   }
 
   boolean drawFrameFault() {
