@@ -80,7 +80,11 @@ final class Election {
 
   /** Allows one tick of difference between this replica's timer and a candidate's. */
   boolean isLeaderContactRecent() {
-    return currentTick - leaderContactTick < electionTicks - 1;
+    return getLeaderSilenceTicks() < electionTicks - 1;
+  }
+
+  long getLeaderSilenceTicks() {
+    return currentTick - leaderContactTick;
   }
 
   void onLeaderContact() {

@@ -325,6 +325,11 @@ public final class RaftNode {
     return leader != null ? local.getId() : follower.getLeaderId();
   }
 
+  /** Returns the ticks since a leader's last message, or since the start if there was none. */
+  public long getLeaderSilenceTicks() {
+    return election.getLeaderSilenceTicks();
+  }
+
   public long getTerm() {
     return log.getCurrentTerm();
   }

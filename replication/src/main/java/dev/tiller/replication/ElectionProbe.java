@@ -12,10 +12,12 @@ import java.util.List;
 /** Records the elections of one loop's replicas, and how long they take. Owned by that loop. */
 final class ElectionProbe {
   private final WaitSampler waits;
+  private final ReplicationSettings settings;
   private final Int2LongMap servedTermsByShard = new Int2LongOpenHashMap();
   private Int2LongMap startTimesByShard = new Int2LongOpenHashMap(0);
 
-  ElectionProbe(WaitSampler waits) {
+  ElectionProbe(WaitSampler waits, ReplicationSettings settings) {
+    this.settings = settings;
     this.waits = waits;
   }
 
@@ -30,11 +32,20 @@ final class ElectionProbe {
           waits.recordIncident(Incident.Kind.ELECTION, shardId, "term " + session.getTerm());
         }
       } else if (isAwaitingLeader(replica.node, brokerId)) {
-        long startMs = previousStartTimes.getOrDefault(shardId, nowMs);
+        long startMs =
+            previousStartTimes.getOrDefault(shardId, nowMs - computeDetectionMs(replica.node));
         startTimesByShard.put(shardId, startMs);
         waits.recordWait(Wait.Stage.ELECTION, shardId, 0, startMs);
       }
     }
+  }
+
+  /** Returns how long the last leader has been silent, or 0 if this replica was that leader. */
+  private long computeDetectionMs(RaftNode node) {
+    long tickCount = node.getLeaderSilenceTicks();
+    return tickCount > 2L * settings.raft().electionTicks()
+        ? 0
+        : Math.max(0, tickCount - 1) * settings.tickMs();
   }
 
   private static boolean isAwaitingLeader(RaftNode node, int brokerId) {

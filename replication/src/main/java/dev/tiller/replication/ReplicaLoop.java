@@ -154,7 +154,7 @@ final class ReplicaLoop {
     probes.addProbe(Wait.Stage.FLUSH, this::getFlushStartMs);
     probes.addCondition(Wait.Stage.WRITE_BUFFER, host.backPressure::shouldRefuseSends);
     probes.addProbe(Wait.Stage.READ, () -> reads.sampleStartMs(eventLoop.getMonotonicMs()));
-    ElectionProbe elections = new ElectionProbe(waits);
+    ElectionProbe elections = new ElectionProbe(waits, host.settings);
     probes.addTask(nowMs -> elections.pollReplicas(shards.listReplicas(), brokerId, nowMs));
     waits.startSampling(Wait.Stage.LOOP);
   }

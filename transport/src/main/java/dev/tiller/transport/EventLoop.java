@@ -35,6 +35,11 @@ public interface EventLoop extends Executor {
     return getMonotonicNanos() / 1_000_000;
   }
 
+  /** Returns how long this loop has worked in all, or 0 if that is unknown. Call it on the loop. */
+  default long getBusyNanos() {
+    return 0;
+  }
+
   /** Returns milliseconds since the Unix epoch. It can jump, so safety must not depend on it. */
   long getWallClockMs();
 }

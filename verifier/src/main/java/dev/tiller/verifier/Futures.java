@@ -1,7 +1,9 @@
 package dev.tiller.verifier;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,5 +28,10 @@ public final class Futures {
             LOGGER.error("A callback failed", e);
           }
         });
+  }
+
+  /** Runs a short task on the JDK's shared timer thread, which does not keep the process alive. */
+  public static void runAfterDelay(long delayUs, Runnable task) {
+    CompletableFuture.delayedExecutor(delayUs, TimeUnit.MICROSECONDS, Runnable::run).execute(task);
   }
 }

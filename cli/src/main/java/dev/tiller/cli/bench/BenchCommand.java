@@ -285,6 +285,7 @@ public final class BenchCommand implements Callable<Integer> {
     if (asJson) {
       out.println(Json.formatLine(result));
     } else {
+      AttributionPrinter.printSteps(result, out);
       ResultPrinter.printResult(result, out);
     }
     out.flush();

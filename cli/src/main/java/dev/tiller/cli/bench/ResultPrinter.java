@@ -13,7 +13,7 @@ public final class ResultPrinter {
   /** Prints a table with one row for each step. */
   public static void printSteps(List<StepResult> steps, PrintWriter out) {
     out.printf(
-        "%10s %10s %10s %9s %9s %9s %9s %9s %8s %8s %8s %9s %8s%n",
+        "%10s %10s %10s %9s %9s %9s %9s %9s %8s %8s %8s %9s %8s %8s %s%n",
         "offered/s",
         "sends/s",
         "commits/s",
@@ -26,7 +26,9 @@ public final class ResultPrinter {
         "disk B",
         "net B",
         "fsync/1k",
-        "leases");
+        "leases",
+        "expired",
+        "splits/moves/transfers");
     steps.forEach(step -> printStep(step, out));
   }
 
@@ -64,7 +66,7 @@ public final class ResultPrinter {
 
   private static void printStep(StepResult step, PrintWriter out) {
     out.printf(
-        "%10.0f %10.0f %10.0f %9.2f %9.2f %9.2f %9.2f %9.0f %8.1f %8.0f %8.0f %9.1f %8d%n",
+        "%10.0f %10.0f %10.0f %9.2f %9.2f %9.2f %9.2f %9.0f %8.1f %8.0f %8.0f %9.1f %8d %8d %d/%d/%d%n",
         step.offeredSendsPerS(),
         step.sendsPerS(),
         step.commitsPerS(),
@@ -77,6 +79,10 @@ public final class ResultPrinter {
         step.diskBytesPerCommit(),
         step.networkBytesPerCommit(),
         step.fsyncsPer1000Commits(),
-        step.peakLeases());
+        step.peakLeases(),
+        step.expiredLeases(),
+        step.splits(),
+        step.moves(),
+        step.leaderTransfers());
   }
 }

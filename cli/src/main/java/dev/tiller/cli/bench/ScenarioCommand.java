@@ -2,6 +2,7 @@ package dev.tiller.cli.bench;
 
 import dev.tiller.verifier.Json;
 import dev.tiller.verifier.cluster.LocalBroker;
+import dev.tiller.verifier.load.LoadResult;
 import dev.tiller.verifier.scenario.Scenario;
 import dev.tiller.verifier.scenario.ScenarioContext;
 import dev.tiller.verifier.scenario.ScenarioReport;
@@ -77,6 +78,14 @@ public final class ScenarioCommand implements Callable<Integer> {
         report);
     long crashCount = brokers.stream().filter(LocalBroker::hasCrashed).count();
     report.expectAtMost("crashed_brokers", (double) crashCount, 0);
+    if (!json) {
+      PrintWriter out = spec.commandLine().getOut();
+      for (LoadResult run : report.getRuns()) {
+        AttributionPrinter.printSteps(run, out);
+        ResultPrinter.printSteps(run.steps(), out);
+        out.println();
+      }
+    }
     printResult(
         report, report.getFigures().stream().map(ScenarioReport.Figure::formatLine).toList());
     return report.isPassed() ? ExitCode.OK : ExitCode.SOFTWARE;

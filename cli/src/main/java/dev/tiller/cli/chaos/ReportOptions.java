@@ -1,5 +1,6 @@
 package dev.tiller.cli.chaos;
 
+import dev.tiller.cli.bench.AttributionPrinter;
 import dev.tiller.cli.bench.ResultPrinter;
 import dev.tiller.verifier.Json;
 import dev.tiller.verifier.recording.HistoryReport;
@@ -26,6 +27,7 @@ final class ReportOptions {
   }
 
   private static void printText(HistoryReport report, PrintWriter out) {
+    AttributionPrinter.printStep(report.workload(), report.figures(), Integer.MAX_VALUE, out);
     ResultPrinter.printSteps(List.of(report.figures()), out);
     out.printf(
         "%nIn all: %d sends (%d refused), %d commits (%d rejected), %d unknown outcomes, %d redeliveries.%n",

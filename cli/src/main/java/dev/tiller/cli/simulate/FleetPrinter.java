@@ -1,5 +1,6 @@
 package dev.tiller.cli.simulate;
 
+import dev.tiller.cli.bench.AttributionPrinter;
 import dev.tiller.cli.bench.ResultPrinter;
 import dev.tiller.cli.common.Table;
 import dev.tiller.simulator.fleet.BrokerActivity;
@@ -21,8 +22,9 @@ record FleetPrinter(FleetSimulation.Result result, List<String> counterNames, Pr
   private static final List<String> ACTIVITY_HEADINGS =
       List.of("expired", "changes/min", "splits/moves/transfers", "CPU% p50/max", "loop% p50/max");
 
-  /** Prints one row for each step and load. */
+  /** Prints the attribution and one row for each step and load. */
   void printSteps() {
+    result.loads().forEach(load -> AttributionPrinter.printSteps(load, out));
     Table table =
         createActivityTable(
             "load", "offered/s", "sends/s", "commits/s", "p50 ms", "p99 ms", "stall ms");

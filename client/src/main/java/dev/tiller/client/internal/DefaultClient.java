@@ -38,6 +38,11 @@ public final class DefaultClient extends ClosingResource implements TillerClient
     environment.loop().execute(this::refreshRouting);
   }
 
+  /** Returns the time of the client's wall clock, which may be simulated. */
+  public long getWallClockMs() {
+    return context.getLoop().getWallClockMs();
+  }
+
   /** Starts to record where this client's work waits, and returns the log. Call it at most once. */
   public WaitLog startWaitSampling() {
     return context.startWaitSampling();

@@ -137,6 +137,7 @@ public final class WaitSampler {
       LoopTimes times =
           LoopTimes.newBuilder()
               .setElapsedMs(nowMs - samplingStartMs)
+              .setBusyMs(loop.getBusyNanos() / NANOS_PER_MS)
               .setLagMs(lagNanos / NANOS_PER_MS)
               .build();
       log.addWindow(loopIndex, times, longestWaits.values());

@@ -56,6 +56,7 @@ public final class SimulatedThread implements EventLoop {
   }
 
   /** Returns the total duration of the tasks, including their waits for a core or the disk. */
+  @Override
   public long getBusyNanos() {
     return busyNanos + Math.max(0, scheduler.getNowNanos() - busySinceNanos);
   }

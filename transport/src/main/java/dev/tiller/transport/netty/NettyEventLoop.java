@@ -1,6 +1,7 @@
 package dev.tiller.transport.netty;
 
 import dev.tiller.transport.EventLoop;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -48,6 +49,11 @@ final class NettyEventLoop implements EventLoop {
   @Override
   public long getMonotonicNanos() {
     return System.nanoTime();
+  }
+
+  @Override
+  public long getBusyNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
   @Override

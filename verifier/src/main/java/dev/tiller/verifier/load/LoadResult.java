@@ -1,6 +1,8 @@
 package dev.tiller.verifier.load;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.tiller.verifier.attribution.Attributor;
+import dev.tiller.verifier.attribution.Samples;
 import dev.tiller.verifier.measurement.CommitBursts;
 import dev.tiller.verifier.measurement.Event;
 import dev.tiller.verifier.measurement.Measurements;
@@ -44,9 +46,18 @@ public record LoadResult(
   public static LoadResult mergeParts(List<PartSummary> summaries) {
     PartSummary sum = PartSummary.sumSummaries(sortParts(summaries));
     Recorder sharedQueueStalls = new Recorder(sum.plan().schedule());
+    Samples partSamples = Samples.decodeCompressed(sum.samples());
+    List<Samples> samples = new ArrayList<>(List.of(partSamples));
     sum.commitBursts()
-        .values()
-        .forEach(bursts -> CommitBursts.recordStalls(bursts, sharedQueueStalls));
+        .forEach(
+            (queue, bursts) ->
+                CommitBursts.recordStalls(
+                    bursts,
+                    (startUs, endUs) -> {
+                      sharedQueueStalls.recordStall(startUs, endUs);
+                      samples.add(partSamples.confirmStall(queue, startUs, endUs));
+                    }));
+    Attributor attributor = new Attributor(sum.plan().schedule(), Samples.concatenate(samples));
     Measurements total = sum.measurements().mergeWith(sharedQueueStalls.createSnapshot());
     List<StepResult> steps = new ArrayList<>();
     for (int index = 0; index < total.steps().size(); index++) {
@@ -54,7 +65,8 @@ public record LoadResult(
           StepResult.compute(
               sum.plan().schedule().steps().get(index),
               total.steps().get(index),
-              sum.brokerUsage().get(index)));
+              sum.brokerUsage().get(index),
+              attributor.attributeStep(index)));
     }
     Verdict verdict = EffectChecker.checkEffects(sum.effects());
     boolean allSendsFailed =

@@ -83,7 +83,7 @@ public final class LoadRun implements AutoCloseable {
     for (int index = 0; index < clientCount; index++) {
       clients.add(LoadClient.create(clientFactory.get(), context, startHandlerTimer()));
     }
-    traffic = new LoadTraffic(context, clients);
+    traffic = new LoadTraffic(context, clients, controlClient.getAdminClient());
     generator = traffic.getGenerator();
     queues = new RunQueues(controlClient.getAdminClient(), context);
     drainBarrier = new DrainBarrier(controlClient, context);

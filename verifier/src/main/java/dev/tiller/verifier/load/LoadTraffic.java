@@ -2,7 +2,14 @@ package dev.tiller.verifier.load;
 
 import dev.tiller.client.TillerException;
 import dev.tiller.client.Worker;
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.internal.DefaultClient;
 import dev.tiller.verifier.RequestPipeline;
+import dev.tiller.verifier.attribution.SampleLimits;
+import dev.tiller.verifier.attribution.Samples;
+import dev.tiller.verifier.attribution.TraceSampler;
+import dev.tiller.verifier.attribution.WaitCollector;
+import dev.tiller.verifier.attribution.WaitPoller;
 import dev.tiller.verifier.measurement.BrokerUsage;
 import dev.tiller.verifier.measurement.CommitBursts;
 import dev.tiller.verifier.measurement.Event;
@@ -32,9 +39,18 @@ public final class LoadTraffic {
   private final List<StallTracker> stallTrackers;
   private final SendTracker sendTracker;
   private final SendGenerator generator;
+  private final AdminClient admin;
+  private final WaitCollector waits;
+  private boolean sampling;
 
   /** Opens the producers. The caller closes {@code clients}. */
   public LoadTraffic(RunContext context, List<LoadClient> clients) {
+    this(context, clients, clients.get(0).client().getAdminClient());
+  }
+
+  /** Opens the producers. In part 0, {@code admin} requests the brokers' waits. */
+  LoadTraffic(RunContext context, List<LoadClient> clients, AdminClient admin) {
+    this.admin = admin;
     this.context = context;
     this.clients = clients;
     random =
@@ -49,7 +65,8 @@ public final class LoadTraffic {
                         context.listSharedQueues(stage.workers())))
             .toList();
     sendTracker = new SendTracker(context.part());
-    generator = new SendGenerator(context, clients, sendTracker, random.split());
+    waits = new WaitCollector(context.plan().schedule(), context.clock(), context.part().index());
+    generator = new SendGenerator(context, clients, sendTracker, waits, random.split());
   }
 
   /**
@@ -59,8 +76,12 @@ public final class LoadTraffic {
     return generator.sendDueMessages();
   }
 
-  /** Starts the workers of every stage. */
+  /** Starts the workers of every stage. The start of the clock must be set. */
   public void startWorkers() {
+    if (!sampling) {
+      sampling = true;
+      startSampling();
+    }
     List<Stage> stages = context.getWorkload().stages();
     for (int index = 0; index < stages.size(); index++) {
       startWorkers(index, stages.get(index));
@@ -149,6 +170,10 @@ public final class LoadTraffic {
     EffectSummary effects = context.part().createEffectSummary();
     sendTracker.addEffectsTo(effects);
     clients.forEach(client -> effects.addAll(client.commits()));
+    SampleLimits limits = SampleLimits.forPartCount(context.part().count());
+    Samples traces =
+        TraceSampler.mergeSamplers(
+            clients.stream().map(client -> client.recorder().getTraces()).toList(), limits);
     return new PartSummary(
         context.plan(),
         context.part(),
@@ -159,10 +184,25 @@ public final class LoadTraffic {
             .orElseThrow(),
         brokerUsage,
         commitBursts,
-        context.errors().createSnapshot());
+        context.errors().createSnapshot(),
+        Samples.concatenate(List.of(traces, waits.createSamples(limits))).encodeCompressed());
   }
 
   SendGenerator getGenerator() {
     return generator;
+  }
+
+  private void startSampling() {
+    context.clock().alignWallClock(((DefaultClient) clients.get(0).client()).getWallClockMs());
+    pollWaits(
+        new WaitPoller(
+            waits,
+            clients.stream().map(LoadClient::client).toList(),
+            context.part().index() == 0 ? admin : null));
+  }
+
+  private void pollWaits(WaitPoller poller) {
+    poller.pollReports();
+    clients.get(0).handlerTimer().scheduleTask(WaitPoller.INTERVAL_US, () -> pollWaits(poller));
   }
 }

@@ -2,9 +2,11 @@ package dev.tiller.verifier.load;
 
 import dev.tiller.client.Message;
 import dev.tiller.client.ReceivedMessage;
+import dev.tiller.verifier.attribution.MessageTrace;
 import dev.tiller.verifier.verification.Item;
 import dev.tiller.verifier.workload.PayloadPool;
 import dev.tiller.verifier.workload.TrafficModel;
+import java.nio.ByteBuffer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -29,12 +31,13 @@ public final class MessageFactory {
   }
 
   public IdentifiedMessage createMessage(
-      long address, MessageHeader header, RandomGenerator random) {
+      long address, MessageHeader header, MessageTrace trace, RandomGenerator random) {
     byte[] payload =
         header.scheduledUs() == MessageHeader.MINIMAL
             ? new byte[MessageHeader.BYTES]
             : payloads.createPayload(random);
     header.writeTo(payload);
+    trace.writeTo(ByteBuffer.wrap(payload).position(MessageHeader.BYTES));
     @Nullable String key =
         Item.decodeKey(address) == TrafficModel.UNKEYED ? null : formatKey(address);
     return new IdentifiedMessage(

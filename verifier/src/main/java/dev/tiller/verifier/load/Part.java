@@ -13,9 +13,10 @@ public record Part(int index, int count) {
   public static final int MAX_COUNT = 1000;
   public static final Part WHOLE_RUN = new Part(0, 1);
 
-  /** The sketches of all parts together, and of one, stay within these sizes. */
-  private static final int MAX_TOTAL_SKETCH_BYTES = 24 << 20;
+  /** The parts divide this size among their sketches, within the bounds for one sketch. */
+  private static final int TOTAL_SKETCH_BYTES = 5 << 20;
 
+  private static final int MIN_SKETCH_BYTES = 25 << 10;
   private static final int MAX_SKETCH_BYTES = 128 << 10;
 
   public Part {
@@ -43,6 +44,7 @@ public record Part(int index, int count) {
 
   EffectSummary createEffectSummary() {
     return new EffectSummary(
-        new ItemSketch(Math.min(MAX_SKETCH_BYTES, MAX_TOTAL_SKETCH_BYTES / count)));
+        new ItemSketch(
+            Math.min(MAX_SKETCH_BYTES, Math.max(MIN_SKETCH_BYTES, TOTAL_SKETCH_BYTES / count))));
   }
 }

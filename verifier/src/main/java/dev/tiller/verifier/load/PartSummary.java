@@ -1,5 +1,6 @@
 package dev.tiller.verifier.load;
 
+import dev.tiller.verifier.attribution.Samples;
 import dev.tiller.verifier.measurement.BrokerUsage;
 import dev.tiller.verifier.measurement.CommitBursts;
 import dev.tiller.verifier.measurement.Measurements;
@@ -16,7 +17,9 @@ import java.util.TreeMap;
  * @param brokerUsage one element per step in part 0, which samples the brokers; otherwise empty
  * @param commitBursts by name, for the queues that this part consumes together with others
  * @param errors the number of client errors by operation and code
+ * @param samples the compressed {@link Samples}
  */
+@SuppressWarnings("ArrayRecordComponent") // Jackson writes the array as Base64.
 public record PartSummary(
     LoadPlan plan,
     Part part,
@@ -24,7 +27,8 @@ public record PartSummary(
     Measurements measurements,
     List<BrokerUsage> brokerUsage,
     Map<String, List<CommitBursts.Burst>> commitBursts,
-    Map<String, Long> errors) {
+    Map<String, Long> errors,
+    byte[] samples) {
   /** Adds up {@code summaries}. The plan, the part and the broker usage are those of the first. */
   static PartSummary sumSummaries(List<PartSummary> summaries) {
     PartSummary first = summaries.get(0);
@@ -43,7 +47,17 @@ public record PartSummary(
             .map(PartSummary::measurements)
             .reduce(Measurements::mergeWith)
             .orElseThrow();
+    Samples samples =
+        Samples.concatenate(
+            summaries.stream().map(summary -> Samples.decodeCompressed(summary.samples)).toList());
     return new PartSummary(
-        first.plan, first.part, effects, measurements, first.brokerUsage, commitBursts, errors);
+        first.plan,
+        first.part,
+        effects,
+        measurements,
+        first.brokerUsage,
+        commitBursts,
+        errors,
+        samples.encodeCompressed());
   }
 }

@@ -1,8 +1,12 @@
 package dev.tiller.verifier.load;
 
+import dev.tiller.client.ReceivedMessage;
+import dev.tiller.verifier.attribution.DeliveryTrace;
+import dev.tiller.verifier.attribution.MessageTrace;
 import dev.tiller.verifier.measurement.RunClock;
 import dev.tiller.verifier.workload.TrafficModel;
 import dev.tiller.verifier.workload.Workload;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.LongStream;
 
@@ -44,6 +48,19 @@ public record RunContext(
             })
         .boxed()
         .toList();
+  }
+
+  /** Traces a message that is delivered at {@code nowUs}. {@code payload} is its whole body. */
+  public DeliveryTrace traceDelivery(
+      ReceivedMessage message,
+      MessageHeader header,
+      ByteBuffer payload,
+      long nowUs,
+      long handlerUs) {
+    payload.position(Math.min(MessageHeader.BYTES, payload.limit()));
+    MessageTrace origin = MessageTrace.readFrom(payload, header.scheduledUs(), header.createdMs());
+    return DeliveryTrace.create(
+        origin, header.createdMs(), message, part.index(), clock, nowUs, handlerUs);
   }
 
   public Workload getWorkload() {

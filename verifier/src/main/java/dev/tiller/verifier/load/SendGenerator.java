@@ -1,5 +1,7 @@
 package dev.tiller.verifier.load;
 
+import dev.tiller.verifier.attribution.MessageTrace;
+import dev.tiller.verifier.attribution.WaitCollector;
 import dev.tiller.verifier.measurement.Event;
 import dev.tiller.verifier.verification.Hashing;
 import dev.tiller.verifier.verification.Item;
@@ -24,6 +26,7 @@ final class SendGenerator {
   private final RunContext context;
   private final List<LoadClient> clients;
   private final SendTracker tracker;
+  private final WaitCollector waits;
   private final SplittableRandom random;
   private final Producers producers;
   private final int firstProducer;
@@ -40,10 +43,15 @@ final class SendGenerator {
   private volatile boolean stopped;
 
   SendGenerator(
-      RunContext context, List<LoadClient> clients, SendTracker tracker, SplittableRandom random) {
+      RunContext context,
+      List<LoadClient> clients,
+      SendTracker tracker,
+      WaitCollector waits,
+      SplittableRandom random) {
     this.context = context;
     this.clients = clients;
     this.tracker = tracker;
+    this.waits = waits;
     this.random = random;
     producers = context.getWorkload().producers();
     firstProducer = (int) context.part().computeRangeStart(producers.count());
@@ -144,15 +152,20 @@ final class SendGenerator {
   private void sendMessage(long scheduledUs, int queue, int key) {
     int index = chooseProducer(queue, key);
     LoadSession session = sessions[index];
+    long nowUs = context.clock().getElapsedUs();
+    waits.recordSend(scheduledUs, nowUs);
     MessageHeader header =
         new MessageHeader(
             context.part().toGlobalNumber(messageCount++),
             scheduledUs,
-            (int) (context.clock().getElapsedUs() / 1000),
+            (int) (nowUs / 1000),
             session.getSource(),
             session.getSendCount());
+    boolean backPressured = tracker.getUnresolvedBytes() > SendTracker.MAX_UNRESOLVED_BYTES / 2;
+    MessageTrace trace =
+        MessageTrace.ofSend(context.part().index(), scheduledUs, header.createdMs(), backPressured);
     session.sendMessage(
-        context.messages().createMessage(Item.encodeAddress(0, queue, key), header, random),
+        context.messages().createMessage(Item.encodeAddress(0, queue, key), header, trace, random),
         random.nextDouble() < producers.resendFraction());
     if (session.getSendCount() == producers.sendsPerSession() || session.isStopped()) {
       session.closeWhenResolved();

@@ -5,6 +5,8 @@ import dev.tiller.client.CommitListener;
 import dev.tiller.client.ReceivedMessage;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.Transaction;
+import dev.tiller.verifier.attribution.DeliveryTrace;
+import dev.tiller.verifier.attribution.MessageTrace;
 import dev.tiller.verifier.load.MessageFactory.IdentifiedMessage;
 import dev.tiller.verifier.measurement.Event;
 import dev.tiller.verifier.measurement.Recorder;
@@ -73,11 +75,13 @@ final class StageHandler implements AsyncHandler {
     long nowUs = context.clock().getElapsedUs();
     // The time that a message spends in a failed attempt or its backoff is not a stall.
     long deliverableUs = message.attempt() == 1 ? header.createdMs() * 1000L : nowUs;
+    DeliveryTrace trace = context.traceDelivery(message, header, body, nowUs, handlerUs);
     PendingCommit commit =
         new PendingCommit(
             Item.ofMessage(address, header.messageId(), client.payloadBuffer(), length),
             header.scheduledUs(),
-            Math.max(0, deliverableUs) + handlerUs);
+            Math.max(0, deliverableUs) + handlerUs,
+            trace);
 
     int source = KeyState.NO_SOURCE;
     int version = 0;
@@ -94,7 +98,8 @@ final class StageHandler implements AsyncHandler {
                   header.scheduledUs(),
                   (int) ((nowUs + handlerUs) / 1000),
                   source,
-                  version * stage.outputs() + index));
+                  version * stage.outputs() + index),
+              trace.createOutputTrace());
       transaction.send(output.message());
       commit.operation.writes().add(output.item());
     }
@@ -102,7 +107,8 @@ final class StageHandler implements AsyncHandler {
   }
 
   /** The destination and size depend only on the message ID, so every attempt draws the same. */
-  private IdentifiedMessage createOutput(long inputAddress, MessageHeader header) {
+  private IdentifiedMessage createOutput(
+      long inputAddress, MessageHeader header, MessageTrace trace) {
     SplittableRandom outputRandom =
         new SplittableRandom(
             Hashing.hashPair(context.getWorkload().seed() + stageIndex + 1, header.messageId()));
@@ -114,7 +120,7 @@ final class StageHandler implements AsyncHandler {
     }
     return context
         .messages()
-        .createMessage(Item.encodeAddress(stageIndex + 1, queue, key), header, outputRandom);
+        .createMessage(Item.encodeAddress(stageIndex + 1, queue, key), header, trace, outputRandom);
   }
 
   /** The effects of one delivery, which count only if its commit succeeds. */
@@ -124,10 +130,12 @@ final class StageHandler implements AsyncHandler {
     private final Item input;
     private final long scheduledUs;
     private final long committableUs;
+    private final DeliveryTrace trace;
     private boolean createsState;
     private boolean reordered;
 
-    PendingCommit(Item input, long scheduledUs, long committableUs) {
+    PendingCommit(Item input, long scheduledUs, long committableUs, DeliveryTrace trace) {
+      this.trace = trace;
       this.input = input;
       this.scheduledUs = scheduledUs;
       this.committableUs = committableUs;
@@ -165,21 +173,26 @@ final class StageHandler implements AsyncHandler {
         if (reordered) {
           client.commits().recordReordering(input);
         }
-        recordMeasurements(client.recorder(), context.clock().getElapsedUs());
+        recordMeasurements(client.recorder(), message.queue(), context.clock().getElapsedUs());
       }
       if (createsState) {
         client.createdKeys().add(input.address());
       }
     }
 
-    private void recordMeasurements(Recorder recorder, long nowUs) {
+    private void recordMeasurements(Recorder recorder, String queue, long nowUs) {
       recorder.addEvents(Event.COMMITTED_OUTPUT, stage.outputs());
       recorder.recordCommit(nowUs);
-      stalls.recordCommit(Item.decodeQueue(input.address()), committableUs, nowUs, recorder);
+      stalls.recordCommit(
+          Item.decodeQueue(input.address()),
+          committableUs,
+          nowUs,
+          recorder.createStallListener(trace, queue));
       if (scheduledUs < 0) {
         recorder.recordBacklogCommit(nowUs);
       } else if (stage.outputs() == 0) {
         recorder.recordLatency(scheduledUs, nowUs);
+        recorder.getTraces().recordLatency(trace, scheduledUs, nowUs);
       }
     }
   }

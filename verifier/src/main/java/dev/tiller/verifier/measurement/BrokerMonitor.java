@@ -10,8 +10,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Samples the metrics of every broker in the background until it is closed. Thread-safe. */
@@ -77,9 +75,7 @@ public final class BrokerMonitor implements AutoCloseable {
           if (failure == null) {
             requestSamples(addresses.values());
           }
-          CompletableFuture.delayedExecutor(
-                  SAMPLE_INTERVAL_US, TimeUnit.MICROSECONDS, Runnable::run)
-              .execute(this::pollBrokers);
+          Futures.runAfterDelay(SAMPLE_INTERVAL_US, this::pollBrokers);
         });
   }
 

@@ -23,8 +23,10 @@ public final class CommitBursts {
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   public record Burst(long startMs, long endMs, long committableMs) {}
 
-  synchronized void recordCommit(long committableMs, long nowMs) {
+  /** Returns whether the commit starts a burst. */
+  synchronized boolean recordCommit(long committableMs, long nowMs) {
     Burst last = bursts.isEmpty() ? null : bursts.get(bursts.size() - 1);
+    int previousCount = bursts.size();
     if (last == null || nowMs - last.endMs > MAX_GAP_MS) {
       bursts.add(new Burst(nowMs, nowMs, committableMs));
     } else {
@@ -35,6 +37,7 @@ public final class CommitBursts {
               Math.max(last.endMs, nowMs),
               Math.min(last.committableMs, committableMs)));
     }
+    return bursts.size() > previousCount;
   }
 
   synchronized List<Burst> createSnapshot() {
@@ -42,7 +45,7 @@ public final class CommitBursts {
   }
 
   /** Records the stalls of one queue, given the bursts of all parts in any order. */
-  public static void recordStalls(List<Burst> allBursts, Recorder recorder) {
+  public static void recordStalls(List<Burst> allBursts, StallTracker.Listener listener) {
     List<Burst> sorted = allBursts.stream().sorted(Comparator.comparing(Burst::startMs)).toList();
     long[] waitingSinceMs = new long[sorted.size()];
     long earliestMs = Long.MAX_VALUE;
@@ -55,7 +58,7 @@ public final class CommitBursts {
       Burst burst = sorted.get(index);
       long stallStartMs = Math.max(lastCommitMs, waitingSinceMs[index]);
       if (stallStartMs < burst.startMs) {
-        recorder.recordStall(stallStartMs * 1000, burst.startMs * 1000);
+        listener.recordStall(stallStartMs * 1000, burst.startMs * 1000);
       }
       lastCommitMs = Math.max(lastCommitMs, burst.endMs);
     }

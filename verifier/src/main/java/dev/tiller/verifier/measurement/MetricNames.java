@@ -12,6 +12,10 @@ public final class MetricNames {
   public static final String RECEIVED_BYTES = "tiller.network.received.bytes";
   public static final String SENT_FRAMES = "tiller.network.sent.frames";
   public static final String RECEIVED_FRAMES = "tiller.network.received.frames";
+  public static final String EXPIRED_LEASES = "tiller.leases.expired";
+  public static final String SPLITS = "tiller.controller.splits";
+  public static final String MOVES = "tiller.controller.moves";
+  public static final String LEADER_TRANSFERS = "tiller.controller.leader.transfers";
   public static final String ACTIVE_LEASES = "tiller.leases.active";
   public static final String JVM_MEMORY_BYTES = "jvm.memory.used";
 
@@ -24,7 +28,11 @@ public final class MetricNames {
           SENT_BYTES,
           RECEIVED_BYTES,
           SENT_FRAMES,
-          RECEIVED_FRAMES);
+          RECEIVED_FRAMES,
+          EXPIRED_LEASES,
+          SPLITS,
+          MOVES,
+          LEADER_TRANSFERS);
   static final List<String> GAUGES = List.of(ACTIVE_LEASES, JVM_MEMORY_BYTES);
 
   private MetricNames() {}

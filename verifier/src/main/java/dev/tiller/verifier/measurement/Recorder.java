@@ -1,5 +1,7 @@
 package dev.tiller.verifier.measurement;
 
+import dev.tiller.verifier.attribution.DeliveryTrace;
+import dev.tiller.verifier.attribution.TraceSampler;
 import dev.tiller.verifier.workload.Schedule;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -13,13 +15,14 @@ import org.HdrHistogram.Histogram;
  * Collects the {@link Measurements} of one client. Any thread may count events and record sends.
  * The other methods belong to the client's I/O thread while its workers run.
  */
-public final class Recorder {
+public final class Recorder implements StallTracker.Listener {
   /** The latency target, against which each second of a run is counted. */
   public static final long SLOW_LATENCY_US = 100_000;
 
   private static final int SIGNIFICANT_DIGITS = 2;
 
   private final Schedule schedule;
+  private final TraceSampler traces;
   private final Map<Event, AtomicLong> counts = new EnumMap<>(Event.class);
   private final List<StepCounters> steps = new ArrayList<>();
   private final List<SecondCounters> seconds = new ArrayList<>();
@@ -27,6 +30,7 @@ public final class Recorder {
 
   public Recorder(Schedule schedule) {
     this.schedule = schedule;
+    traces = new TraceSampler(schedule);
     for (Event event : Event.values()) {
       counts.put(event, new AtomicLong());
     }
@@ -77,7 +81,8 @@ public final class Recorder {
   }
 
   /** Records an interval without a commit in every step that it overlaps. */
-  void recordStall(long startUs, long endUs) {
+  @Override
+  public void recordStall(long startUs, long endUs) {
     SecondCounters second = getSecond(startUs);
     second.maxStallUs = Math.max(second.maxStallUs, endUs - startUs);
     for (int index = schedule.findLatestStep(endUs);
@@ -86,6 +91,26 @@ public final class Recorder {
       StepCounters step = steps.get(index);
       step.maxStallUs = Math.max(step.maxStallUs, endUs - startUs);
     }
+  }
+
+  public TraceSampler getTraces() {
+    return traces;
+  }
+
+  /** Returns a listener that records stalls, and attributes them to the path of one message. */
+  public StallTracker.Listener createStallListener(DeliveryTrace trace, String queue) {
+    return new StallTracker.Listener() {
+      @Override
+      public void recordStall(long startUs, long endUs) {
+        Recorder.this.recordStall(startUs, endUs);
+        traces.recordStall(trace, queue, startUs, endUs, true);
+      }
+
+      @Override
+      public void recordGap(long startUs, long endUs) {
+        traces.recordStall(trace, queue, startUs, endUs, false);
+      }
+    };
   }
 
   public Measurements createSnapshot() {

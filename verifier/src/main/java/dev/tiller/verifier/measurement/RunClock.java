@@ -14,6 +14,7 @@ public final class RunClock {
 
   private final LongSupplier monotonicNanos;
   private volatile long startNs;
+  private volatile long wallClockStartMs;
 
   public RunClock() {
     this(System::nanoTime);
@@ -34,6 +35,16 @@ public final class RunClock {
 
   public long getElapsedUs() {
     return (monotonicNanos.getAsLong() - startNs) / 1000;
+  }
+
+  /** Prepares {@link #toElapsedMs}, once the start is set, with the present wall clock time. */
+  public void alignWallClock(long wallClockMs) {
+    wallClockStartMs = wallClockMs - getElapsedUs() / 1000;
+  }
+
+  /** Converts a wall clock time that a broker or client has reported. */
+  public long toElapsedMs(long wallClockMs) {
+    return wallClockMs - wallClockStartMs;
   }
 
   public void sleepUntil(long elapsedUs) {

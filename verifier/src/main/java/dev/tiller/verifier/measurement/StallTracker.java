@@ -27,6 +27,14 @@ public final class StallTracker {
 
   private record Gap(long startUs, long endUs) {}
 
+  /** Receives the intervals throughout which the message of a commit waited. */
+  public interface Listener {
+    void recordStall(long startUs, long endUs);
+
+    /** Reports a gap in this part's commits on a shared queue, which may be a stall. */
+    default void recordGap(long startUs, long endUs) {}
+  }
+
   public StallTracker(int queueCount) {
     this(queueCount, List.of());
   }
@@ -54,22 +62,24 @@ public final class StallTracker {
    *
    * @param committableUs when the message was sent, plus the time that its handler took
    */
-  public void recordCommit(int queue, long committableUs, long nowUs, Recorder recorder) {
+  public void recordCommit(int queue, long committableUs, long nowUs, Listener listener) {
     CommitBursts bursts = sharedQueueBursts[queue];
     if (bursts != null) {
-      bursts.recordCommit(committableUs / 1000, nowUs / 1000);
+      if (bursts.recordCommit(committableUs / 1000, nowUs / 1000)) {
+        listener.recordGap(committableUs, nowUs);
+      }
       return;
     }
     Gap gap = recentGaps.get(queue);
     if (gap != null && committableUs < gap.endUs) {
-      recorder.recordStall(Math.max(gap.startUs, committableUs), gap.endUs);
+      listener.recordStall(Math.max(gap.startUs, committableUs), gap.endUs);
     }
     long previousUs = lastCommitsUs.get(queue);
     if (nowUs - previousUs < RESOLUTION_US
         || !lastCommitsUs.compareAndSet(queue, previousUs, nowUs)) {
       return;
     }
-    recorder.recordStall(Math.max(previousUs, committableUs), nowUs);
+    listener.recordStall(Math.max(previousUs, committableUs), nowUs);
     if (gap == null
         || nowUs - previousUs > gap.endUs - gap.startUs
         || nowUs - gap.endUs > GAP_RETENTION_US) {

@@ -1,6 +1,7 @@
 package dev.tiller.verifier.measurement;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.tiller.verifier.attribution.Attribution;
 import dev.tiller.verifier.workload.Schedule.Interval;
 import java.util.Arrays;
 import org.HdrHistogram.Histogram;
@@ -21,12 +22,18 @@ public record StepResult(
     @JsonProperty("fsyncs_per_1000_commits") double fsyncsPer1000Commits,
     long peakLeases,
     long peakBrokerLeases,
-    long peakBrokerJvmBytes) {
+    long peakBrokerJvmBytes,
+    long expiredLeases,
+    long splits,
+    long moves,
+    long leaderTransfers,
+    Attribution attribution) {
 
   /** Percentiles of the time from a scheduled send to the reply to its last-stage commit. */
   public record Latency(double p50, double p99, double p999, double max) {}
 
-  public static StepResult compute(Interval interval, Measurements.Step step, BrokerUsage usage) {
+  public static StepResult compute(
+      Interval interval, Measurements.Step step, BrokerUsage usage, Attribution attribution) {
     Histogram latenciesUs = step.decodeLatencies();
     double commitCount = (double) step.commitCount();
     return new StepResult(
@@ -48,7 +55,16 @@ public record StepResult(
         divideIncrease(usage, commitCount / 1000, MetricNames.WAL_FLUSHES),
         usage.peakLeases(),
         usage.brokerPeaks().getOrDefault(MetricNames.ACTIVE_LEASES, 0.0).longValue(),
-        usage.brokerPeaks().getOrDefault(MetricNames.JVM_MEMORY_BYTES, 0.0).longValue());
+        usage.brokerPeaks().getOrDefault(MetricNames.JVM_MEMORY_BYTES, 0.0).longValue(),
+        roundIncrease(usage, MetricNames.EXPIRED_LEASES),
+        roundIncrease(usage, MetricNames.SPLITS),
+        roundIncrease(usage, MetricNames.MOVES),
+        roundIncrease(usage, MetricNames.LEADER_TRANSFERS),
+        attribution);
+  }
+
+  private static long roundIncrease(BrokerUsage usage, String counter) {
+    return Math.round(usage.increases().getOrDefault(counter, 0.0));
   }
 
   private static double divideIncrease(BrokerUsage usage, double divisor, String... counters) {

@@ -1,8 +1,16 @@
 package dev.tiller.verifier.recording;
 
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.internal.DefaultClient;
+import dev.tiller.protocol.waits.WaitLog;
+import dev.tiller.protocol.wire.Wait;
+import dev.tiller.protocol.wire.WaitReport;
+import dev.tiller.verifier.Futures;
+import dev.tiller.verifier.attribution.WaitPoller;
 import dev.tiller.verifier.load.Part;
 import dev.tiller.verifier.load.RunContext;
+import dev.tiller.verifier.measurement.RunClock;
+import dev.tiller.verifier.recording.RecordedEvent.ClientWaited;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -46,7 +54,16 @@ public final class ClientProcessMain {
                 .build()) {
       ProcessContext context =
           new ProcessContext(
-              plan, RunContext.create(plan.getLoad(), part), client, history, lastId);
+              plan,
+              RunContext.create(plan.getLoad(), part),
+              client,
+              history,
+              part.index() + (role == Role.WORKER ? part.count() : 0),
+              lastId);
+      RunClock clock = context.run().clock();
+      clock.setStartAfter(Duration.ofNanos(plan.startNanos() - System.nanoTime()));
+      clock.alignWallClock(System.currentTimeMillis());
+      recordWaits(context, ((DefaultClient) client).startWaitSampling(), 0);
       switch (role) {
         case BACKLOG -> new RecordingProducers(context, random).sendBacklog();
         case PRODUCER -> new RecordingProducers(context, random).runSchedule();
@@ -56,5 +73,16 @@ public final class ClientProcessMain {
         }
       }
     }
+  }
+
+  /** Copies the client's waits to the history until the process ends. */
+  private static void recordWaits(ProcessContext context, WaitLog log, long afterSequence) {
+    WaitReport report = log.createReport(afterSequence).build();
+    for (Wait wait : report.getWaitsList()) {
+      long timeMs = context.run().clock().toElapsedMs(wait.getTimeMs());
+      context.history().appendEvent(new ClientWaited(context.partIndex(), timeMs, wait));
+    }
+    Futures.runAfterDelay(
+        WaitPoller.INTERVAL_US, () -> recordWaits(context, log, report.getLastSequence()));
   }
 }

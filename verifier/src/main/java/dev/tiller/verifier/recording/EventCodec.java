@@ -1,6 +1,9 @@
 package dev.tiller.verifier.recording;
 
+import dev.tiller.protocol.wire.Wait;
+import dev.tiller.verifier.attribution.DeliveryTrace;
 import dev.tiller.verifier.recording.RecordedEvent.Answer;
+import dev.tiller.verifier.recording.RecordedEvent.ClientWaited;
 import dev.tiller.verifier.recording.RecordedEvent.CommitCompleted;
 import dev.tiller.verifier.recording.RecordedEvent.CommitInvoked;
 import dev.tiller.verifier.recording.RecordedEvent.Delivered;
@@ -8,6 +11,7 @@ import dev.tiller.verifier.recording.RecordedEvent.FinalState;
 import dev.tiller.verifier.recording.RecordedEvent.ResendUndetected;
 import dev.tiller.verifier.recording.RecordedEvent.SendCompleted;
 import dev.tiller.verifier.recording.RecordedEvent.SendInvoked;
+import dev.tiller.verifier.recording.RecordedEvent.Traced;
 import dev.tiller.verifier.verification.Item;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -22,6 +26,8 @@ final class EventCodec {
   private static final byte COMMIT_INVOKED = 5;
   private static final byte COMMIT_COMPLETED = 6;
   private static final byte FINAL_STATE = 7;
+  private static final byte TRACED = 8;
+  private static final byte CLIENT_WAITED = 9;
   private static final List<Answer> ANSWERS = List.of(Answer.values());
 
   private EventCodec() {}
@@ -44,6 +50,12 @@ final class EventCodec {
       encodeAnswer(commit.answer(), out.put(COMMIT_COMPLETED).putLong(commit.deliveryId()));
     } else if (event instanceof FinalState state) {
       out.put(FINAL_STATE).putLong(state.address()).putLong(state.stateId());
+    } else if (event instanceof Traced traced) {
+      traced.trace().writeTo(out.put(TRACED).putLong(traced.deliveryId()));
+    } else if (event instanceof ClientWaited waited) {
+      encodeWait(
+          waited.sample(),
+          out.put(CLIENT_WAITED).putInt(waited.partIndex()).putLong(waited.timeMs()));
     }
   }
 
@@ -59,8 +71,24 @@ final class EventCodec {
       case COMMIT_INVOKED -> new CommitInvoked(in.getLong(), decodeItems(in));
       case COMMIT_COMPLETED -> new CommitCompleted(in.getLong(), ANSWERS.get(in.get()));
       case FINAL_STATE -> new FinalState(in.getLong(), in.getLong());
+      case TRACED -> new Traced(in.getLong(), DeliveryTrace.readFrom(in));
+      case CLIENT_WAITED -> new ClientWaited(in.getInt(), in.getLong(), decodeWait(in));
       default -> throw new IllegalArgumentException("unknown history event type " + type);
     };
+  }
+
+  private static void encodeWait(Wait wait, ByteBuffer out) {
+    out.putInt(wait.getStageValue()).putInt(wait.getShardId());
+    out.putInt(wait.getTargetId()).putLong(wait.getDurationMs());
+  }
+
+  private static Wait decodeWait(ByteBuffer in) {
+    return Wait.newBuilder()
+        .setStageValue(in.getInt())
+        .setShardId(in.getInt())
+        .setTargetId(in.getInt())
+        .setDurationMs(in.getLong())
+        .build();
   }
 
   private static void encodeAnswer(Answer answer, ByteBuffer out) {

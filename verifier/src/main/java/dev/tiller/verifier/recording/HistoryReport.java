@@ -2,6 +2,7 @@ package dev.tiller.verifier.recording;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.tiller.verifier.Json;
+import dev.tiller.verifier.attribution.Samples;
 import dev.tiller.verifier.measurement.BrokerUsage;
 import dev.tiller.verifier.measurement.Event;
 import dev.tiller.verifier.measurement.Measurements;
@@ -50,6 +51,11 @@ public record HistoryReport(
         });
     Verdict verdict = check.computeVerdict();
     Measurements totals = measurements.createSnapshot();
+    Path waitsFile = directory.resolve(Recording.WAITS_FILE);
+    Samples brokerSamples =
+        Files.exists(waitsFile)
+            ? Json.MAPPER.readValue(waitsFile.toFile(), Samples.class)
+            : Samples.EMPTY;
     return new HistoryReport(
         plan.getLoad().workload().name(),
         plan.getLoad().workload().seed(),
@@ -57,7 +63,8 @@ public record HistoryReport(
         StepResult.compute(
             plan.getLoad().schedule().steps().get(0),
             totals.steps().get(0),
-            Json.MAPPER.readValue(usageFile.toFile(), BrokerUsage.class)),
+            Json.MAPPER.readValue(usageFile.toFile(), BrokerUsage.class),
+            measurements.computeAttribution(brokerSamples)),
         verdict,
         totals.countEvents(Event.SAVED_SEND),
         totals.countEvents(Event.COMMIT),

@@ -1,6 +1,7 @@
 package dev.tiller.verifier.recording;
 
 import dev.tiller.client.TillerClient;
+import dev.tiller.verifier.attribution.MessageTrace;
 import dev.tiller.verifier.load.MessageFactory.IdentifiedMessage;
 import dev.tiller.verifier.load.MessageHeader;
 import dev.tiller.verifier.load.RunContext;
@@ -11,6 +12,7 @@ import java.util.random.RandomGenerator;
 /**
  * What the producers or workers of one client process share. Thread-safe.
  *
+ * @param partIndex identifies the process in the attribution: producers first, then workers
  * @param lastId counts within a range that no other process of the recording uses
  */
 record ProcessContext(
@@ -18,6 +20,7 @@ record ProcessContext(
     RunContext run,
     TillerClient client,
     HistoryWriter history,
+    int partIndex,
     AtomicLong lastId) {
   long allocateId() {
     return lastId.incrementAndGet();
@@ -29,10 +32,22 @@ record ProcessContext(
     return Item.encodeAddress(stageIndex, queue, run.traffic().drawKey(queue, random));
   }
 
+  /** Creates the message of a send. */
+  IdentifiedMessage createMessage(
+      long address, long scheduledUs, boolean backPressured, RandomGenerator random) {
+    int nowMs = (int) (plan.computeElapsedUs() / 1000);
+    return createMessage(
+        address,
+        scheduledUs,
+        MessageTrace.ofSend(partIndex, scheduledUs, nowMs, backPressured),
+        random);
+  }
+
   /** Creates a message with a new ID, so that every attempt's outputs are distinguishable. */
-  IdentifiedMessage createMessage(long address, long scheduledUs, RandomGenerator random) {
+  IdentifiedMessage createMessage(
+      long address, long scheduledUs, MessageTrace trace, RandomGenerator random) {
     int createdMs = (int) (plan.computeElapsedUs() / 1000);
     MessageHeader header = new MessageHeader(allocateId(), scheduledUs, createdMs, 0, 0);
-    return run.messages().createMessage(address, header, random);
+    return run.messages().createMessage(address, header, trace, random);
   }
 }

@@ -1,5 +1,7 @@
 package dev.tiller.verifier.recording;
 
+import dev.tiller.protocol.wire.Wait;
+import dev.tiller.verifier.attribution.DeliveryTrace;
 import dev.tiller.verifier.load.ErrorLog;
 import dev.tiller.verifier.verification.Item;
 import java.util.List;
@@ -49,6 +51,12 @@ public sealed interface RecordedEvent {
   record CommitInvoked(long deliveryId, List<Item> outputs) implements RecordedEvent {}
 
   record CommitCompleted(long deliveryId, Answer answer) implements RecordedEvent {}
+
+  /** The times of a delivery, which only the attribution uses. */
+  record Traced(long deliveryId, DeliveryTrace trace) implements RecordedEvent {}
+
+  /** A wait in a client, sampled {@code timeMs} after the start of the run. */
+  record ClientWaited(int partIndex, long timeMs, Wait sample) implements RecordedEvent {}
 
   /** The state of a key after all clients have stopped. */
   record FinalState(long address, long stateId) implements RecordedEvent {}

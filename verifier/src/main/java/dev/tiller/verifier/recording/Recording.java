@@ -1,8 +1,12 @@
 package dev.tiller.verifier.recording;
 
 import dev.tiller.client.TillerClient;
+import dev.tiller.verifier.Futures;
 import dev.tiller.verifier.Json;
 import dev.tiller.verifier.Waiting;
+import dev.tiller.verifier.attribution.SampleLimits;
+import dev.tiller.verifier.attribution.WaitCollector;
+import dev.tiller.verifier.attribution.WaitPoller;
 import dev.tiller.verifier.cluster.Directories;
 import dev.tiller.verifier.load.Part;
 import dev.tiller.verifier.load.RunContext;
@@ -27,6 +31,8 @@ public final class Recording implements AutoCloseable {
   /** Written last, so its presence shows that the history is complete. */
   static final String USAGE_FILE = "broker-usage.json";
 
+  static final String WAITS_FILE = "broker-waits.json";
+
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration PROCESS_START_TIME = Duration.ofSeconds(2);
   private static final Duration BACKLOG_TIMEOUT = Duration.ofHours(12);
@@ -38,8 +44,10 @@ public final class Recording implements AutoCloseable {
   private final RunContext context;
   private final TillerClient client;
   private final BrokerMonitor monitor;
+  private final WaitCollector waits;
   private final List<ClientProcess> processes = new ArrayList<>();
   private final AtomicLong lastProcessNumber = new AtomicLong();
+  private volatile boolean closed;
 
   /** {@code directory} receives the history, and must be empty or absent. */
   public Recording(RecordingOptions options, String bootstrap, Path directory) throws IOException {
@@ -52,6 +60,7 @@ public final class Recording implements AutoCloseable {
     context = RunContext.create(options.load(), Part.WHOLE_RUN);
     client = TillerClient.builder(bootstrap).requestTimeout(REQUEST_TIMEOUT).build();
     monitor = new BrokerMonitor(client.getAdminClient(), options.load().schedule(), getClock());
+    waits = new WaitCollector(options.load().schedule(), getClock(), 0);
   }
 
   /** Creates the queues, sends the backlog and starts the processes. */
@@ -69,6 +78,8 @@ public final class Recording implements AutoCloseable {
       startProcess(Role.PRODUCER, index);
     }
     monitor.start();
+    getClock().alignWallClock(System.currentTimeMillis());
+    pollWaits(new WaitPoller(waits, List.of(), client.getAdminClient()));
   }
 
   public RunClock getClock() {
@@ -92,14 +103,24 @@ public final class Recording implements AutoCloseable {
     ending.awaitEmptyQueues();
     processes.forEach(ClientProcess::kill);
     ending.recordFinalStates();
+    Json.writeFile(
+        directory.resolve(WAITS_FILE), waits.createSamples(SampleLimits.forPartCount(1)));
     Json.writeFile(directory.resolve(USAGE_FILE), monitor.createSnapshot().get(0));
   }
 
   @Override
   public void close() {
+    closed = true;
     processes.forEach(process -> process.getProcess().kill());
     monitor.close();
     client.close(Duration.ZERO);
+  }
+
+  private void pollWaits(WaitPoller poller) {
+    if (!closed) {
+      poller.pollReports();
+      Futures.runAfterDelay(WaitPoller.INTERVAL_US, () -> pollWaits(poller));
+    }
   }
 
   private void scheduleStart(Duration delay) throws IOException {

@@ -3,6 +3,7 @@ package dev.tiller.verifier.recording;
 import dev.tiller.client.AsyncHandler;
 import dev.tiller.client.ReceivedMessage;
 import dev.tiller.client.Transaction;
+import dev.tiller.verifier.attribution.DeliveryTrace;
 import dev.tiller.verifier.load.MessageFactory;
 import dev.tiller.verifier.load.MessageFactory.IdentifiedMessage;
 import dev.tiller.verifier.load.MessageHeader;
@@ -11,8 +12,10 @@ import dev.tiller.verifier.recording.RecordedEvent.Answer;
 import dev.tiller.verifier.recording.RecordedEvent.CommitCompleted;
 import dev.tiller.verifier.recording.RecordedEvent.CommitInvoked;
 import dev.tiller.verifier.recording.RecordedEvent.Delivered;
+import dev.tiller.verifier.recording.RecordedEvent.Traced;
 import dev.tiller.verifier.verification.Item;
 import dev.tiller.verifier.workload.Workload.Stage;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -69,10 +72,22 @@ final class RecordingHandler implements AsyncHandler {
   @Override
   public CompletionStage<?> handle(ReceivedMessage message, Transaction transaction) {
     long handlerUs = StageBehavior.drawHandlerUs(stage, random);
-    Delivered delivery = describeDelivery(message, transaction, handlerUs);
+    byte[] body = message.body();
+    MessageHeader header = MessageHeader.readFrom(body);
+    Delivered delivery = describeDelivery(message, body, header, transaction, handlerUs);
+    DeliveryTrace trace =
+        context
+            .run()
+            .traceDelivery(
+                message,
+                header,
+                ByteBuffer.wrap(body),
+                context.plan().computeElapsedUs(),
+                handlerUs);
     context.history().appendEvent(delivery);
+    context.history().appendEvent(new Traced(delivery.deliveryId(), trace));
     if (!StageBehavior.applyRandomFailure(stage, transaction, random)) {
-      prepareCommit(delivery, message.key() != null, transaction);
+      prepareCommit(delivery, trace, message.key() != null, transaction);
     }
     return handlerUs == 0
         ? CompletableFuture.completedFuture(true)
@@ -80,9 +95,11 @@ final class RecordingHandler implements AsyncHandler {
   }
 
   private Delivered describeDelivery(
-      ReceivedMessage message, Transaction transaction, long handlerUs) {
-    byte[] body = message.body();
-    MessageHeader header = MessageHeader.readFrom(body);
+      ReceivedMessage message,
+      byte[] body,
+      MessageHeader header,
+      Transaction transaction,
+      long handlerUs) {
     long address = MessageFactory.parseAddress(stageIndex, message);
     long deliverableUs =
         message.attempt() == 1 ? header.createdMs() * 1000L : context.plan().computeElapsedUs();
@@ -95,7 +112,8 @@ final class RecordingHandler implements AsyncHandler {
         Math.max(0, deliverableUs) + handlerUs);
   }
 
-  private void prepareCommit(Delivered delivery, boolean keyed, Transaction transaction) {
+  private void prepareCommit(
+      Delivered delivery, DeliveryTrace trace, boolean keyed, Transaction transaction) {
     long deliveryId = delivery.deliveryId();
     if (keyed) {
       transaction.setState(StateBytes.encodeState(deliveryId, stage.stateBytes()));
@@ -104,7 +122,10 @@ final class RecordingHandler implements AsyncHandler {
     for (int index = 0; index < stage.outputs(); index++) {
       IdentifiedMessage output =
           context.createMessage(
-              drawOutputAddress(delivery.message().address()), delivery.scheduledUs(), random);
+              drawOutputAddress(delivery.message().address()),
+              delivery.scheduledUs(),
+              trace.createOutputTrace(),
+              random);
       transaction.send(output.message());
       outputs.add(output.item());
     }

@@ -38,6 +38,7 @@ final class RecordingProducers {
   private final Semaphore freeBytes = new Semaphore(MAX_UNRESOLVED_BYTES);
   private final Map<Integer, RecordingSession> sessionsByProducer = new HashMap<>();
   private int namedSessionCount;
+  private long lastBlockedUs;
 
   RecordingProducers(ProcessContext context, SplittableRandom random) {
     this.context = context;
@@ -78,11 +79,16 @@ final class RecordingProducers {
 
   private void sendMessage(long scheduledUs) {
     double trafficPosition = (part.index() + random.nextDouble()) / part.count();
+    boolean backPressured = scheduledUs < lastBlockedUs;
     IdentifiedMessage message =
-        context.createMessage(context.drawAddress(0, trafficPosition, random), scheduledUs, random);
+        context.createMessage(
+            context.drawAddress(0, trafficPosition, random), scheduledUs, backPressured, random);
     int sizeBytes =
         Math.max(message.message().body().length, MAX_UNRESOLVED_BYTES / MAX_UNRESOLVED_COUNT);
-    freeBytes.acquireUninterruptibly(sizeBytes);
+    if (!freeBytes.tryAcquire(sizeBytes)) {
+      freeBytes.acquireUninterruptibly(sizeBytes);
+      lastBlockedUs = context.plan().computeElapsedUs();
+    }
     int producer = (int) (trafficPosition * producers.count());
     RecordingSession session =
         sessionsByProducer.computeIfAbsent(producer, unused -> openSession());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tiller.verifier.Json;
+import dev.tiller.verifier.attribution.Samples;
 import dev.tiller.verifier.measurement.BrokerUsage;
 import dev.tiller.verifier.measurement.MetricNames;
 import dev.tiller.verifier.measurement.Recorder;
@@ -101,7 +102,8 @@ class LoadResultTest {
             recorder.createSnapshot(),
             List.of(new BrokerUsage(Map.of(MetricNames.CPU_TIME_NS, 600_000.0), Map.of(), 0)),
             Map.of(),
-            Map.of());
+            Map.of(),
+            Samples.EMPTY.encodeCompressed());
     return Json.MAPPER.readValue(Json.formatLine(summary), PartSummary.class);
   }
 }

@@ -37,6 +37,11 @@ public final class GrantedMessage implements Delivery {
     return Collections.unmodifiableMap(map);
   }
 
+  /** Returns the shard that first stored the message. */
+  public int getOriginShardId() {
+    return grant.getMessages(index).getOriginShardId();
+  }
+
   @Override
   public String queue() {
     return queue;
