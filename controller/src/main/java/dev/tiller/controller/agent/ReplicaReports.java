@@ -31,6 +31,11 @@ final class ReplicaReports {
         .setVerified(status.verified())
         .addAllLaggingFollowerIds(status.laggingFollowerIds())
         .setWaitReason(describeWait(status))
+        .addAllEmptyVoterIds(
+            status.awaitedBrokers().stream()
+                .filter(awaited -> awaited.reason() == ReplicaStatus.WaitReason.EMPTY)
+                .map(ReplicaStatus.AwaitedBroker::brokerId)
+                .toList())
         .setOperationCount(status.operationCount())
         .setStoredBytes(status.approximateBytes())
         .build();
@@ -53,7 +58,7 @@ final class ReplicaReports {
         switch (awaited.reason()) {
           case UNREACHABLE -> "is unreachable";
           case UNVERIFIED -> "restarted and its disk is unverified";
-          case EMPTY -> "restarted with an empty disk";
+          case EMPTY -> "restarted with lost data";
         };
     return "broker " + awaited.brokerId() + " " + condition;
   }

@@ -175,6 +175,9 @@ final class ClusterReporter {
     if (report == null || report.getRoute().getStartKey() == report.getRoute().getEndKey()) {
       return Optional.of(broker + " has an empty replica and needs a snapshot");
     }
+    if (report.getEmptyVoterIdsList().contains(brokerId)) {
+      return Optional.of(broker + " restarted with lost data");
+    }
     return report.getVerified()
         ? Optional.empty()
         : Optional.of(broker + " restarted and its disk is unverified");

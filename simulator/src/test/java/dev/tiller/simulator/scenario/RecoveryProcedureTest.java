@@ -86,6 +86,20 @@ class RecoveryProcedureTest {
     pipeline.verifyEffects(Map.of(KEY, "abc"));
   }
 
+  @ScenarioTest
+  void clusterStatusDistinguishesReplicasThatCannotBeVouchedFor(Pipeline pipeline) {
+    int shardId = pipeline.findShard(INPUT).shardId();
+    // The bits are drawn at random, and some hit a record that is not needed.
+    for (int round = 0; round < 20 && pipeline.findShard(INPUT).reason().isEmpty(); round++) {
+      pipeline.saveMessages(KEY, "abcdefgh");
+      pipeline.listBrokers().forEach(broker -> broker.damageWalRecord(shardId));
+      pipeline.listBrokers().forEach(SimulatedBroker::startProcess);
+      pipeline.runForMs(5000);
+    }
+
+    assertThat(pipeline.findShard(INPUT).reason()).contains("restarted with lost data");
+  }
+
   private static SimulatedBroker stopThirdBrokerAndRestartSecond(Pipeline pipeline) {
     pipeline.saveMessages(KEY, "a");
     pipeline.listBrokers().get(2).crashProcess(false);
