@@ -48,8 +48,13 @@ final class ElectionProbe {
         : Math.max(0, tickCount - 1) * settings.tickMs();
   }
 
-  private static boolean isAwaitingLeader(RaftNode node, int brokerId) {
-    return (node.getLeaderId() == RaftNode.NO_REPLICA || node.getRole() == Role.LEADER)
+  /** The vote may be shorter than the sampling interval, so the silence before it counts too. */
+  private boolean isAwaitingLeader(RaftNode node, int brokerId) {
+    boolean isLeaderSilent =
+        3 * node.getLeaderSilenceTicks() >= 2L * settings.raft().electionTicks();
+    return (node.getLeaderId() == RaftNode.NO_REPLICA
+            || node.getRole() == Role.LEADER
+            || isLeaderSilent)
         && node.getMembership().getVotersList().contains(brokerId);
   }
 }

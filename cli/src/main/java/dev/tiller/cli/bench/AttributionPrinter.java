@@ -48,7 +48,7 @@ public final class AttributionPrinter {
                     "  Stall of %d ms at %.1f s: %s%n",
                     stall.durationMs(), stall.startS(), formatCause(stall.cause())));
     printList(
-        "Longest waits",
+        "Longest waits in ms",
         attribution.longestWaits().stream().map(AttributionPrinter::formatWait),
         out);
     printList(
@@ -72,7 +72,7 @@ public final class AttributionPrinter {
   }
 
   private static String formatWait(Cause wait) {
-    return wait.path() + wait.formatLocation().substring(wait.stage().length());
+    return wait.path() + " (" + wait.formatLocation().replaceFirst("^[a-z_]+(, )?", "") + ")";
   }
 
   private static void printUsage(String title, String noun, List<Usage> usages, PrintWriter out) {

@@ -75,25 +75,22 @@ final class CauseFinder {
     return new Cause(cause.stage(), cause.shard(), cause.broker(), cause.part(), path.toString());
   }
 
+  /** Locates a transfer at its destination, and an election at the leader that was lost. */
   Cause describeWait(WaitInterval wait) {
-    String stage = Cause.formatName(wait.stage());
-    Integer shardId = wait.shardId() == NO_SHARD ? null : wait.shardId();
-    if (wait.stage() == Stage.TRANSFER) {
-      return new Cause(
-          stage,
-          wait.targetId(),
-          findLeader(wait.targetId(), wait.startMs()),
-          null,
-          formatWait(wait));
-    }
-    if (!Samples.isClientStage(wait.stage())) {
-      return new Cause(stage, shardId, wait.sourceId(), null, formatWait(wait));
-    }
+    int shardId = wait.stage() == Stage.TRANSFER ? wait.targetId() : wait.shardId();
     Integer brokerId =
-        wait.targetId() != 0
-            ? Integer.valueOf(wait.targetId())
-            : findLeader(wait.shardId(), wait.startMs());
-    return new Cause(stage, shardId, brokerId, wait.sourceId(), formatWait(wait));
+        switch (wait.stage()) {
+          case SEND_REQUEST, COMMIT_REQUEST -> Integer.valueOf(wait.targetId());
+          case TRANSFER, ELECTION, CLIENT_LOOP, SEND_WINDOW, SEND_RETRY, COMMIT_WINDOW ->
+              findLeader(shardId, wait.startMs());
+          default -> Integer.valueOf(wait.sourceId());
+        };
+    return new Cause(
+        Cause.formatName(wait.stage()),
+        shardId == NO_SHARD ? null : shardId,
+        brokerId,
+        Samples.isClientStage(wait.stage()) ? wait.sourceId() : null,
+        formatWait(wait));
   }
 
   private Cause describeSegment(Segment segment) {
