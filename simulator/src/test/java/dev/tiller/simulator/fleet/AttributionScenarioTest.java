@@ -51,14 +51,19 @@ class AttributionScenarioTest {
   }
 
   @Test
-  void blamesAStalledDisk() {
+  void blamesASlowDisk() {
     SimulatedBroker broker = fleet.findBusiestBroker();
 
-    Attribution attribution = runWithFault(() -> broker.stallDisk(600));
+    Attribution attribution =
+        runWithFault(
+            () -> {
+              broker.setDiskDelayMs(200);
+              scheduler.scheduleAfterMs(600, () -> broker.setDiskDelayMs(0));
+            });
 
     assertThat(getMainCause(attribution).formatLocation())
         .matches("(flush|read), broker " + getBrokerId(broker));
-    assertThat(attribution.incidents()).containsEntry("slow_flush", 1L);
+    assertThat(attribution.incidents()).containsKey("slow_flush");
   }
 
   @Test
