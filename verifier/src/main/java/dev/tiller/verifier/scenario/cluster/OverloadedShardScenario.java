@@ -13,8 +13,9 @@ import java.util.List;
 
 /**
  * Measures one shard's capacity with balancing off, then offers five times that to a new queue. The
- * queue counts as spread from the first of three consecutive seconds that each commit 90% of the
- * offered rate.
+ * queue counts as spread from the first of three consecutive seconds that each commit three times
+ * the capacity. That is about 90% of what this cluster commits under the same load if the queue is
+ * split in advance (journal/simulated-fleet.md).
  */
 public final class OverloadedShardScenario implements Scenario {
   private static final int BROKER_COUNT = 15;
@@ -22,7 +23,7 @@ public final class OverloadedShardScenario implements Scenario {
   private static final int SATURATING_SENDS_PER_SECOND = 60_000;
   private static final int OVERLOAD_SECONDS = 25;
   private static final int SUSTAINED_SECONDS = 3;
-  private static final double MIN_COMMITTED_FRACTION = 0.9;
+  private static final int SPREAD_FACTOR = 3;
   private static final int MAX_SPREAD_SECONDS = 10;
 
   @Override
@@ -54,7 +55,10 @@ public final class OverloadedShardScenario implements Scenario {
       report.addFigure(
           "overloaded.shards",
           operator.getAdmin().getQueue(plan.formatQueueName(0, 0)).join().shardCount());
-      report.expectAtMost("overloaded.spread_s", findSpreadSecond(result), MAX_SPREAD_SECONDS);
+      report.expectAtMost(
+          "overloaded.spread_s",
+          findSpreadSecond(result, SPREAD_FACTOR * capacity),
+          MAX_SPREAD_SECONDS);
     }
   }
 
@@ -72,8 +76,7 @@ public final class OverloadedShardScenario implements Scenario {
   }
 
   /** Returns the duration of the overload if the queue never spread. */
-  private static int findSpreadSecond(LoadResult result) {
-    double minCommitCount = MIN_COMMITTED_FRACTION * result.lastStep().offeredSendsPerS();
+  private static int findSpreadSecond(LoadResult result, double minCommitCount) {
     List<Boolean> reachedRate =
         result.timeline().stream().map(second -> second.commits() >= minCommitCount).toList();
     int index =
