@@ -100,8 +100,10 @@ class FloodTest {
     JsonNode paths = HttpCaller.forBroker(leader).get("/openapi.json").expectSuccess().get("paths");
     for (Map.Entry<String, JsonNode> path : paths.properties()) {
       path.getValue()
-          .fieldNames()
-          .forEachRemaining(method -> routes.add(method + " " + path.getKey()));
+          .propertyStream()
+          .map(Map.Entry::getKey)
+          .filter(name -> !name.equals("parameters"))
+          .forEach(method -> routes.add(method + " " + path.getKey()));
     }
 
     assertThat(httpPayloads)
