@@ -10,7 +10,10 @@ public final class OutOfSpaceException extends StorageException {
     super(message, cause);
   }
 
-  /** Returns whether {@code error} is ENOSPC or EDQUOT, which Java exposes only as text. */
+  /**
+   * Returns whether {@code error} is ENOSPC or EDQUOT, which Java exposes only as text. The
+   * launcher disables the translation of that text.
+   */
   public static boolean isOutOfSpace(Exception error) {
     String text = String.valueOf(error.getMessage()).toLowerCase(Locale.ROOT);
     return text.contains("no space left") || text.contains("quota exceeded");
