@@ -45,6 +45,10 @@ final class SegmentAllocator implements AutoCloseable {
   /** No task runs until {@link #retryAllocation} or the release of a segment. */
   private boolean awaitingSpace;
 
+  /** No batch may pass this position, because the durable manifest may already end there. */
+  private long trimPosition = Long.MAX_VALUE;
+
+  private volatile boolean isSpaceScarce;
   private volatile long releasedPosition;
   private volatile boolean allocationFailed;
   private volatile boolean useMinimumSegments;
@@ -80,7 +84,7 @@ final class SegmentAllocator implements AutoCloseable {
    */
   synchronized boolean reserveCapacity(long endPosition, Runnable write) {
     writePosition = endPosition;
-    boolean available = endPosition <= files.getManifest().getEndPosition();
+    boolean available = endPosition <= getWritableEndPosition();
     if (!available) {
       waitingWrite = write;
     }
@@ -106,9 +110,16 @@ final class SegmentAllocator implements AutoCloseable {
     scheduleTask();
   }
 
+  synchronized void setSpaceScarce(boolean isScarce) {
+    isSpaceScarce = isScarce;
+    scheduleTask();
+  }
+
   /** Schedules the background task if it has work to do. */
   synchronized void scheduleTask() {
-    if (!taskScheduled && !awaitingSpace && (hasReleasedSegment() || needsSegment())) {
+    if (!taskScheduled
+        && !awaitingSpace
+        && (hasReleasedSegment() || needsTrim() || needsSegment())) {
       taskScheduled = true;
       environment.backgroundExecutor().execute(this::runTask);
     }
@@ -118,10 +129,30 @@ final class SegmentAllocator implements AutoCloseable {
     return !replayCandidates.isEmpty() && replayCandidates.getFirst() <= releasedPosition;
   }
 
+  private long getWritableEndPosition() {
+    return Math.min(trimPosition, files.getManifest().getEndPosition());
+  }
+
+  private long getMaxSpareBytes() {
+    return isSpaceScarce ? settings.minSegmentBytes() : settings.maxSpareBytes();
+  }
+
+  private synchronized boolean needsTrim() {
+    return findTrimPosition() < files.getManifest().getEndPosition();
+  }
+
+  /** Returns the end of the last segment to keep. */
+  private long findTrimPosition() {
+    long position = writePosition + getMaxSpareBytes();
+    return isSpaceScarce && position < getWritableEndPosition()
+        ? files.getManifest().findSegment(position).getEndPosition()
+        : getWritableEndPosition();
+  }
+
   /** Spare capacity grows with the log, so an idle broker preallocates one small segment. */
   private synchronized boolean needsSegment() {
     Manifest manifest = files.getManifest();
-    long maxTargetBytes = Math.min(2L * settings.maxSegmentBytes(), settings.maxSpareBytes());
+    long maxTargetBytes = Math.min(2L * settings.maxSegmentBytes(), getMaxSpareBytes());
     long targetBytes = Math.max(1, Math.min(manifest.getAllocatedBytes() / 2, maxTargetBytes));
     return manifest.getEndPosition() - writePosition < targetBytes;
   }
@@ -143,6 +174,7 @@ final class SegmentAllocator implements AutoCloseable {
 
   private void updateSegments() throws IOException {
     try {
+      trimSegments();
       reuseReleasedSegments();
       if (needsSegment()) {
         addSegment();
@@ -158,11 +190,33 @@ final class SegmentAllocator implements AutoCloseable {
 
   private synchronized void completeTask() {
     taskScheduled = false;
-    if (waitingWrite != null && writePosition <= files.getManifest().getEndPosition()) {
+    if (waitingWrite != null && writePosition <= getWritableEndPosition()) {
       environment.flushExecutor().execute(waitingWrite);
       waitingWrite = null;
     }
     scheduleTask();
+  }
+
+  private void trimSegments() throws IOException {
+    long endPosition;
+    synchronized (this) {
+      if (!needsTrim()) {
+        return;
+      }
+      trimPosition = findTrimPosition();
+      endPosition = trimPosition;
+    }
+    Manifest manifest = files.getManifest();
+    List<Segment> segments = manifest.segments();
+    int keptCount = segments.indexOf(manifest.findSegment(endPosition));
+    files.commitManifest(
+        manifest.withSegments(manifest.replayPosition(), segments.subList(0, keptCount)));
+    synchronized (this) {
+      trimPosition = Long.MAX_VALUE;
+    }
+    for (Segment segment : segments.subList(keptCount, segments.size())) {
+      files.deleteFile(segment);
+    }
   }
 
   private void reuseReleasedSegments() throws IOException {
@@ -178,7 +232,7 @@ final class SegmentAllocator implements AutoCloseable {
       }
       // It stays a candidate until the manifest is committed.
       replayCandidates.addFirst(replayPosition);
-      maxEndPosition = writePosition + settings.maxSpareBytes();
+      maxEndPosition = writePosition + getMaxSpareBytes();
     }
     List<Segment> retained = new ArrayList<>();
     List<Segment> reused = new ArrayList<>();
@@ -222,7 +276,8 @@ final class SegmentAllocator implements AutoCloseable {
     long sizeBytes =
         Math.min(
             Math.max(
-                useMinimumSegments ? 0 : manifest.getAllocatedBytes(), settings.minSegmentBytes()),
+                useMinimumSegments || isSpaceScarce ? 0 : manifest.getAllocatedBytes(),
+                settings.minSegmentBytes()),
             settings.maxSegmentBytes());
     Segment segment = new Segment(nextFileId++, manifest.getEndPosition(), (int) sizeBytes);
     if (zeros == null) {

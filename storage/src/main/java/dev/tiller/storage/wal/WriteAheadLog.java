@@ -140,6 +140,13 @@ public final class WriteAheadLog implements AutoCloseable {
     }
   }
 
+  /** While space is scarce, the log returns its spare and released segments to the volume. */
+  public void setSpaceScarce(boolean isScarce) {
+    if (!stopped) {
+      allocator.setSpaceScarce(isScarce);
+    }
+  }
+
   /** Allows the space of all records before {@code position} to be reused. */
   public void release(long position) {
     if (position > appendPosition) {

@@ -154,6 +154,8 @@ class WalFuzzTest {
         fixture.appendRecord(random.nextInt(1 << random.nextInt(13)));
       } else if (choice == 5) {
         fixture.log.release(fixture.log.getAppendPosition() - random.nextInt(3000));
+      } else if (choice == 6) {
+        fixture.log.setSpaceScarce(random.nextBoolean());
       } else {
         fixture.runRandomTask();
       }

@@ -145,6 +145,51 @@ class WriteAheadLogTest {
     assertThat(fixture.reopenLog()).isEqualTo(fixture.appended);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"EXTEND", "REPLACE"})
+  void anyOtherAllocationFailureIsFatal(Operation operation) {
+    fixture.fileSystem.failOn(operation);
+
+    fixture.appendDurableRecord(250);
+
+    assertThat(fixture.fatalErrors).hasSize(1);
+  }
+
+  @Test
+  void spareSegmentsAreDeletedWhileSpaceIsScarce() {
+    createSpareSegments();
+    long allocatedBytes = fixture.log.getUsage().allocatedBytes();
+    int fileCount = fixture.fileSystem.listFiles().size();
+
+    fixture.log.setSpaceScarce(true);
+    fixture.runAllTasks();
+
+    assertThat(fixture.log.getUsage().allocatedBytes()).isLessThan(allocatedBytes);
+    assertThat(fixture.fileSystem.listFiles()).hasSizeLessThan(fileCount);
+  }
+
+  @Test
+  void batchIsNotWrittenToASegmentThatIsBeingDeleted() {
+    createSpareSegments();
+    fixture.fileSystem.failOn(Operation.REPLACE, "No space left on device");
+    fixture.log.setSpaceScarce(true);
+    fixture.runAllTasks();
+    long position = fixture.appendDurableRecord(2900);
+    assertThat(fixture.log.getDurablePosition()).isLessThanOrEqualTo(position);
+
+    fixture.fileSystem.clearInterceptor();
+    fixture.log.retryAllocation();
+    fixture.runAllTasks();
+
+    assertThat(fixture.reopenLog()).containsEntry(position, fixture.appended.get(position));
+  }
+
+  private void createSpareSegments() {
+    fixture.appendDurableRecord(10_000);
+    fixture.log.release(fixture.log.getAppendPosition());
+    fixture.runAllTasks();
+  }
+
   private void appendAndRelease(int recordCount) {
     for (int i = 0; i < recordCount; i++) {
       fixture.log.release(fixture.appendDurableRecord(100));
