@@ -102,7 +102,7 @@ final class QueueShard implements KeyListener {
     subscriptions = new Subscriptions(runtime, metadata, keys, leases, loader);
 
     QueuePurger purger =
-        new QueuePurger(runtime, writer.getDelayedMessages(), keys, editor, leases);
+        new QueuePurger(runtime, writer.getDelayedMessages(), keys, editor, leases, growth);
     cleaner = new DeletedQueueCleaner(runtime, keys.getQueues(), purger, subscriptions);
     adminHandler =
         new AdminHandler(

@@ -12,8 +12,11 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.OpenSession;
+import dev.tiller.protocol.wire.PurgeQueue;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.SessionId;
+import dev.tiller.protocol.wire.ShardAdminRequest;
+import dev.tiller.shard.Catalog;
 import dev.tiller.shard.DiskReserve;
 import dev.tiller.testsupport.RecordingCall;
 import java.util.List;
@@ -63,20 +66,44 @@ class GrowthLimitTest {
 
   @Test
   void decidedOutputWaitsInTheOutboxWhileTheReserveIsExhausted() {
-    cluster.sendMessages(BILLING, "k", "input");
-    Grant grant = leaseTwoMessagesWithLowReserve(BILLING).get(0);
-    TestWorker worker = cluster.subscribeWorker(BILLING, 1);
-    assertCommitted(worker.commit(worker.takeOnlyGrant(), createMessage(BILLING, "o", LARGE_TEXT)));
-    cluster.getShard(BILLING).store.setDiskReserve(DiskReserve.EXHAUSTED);
-
-    RecordingCall commit = worker.commit(grant, createMessage(BILLING, "o", "decided"));
-    cluster.loop.advanceMs(500);
-    assertThat(commit.getResponses()).isEmpty();
+    deferTransferToBilling();
+    TestWorker worker = cluster.subscribeWorker(BILLING, 0);
 
     worker.addCredit(1);
     assertThat(worker.drainMessages()).containsExactly(LARGE_TEXT);
     cluster.loop.advanceMs(1000);
     assertThat(worker.drainMessages()).containsExactly("decided");
+  }
+
+  @Test
+  void noOutputIsDecidedBehindADeferredTransfer() {
+    Grant grant = deferTransferToBilling();
+
+    assertRefused(
+        cluster.subscribeWorker(DISPATCH, 0).commit(grant, createMessage(BILLING, "o", "later")));
+  }
+
+  @Test
+  void deletionEndsADeferralEvenIfTheReserveStaysExhausted() {
+    deferTransferToBilling();
+
+    cluster.catalog.deleteQueue(BILLING);
+    cluster.loop.advanceMs(2000);
+
+    assertThat(cluster.subscribeWorker(Catalog.SYSTEM_DEAD_LETTER_QUEUE_ID, 1).drainMessages())
+        .containsExactly("decided");
+  }
+
+  @Test
+  void purgeEndsADeferralEvenIfTheReserveStaysExhausted() {
+    deferTransferToBilling();
+
+    cluster.callAdmin(
+        RouteKeys.getQueueStart(BILLING),
+        ShardAdminRequest.newBuilder().setPurgeQueue(PurgeQueue.getDefaultInstance()));
+    cluster.loop.advanceMs(2000);
+
+    assertThat(cluster.subscribeWorker(BILLING, 1).drainMessages()).containsExactly("decided");
   }
 
   @Test
@@ -103,6 +130,19 @@ class GrowthLimitTest {
         cluster.submitRequest(
             routeKey,
             Request.newBuilder().setOpenSession(OpenSession.newBuilder().setSession(id))));
+  }
+
+  /** Leaves the output "decided" in an outbox, and returns another grant of the same shard. */
+  private Grant deferTransferToBilling() {
+    cluster.sendMessages(BILLING, "k", "input");
+    List<Grant> grants = leaseTwoMessagesWithLowReserve(BILLING);
+    TestWorker worker = cluster.subscribeWorker(BILLING, 1);
+    assertCommitted(worker.commit(worker.takeOnlyGrant(), createMessage(BILLING, "o", LARGE_TEXT)));
+    cluster.getShard(BILLING).store.setDiskReserve(DiskReserve.EXHAUSTED);
+    RecordingCall commit = worker.commit(grants.get(0), createMessage(BILLING, "o", "decided"));
+    cluster.loop.advanceMs(500);
+    assertThat(commit.getResponses()).isEmpty();
+    return grants.get(1);
   }
 
   private List<Grant> leaseTwoMessagesWithLowReserve(int queueId) {

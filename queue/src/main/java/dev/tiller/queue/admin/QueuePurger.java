@@ -3,6 +3,7 @@ package dev.tiller.queue.admin;
 import com.google.common.primitives.Longs;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.queue.enqueue.DelayedMessages;
+import dev.tiller.queue.enqueue.GrowthLimiter;
 import dev.tiller.queue.lease.LeaseTable;
 import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
@@ -39,6 +40,7 @@ public final class QueuePurger {
   private final KeyTable keys;
   private final KeyEditor editor;
   private final LeaseTable leases;
+  private final GrowthLimiter growth;
   private final MessageReader reader;
   private final LongLinkedOpenHashSet nonces = new LongLinkedOpenHashSet(1);
 
@@ -48,12 +50,14 @@ public final class QueuePurger {
       DelayedMessages delayedMessages,
       KeyTable keys,
       KeyEditor editor,
-      LeaseTable leases) {
+      LeaseTable leases,
+      GrowthLimiter growth) {
     this.runtime = runtime;
     this.delayedMessages = delayedMessages;
     this.keys = keys;
     this.editor = editor;
     this.leases = leases;
+    this.growth = growth;
     reader = new MessageReader(runtime.store);
   }
 
@@ -74,6 +78,7 @@ public final class QueuePurger {
 
   /** Purges delayed messages or keys, depending on the table of {@code from}. */
   void purgePage(RowKey from, Consumer<Progress> callback) {
+    growth.recordPurge(RouteKeys.getQueueId(from.routeKey()));
     if (from.table() == Tables.DELAYED_MESSAGE) {
       delayedMessages.purgePage(
           from,

@@ -5,6 +5,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.Header;
 import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.ordering.StoredMessage;
@@ -70,9 +71,19 @@ public final class GrowthLimiter {
     return isOutOfSpace(entry.rowKey.routeKey()) && computeGrowthBytes(entry, lease, commit) > 0;
   }
 
-  /** Returns whether decided messages for {@code routeKey} must wait in their source's outbox. */
-  boolean shouldDeferTransfer(long routeKey) {
-    return store.getDiskReserve() == DiskReserve.EXHAUSTED && isOutOfSpace(routeKey);
+  /** Returns whether {@code records}, new above {@code watermark}, must wait in their outbox. */
+  boolean shouldDeferTransfer(List<TransferRecord> records, long watermark) {
+    return store.getDiskReserve() == DiskReserve.EXHAUSTED
+        && records.stream()
+            .anyMatch(
+                record ->
+                    record.getPosition() > watermark
+                        && isOutOfSpace(record.getMessage().getRouteKey()));
+  }
+
+  /** Restores the allowance of a queue whose messages are being deleted. */
+  public void recordPurge(int queueId) {
+    addGrowth(queueId, -growthBytesByQueue.get(queueId));
   }
 
   /** Notes what the commits of a new lease will free. Any other lease counts as freeing nothing. */

@@ -84,10 +84,6 @@ public final class TransferReceiver {
         call.fail(runtime.createWrongShard());
         return;
       }
-      if (growth.shouldDeferTransfer(record.getMessage().getRouteKey())) {
-        call.fail(FailureCode.OVERLOADED, "the disk is full");
-        return;
-      }
     }
     TransferSources.Source source = sources.getSource(transfer.getSourceStartKey());
     source.advanceCompletion(transfer.getCompletedBelow());
@@ -107,6 +103,9 @@ public final class TransferReceiver {
                 FailureCode.SEQUENCE_GAP,
                 "after_position %d is above the watermark %d"
                     .formatted(transfer.getAfterPosition(), source.getWatermark()));
+          } else if (growth.shouldDeferTransfer(records, source.getWatermark())) {
+            call.respond(
+                Response.newBuilder().setTransfer(TransferResponse.newBuilder().setDeferred(true)));
           } else {
             runtime.respondAfterCommit(call, storeRecords(transfer, records, source, batch));
           }

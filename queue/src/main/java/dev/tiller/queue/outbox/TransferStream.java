@@ -28,6 +28,9 @@ final class TransferStream {
   /** The size of unacknowledged records from which a full disk takes no more outputs. */
   private static final long MAX_FULL_DISK_BYTES = 1 << 20;
 
+  /** The same size while the reserve is low, and that of one transfer while space is lacking. */
+  private static final long MAX_LOW_RESERVE_BYTES = 64 << 10;
+
   private final ShardRuntime runtime;
   private final Outbox outbox;
   private final ShardLocation destination;
@@ -43,6 +46,9 @@ final class TransferStream {
 
   /** Distinguishes the reads, responses and retries that precede a failure or {@link #close}. */
   private int generation;
+
+  /** The destination refused a transfer for lack of space, and records have waited since. */
+  private boolean isDeferred;
 
   /** Waiting for the rows of the next transfer, or for a retry. */
   private boolean paused;
@@ -68,8 +74,10 @@ final class TransferStream {
   }
 
   boolean isOutOfSpace(int queueId) {
-    return outOfSpaceQueueIds.contains(queueId)
-        || (runtime.store.isDiskFull() && unsentBytes + sentBytes >= MAX_FULL_DISK_BYTES);
+    long maxBytes = runtime.store.isDiskReserveLow() ? MAX_LOW_RESERVE_BYTES : MAX_FULL_DISK_BYTES;
+    return isDeferred
+        || outOfSpaceQueueIds.contains(queueId)
+        || (runtime.store.isDiskFull() && unsentBytes + sentBytes >= maxBytes);
   }
 
   boolean hasStaleRange() {
@@ -113,7 +121,12 @@ final class TransferStream {
   private List<OutboxRecord> takeUnsentRecords() {
     List<OutboxRecord> records = new ArrayList<>();
     long byteCount = 0;
-    while (!unsentRecords.isEmpty() && byteCount < runtime.sizes.maxTransferBytes()) {
+    // A destination takes or defers a transfer as a whole.
+    long maxBytes =
+        isDeferred || runtime.store.isDiskFull()
+            ? Math.min(MAX_LOW_RESERVE_BYTES, runtime.sizes.maxTransferBytes())
+            : runtime.sizes.maxTransferBytes();
+    while (!unsentRecords.isEmpty() && byteCount < maxBytes) {
       OutboxRecord record = unsentRecords.remove();
       records.add(record);
       sentRecords.add(record);
@@ -164,6 +177,10 @@ final class TransferStream {
           }
           if (response.hasFailure()) {
             onTransferFailed();
+          } else if (response.getTransfer().getDeferred()) {
+            isDeferred = true;
+            outbox.onDestinationOutOfSpace();
+            onTransferFailed();
           } else {
             onTransferStored(lastSentPosition, response.getTransfer());
           }
@@ -196,6 +213,7 @@ final class TransferStream {
       sentBytes -= record.rowBytes;
       records.add(record);
     }
+    isDeferred &= unsentBytes + sentBytes > 0;
     for (int queueId : response.getRefusingQueueIdsList()) {
       if (refusingQueueIds.add(queueId)) {
         scheduleAdmissionPoll(queueId);
