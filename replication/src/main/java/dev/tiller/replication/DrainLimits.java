@@ -39,10 +39,14 @@ final class DrainLimits {
     reportsByPeer.values().removeIf(report -> report.expiryTick() <= tickCount);
   }
 
-  void onReport(int peerId, long bytesPerMs, DiskReserve reserve) {
-    if (bytesPerMs > 0) {
-      reportsByPeer.put(peerId, new Report(bytesPerMs, reserve, tickCount + timeoutTicks));
+  /** Returns whether the peer has reached a lower level of free space than was known. */
+  boolean recordReport(int peerId, long bytesPerMs, DiskReserve reserve) {
+    if (bytesPerMs <= 0) {
+      return false;
     }
+    Report previous =
+        reportsByPeer.put(peerId, new Report(bytesPerMs, reserve, tickCount + timeoutTicks));
+    return previous == null || reserve.compareTo(previous.reserve()) > 0;
   }
 
   /** Returns the reserve of the voter of {@code membership} that has the least. */

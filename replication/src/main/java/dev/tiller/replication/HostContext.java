@@ -44,7 +44,12 @@ final class HostContext {
             environment.fatalErrorHandler());
     shardStore = new ShardStore(storage);
     memory = recovered.memory();
-    disk = new DiskMonitor(storage, memory, settings.disk().reserveBytes());
+    disk =
+        new DiskMonitor(
+            storage,
+            memory,
+            () -> loops.stream().mapToLong(ReplicaLoop::getUnappliedBytes).sum(),
+            settings.disk().reserveBytes());
     backPressure = new BackPressure(settings.checkpoints(), memory, storage.getWal());
     directory = new ShardDirectory(environment.loops().size());
     snapshotThrottle = new SnapshotThrottle(settings.snapshots());

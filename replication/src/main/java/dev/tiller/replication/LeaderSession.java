@@ -82,7 +82,7 @@ final class LeaderSession implements RowStore {
     host = loop.host;
     range = replica.rows.getRange();
     damageHandler = replica::onUnreadableRows;
-    onTick();
+    updateDiskLimits();
     waits = loop.waits.openProbes(replica.shard.shardId);
     waits.addProbe(Wait.Stage.REPLICATION, this::getOldestSealMs, this::findMostAdvancedFollower);
     ShardContext context =
@@ -188,6 +188,10 @@ final class LeaderSession implements RowStore {
     return Comparators.max(peerDiskReserve, host.disk.getReserve());
   }
 
+  long getUnproposedBytes() {
+    return sealedBytes;
+  }
+
   long getTerm() {
     return term;
   }
@@ -217,7 +221,7 @@ final class LeaderSession implements RowStore {
     }
   }
 
-  void onTick() {
+  void updateDiskLimits() {
     peerDrainBytesPerMs = loop.drainLimits.getLowestLimit(node.getMembership());
     peerDiskReserve = loop.drainLimits.getLeastReserve(node.getMembership());
   }
@@ -358,6 +362,7 @@ final class LeaderSession implements RowStore {
       ByteString payload = encoder.finishPayload(split);
       sealedBatches.add(new SealedBatch(payload, openActions, loop.eventLoop.getMonotonicMs()));
       sealedBytes += payload.size();
+      host.disk.recordAdmission(payload.size());
       openActions = new ArrayList<>();
       openBatch++;
       isWritable = split == null;

@@ -55,6 +55,7 @@ final class Replica {
   final ReplicaRepair repair;
   private final FollowerRepairs followerRepairs;
   private final DeferredAppends deferredAppends;
+  private final CatchUpLimiter catchUpLimiter;
   private final ReplicaLoop loop;
   private final HostContext host;
   private final EntryPositions positions;
@@ -83,6 +84,7 @@ final class Replica {
     rows = new ReplicaRows(shard, node, state.checkpoint(), state.buffers());
     snapshotSenders = new SnapshotSenders(this);
     deferredAppends = new DeferredAppends(this);
+    catchUpLimiter = new CatchUpLimiter(node, host.disk, host.settings);
     int electionTicks = host.settings.raft().electionTicks();
     followerRepairs =
         new FollowerRepairs(
@@ -173,6 +175,9 @@ final class Replica {
       host.metrics.droppedMessages.increment();
       return;
     }
+    if (message.hasAppendRequest() && !catchUpLimiter.admitRequest(message.getAppendRequest())) {
+      return;
+    }
     node.onMessage(message);
     advance();
     if (message.hasAppendRequest() && message.getAppendRequest().getEntriesCount() == 0) {
@@ -238,10 +243,15 @@ final class Replica {
     snapshotSenders.onTick();
     membershipDriver.onTick(session != null && !session.isSplitting());
     advanceRepairs();
-    if (session != null) {
-      session.onTick();
-    }
+    catchUpLimiter.onTick();
+    updateDiskLimits();
     advance();
+  }
+
+  void updateDiskLimits() {
+    if (session != null) {
+      session.updateDiskLimits();
+    }
   }
 
   private void advanceRepairs() {
@@ -302,6 +312,12 @@ final class Replica {
     return node.getRole() == Role.LEADER
         ? positions.getPositionAfter(node.getReplicatedIndex())
         : EntryPositions.NO_POSITION;
+  }
+
+  /** Includes the batches that wait to be proposed. */
+  long countUnappliedBytes() {
+    return positions.getBytesAfter(node.getAppliedIndex())
+        + (session == null ? 0 : session.getUnproposedBytes());
   }
 
   UnappliedEntries describeUnappliedEntries() {
@@ -407,6 +423,9 @@ final class Replica {
     public void persistEntry(Entry entry, long writeSequence) {
       long position = shard.log.appendEntry(entry, node.getAppliedIndex());
       loop.trackWrite(position, Replica.this, writeSequence);
+      if (session == null) {
+        host.disk.recordAdmission(entry.getSerializedSize());
+      }
     }
 
     @Override

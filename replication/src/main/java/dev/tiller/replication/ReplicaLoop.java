@@ -51,6 +51,7 @@ final class ReplicaLoop {
   private volatile boolean hasAbsentPeer = true;
   private volatile int replicaCount;
   private volatile long flushDelayMs;
+  private volatile long unappliedBytes;
 
   ReplicaLoop(HostContext host, int loopIndex, RandomGenerator random) {
     this.host = host;
@@ -93,6 +94,11 @@ final class ReplicaLoop {
   /** Returns the number of replicas at the last tick. Callable from any thread. */
   int getReplicaCount() {
     return replicaCount;
+  }
+
+  /** Returns the size of the unapplied entries at the last tick. Callable from any thread. */
+  long getUnappliedBytes() {
+    return unappliedBytes;
   }
 
   /** Returns the age of the oldest unflushed write at the last tick. Callable from any thread. */
@@ -142,7 +148,10 @@ final class ReplicaLoop {
       // A frame can be read on this loop between the host's start and this loop's start task.
       return;
     }
-    drainLimits.onReport(senderId, frame.getDrainBytesPerMs(), DrainLimits.getReserve(frame));
+    if (drainLimits.recordReport(
+        senderId, frame.getDrainBytesPerMs(), DrainLimits.getReserve(frame))) {
+      shards.listReplicas().forEach(Replica::updateDiskLimits);
+    }
     for (int index = 0; index < messages.size(); index++) {
       PeerMessage message = messages.get(index);
       shards.getOrAddShard(message.getShardId()).onMessage(senderId, message);
@@ -187,6 +196,7 @@ final class ReplicaLoop {
       isAnyPeerAbsent |= replica.hasAbsentPeer();
     }
     unreplicatedPosition = position;
+    unappliedBytes = replicas.stream().mapToLong(Replica::countUnappliedBytes).sum();
     isReady = areAllCaughtUp;
     hasAbsentPeer = isAnyPeerAbsent;
     // A write that was made since the previous tick may be only microseconds old.

@@ -15,22 +15,33 @@ class DrainLimitsTest {
 
   @Test
   void voterWithTheLowestRateDeterminesTheLimit() {
-    limits.onReport(1, 0, DiskReserve.SUFFICIENT);
-    limits.onReport(2, 700, DiskReserve.LOW);
-    limits.onReport(3, 900, DiskReserve.SUFFICIENT);
-    limits.onReport(4, 600, DiskReserve.EXHAUSTED);
+    limits.recordReport(1, 0, DiskReserve.SUFFICIENT);
+    limits.recordReport(2, 700, DiskReserve.LOW);
+    limits.recordReport(3, 900, DiskReserve.SUFFICIENT);
+    limits.recordReport(4, 600, DiskReserve.EXHAUSTED);
 
     assertThat(limits.getLowestLimit(MEMBERSHIP)).isEqualTo(700);
     assertThat(limits.getLeastReserve(MEMBERSHIP)).isEqualTo(DiskReserve.LOW);
   }
 
   @Test
+  void onlyALowerLevelRequiresAnImmediateUpdate() {
+    assertThat(limits.recordReport(2, 0, DiskReserve.SUFFICIENT)).isFalse();
+    for (DiskReserve reserve : DiskReserve.values()) {
+      assertThat(limits.recordReport(2, 700, reserve)).isTrue();
+      assertThat(limits.recordReport(2, 600, reserve)).isFalse();
+      assertThat(limits.getLeastReserve(MEMBERSHIP)).isEqualTo(reserve);
+    }
+  }
+
+  @Test
   void reportExpiresUnlessItIsRepeated() {
-    limits.onReport(2, 700, DiskReserve.LOW);
+    limits.recordReport(2, 700, DiskReserve.LOW);
     limits.onTick();
-    limits.onReport(3, 900, DiskReserve.SUFFICIENT);
+    limits.recordReport(3, 900, DiskReserve.SUFFICIENT);
     limits.onTick();
     assertThat(limits.getLowestLimit(MEMBERSHIP)).isEqualTo(900);
+    assertThat(limits.getLeastReserve(MEMBERSHIP)).isEqualTo(DiskReserve.SUFFICIENT);
 
     limits.onTick();
     assertThat(limits.getLowestLimit(MEMBERSHIP)).isZero();

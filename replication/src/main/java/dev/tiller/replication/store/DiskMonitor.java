@@ -1,5 +1,6 @@
 package dev.tiller.replication.store;
 
+import com.google.common.math.LongMath;
 import com.google.protobuf.ByteString;
 import dev.tiller.replication.rows.BufferMemory;
 import dev.tiller.replication.rows.RowKeys;
@@ -12,10 +13,15 @@ import dev.tiller.storage.wal.WalUsage;
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Measures and reclaims the data volume's space off the event loops. Thread-safe. */
+/**
+ * Accounts for the data volume's space, and measures and reclaims it off the event loops. Writes
+ * count from their admission, so no burst is faster than the accounting. Thread-safe.
+ */
 public final class DiskMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
   private static final ByteString FIRST_ROW_KEY = RowKeys.encodeBound(1, Long.MIN_VALUE);
@@ -37,9 +43,14 @@ public final class DiskMonitor {
   /** A smaller range is left to background compaction. */
   private static final long MIN_RECLAIMED_BYTES = 16 << 20;
 
+  /** A byte of an entry can take space twice: in the WAL and in the checkpoint store. */
+  private static final int COPY_COUNT = 2;
+
   private final OpenStorage storage;
   private final BufferMemory memory;
+  private final LongSupplier unappliedBytes;
   private final long reserveBytes;
+  private final AtomicLong admittedBytes = new AtomicLong();
   private final AtomicBoolean isMeasuring = new AtomicBoolean();
 
   /** The first task is running. Guarded by this object's monitor. */
@@ -50,11 +61,21 @@ public final class DiskMonitor {
   private volatile boolean isFull;
   private volatile DiskReserve reserve = DiskReserve.SUFFICIENT;
 
-  /** The free space that will be left once the rows in memory are written. */
-  private volatile long availableBytes;
+  /** The available space if {@code admittedBytes} were 0. */
+  private volatile long budgetBytes;
 
-  /** Takes the first measurement, which blocks. */
-  public DiskMonitor(OpenStorage storage, BufferMemory memory, long reserveBytes) {
+  // Guarded by this object's monitor.
+  private long lastMeasuredAdmittedBytes;
+  private boolean hasFailedWrite;
+
+  /**
+   * Takes the first measurement, which blocks.
+   *
+   * @param unappliedBytes the size of the admitted entries that were unapplied at the last tick
+   */
+  public DiskMonitor(
+      OpenStorage storage, BufferMemory memory, LongSupplier unappliedBytes, long reserveBytes) {
+    this.unappliedBytes = unappliedBytes;
     this.memory = memory;
     this.storage = storage;
     this.reserveBytes = reserveBytes;
@@ -63,6 +84,19 @@ public final class DiskMonitor {
 
   public long getFreeBytes() {
     return freeBytes;
+  }
+
+  /** Returns the free space that will be left once everything admitted is written. */
+  private long getAvailableBytes() {
+    return Math.max(0, budgetBytes - COPY_COUNT * admittedBytes.get());
+  }
+
+  /** Counts an entry that a leader has sealed or a follower has accepted. */
+  public void recordAdmission(int sizeBytes) {
+    admittedBytes.addAndGet(sizeBytes);
+    if (getAvailableBytes() < scaleToCapacity(reserveBytes)) {
+      classifySpace();
+    }
   }
 
   /** Returns whether only the reserved space is left. */
@@ -77,7 +111,8 @@ public final class DiskMonitor {
    * compaction.
    */
   public long computeDrainBytesPerMs(int shardCount) {
-    long headroomBytes = Math.min(availableBytes, reserveBytes) - scaleToCapacity(reserveBytes) / 2;
+    long headroomBytes =
+        Math.min(getAvailableBytes(), reserveBytes) - scaleToCapacity(reserveBytes) / 2;
     return Math.max(MIN_DRAIN_BYTES_PER_MS, headroomBytes / DRAIN_HORIZON_MS / shardCount);
   }
 
@@ -92,8 +127,18 @@ public final class DiskMonitor {
    */
   public boolean canStoreSnapshot(boolean isUrgent) {
     return isUrgent
-        ? availableBytes >= scaleToCapacity(reserveBytes) / 8
+        ? getAvailableBytes() >= scaleToCapacity(reserveBytes) / 8
         : reserve != DiskReserve.EXHAUSTED;
+  }
+
+  /** Returns the space that missed entries or the copy of a damaged store may still take. */
+  public long getRecoveryBytes() {
+    return Math.max(0, getAvailableBytes() - scaleToCapacity(reserveBytes) / 4);
+  }
+
+  /** Returns whether a follower may take {@code sizeBytes} of committed entries that it missed. */
+  public boolean canStoreMissedEntries(long sizeBytes) {
+    return COPY_COUNT * sizeBytes <= getRecoveryBytes();
   }
 
   public DiskReserve getReserve() {
@@ -112,6 +157,10 @@ public final class DiskMonitor {
 
   private void onTick(EventLoop loop, int intervalMs) {
     loop.schedule(intervalMs, () -> onTick(loop, intervalMs));
+    storage
+        .getWal()
+        .setSpaceScarce(
+            storage.getWriter().isOutOfSpace() || freeBytes < scaleToCapacity(reserveBytes) / 8);
     storage.getWal().retryAllocation();
     storage.getWriter().retryWrites();
     if (isMeasuring.compareAndSet(false, true)) {
@@ -163,7 +212,7 @@ public final class DiskMonitor {
     }
   }
 
-  private DiskReserve classifyReserve() {
+  private DiskReserve classifyReserve(long availableBytes) {
     long scaledReserveBytes = scaleToCapacity(reserveBytes);
     if (availableBytes >= scaledReserveBytes / 2) {
       return DiskReserve.SUFFICIENT;
@@ -171,17 +220,31 @@ public final class DiskMonitor {
     return availableBytes >= scaledReserveBytes / 8 * 3 ? DiskReserve.LOW : DiskReserve.EXHAUSTED;
   }
 
+  /** Reads the stages in the order in which bytes pass them, so that none is missed. */
   private void measureSpace() {
+    long measuredAdmittedBytes = admittedBytes.get();
+    long pendingBytes = COPY_COUNT * unappliedBytes.getAsLong() + memory.getTotalBytes();
     WalUsage walUsage = storage.getWal().getUsage();
     StoreUsage storeUsage = storage.getStore().getUsage();
+    pendingBytes += storeUsage.unflushedBytes();
     long usedBytes = walUsage.allocatedBytes() + storeUsage.fileBytes();
     freeBytes = storage.getStore().getFreeDiskBytes();
-    capacityBytes = Math.min(freeBytes, Long.MAX_VALUE - usedBytes) + usedBytes;
-    availableBytes = Math.max(0, freeBytes - storeUsage.unflushedBytes() - memory.getTotalBytes());
+    synchronized (this) {
+      capacityBytes = Math.min(freeBytes, Long.MAX_VALUE - usedBytes) + usedBytes;
+      // An entry counts until its second measurement, because unappliedBytes is up to a tick old.
+      budgetBytes =
+          LongMath.saturatedAdd(freeBytes - pendingBytes, COPY_COUNT * lastMeasuredAdmittedBytes);
+      lastMeasuredAdmittedBytes = measuredAdmittedBytes;
+      hasFailedWrite = walUsage.allocationFailed() || storage.getWriter().isOutOfSpace();
+      classifySpace();
+    }
+  }
+
+  private synchronized void classifySpace() {
+    long availableBytes = getAvailableBytes();
     boolean wasFull = isFull;
-    boolean hasFailedWrite = walUsage.allocationFailed() || storage.getWriter().isOutOfSpace();
     isFull = hasFailedWrite || availableBytes < scaleToCapacity(reserveBytes);
-    reserve = hasFailedWrite ? DiskReserve.EXHAUSTED : classifyReserve();
+    reserve = hasFailedWrite ? DiskReserve.EXHAUSTED : classifyReserve(availableBytes);
     if (isFull && !wasFull) {
       LOG.warn("The data volume has {} bytes free; sends are refused", freeBytes);
     } else if (wasFull && !isFull) {

@@ -1,6 +1,7 @@
 package dev.tiller.simulator.scenario;
 
 import static dev.tiller.client.ErrorCode.OVERLOADED;
+import static dev.tiller.simulator.scenario.Pipeline.INPUT;
 import static dev.tiller.simulator.scenario.Pipeline.KEY;
 import static dev.tiller.simulator.scenario.Pipeline.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +13,7 @@ import dev.tiller.client.admin.QueueStats;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.disk.SimulatedDisk;
 import dev.tiller.simulator.scenario.Pipeline.Application;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,27 +24,38 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** The simulator fails a test in which a broker halts for lack of space. */
 class FullDiskScenarioTest {
   private static final int CAPACITY_BYTES = 4 << 20;
+  private static final int RESERVE_BYTES = CAPACITY_BYTES / 4;
+  private static final int SMALL_CAPACITY_BYTES = 2 << 20;
   private static final int BODY_BYTES = 16_000;
 
-  /** The amplifier uses the whole reserve in 3 s, like 2.5 GB/s with the default reserve. */
-  private static final int HANDLER_MS = 100;
+  /** Without a limit, the amplifier would use the whole reserve within a few ticks. */
+  private static final int HANDLER_COUNT = 8;
 
   private static final List<String> CYCLE_QUEUES = List.of("ping", "pong");
 
+  private static final Map<String, String> SETTINGS =
+      Map.ofEntries(
+          Map.entry("queue-memory-bytes", "10000000"),
+          Map.entry("replication.checkpoints.buffer-bytes", "65536"),
+          Map.entry("replication.checkpoints.max-buffer-bytes", "1048576"),
+          Map.entry("replication.checkpoints.wal-bytes", "131072"),
+          Map.entry("replication.disk.max-retained-wal-bytes", "500000"),
+          Map.entry("replication.raft.max-inflight-bytes", "262144"),
+          Map.entry("replication.raft.max-cached-bytes", "262144"),
+          Map.entry("replication.snapshots.bytes-per-second", "2000000"),
+          Map.entry("wal.max-spare-bytes", Integer.toString(CAPACITY_BYTES / 6)),
+          Map.entry("wal.buffer-bytes", "16384"),
+          Map.entry("wal.max-segment-bytes", "16384"));
+
   static Stream<Pipeline> createPipelines() {
-    return Pipeline.createConfiguredPipelines(
-            Map.of(
-                "queue-memory-bytes", "10000000",
-                "replication.checkpoints.buffer-bytes", "65536",
-                "replication.checkpoints.max-buffer-bytes", "1048576",
-                "replication.checkpoints.wal-bytes", "131072",
-                "replication.disk.max-retained-wal-bytes", "500000",
-                "replication.raft.max-inflight-bytes", "262144",
-                "replication.raft.max-cached-bytes", "262144",
-                "replication.snapshots.bytes-per-second", "2000000",
-                "wal.max-spare-bytes", Integer.toString(CAPACITY_BYTES / 6),
-                "wal.max-segment-bytes", "16384"))
-        .limit(2);
+    return Pipeline.createConfiguredPipelines(SETTINGS);
+  }
+
+  static Stream<Pipeline> createPipelinesThatRetainTheLog() {
+    Map<String, String> settings = new HashMap<>(SETTINGS);
+    settings.put("replication.disk.max-retained-wal-bytes", "100000000");
+    settings.put("replication.disk.wal-retention-ms", "10000");
+    return Pipeline.createConfiguredPipelines(settings);
   }
 
   /** Follows "A full disk" in {@code docs/operations.md}. */
@@ -52,11 +65,15 @@ class FullDiskScenarioTest {
     pipeline.listBrokers().forEach(broker -> broker.getDisk().setCapacityBytes(CAPACITY_BYTES));
     Map<String, String> expectedStates = pipeline.saveOnManyKeys(20);
     Application amplifier = startAmplifier(pipeline);
-    long commitCount = awaitLastCommit(pipeline);
+    awaitLastCommit(pipeline);
     Producer producer = pipeline.startApplication().client().openProducer();
     assertThat(pipeline.awaitErrorCode(producer.send(createMessage(KEY, "x"))))
         .isEqualTo(OVERLOADED);
 
+    assertThat(pipeline.listBrokers())
+        .allSatisfy(
+            broker -> assertThat(broker.getDisk().getFreeBytes()).isGreaterThan(RESERVE_BYTES / 4));
+    long commitCount = awaitLastCommit(pipeline);
     amplifier.getProcess().kill();
     pipeline.listBrokers().forEach(broker -> broker.crashProcess(true));
     pipeline.listBrokers().forEach(SimulatedBroker::startProcess);
@@ -92,12 +109,35 @@ class FullDiskScenarioTest {
     assertThat(awaitLastCommit(pipeline)).isEqualTo(commitCount);
   }
 
+  @ParameterizedTest
+  @MethodSource("createPipelinesThatRetainTheLog")
+  void smallerFollowerThatMissedMoreLogThanFitsCatchesUpAfterAPurge(Pipeline pipeline) {
+    SimulatedBroker follower = pipeline.listReplicas(INPUT).get(2);
+    follower.getDisk().setCapacityBytes(SMALL_CAPACITY_BYTES);
+    follower.crashProcess(false);
+    Producer producer = pipeline.startApplication().client().openProducer();
+    pipeline.awaitResult(producer.send(INPUT, KEY, new byte[0]));
+    pipeline.awaitResult(
+        CompletableFuture.allOf(
+            Stream.generate(() -> producer.send(INPUT, KEY, new byte[BODY_BYTES]))
+                .limit(2 * SMALL_CAPACITY_BYTES / BODY_BYTES)
+                .toArray(CompletableFuture[]::new)));
+
+    follower.startProcess();
+    pipeline.runForMs(3000);
+    pipeline.awaitResult(pipeline.getAdmin().getMessageAdmin().purgeQueue(INPUT, count -> {}));
+
+    pipeline.verifyEffects(Map.of());
+    pipeline.awaitResult(producer.send(createMessage(KEY, "a")));
+    pipeline.verifyEffects(Map.of(KEY, "a"));
+  }
+
   @ScenarioTest
   void brokersWaitWhileAnotherProgramOccupiesAllSpace(Pipeline pipeline) {
     Map<String, String> expectedStates = pipeline.saveOnManyKeys(20);
 
     pipeline.listBrokers().forEach(broker -> broker.getDisk().setFreeBytes(0));
-    pipeline.startApplication().client().newWorker(Pipeline.INPUT).start(Pipeline::stageEffects);
+    pipeline.startApplication().client().newWorker(INPUT).start(Pipeline::stageEffects);
     pipeline.runForMs(5000);
     pipeline.listBrokers().forEach(broker -> broker.crashProcess(true));
     pipeline.listBrokers().forEach(SimulatedBroker::startProcess);
@@ -121,13 +161,11 @@ class FullDiskScenarioTest {
       application
           .client()
           .newWorker(queue)
-          .concurrency(1)
-          .startAsync(
+          .concurrency(HANDLER_COUNT)
+          .start(
               (message, transaction) -> {
                 transaction.send(target, null, message.body());
                 transaction.send(target, null, message.body());
-                return CompletableFuture.runAsync(
-                    () -> {}, task -> application.thread().schedule(HANDLER_MS, task));
               });
     }
     pipeline.saveMessage(Message.of("ping", KEY, new byte[BODY_BYTES]));
