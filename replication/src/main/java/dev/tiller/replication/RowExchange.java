@@ -7,8 +7,10 @@ import dev.tiller.replication.format.RowRequest;
 import dev.tiller.replication.format.SnapshotRow;
 import dev.tiller.replication.rows.RowKeys;
 import dev.tiller.replication.store.OpenStorage;
+import dev.tiller.replication.store.StoreKey;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.checkpoint.KeyValue;
 import dev.tiller.storage.checkpoint.ScanResult;
 import java.util.List;
@@ -20,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Completes a damaged leader's rows from the other replicas when none of them is intact either.
  * Such a shard serves no client, so its replicas reach the same applied index, and then have the
- * same rows. The leader adds what it receives to the copy of its store. Owned by the shard's loop.
+ * same rows. The leader replaces its rows by those that it receives, in its store and so in that
+ * store's copy. Owned by the shard's loop.
  */
 final class RowExchange {
   private final RaftNode node;
@@ -48,10 +51,12 @@ final class RowExchange {
               storage.getStore().isDamaged()
                   ? storage.getStore().getOrStartCopy().findPendingKey(range)
                   : null;
-          loop.execute(
-              key == null
-                  ? onComplete
-                  : () -> sendRequest(request.setStartKey(key).build(), sender));
+          if (key == null) {
+            // The replica that supplied the rows may be discarded next.
+            storage.getWriter().flushStore(() -> loop.execute(onComplete));
+          } else {
+            loop.execute(() -> sendRequest(request.setStartKey(key).build(), sender));
+          }
         });
   }
 
@@ -87,18 +92,21 @@ final class RowExchange {
     if (!Objects.equals(request, unansweredRequest)
         || !matchesAppliedState(request)
         || (reply.getLimitReached() && received.isEmpty())
-        || !received.stream().allMatch(row -> RowKeys.isInRange(row.key(), rows.getRange()))) {
+        || !received.stream()
+            .allMatch(
+                row ->
+                    StoreKey.createRange(request.getStartKey(), getEndKey(request))
+                        .contains(new StoreKey(row.key())))) {
       return false;
     }
     unansweredRequest = null;
-    ByteString endKey = getEndKey(request);
     ScanResult page = new ScanResult(received, reply.getLimitReached());
-    runOnAppliedState(
-        () -> {
-          if (storage.getStore().isDamaged()) {
-            storage.getStore().getOrStartCopy().addPage(request.getStartKey(), endKey, page);
-          }
-        });
+    CheckpointBatch batch = new CheckpointBatch();
+    batch.deleteRange(
+        request.getStartKey(), page.limitReached() ? page.getResumeKey() : getEndKey(request));
+    received.forEach(row -> batch.put(row.key(), row.value()));
+    rows.writeCheckpoint();
+    storage.getWriter().writeBatch(batch);
     return true;
   }
 

@@ -17,6 +17,8 @@ import org.slf4j.LoggerFactory;
 final class StoreRepairer {
   private static final Logger LOG = LoggerFactory.getLogger(StoreRepairer.class);
 
+  private static final int PAGES_PER_SPACE_CHECK = 16;
+
   private final ReplicationSettings settings;
   private final OpenStorage storage;
   private final DiskMonitor disk;
@@ -25,6 +27,7 @@ final class StoreRepairer {
   private final EventLoop eventLoop;
   private final BiConsumer<Integer, CorruptionException> onUnreadableShard;
   private boolean lacksSpace;
+  private long pageCount;
 
   StoreRepairer(
       ReplicationSettings settings,
@@ -51,24 +54,25 @@ final class StoreRepairer {
 
   private void checkStore() {
     if (storage.getStore().isDamaged()) {
-      storage.getWriter().submitTask(this::startPass);
+      storage.getWriter().submitTask(this::copyPageIfRemainderFits);
     } else {
       scheduleCheck();
     }
   }
 
-  private void startPass() {
+  /** The copy may use most of the reserve: nothing else frees the damaged store's deleted rows. */
+  private void copyPageIfRemainderFits() {
     long pendingBytes = storage.getStore().getOrStartCopy().estimatePendingBytes();
-    long spareBytes = disk.getFreeBytes() - disk.scaleToCapacity(settings.disk().reserveBytes());
+    long spareBytes = disk.getRecoveryBytes();
     boolean lackedSpace = lacksSpace;
-    lacksSpace = pendingBytes > Math.max(0, spareBytes);
+    lacksSpace = pendingBytes > spareBytes;
     if (!lacksSpace) {
       copyPage();
       return;
     }
     if (!lackedSpace) {
       LOG.error(
-          "Copying the damaged checkpoint store needs {} bytes, but {} are spare; enlarge or replace the disk",
+          "Copying the damaged checkpoint store needs {} bytes, but {} are spare; purge queues, or enlarge or replace the disk",
           pendingBytes,
           spareBytes);
     }
@@ -95,7 +99,9 @@ final class StoreRepairer {
   private void scheduleNextPage(long copiedBytes) {
     long delayNanos =
         copiedBytes == 0 ? 0 : throttle.reserveBytes(copiedBytes, eventLoop.getMonotonicNanos());
-    eventLoop.scheduleNanos(delayNanos, () -> storage.getWriter().submitTask(this::copyPage));
+    Runnable step =
+        ++pageCount % PAGES_PER_SPACE_CHECK == 0 ? this::copyPageIfRemainderFits : this::copyPage;
+    eventLoop.scheduleNanos(delayNanos, () -> storage.getWriter().submitTask(step));
   }
 
   private void deleteReplacedStore() {

@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
+import dev.tiller.replication.rows.RowKeys;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
+import dev.tiller.storage.checkpoint.CheckpointBatch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -118,6 +120,44 @@ class DamagedStoreTest {
     cluster.listBrokers().forEach(TestBroker::start);
 
     awaitRepairs();
+  }
+
+  /** A damaged store is not compacted, so only its replacement frees the space of deleted rows. */
+  @Test
+  void storeIsReplacedOnAFullDiskIfItsLiveRowsFit() {
+    cluster.getBroker(2).disk.store().garbageBytes = 1L << 30;
+    cluster.getBroker(2).disk.store().freeDiskBytes = SETTINGS.disk().reserveBytes() / 2;
+    damageRow(2, 5);
+
+    awaitRepairs();
+  }
+
+  @Test
+  void fetchedRowIsDurableBeforeItsOnlyOtherCopyIsDiscarded() {
+    RowKey key = RowKey.of(COUNTER_TABLE, 5);
+    Row row =
+        listRows(2).stream().filter(stored -> stored.key().equals(key)).findAny().orElseThrow();
+    CheckpointBatch deletion = new CheckpointBatch();
+    deletion.delete(RowKeys.encodeKey(key));
+    for (int brokerId : List.of(1, 3)) {
+      cluster.getBroker(brokerId).disk.store().write(deletion);
+      cluster.getBroker(brokerId).disk.store().flush();
+      damageRow(brokerId, 5);
+      // The copy that receives the row cannot be completed.
+      cluster.getBroker(brokerId).disk.store().damageRow(RowKey.of(COUNTER_TABLE, 100));
+      cluster.createShard(100 + brokerId, new KeyRange(100, 101), List.of(brokerId));
+    }
+    damageRow(2, 9);
+
+    cluster.waitUntil(
+        () -> {
+          assertThat(cluster.listBrokers())
+              .anyMatch(
+                  broker ->
+                      broker.disk.store().listRows().contains(row)
+                          && broker.disk.copyDurableState().store().listRows().contains(row));
+          return cluster.getBroker(3).getMetric("snapshots.installed") > 0;
+        });
   }
 
   @Test

@@ -1,13 +1,20 @@
 package dev.tiller.replication;
 
+import static dev.tiller.replication.fixture.TestCluster.SETTINGS;
+
+import dev.tiller.replication.fixture.CounterService;
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
+import dev.tiller.shard.RowKey;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.shard.replica.SplitPoint;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -19,6 +26,18 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomFaultTest {
   private static final int BROKER_COUNT = 4;
   private static final int STEP_COUNT = 80;
+
+  private static final ReplicationSettings SLOW_SNAPSHOT_SETTINGS =
+      new ReplicationSettings(
+          SETTINGS.tickMs(),
+          SETTINGS.raft(),
+          SETTINGS.maxBatchBytes(),
+          SETTINGS.maxUncommittedBytes(),
+          SETTINGS.deferralBytesPerSecond(),
+          SETTINGS.checkpoints(),
+          new ReplicationSettings.Disk(300, 16_384, 1 << 20),
+          new ReplicationSettings.Snapshots(256, 20_000, 2, 8),
+          new ReplicationSettings.Scrub(100_000, 1000));
 
   private TestCluster cluster;
   private Random random;
@@ -33,6 +52,31 @@ class RandomFaultTest {
   @MethodSource("listSeeds")
   void acknowledgedWritesSurviveAndReplicasConverge(long seed) {
     cluster = new TestCluster(seed, BROKER_COUNT, 3);
+    runFaults(broker -> {});
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void replicasConvergeDespiteDamageDuringAdvancingSnapshots(long seed) {
+    cluster = new TestCluster(seed, BROKER_COUNT, 3);
+    for (TestBroker broker : cluster.listBrokers()) {
+      broker.settings = SLOW_SNAPSHOT_SETTINGS;
+      broker.restart();
+    }
+    cluster.assertStoresConverge();
+    // A row is damaged at most once, so that an intact copy remains.
+    Set<RowKey> damagedKeys = new HashSet<>();
+    runFaults(
+        broker -> {
+          RowKey key =
+              RowKey.of(CounterService.COUNTER_TABLE, random.nextInt(TestCluster.KEY_COUNT));
+          if (random.nextInt(8) == 0 && damagedKeys.add(key)) {
+            broker.disk.store().damageRow(key);
+          }
+        });
+  }
+
+  private void runFaults(Consumer<TestBroker> additionalFault) {
     random = cluster.random;
     cluster.lossProbability = random.nextInt(3) * 0.02;
     cluster.duplicationProbability = random.nextInt(3) * 0.02;
@@ -40,6 +84,7 @@ class RandomFaultTest {
       TestBroker broker = cluster.getBroker(1 + random.nextInt(BROKER_COUNT));
       healBroker(broker);
       injectFault(broker);
+      additionalFault.accept(broker);
       for (int write = random.nextInt(40); write > 0; write--) {
         // The hot key's rows are deleted soon enough for deferred entries to omit them.
         cluster.startIncrement(step % TestCluster.KEY_COUNT);
@@ -52,6 +97,17 @@ class RandomFaultTest {
     cluster.lossProbability = 0;
     cluster.duplicationProbability = 0;
     cluster.listBrokers().forEach(this::healBroker);
+    cluster.waitUntil(
+        () -> {
+          boolean isRepaired =
+              cluster.listBrokers().stream()
+                  .noneMatch(broker -> broker.disk.store().hasDamagedRows());
+          if (!isRepaired) {
+            cluster.advanceMs(500);
+            removeSurplusReplicas();
+          }
+          return isRepaired;
+        });
     for (int step = 0; step < 20; step++) {
       cluster.advanceMs(500);
       removeSurplusReplicas();

@@ -86,20 +86,14 @@ public final class StoreCopy {
       onUnreadable.accept(shard.getKey(), damage);
       return OptionalLong.of(0);
     }
-    long copiedBytes = addPage(startKey, cursor.bytes(), page);
-    if (page.limitReached()) {
-      cursor = new StoreKey(page.getResumeKey());
-    }
-    return OptionalLong.of(copiedBytes);
-  }
-
-  /** Adds the first rows of a key range, which must be the current ones, and returns their size. */
-  public long addPage(ByteString startKey, ByteString endKey, ScanResult page) {
     CheckpointBatch batch = new CheckpointBatch();
     page.rows().forEach(row -> batch.put(row.key(), row.value()));
     replacement.write(batch);
-    markComplete(startKey, page.limitReached() ? page.getResumeKey() : endKey);
-    return batch.getSizeBytes();
+    if (page.limitReached()) {
+      cursor = new StoreKey(page.getResumeKey());
+    }
+    markComplete(startKey, cursor.bytes());
+    return OptionalLong.of(batch.getSizeBytes());
   }
 
   /** Returns the lowest key of {@code range} that the replacement may lack, or null. */

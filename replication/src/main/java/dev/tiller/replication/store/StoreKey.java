@@ -4,8 +4,8 @@ import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 
 /** A key of the checkpoint store, comparable in the store's order. */
-record StoreKey(ByteString bytes) implements Comparable<StoreKey> {
-  static Range<StoreKey> createRange(ByteString startKey, ByteString endKey) {
+public record StoreKey(ByteString bytes) implements Comparable<StoreKey> {
+  public static Range<StoreKey> createRange(ByteString startKey, ByteString endKey) {
     return Range.closedOpen(new StoreKey(startKey), new StoreKey(endKey));
   }
 
