@@ -49,6 +49,8 @@ only to name the shard, never as data.
 | A flipped body costs one shard. | Reasoning; then a real table file, where one flip cost five of ten shards | A block also covers the empty key ranges between its rows, so three flips can hit all replicas of a shard. The leader now fetches pages from the others. |
 | A flipped body cannot keep the store from opening. | The same test | A small file's first block holds bodies and the broker's own records. Those are now stored twice. |
 | A repaired leader can wait until its log is applied. | 20 of 1,500 seeds | Its quorum may need a snapshot first. |
+| Fetched pages belong only in the copy. | Review, then a test | A restart deletes the copy, and their source may have been discarded by then. They are now flushed to the damaged store too. |
+| The copy must leave the disk reserve free. | Review, then a test | A damaged store is not compacted, so a full disk stayed full after any purge. The copy may use three quarters of the reserve. |
 
 ## Results
 

@@ -42,8 +42,34 @@ remaining messages matched the commits.
 
 In the first run a file took all remaining space before the restart. The brokers started and listed their queues.
 
+## Bursts
+
+Free space was sampled once per tick, and a simulated amplifier that used the whole reserve in 0.4 s left brokers with more to flush
+than fitted. `FullDiskScenarioTest` now runs it with four times as many handlers.
+
+| Change | Result |
+|---|---|
+| An entry counts twice its size from its admission, and a peer's report applies at once | Four of eight seeds still stopped. |
+| A source takes no outputs behind a deferred transfer, a transfer on a full disk has 64 KiB, and the destination decides when it stores one | None stopped. Outboxes had grown by 1 MiB per stream, and one transfer then doubled that. |
+
+Three real brokers on 1 GiB volumes, with 64 concurrent commits of 5 MB, never had less than 135 MiB free in one run, and no write
+failed. Sends resumed 3 s after the purge.
+
+## A follower that has missed more log than fits
+
+It stored the messages and never reached their deletions. It now ignores its leader, which releases the log of a silent follower
+and then sends a snapshot. A flag in each frame would do the same, but the leader would resend its window at every tick meanwhile.
+Checking the level before each request failed on one seed of eight, so the request's own size counts too.
+
+## Volumes that 07bf5f9 has filled
+
+Its brokers exited with 5 to 45 MiB of 1 GiB free, and 385 to 513 MiB of WAL. Upgraded brokers started but could not flush, and no
+purge worked. Much of that WAL was spare, so the WAL now deletes spare segments when space is scarce. Both clusters then accepted a
+send about a minute after their start, purges included. One first had to send a snapshot to the broker that had exited first.
+
 ## Open
 
-The reserve must outlast the reaction time of a few ticks. A simulation that used the whole reserve in 0.4 s, like 20 GB/s at the
-default size, left brokers with more to flush than fitted. They wait until the volume is enlarged. So does a follower with a
-smaller disk that returns to more log than it has space for.
+- A stream of transfers is ordered, so a deferred one also stops other queues' outputs between the same two shards. Skipping it would
+  need a watermark per queue.
+- A volume of 07bf5f9 with no free block has no ballast file, and must be enlarged. So must one whose unflushed rows exceed its free
+  space and spare segments.
