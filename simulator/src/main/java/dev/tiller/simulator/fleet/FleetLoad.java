@@ -23,6 +23,8 @@ import java.util.stream.IntStream;
 
 /** The producers, workers and verification of {@code tiller bench}, in simulated time. */
 final class FleetLoad {
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(10);
+
   private final Scheduler scheduler;
   private final Fleet fleet;
   private final RunContext context;
@@ -57,6 +59,8 @@ final class FleetLoad {
         deadlineMs = scheduler.getNowMs() + SimulatedCluster.PROGRESS_TIMEOUT_MS;
       }
     }
+    // An output can be committed before its own commit is answered, which also equals the counts.
+    fleet.awaitResult(traffic.closeWorkers(CLOSE_TIMEOUT));
     EffectSummary readBack =
         traffic.readStates(traffic.listCreatedKeys().toArray(), fleet::runRequests);
     PartSummary summary =
