@@ -35,7 +35,11 @@ class AttributionScenarioTest {
   private final Scheduler scheduler = new Scheduler(spec.seed(), null);
   private final Fleet fleet = new Fleet(scheduler, spec, new JitteryLinks(scheduler, spec));
   private final WorkloadBuilder workload =
-      new WorkloadBuilder("main").setLoad(100, 1, 4).setField("queues.count", 12);
+      new WorkloadBuilder("main")
+          .setLoad(100, 0.5, 2.5)
+          .setField("queues.count", 12)
+          .setField("producers.count", PART_COUNT)
+          .setStageField("workers", PART_COUNT);
   private final List<SimulatedThread> partThreads = new ArrayList<>();
 
   @Test
@@ -89,11 +93,7 @@ class AttributionScenarioTest {
 
   @Test
   void blamesCreditIfWorkersAreTooFew() {
-    workload
-        .setField("queues.count", 1)
-        .setStageField("workers", PART_COUNT)
-        .setStageField("concurrency", 1)
-        .setHandlerTime(25, 25);
+    workload.setField("queues.count", 1).setStageField("concurrency", 1).setHandlerTime(25, 25);
 
     assertThat(getMainCause(runWithFault(() -> {})).stage()).isEqualTo("credit");
   }
@@ -112,8 +112,8 @@ class AttributionScenarioTest {
       parts.get(index).startWorkers();
       sendDueMessages(parts.get(index), partThreads.get(index));
     }
-    scheduler.scheduleAfterMs(2000, fault);
-    scheduler.runForMs(9000);
+    scheduler.scheduleAfterMs(1000, fault);
+    scheduler.runForMs(5000);
     List<BrokerUsage> usage = List.of(new BrokerUsage(Map.of(), Map.of(), 0));
     return LoadResult.mergeParts(parts.stream().map(part -> part.createSummary(usage)).toList())
         .lastStep()

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -62,16 +63,18 @@ final class CauseFinder {
     path.append(cause.formatLocation().substring(cause.stage().length()));
     // Unresolved sends are limited by their size, so short waits cause any amount of back-pressure.
     int durationMs = segment.kind() == Segment.Kind.BACK_PRESSURE ? 0 : segment.durationMs();
-    for (WaitInterval wait = descent.findNextWait(); wait != null; wait = descent.findNextWait()) {
-      if ((long) MAX_DURATION_RATIO * wait.maxWaitMs() < durationMs) {
-        path.append(" (> ").append(formatWait(wait)).append(")");
-        break;
-      }
+    WaitInterval wait = descent.enterNextWait();
+    while (wait != null && (long) MAX_DURATION_RATIO * wait.maxWaitMs() >= durationMs) {
       path.append(" > ").append(formatWait(wait));
       cause = describeWait(wait);
       durationMs = durationMs == 0 ? wait.maxWaitMs() : Math.min(durationMs, wait.maxWaitMs());
-      descent.enterWait(wait);
+      wait = descent.enterNextWait();
     }
+    StringJoiner shortWaits = new StringJoiner(" > ", " (> ", ")").setEmptyValue("");
+    for (; wait != null; wait = descent.enterNextWait()) {
+      shortWaits.add(formatWait(wait));
+    }
+    path.append(shortWaits);
     return new Cause(cause.stage(), cause.shard(), cause.broker(), cause.part(), path.toString());
   }
 
@@ -163,8 +166,16 @@ final class CauseFinder {
       addShard(segment.sourceShardId());
     }
 
+    @Nullable WaitInterval enterNextWait() {
+      WaitInterval wait = findNextWait();
+      if (wait != null) {
+        enterWait(wait);
+      }
+      return wait;
+    }
+
     /** Returns the longest candidate. Among those longer than the segment, it prefers the first. */
-    @Nullable WaitInterval findNextWait() {
+    private @Nullable WaitInterval findNextWait() {
       return stages.stream()
           .flatMap(this::streamWaits)
           .filter(wait -> wait.overlapsInterval(segment.startMs(), segment.computeEndMs()))
@@ -179,7 +190,7 @@ final class CauseFinder {
           .orElse(null);
     }
 
-    void enterWait(WaitInterval wait) {
+    private void enterWait(WaitInterval wait) {
       stages =
           wait.stage() == Stage.CLIENT_LOOP
               ? List.of()
@@ -192,6 +203,9 @@ final class CauseFinder {
       }
       if (!Samples.isClientStage(wait.stage())) {
         brokerIds.add(wait.sourceId());
+      } else if (segment.kind() == Segment.Kind.OUTPUT) {
+        // A sampled transfer names only one of the destinations that a shard waits for.
+        addShard(segment.shardId());
       }
     }
 

@@ -54,6 +54,20 @@ class AttributorTest {
   }
 
   @Test
+  void followsAnOutputToItsDestinationIfTheSampledTransferHasAnother() {
+    Segment output = new Segment(Segment.Kind.OUTPUT, 6, 5, 0, SEND.startMs(), 600);
+
+    Cause cause =
+        findCause(
+            output,
+            createWait(Stage.COMMIT_REQUEST, 5, 0, 1, 650),
+            createWait(Stage.TRANSFER, 5, 1, 7, 640),
+            createWait(Stage.LOOP, NO_SHARD, 2, 0, 600));
+
+    assertThat(cause.formatLocation()).isEqualTo("loop, broker 2");
+  }
+
+  @Test
   void ignoresWaitsOfOtherShardsBrokersPartsAndTimes() {
     Cause cause =
         findCause(
