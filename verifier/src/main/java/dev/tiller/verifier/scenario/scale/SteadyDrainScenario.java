@@ -16,8 +16,8 @@ import java.util.DoubleSummaryStatistics;
 import java.util.List;
 
 /**
- * Drains a backlog beside live traffic on the same queues. The first second, in which workers
- * subscribe, and the last tenth of the backlog, in which shards become empty, are not judged.
+ * Drains a backlog beside live traffic on the same queues. Every whole second of the drain is
+ * judged except the first, in which workers subscribe.
  */
 public final class SteadyDrainScenario implements Scenario {
   private static final int BACKLOG_COUNT = 1_000_000;
