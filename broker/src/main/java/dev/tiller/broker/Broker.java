@@ -25,6 +25,7 @@ import dev.tiller.protocol.wire.Routing;
 import dev.tiller.protocol.wire.Wait;
 import dev.tiller.protocol.wire.WaitReport;
 import dev.tiller.queue.QueueService;
+import dev.tiller.queue.flow.FlowScheduler;
 import dev.tiller.queue.runtime.QueueDependencies;
 import dev.tiller.queue.runtime.QueueMemory;
 import dev.tiller.queue.runtime.QueueMetrics;
@@ -131,7 +132,8 @@ public final class Broker {
     for (int index = 0; index < loops.size(); index++) {
       queueDependencies.put(
           loops.get(index),
-          createQueueDependencies(pools.getPool(index), metrics, memory.get(index)));
+          createQueueDependencies(
+              loops.get(index), pools.getPool(index), metrics, memory.get(index)));
     }
     ClientResources resources =
         ClientResources.create(environment.clientLimits(), environment.meterRegistry());
@@ -164,10 +166,16 @@ public final class Broker {
   }
 
   private QueueDependencies createQueueDependencies(
-      ConnectionPool pool, QueueMetrics metrics, QueueMemory memory) {
+      EventLoop loop, ConnectionPool pool, QueueMetrics metrics, QueueMemory memory) {
     ShardRouter router = new ShardRouter(pool, List.of(identity.advertisedAddress()));
     return new QueueDependencies(
-        agent.getCatalog(), router, settings.queue(), environment.random(), metrics, memory);
+        agent.getCatalog(),
+        router,
+        settings.queue(),
+        environment.random(),
+        metrics,
+        memory,
+        new FlowScheduler(loop, settings.queue().flow()));
   }
 
   private ShardService createService(ShardContext context) {

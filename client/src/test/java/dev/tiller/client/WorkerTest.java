@@ -153,8 +153,8 @@ class WorkerTest {
     List<Call> commits = cluster.takeCalls(COMMIT);
     int earlyCredit = takeAddedCredit();
 
-    assertThat(commits).hasSize(2);
-    assertThat(earlyCredit).isEqualTo(3);
+    assertThat(commits).hasSize(4);
+    assertThat(earlyCredit).isEqualTo(5);
     for (; !commits.isEmpty(); commits = cluster.takeCalls(COMMIT)) {
       commits.forEach(cluster::acceptCall);
     }

@@ -72,7 +72,6 @@ public final class QueueService implements ShardService {
   @Override
   public void beforeSeal() {
     requireNonNull(shard).beforeSeal();
-    sendScheduler.beforeSeal();
   }
 
   @Override

@@ -223,6 +223,7 @@ final class QueueShard implements KeyListener {
       metadata.writeRow();
     }
     leases.onTick();
+    runtime.flows.onTick();
     producers.trimmer.onTick();
     growth.onTick();
     stager.onTick();

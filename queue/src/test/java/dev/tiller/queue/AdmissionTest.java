@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.OutgoingMessage;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,27 +87,6 @@ class AdmissionTest {
     assertThat(getFailureCode(producer.send(1, message, message)))
         .isEqualTo(FailureCode.OVERLOADED);
     assertThat(producer.send(1, message).getFinalResponse().hasSend()).isTrue();
-  }
-
-  @Test
-  void floodingSessionKeepsItsOrderIsOvertakenByAnotherAndIsRefusedBeyondMemory() {
-    TestProducer floodingProducer = cluster.openProducer(DISPATCH);
-    TestProducer otherProducer = cluster.openProducer(DISPATCH);
-    cluster.getShard(DISPATCH).store.setCommitsPaused(true);
-    List<String> acceptedBodies = new ArrayList<>();
-    for (int sequence = 1; sequence <= 100; sequence++) {
-      String body = Integer.toString(sequence);
-      if (!floodingProducer.send(sequence, createMessage(DISPATCH, "k", body)).isEnded()) {
-        acceptedBodies.add(body);
-      }
-    }
-    otherProducer.send(1, createMessage(DISPATCH, "k", "other"));
-    cluster.getShard(DISPATCH).store.setCommitsPaused(false);
-
-    List<String> bodies = cluster.subscribeWorker(DISPATCH, 1).drainMessages();
-    assertThat(acceptedBodies).hasSizeBetween(20, 99);
-    assertThat(bodies.subList(0, 10)).contains("other");
-    assertThat(bodies).filteredOn(body -> !body.equals("other")).isEqualTo(acceptedBodies);
   }
 
   @ParameterizedTest

@@ -21,8 +21,7 @@ class StagingPolicyTest {
               TIMING,
               QueueServiceSettings.DEFAULT.sizes(),
               STAGING,
-              QueueServiceSettings.DEFAULT.bulkLoad(),
-              QueueServiceSettings.DEFAULT.drain()),
+              QueueServiceSettings.DEFAULT.flow()),
           16 << 20);
   private final TestWorker worker = cluster.subscribeWorker(DISPATCH, 10);
 

@@ -20,6 +20,7 @@ import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardAdminResponse;
 import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.queue.flow.FlowScheduler;
 import dev.tiller.queue.runtime.QueueDependencies;
 import dev.tiller.queue.runtime.QueueMemory;
 import dev.tiller.queue.runtime.QueueMetrics;
@@ -53,7 +54,7 @@ final class TestCluster {
   static final int TRACKING = 30;
 
   static final QueueServiceSettings.Timing TIMING =
-      new QueueServiceSettings.Timing(500, 500, 60_000, 120_000, 250, 25);
+      new QueueServiceSettings.Timing(500, 500, 60_000, 120_000, 250);
 
   static final QueueServiceSettings.Staging STAGING =
       new QueueServiceSettings.Staging(200, 0, 2000, 500);
@@ -81,12 +82,7 @@ final class TestCluster {
 
   TestCluster(QueueServiceSettings.Sizes sizes, long memoryBytes) {
     this(
-        new QueueServiceSettings(
-            TIMING,
-            sizes,
-            STAGING,
-            QueueServiceSettings.DEFAULT.bulkLoad(),
-            QueueServiceSettings.DEFAULT.drain()),
+        new QueueServiceSettings(TIMING, sizes, STAGING, QueueServiceSettings.DEFAULT.flow()),
         memoryBytes);
   }
 
@@ -100,7 +96,8 @@ final class TestCluster {
             settings,
             new SplittableRandom(1),
             metrics,
-            QueueMemory.createForLoops(memoryBytes, 1).get(0));
+            QueueMemory.createForLoops(memoryBytes, 1).get(0),
+            new FlowScheduler(loop, settings.flow()));
     MockBroker.listen(network, loop, ADDRESS, this::onBrokerCall);
     catalog.putQueue(DISPATCH, "dispatch");
     catalog.putQueue(AUDIT, "audit");

@@ -3,7 +3,7 @@ package dev.tiller.replication;
 import dev.tiller.replication.rows.BufferMemory;
 import dev.tiller.storage.wal.WriteAheadLog;
 
-/** The three stages in which a broker resists writes that outpace its disk. Thread-safe. */
+/** The stages in which a broker resists writes that outpace its disk. Thread-safe. */
 final class BackPressure {
   private final ReplicationSettings.Checkpoints limits;
   private final BufferMemory memory;
@@ -15,10 +15,21 @@ final class BackPressure {
     this.wal = wal;
   }
 
+  /**
+   * Returns how much waits for the WAL or for a checkpoint, from 0 to the 1 at which sends are
+   * refused. One checkpoint's buffers count as 0.
+   */
+  double getPressure() {
+    double checkpointPressure =
+        2.0
+            * (memory.getTotalBytes() - limits.bufferBytes())
+            / (limits.maxBufferBytes() - limits.bufferBytes());
+    return Math.max(wal.getPendingFraction(), checkpointPressure);
+  }
+
   /** Returns whether leaders should refuse sends. */
   boolean shouldRefuseSends() {
-    return wal.isBackPressured()
-        || memory.getTotalBytes() >= (limits.bufferBytes() + limits.maxBufferBytes()) / 2;
+    return getPressure() >= 1;
   }
 
   /**

@@ -21,8 +21,6 @@ final class CheckpointScheduler {
   /** Ticks between attempts to free space on a full disk. */
   private static final int RECLAIM_INTERVAL_TICKS = 20;
 
-  private static final double UTILIZATION_AVERAGING_TICKS = 20;
-
   private static final long MIN_BUFFER_BYTES = 1 << 20;
 
   private final HostContext host;
@@ -43,7 +41,6 @@ final class CheckpointScheduler {
   private int awaitedLoopCount;
   private long neededPosition;
   private long unappliedBytes;
-  private volatile double utilization;
 
   CheckpointScheduler(HostContext host) {
     this.host = host;
@@ -65,11 +62,6 @@ final class CheckpointScheduler {
     }
   }
 
-  /** Returns the recent fraction of ticks with a checkpoint running. Callable from any loop. */
-  double getUtilization() {
-    return utilization;
-  }
-
   /** Returns the most WAL that is retained for peers. Callable from any loop. */
   long getMaxRetainedBytes() {
     return host.disk.isFull()
@@ -79,10 +71,6 @@ final class CheckpointScheduler {
 
   private void onTick() {
     tickCount++;
-    double previousUtilization = utilization;
-    utilization =
-        previousUtilization
-            + ((isRunning.get() ? 1 : 0) - previousUtilization) / UTILIZATION_AVERAGING_TICKS;
     eventLoop.schedule(host.settings.tickMs(), this::onTick);
     long durablePosition = wal.getDurablePosition();
     boolean needsSpace = host.disk.isFull() && tickCount % RECLAIM_INTERVAL_TICKS == 0;

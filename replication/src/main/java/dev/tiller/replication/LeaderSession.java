@@ -167,14 +167,15 @@ final class LeaderSession implements RowStore {
   }
 
   @Override
-  public double getCheckpointUtilization() {
-    return host.checkpoints.getUtilization();
+  public double getWritePressure() {
+    return Math.max(
+        (double) getUncommittedBytes() / host.settings.maxUncommittedBytes(),
+        host.backPressure.getPressure());
   }
 
   @Override
   public boolean isOverloaded() {
-    long uncommittedBytes = encoder.getSizeBytes() + sealedBytes + proposedBytes;
-    return uncommittedBytes >= host.settings.maxUncommittedBytes()
+    return getUncommittedBytes() >= host.settings.maxUncommittedBytes()
         || host.backPressure.shouldRefuseSends();
   }
 
@@ -298,6 +299,10 @@ final class LeaderSession implements RowStore {
       waits.recordIncident(Incident.Kind.REFUSED_SPLIT, "the leadership ended");
     }
     failSplit();
+  }
+
+  private long getUncommittedBytes() {
+    return encoder.getSizeBytes() + sealedBytes + proposedBytes;
   }
 
   private long getOldestSealMs() {

@@ -62,8 +62,11 @@ public interface RowStore {
   /** Returns whether the log, a majority or checkpoints lag so far that sends should be refused. */
   boolean isOverloaded();
 
-  /** Returns the fraction of the last few seconds in which this broker was writing checkpoints. */
-  double getCheckpointUtilization();
+  /**
+   * Returns how much waits for the log, a majority or a checkpoint, whichever is most: 0 for
+   * nothing, and 1 or more at that resource's limit.
+   */
+  double getWritePressure();
 
   /** Returns whether only the disk space reserved for draining the backlog is left. */
   default boolean isDiskFull() {

@@ -39,6 +39,7 @@ public final class InMemoryRowStore implements RowStore {
   private boolean commitsPaused;
   private boolean inlineReads;
   private boolean overloaded;
+  private double writePressure;
   private long drainBytesPerMs;
   private DiskReserve diskReserve = DiskReserve.SUFFICIENT;
   private boolean stopped;
@@ -135,8 +136,8 @@ public final class InMemoryRowStore implements RowStore {
   }
 
   @Override
-  public double getCheckpointUtilization() {
-    return 0;
+  public double getWritePressure() {
+    return writePressure;
   }
 
   @Override
@@ -162,6 +163,10 @@ public final class InMemoryRowStore implements RowStore {
 
   public void setOverloaded(boolean overloaded) {
     this.overloaded = overloaded;
+  }
+
+  public void setWritePressure(double writePressure) {
+    this.writePressure = writePressure;
   }
 
   public void setDrainBytesPerMs(long drainBytesPerMs) {

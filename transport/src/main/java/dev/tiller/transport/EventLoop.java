@@ -19,6 +19,11 @@ public interface EventLoop extends Executor {
   @Override
   void execute(Runnable task);
 
+  /** Queues a task that runs after the input of the next poll. Call it on this loop. */
+  default void executeAfterPoll(Runnable task) {
+    execute(task);
+  }
+
   /** Runs a task on this loop after at least {@code delayNanos}. Callable from any thread. */
   Timer scheduleNanos(long delayNanos, Runnable task);
 

@@ -82,6 +82,7 @@ public final class SettingRanges {
       case "store.min-blob-bytes", "replication.deferral-bytes-per-second" ->
           new Range(1, MAX_BYTES);
       case "store.min-write-bytes-per-s" -> new Range(MIB, 65_536 * MIB);
+      case "queue.flow.round-bytes" -> new Range(KIB, 1024 * MIB);
       case "queue.sizes.small-send-bytes" -> new Range(0, MIB);
       case "wal.sector-bytes", "wal.block-bytes", "wal.buffer-bytes" -> new Range(32, 64 * MIB);
       case "replication.tick-ms",
@@ -98,9 +99,7 @@ public final class SettingRanges {
           new Range(100, 10 * MINUTE_MS);
       case "queue.timing.revocation-retention-ms", "queue.timing.session-retention-ms" ->
           new Range(1000, MAX_DURATION_MS);
-      case "queue.drain.min-age-ms",
-          "control.planner.repair-delay-ms",
-          "replication.disk.wal-retention-ms" ->
+      case "control.planner.repair-delay-ms", "replication.disk.wal-retention-ms" ->
           new Range(0, MAX_DURATION_MS);
       case "queue.timing.reconnect-grace-ms", "router.frame-spacing.min-latency-ms" ->
           new Range(0, MINUTE_MS);
@@ -112,9 +111,6 @@ public final class SettingRanges {
   private static Range getUnitRange(String name) {
     if (name.endsWith("-ms")) {
       return new Range(1, MAX_DURATION_MS);
-    }
-    if (name.endsWith("-percent")) {
-      return new Range(1, 100);
     }
     return name.contains("bytes") ? new Range(KIB, MAX_BYTES) : new Range(1, 1_000_000_000);
   }

@@ -26,6 +26,7 @@ import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.protocol.wire.UpdateSubscription;
 import dev.tiller.queue.QueueService;
+import dev.tiller.queue.flow.FlowScheduler;
 import dev.tiller.queue.runtime.QueueDependencies;
 import dev.tiller.queue.runtime.QueueMemory;
 import dev.tiller.queue.runtime.QueueMetrics;
@@ -128,7 +129,8 @@ public final class LeaderWarmup {
             QueueServiceSettings.DEFAULT,
             new SecureRandom(),
             new QueueMetrics(new SimpleMeterRegistry()),
-            QueueMemory.createForLoops(MEMORY_BYTES, 1).get(0));
+            QueueMemory.createForLoops(MEMORY_BYTES, 1).get(0),
+            new FlowScheduler(loop, QueueServiceSettings.DEFAULT.flow()));
     startShard(FIRST_QUEUE_ID, dependencies);
     startShard(LAST_QUEUE_ID, dependencies);
     SessionId.Builder sessionId =

@@ -81,7 +81,7 @@ final class VolatileRowStore implements RowStore {
   }
 
   @Override
-  public double getCheckpointUtilization() {
+  public double getWritePressure() {
     return 0;
   }
 

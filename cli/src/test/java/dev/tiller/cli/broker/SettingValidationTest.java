@@ -35,7 +35,7 @@ class SettingValidationTest {
     "queue.sizes.max-window-bytes, 0, must be from 1024",
     "queue.sizes.page-rows, 0, must be from 1",
     "queue.timing.tick-ms, 0, must be from 10",
-    "queue.bulk-load.target-checkpoint-percent, 101, must be from 1 to 100",
+    "router.frame-spacing.max-interval-ms, 101, must be from 0 to 100",
     "replication.snapshots.chunk-bytes, 67108864, to 16777216",
     "router.ping-interval-ms, 1200, router.silence-timeout-ms is 1200 but must be at least 2 times",
     "router.ping-interval-ms, 40, router.frame-spacing.max-interval-ms (40)",

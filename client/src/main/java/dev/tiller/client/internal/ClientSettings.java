@@ -28,7 +28,7 @@ public record ClientSettings(
    *
    * @param maxBatchBytes a send batch takes no more messages once it has this size
    * @param maxBatchesInFlight the unresolved batches of one producer session
-   * @param minCommitWindowBytes the size of large commits that a worker may always have in flight
+   * @param commitWindowBytes the cost of the large commits that a worker may have in flight
    * @param targetRunMs the handler time that a run of one key's messages should take
    * @param recallDelayMs how long a shard keeps credit after reporting a backlog, and how long the
    *     answer to a recall is awaited, at least, before other shards are asked
@@ -39,12 +39,12 @@ public record ClientSettings(
   public record Tuning(
       int maxBatchBytes,
       int maxBatchesInFlight,
-      int minCommitWindowBytes,
+      int commitWindowBytes,
       int targetRunMs,
       int recallDelayMs,
       int errorRetryMs,
       int receiveLingerMs) {
-    public static final Tuning DEFAULT = new Tuning(128 << 10, 64, 2 << 20, 20, 20, 1000, 200);
+    public static final Tuning DEFAULT = new Tuning(128 << 10, 64, 4 << 20, 20, 20, 1000, 200);
   }
 
   /** Returns a copy with another token. */

@@ -1,8 +1,10 @@
 package dev.tiller.queue.delivery;
 
+import dev.tiller.protocol.WorkCost;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.queue.flow.Flow;
 import dev.tiller.queue.lease.LeaseTable;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
@@ -33,8 +35,7 @@ final class Dispatcher {
   private final BacklogHints hints;
   private final GrantProbe grantProbe;
   private final LowDiskPacer lowDiskPacer;
-  private final DrainPacer drainPacer;
-  private final CoalescingTimer drainTimer;
+  private final CoalescingTimer leaseMemoryTimer;
   private final CoalescingTimer dispatchTimer;
   private final CoalescingTimer backPressureTimer;
   private final ArrayDeque<QueueSubscribers> activeQueues = new ArrayDeque<>();
@@ -59,8 +60,7 @@ final class Dispatcher {
     hints = new BacklogHints(runtime, responder);
     grantProbe = new GrantProbe(runtime);
     lowDiskPacer = new LowDiskPacer(runtime);
-    drainPacer = new DrainPacer(runtime, keys);
-    drainTimer = runtime.createTimer(this::retryPacedQueues);
+    leaseMemoryTimer = runtime.createTimer(this::retryPacedQueues);
     dispatchTimer = runtime.createTimer(this::dispatchKeys);
     backPressureTimer = runtime.createTimer(this::retryBackPressuredSubscriptions);
   }
@@ -164,15 +164,30 @@ final class Dispatcher {
     if (subscribers.queue.getReadyKeyCount() == 0 || !loader.canStartLoad(subscribers)) {
       return false;
     }
-    // A paced queue waits for its turn even if there are tokens again.
-    if (pacedQueues.contains(subscribers)
-        || drainPacer.isPaused(subscribers.queue)
-        || leases.isShareExhausted(subscribers.queue.queueId)) {
+    // A paced queue waits for its turn even if there is memory again.
+    if (pacedQueues.contains(subscribers) || leases.isShareExhausted(subscribers.queue.queueId)) {
       pacedQueues.add(subscribers);
-      drainTimer.scheduleWithin(BACK_PRESSURE_POLL_MS);
+      leaseMemoryTimer.scheduleWithin(BACK_PRESSURE_POLL_MS);
       return false;
     }
-    return true;
+    return isFlowOpen(subscribers);
+  }
+
+  /** If the queue's flow is closed, activates the queue again in its next turn. */
+  private boolean isFlowOpen(QueueSubscribers subscribers) {
+    Flow flow = runtime.flows.getDeliveryFlow(subscribers.queue.queueId);
+    if (flow.isOpen()) {
+      return true;
+    }
+    if (!subscribers.awaitingTurn) {
+      subscribers.awaitingTurn = true;
+      flow.awaitTurn(
+          () -> {
+            subscribers.awaitingTurn = false;
+            activateQueue(subscribers);
+          });
+    }
+    return false;
   }
 
   private void retryPacedQueues() {
@@ -206,6 +221,7 @@ final class Dispatcher {
     subscription.reservedCredit++;
     long estimatedBytes = loader.estimateRunBytes(entry, subscription.maxRunLength);
     subscription.byteLimit.addLoadingBytes(estimatedBytes);
+    long messageBytes = entry.getMaxMessageBytes();
     int messageCount =
         loader.loadRun(
             attachment.subscribers,
@@ -219,7 +235,10 @@ final class Dispatcher {
               finishGrant(subscription, entry, run);
               activateQueue(attachment.subscribers);
             });
-    drainPacer.onRunStarted(messageCount);
+    runtime
+        .flows
+        .getDeliveryFlow(entry.queue.queueId)
+        .chargeCost(WorkCost.computeCost(messageCount, messageCount * messageBytes));
   }
 
   private void finishGrant(Subscription subscription, KeyEntry entry, RunLoader.@Nullable Run run) {

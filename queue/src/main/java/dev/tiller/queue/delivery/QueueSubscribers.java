@@ -25,6 +25,9 @@ final class QueueSubscribers {
 
   boolean active;
 
+  /** Whether the queue is a waiter of its delivery flow. */
+  boolean awaitingTurn;
+
   /** Whether the {@link GrantProbe} has this queue. */
   boolean tracked;
 

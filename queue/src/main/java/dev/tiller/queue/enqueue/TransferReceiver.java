@@ -155,6 +155,7 @@ public final class TransferReceiver {
         watermark = record.getPosition();
         batch.recordGrowth(index);
         batch.storeRecord(index, record);
+        runtime.flows.onRecordStored(record, response);
       }
       if (transfer.getHasSends() || growth.isOutOfSpace(record.getMessage().getRouteKey())) {
         reportIfRefusing(record.getMessage().getRouteKey(), response);

@@ -40,6 +40,7 @@ public final class CommitHandler {
   private final MessageWriter writer;
   private final Outbox outbox;
   private final BodyStager stager;
+  private final CommitAdmission admission;
   private long commitCount;
 
   /** Creates a handler. */
@@ -60,6 +61,7 @@ public final class CommitHandler {
     this.writer = writer;
     this.outbox = outbox;
     this.stager = stager;
+    admission = new CommitAdmission(runtime, leases);
   }
 
   /** Handles a {@link Commit}. */
@@ -77,6 +79,11 @@ public final class CommitHandler {
       awaitEarlierOutputs(entry, operation);
     }
     entry.appendOperation(operation);
+    admission.admitCommit(entry, commit, () -> startCommit(call, entry, operation));
+  }
+
+  private void startCommit(Call call, KeyEntry entry, Operation operation) {
+    Commit commit = call.getRequest().getCommit();
     MessageWriter.Batch outputs = writer.prepareBatch(commit.getOutputsList(), operation);
     if (canStageOutputs(call, entry)) {
       outputs.stageBodies(stager, operation);
@@ -159,6 +166,7 @@ public final class CommitHandler {
       states.writeState(entry, null);
     }
     outputs.storeOutputs(entry.rowKey);
+    runtime.flows.onOutputsStored(entry.queue.queueId, commit.getOutputsList());
     outbox.answerWhenCommittedAndStored(entry.rowKey, call, createReply(call));
   }
 

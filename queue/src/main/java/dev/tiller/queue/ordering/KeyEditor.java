@@ -94,7 +94,6 @@ public final class KeyEditor {
     counts.setMessageCount(counts.getMessageCount() + 1);
     counts.setStoredTotal(counts.getStoredTotal() + 1);
     runtime.metrics.storedMessages.increment();
-    keys.recordStoredMessage();
     loadSampler.recordOperations(entry.rowKey.routeKey(), 1);
   }
 

@@ -31,7 +31,6 @@ public final class KeyTable {
   private final KeyTimers timers;
   private final Map<RowKey, KeyEntry> entries = new HashMap<>();
   private List<KeyEntry> dirtyEntries = new ArrayList<>();
-  private long storedMessageCount;
 
   /** Creates an empty cache. */
   public KeyTable(ShardRuntime runtime, ShardMetadata metadata, KeyListener listener) {
@@ -45,11 +44,6 @@ public final class KeyTable {
 
   public QueueTable getQueues() {
     return queues;
-  }
-
-  /** Returns the number of messages that this leader has stored. */
-  public long getStoredMessageCount() {
-    return storedMessageCount;
   }
 
   /** Returns whether a lease or a backoff depends on the progress of the shard clock. */
@@ -198,10 +192,6 @@ public final class KeyTable {
   @Nullable KeyEntry findLoadedKey(RowKey rowKey) {
     KeyEntry entry = entries.get(rowKey);
     return entry != null && entry.loadWaiters == null ? entry : null;
-  }
-
-  void recordStoredMessage() {
-    storedMessageCount++;
   }
 
   /** Makes the open batch store the key's row. */

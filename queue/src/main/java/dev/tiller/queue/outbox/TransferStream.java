@@ -2,6 +2,7 @@ package dev.tiller.queue.outbox;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.ShardLocation;
 import dev.tiller.protocol.wire.Hold;
 import dev.tiller.protocol.wire.Response;
@@ -211,6 +212,8 @@ final class TransferStream {
     while (!sentRecords.isEmpty() && sentRecords.getFirst().position <= storedPosition) {
       OutboxRecord record = sentRecords.remove();
       sentBytes -= record.rowBytes;
+      runtime.flows.onRecordTransferred(
+          RouteKeys.getQueueId(record.routeKey), destination.getShardId(), response);
       records.add(record);
     }
     isDeferred &= unsentBytes + sentBytes > 0;

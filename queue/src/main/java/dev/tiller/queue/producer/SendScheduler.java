@@ -1,29 +1,37 @@
 package dev.tiller.queue.producer;
 
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.Wait;
-import dev.tiller.queue.runtime.CoalescingTimer;
+import dev.tiller.queue.flow.Flow;
+import dev.tiller.queue.flow.ShardFlows;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
+import dev.tiller.shard.Principal;
 import dev.tiller.shard.RowKey;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 
 /**
- * Delays the sends that exceed the {@link SendWindow}, and refuses those that exceed memory.
- * Sessions share the window by bytes (self-clocked fair queueing), and each keeps its order. A
- * small send of a session with none waiting has a reserve of its own, so a flood does not delay it.
+ * Delays a send until its queue's flow admits it, and refuses one that exceeds memory. The sessions
+ * of a queue share its flow by bytes (self-clocked fair queueing), and each keeps its order.
  */
 public final class SendScheduler {
   /** The heap that an uncommitted message needs beyond its encoded size. */
   private static final int MESSAGE_OVERHEAD_BYTES = 600;
 
   private static final int RESERVED_SMALL_SENDS = 4;
+
+  /** A longer wait here shows that the producer has more in flight than keeps the shard busy. */
+  private static final long MAX_USEFUL_WAIT_MS = 50;
 
   /** Executes the sends. */
   public interface Handler {
@@ -37,30 +45,28 @@ public final class SendScheduler {
   }
 
   private record WaitingSend(
-      Call call, RowKey session, long sizeBytes, long finishTag, long arrivalMs) {}
+      Call call, RowKey session, int queueId, long sizeBytes, long finishTag, long arrivalMs) {}
+
+  /** The sends that wait for one flow. It is never empty. */
+  private static final class Backlog {
+    final PriorityQueue<WaitingSend> sends =
+        new PriorityQueue<>(Comparator.comparingLong(WaitingSend::finishTag));
+    long virtualTime;
+  }
 
   private final ShardRuntime runtime;
   private final Handler handler;
-  private final SendWindow window;
-  private final CoalescingTimer timer;
-  private final PriorityQueue<WaitingSend> waitingSends =
-      new PriorityQueue<>(Comparator.comparingLong(WaitingSend::finishTag));
-  private final Map<RowKey, Long> lastTagsBySession = new HashMap<>();
-  private long virtualTime;
-  private long usedWindowBytes;
+  private final Int2ObjectMap<Backlog> backlogsByQueue = new Int2ObjectOpenHashMap<>();
+  private final Map<RowKey, WaitingSend> lastSendsBySession = new HashMap<>();
   private long usedReserveBytes;
-  private boolean paused = true;
+  private long resumedAtMs = Long.MIN_VALUE;
 
   /** Creates a paused scheduler that passes each send to {@code handler} in its turn. */
   public SendScheduler(ShardRuntime runtime, Handler handler) {
     this.runtime = runtime;
     this.handler = handler;
-    window = new SendWindow(runtime);
-    timer = runtime.createTimer(this::startWaitingSends);
-    runtime.waits.addProbe(
-        Wait.Stage.ADMISSION,
-        () ->
-            waitingSends.isEmpty() ? WaitSampler.NOT_WAITING : waitingSends.element().arrivalMs());
+    runtime.flows.setPaused(true);
+    runtime.waits.addProbe(Wait.Stage.ADMISSION, this::getOldestArrivalMs);
   }
 
   /** Starts, delays or refuses a {@link Send}. */
@@ -68,111 +74,126 @@ public final class SendScheduler {
     Send send = call.getRequest().getSend();
     long sizeBytes =
         send.getSerializedSize() + MESSAGE_OVERHEAD_BYTES * (send.getMessagesCount() + 1L);
+    WaitingSend previous =
+        lastSendsBySession.isEmpty()
+            ? null
+            : lastSendsBySession.get(Session.getRowKey(send.getSession()));
+    // A session's waiting sends share one flow, which keeps their order.
+    int queueId = previous == null ? chooseQueueId(call) : previous.queueId();
+    boolean hasTurn = previous == null && runtime.flows.getSendFlow(queueId).isOpen();
     boolean overloaded = runtime.store.isOverloaded();
-    if (!overloaded
-        && waitingSends.isEmpty()
-        && isWindowOpen()
-        && window.getPacingDelayMs() == 0
-        && !runtime.sendMemory.isExhausted()) {
-      startSend(call, sizeBytes, 0, false);
-      return;
-    }
-    RowKey session = Session.getRowKey(send.getSession());
-    Long lastTag = lastTagsBySession.get(session);
-    long finishTag = (lastTag == null ? virtualTime : lastTag) + sizeBytes;
-    if (lastTag == null && fitsReserve(sizeBytes)) {
-      startSend(call, 0, sizeBytes, false);
-    } else if (overloaded || isMemoryFull(finishTag - virtualTime)) {
+    if (hasTurn && !overloaded && !runtime.sendMemory.isExhausted()) {
+      startSend(call, queueId, sizeBytes, 0, false);
+    } else if (hasTurn && fitsReserve(sizeBytes)) {
+      startSend(call, queueId, sizeBytes, sizeBytes, false);
+    } else if (hasTurn || !tryDelaySend(call, queueId, sizeBytes, overloaded)) {
       runtime.metrics.overloadedSends.increment();
       call.fail(FailureCode.OVERLOADED, "sends arrive faster than the broker can store them");
-    } else {
-      lastTagsBySession.put(session, finishTag);
-      waitingSends.add(
-          new WaitingSend(call, session, sizeBytes, finishTag, runtime.loop.getMonotonicMs()));
-      timer.scheduleWithin(window.getPacingDelayMs());
-      runtime.sendMemory.addBytes(sizeBytes);
-      runtime.metrics.throttledSends.increment();
     }
   }
 
-  /** Stops or resumes the starting of sends. */
+  /** Stops or resumes the starting of sends, grants and large commits. */
   public void setPaused(boolean paused) {
-    this.paused = paused;
-    startWaitingSends();
+    resumedAtMs = runtime.loop.getMonotonicMs();
+    runtime.flows.setPaused(paused);
   }
 
   /** Refuses every waiting send. */
   public void failWaitingSends(Failure failure) {
-    while (!waitingSends.isEmpty()) {
-      takeWaitingSend().call().fail(failure);
+    for (Backlog backlog : List.copyOf(backlogsByQueue.values())) {
+      while (!backlog.sends.isEmpty()) {
+        takeWaitingSend(backlog).call().fail(failure);
+      }
     }
   }
 
-  /** Completes the open batch. */
-  public void beforeSeal() {
-    window.beforeSeal();
+  /** Returns the queue of the first message. A send that will be refused is charged to none. */
+  private int chooseQueueId(Call call) {
+    Send send = call.getRequest().getSend();
+    if (send.getMessagesCount() == 0) {
+      return RouteKeys.MISSING_QUEUE_ID;
+    }
+    int queueId = RouteKeys.getQueueId(send.getMessages(0).getRouteKey());
+    return runtime.checkAccess(call.getPrincipal(), Principal.Right.SEND, queueId) == null
+        ? queueId
+        : RouteKeys.MISSING_QUEUE_ID;
   }
 
-  /** Keeps half the memory for the sessions that have few bytes waiting. */
-  private boolean isMemoryFull(long sessionBytes) {
-    return sessionBytes <= getReserveBytes()
+  private boolean tryDelaySend(Call call, int queueId, long sizeBytes, boolean overloaded) {
+    RowKey session = Session.getRowKey(call.getRequest().getSend().getSession());
+    WaitingSend previous = lastSendsBySession.get(session);
+    Backlog backlog = backlogsByQueue.get(queueId);
+    long virtualTime = backlog == null ? 0 : backlog.virtualTime;
+    long finishTag = (previous == null ? virtualTime : previous.finishTag()) + sizeBytes;
+    // Half the memory is kept for the sessions that have few bytes waiting.
+    if (finishTag - virtualTime <= getReserveBytes()
         ? runtime.sendMemory.isExhausted()
-        : runtime.sendMemory.isHalfExhausted();
+        : overloaded || runtime.sendMemory.isHalfExhausted()) {
+      return false;
+    }
+    WaitingSend send =
+        new WaitingSend(
+            call, session, queueId, sizeBytes, finishTag, runtime.loop.getMonotonicMs());
+    lastSendsBySession.put(session, send);
+    backlogsByQueue.computeIfAbsent(queueId, unused -> new Backlog()).sends.add(send);
+    runtime.sendMemory.addBytes(sizeBytes);
+    runtime.metrics.throttledSends.increment();
+    runtime.flows.getSendFlow(queueId).awaitTurn(() -> startNextSend(queueId));
+    return true;
   }
 
   private long getReserveBytes() {
     return (long) RESERVED_SMALL_SENDS * runtime.sizes.smallSendBytes();
   }
 
-  private boolean isWindowOpen() {
-    return !paused && usedWindowBytes < window.getSizeBytes();
-  }
-
   private boolean fitsReserve(long sizeBytes) {
-    return !paused
-        && sizeBytes <= runtime.sizes.smallSendBytes()
-        && usedReserveBytes < getReserveBytes();
+    return sizeBytes <= runtime.sizes.smallSendBytes() && usedReserveBytes < getReserveBytes();
   }
 
-  private void startWaitingSends() {
-    while (!waitingSends.isEmpty() && isWindowOpen()) {
-      long delayMs = window.getPacingDelayMs();
-      if (delayMs > 0) {
-        timer.scheduleWithin(delayMs);
-        return;
-      }
-      WaitingSend send = takeWaitingSend();
-      long waitMs = runtime.loop.getMonotonicMs() - send.arrivalMs();
-      boolean throttled = waitMs > window.getMaxUsefulWaitMs();
-      startSend(send.call(), send.sizeBytes(), 0, throttled);
+  private long getOldestArrivalMs() {
+    long arrivalMs = WaitSampler.NOT_WAITING;
+    for (Backlog backlog : backlogsByQueue.values()) {
+      arrivalMs = Math.min(arrivalMs, backlog.sends.element().arrivalMs());
+    }
+    return arrivalMs;
+  }
+
+  private void startNextSend(int queueId) {
+    Backlog backlog = backlogsByQueue.get(queueId);
+    if (backlog != null) {
+      WaitingSend send = takeWaitingSend(backlog);
+      long waitMs = runtime.loop.getMonotonicMs() - Math.max(send.arrivalMs(), resumedAtMs);
+      startSend(send.call(), queueId, send.sizeBytes(), 0, waitMs > MAX_USEFUL_WAIT_MS);
     }
   }
 
-  private WaitingSend takeWaitingSend() {
-    WaitingSend send = waitingSends.remove();
-    virtualTime = send.finishTag();
-    lastTagsBySession.remove(send.session(), send.finishTag());
+  private WaitingSend takeWaitingSend(Backlog backlog) {
+    WaitingSend send = backlog.sends.remove();
+    backlog.virtualTime = send.finishTag();
+    if (backlog.sends.isEmpty()) {
+      backlogsByQueue.remove(send.queueId());
+    }
+    lastSendsBySession.remove(send.session(), send);
     runtime.sendMemory.releaseBytes(send.sizeBytes());
     return send;
   }
 
-  private void startSend(Call call, long windowBytes, long reserveBytes, boolean throttled) {
-    addUsage(windowBytes, reserveBytes);
-    window.onSendStarted(windowBytes);
+  private void startSend(
+      Call call, int queueId, long sizeBytes, long reserveBytes, boolean throttled) {
+    Send send = call.getRequest().getSend();
+    long costBytes = ShardFlows.computeStoreCost(send.getMessagesCount(), send.getSerializedSize());
+    Flow flow = runtime.flows.getSendFlow(queueId);
+    flow.chargeCost(costBytes);
+    flow.addUnfinishedCost(costBytes);
+    usedReserveBytes += reserveBytes;
+    runtime.sendMemory.addBytes(sizeBytes);
     handler.handleSend(
         call,
         throttled,
         () -> {
-          addUsage(-windowBytes, -reserveBytes);
-          if (!waitingSends.isEmpty()) {
-            timer.scheduleWithin(0);
-          }
+          flow.addUnfinishedCost(-costBytes);
+          usedReserveBytes -= reserveBytes;
+          runtime.sendMemory.releaseBytes(sizeBytes);
         });
-  }
-
-  private void addUsage(long windowBytes, long reserveBytes) {
-    usedWindowBytes += windowBytes;
-    usedReserveBytes += reserveBytes;
-    runtime.sendMemory.addBytes(windowBytes + reserveBytes);
   }
 }

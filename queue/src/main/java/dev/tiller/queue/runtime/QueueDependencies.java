@@ -1,6 +1,7 @@
 package dev.tiller.queue.runtime;
 
 import dev.tiller.protocol.routing.ShardRouter;
+import dev.tiller.queue.flow.FlowScheduler;
 import dev.tiller.shard.Catalog;
 import java.util.random.RandomGenerator;
 
@@ -11,4 +12,5 @@ public record QueueDependencies(
     QueueServiceSettings settings,
     RandomGenerator random,
     QueueMetrics metrics,
-    QueueMemory memory) {}
+    QueueMemory memory,
+    FlowScheduler flowScheduler) {}

@@ -1,15 +1,15 @@
 package dev.tiller.queue.runtime;
 
+import dev.tiller.queue.flow.FlowSettings;
+
 /** The intervals and sizes of the queue service. */
-public record QueueServiceSettings(
-    Timing timing, Sizes sizes, Staging staging, BulkLoad bulkLoad, Drain drain) {
+public record QueueServiceSettings(Timing timing, Sizes sizes, Staging staging, FlowSettings flow) {
   public static final QueueServiceSettings DEFAULT =
       new QueueServiceSettings(
-          new Timing(500, 500, 600_000, 3_600_000, 250, 5),
+          new Timing(500, 500, 600_000, 3_600_000, 250),
           new Sizes(256, 1 << 20, 100_000, 1 << 20, 1 << 20, 8 << 20, 16 << 10, 2_000_000),
           new Staging(768, 24 << 20, 500, 60_000),
-          new BulkLoad(40, 4 << 20),
-          new Drain(10_000, 6000, 4));
+          FlowSettings.DEFAULT);
 
   /**
    * Intervals.
@@ -20,18 +20,13 @@ public record QueueServiceSettings(
    * @param revocationRetentionMs how long a retried commit gets a definite answer, at least
    * @param sessionRetentionMs how long an idle anonymous session is kept, at least
    * @param splitTimeoutMs how long a split may pause requests while the outbox drains
-   * @param targetQueueingDelayMs the commit latency above twice its recent minimum at which the
-   *     sends of a bulk load are throttled; other sends tolerate three times as much. At 2, quiet
-   *     queues stay fast beside a flood, but the flood commits far less than the peak, so lower it
-   *     only where isolation matters more. See journal/send-throttling.md.
    */
   public record Timing(
       long reconnectGraceMs,
       long tickMs,
       long revocationRetentionMs,
       long sessionRetentionMs,
-      long splitTimeoutMs,
-      long targetQueueingDelayMs) {}
+      long splitTimeoutMs) {}
 
   /**
    * Counts and sizes.
@@ -41,10 +36,9 @@ public record QueueServiceSettings(
    * @param maxReadyKeys the ready keys of one queue that a shard keeps in memory
    * @param maxRunBytes the size of a run of more than one message
    * @param maxTransferBytes the size at which a transfer takes no more records
-   * @param maxWindowBytes the unacknowledged transfers to one destination, and the uncommitted
-   *     sends of one shard
-   * @param smallSendBytes the size up to which a send may overtake the throttled sends of other
-   *     sessions
+   * @param maxWindowBytes the unacknowledged transfers to one destination
+   * @param smallSendBytes the size up to which a send is accepted by an overloaded broker, and up
+   *     to which a commit may exceed its messages without waiting
    * @param maxNamedProducers the producer names of one shard
    */
   public record Sizes(
@@ -69,25 +63,4 @@ public record QueueServiceSettings(
    */
   public record Staging(
       int minBodyBytes, long minBytesPerS, long timeoutMs, long orphanScanIntervalMs) {}
-
-  /**
-   * How fast a backlog may grow on a broker that also delivers messages. See journal/bulk-load.md.
-   *
-   * @param targetCheckpointPercent the share of the time in checkpoints to which sends are
-   *     throttled; 100 disables the throttle
-   * @param minBytesPerS the send rate of one shard that is never throttled
-   */
-  public record BulkLoad(int targetCheckpointPercent, long minBytesPerS) {}
-
-  /**
-   * How fast a backlog may shrink on a broker that also receives messages. See
-   * journal/bulk-load.md.
-   *
-   * @param minAgeMs the age of a queue's next message from which the queue is paced
-   * @param minMessagesPerS the rate, above that of its new messages, at which a shard may always
-   *     deliver
-   * @param targetQueueingDelayMs the commit latency above twice its minimum at which that rate
-   *     stops growing
-   */
-  public record Drain(long minAgeMs, int minMessagesPerS, long targetQueueingDelayMs) {}
 }

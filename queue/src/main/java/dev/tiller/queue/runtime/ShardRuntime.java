@@ -11,6 +11,7 @@ import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.TransferRequest;
+import dev.tiller.queue.flow.ShardFlows;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Catalog;
 import dev.tiller.shard.KeyRange;
@@ -39,8 +40,7 @@ public final class ShardRuntime {
   public final QueueServiceSettings.Timing timing;
   public final QueueServiceSettings.Sizes sizes;
   public final QueueServiceSettings.Staging staging;
-  public final QueueServiceSettings.BulkLoad bulkLoad;
-  public final QueueServiceSettings.Drain drain;
+  public final ShardFlows flows;
   public final RandomGenerator random;
   public final QueueMetrics metrics;
   public final StateCache stateCache;
@@ -65,8 +65,8 @@ public final class ShardRuntime {
     timing = dependencies.settings().timing();
     sizes = dependencies.settings().sizes();
     staging = dependencies.settings().staging();
-    bulkLoad = dependencies.settings().bulkLoad();
-    drain = dependencies.settings().drain();
+    flows = new ShardFlows(context, dependencies.flowScheduler());
+    addStopAction(flows::close);
     random = dependencies.random();
     metrics = dependencies.metrics();
     QueueMemory memory = dependencies.memory();

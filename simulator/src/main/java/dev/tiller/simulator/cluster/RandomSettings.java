@@ -36,10 +36,8 @@ final class RandomSettings {
     drawSetting("queue.staging.min-bytes-per-s", 0, 0, 200, Integer.MAX_VALUE);
     drawSetting("queue.staging.timeout-ms", 10, 90, 500);
     drawSetting("queue.staging.orphan-scan-interval-ms", 1, 1000);
-    drawSetting("queue.drain.min-age-ms", 0, 200, 10_000);
-    drawSetting("queue.drain.min-messages-per-s", 200, 6000);
-    drawSetting("queue.bulk-load.target-checkpoint-percent", 1, 10, 50);
-    drawSetting("queue.bulk-load.min-bytes-per-s", 100_000, 4 << 20);
+    drawSetting("queue.flow.round-bytes", 1024, 8192, 512 << 10);
+    drawSetting("queue.flow.min-bytes-per-s", 256 << 10, 4 << 20);
     drawSetting("queue.timing.revocation-retention-ms", 1000, 600_000);
     drawSetting("queue.timing.session-retention-ms", 500, 2000, 600_000);
     drawSetting("queue.sizes.max-window-bytes", 2000, 1 << 20);

@@ -106,7 +106,12 @@ public final class WriteAheadLog implements AutoCloseable {
 
   /** Returns whether callers must stop admitting new work. Appends are accepted regardless. */
   public boolean isBackPressured() {
-    return appendPosition - durablePosition >= settings.maxPendingBytes();
+    return getPendingFraction() >= 1;
+  }
+
+  /** Returns the unflushed bytes as a fraction of {@link WalSettings#maxPendingBytes}. */
+  public double getPendingFraction() {
+    return (double) (appendPosition - durablePosition) / settings.maxPendingBytes();
   }
 
   /** Returns a position greater than every earlier record's and at most every later record's. */

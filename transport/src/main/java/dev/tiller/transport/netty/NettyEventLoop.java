@@ -13,10 +13,10 @@ import org.slf4j.LoggerFactory;
 final class NettyEventLoop implements EventLoop {
   private static final Logger LOG = LoggerFactory.getLogger(NettyEventLoop.class);
 
-  private final io.netty.channel.EventLoop delegate;
+  private final TimeSlicedLoop delegate;
   private final Consumer<Throwable> errorHandler;
 
-  NettyEventLoop(io.netty.channel.EventLoop delegate, Consumer<Throwable> errorHandler) {
+  NettyEventLoop(TimeSlicedLoop delegate, Consumer<Throwable> errorHandler) {
     this.delegate = delegate;
     this.errorHandler = errorHandler;
   }
@@ -32,6 +32,11 @@ final class NettyEventLoop implements EventLoop {
     } catch (RejectedExecutionException exception) {
       LOG.debug("Dropped a task because its loop has terminated", exception);
     }
+  }
+
+  @Override
+  public void executeAfterPoll(Runnable task) {
+    delegate.addSliceEndAction(() -> execute(task));
   }
 
   @Override

@@ -58,8 +58,7 @@ public final class NettyTransport implements Network, AutoCloseable {
             loopCount,
             new DefaultThreadFactory(threadName, true),
             NioIoHandler.newFactory(SelectorProvider.provider(), IterationPacer::new));
-    group.forEach(
-        loop -> loops.add(new NettyEventLoop((io.netty.channel.EventLoop) loop, errorHandler)));
+    group.forEach(loop -> loops.add(new NettyEventLoop((TimeSlicedLoop) loop, errorHandler)));
     resolver = Executors.newCachedThreadPool(new DefaultThreadFactory(threadName + "-dns", true));
   }
 

@@ -50,7 +50,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
     commitWindow =
         new CommitWindow(
             context.getLoop(),
-            context.getTuning().minCommitWindowBytes(),
+            context.getTuning().commitWindowBytes(),
             () -> releaseWithheldSlots(withheldSlots.size()));
     subscriptions = new SubscriptionSet(context, this, settings.concurrency(), settings.leaseMs());
     runLengthEstimator =

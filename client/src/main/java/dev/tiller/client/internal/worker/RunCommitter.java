@@ -9,6 +9,7 @@ import dev.tiller.client.internal.QueueDirectory;
 import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.WorkCost;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.LeaseHandle;
@@ -147,7 +148,8 @@ final class RunCommitter {
     inFlightEndIndex = endIndex;
     long startMs = context.getWaits().startWait();
     window.submitCommit(
-        outputBytes + commit.getState().size(), onResult -> sendCommit(commit, startMs, onResult));
+        WorkCost.computeCost(commit.getOutputsCount(), outputBytes + commit.getState().size()),
+        onResult -> sendCommit(commit, startMs, onResult));
   }
 
   private void sendCommit(Commit.Builder commit, long startMs, Runnable onResult) {

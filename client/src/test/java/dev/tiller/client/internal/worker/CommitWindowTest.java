@@ -9,35 +9,21 @@ import org.junit.jupiter.api.Test;
 
 class CommitWindowTest {
   private static final int COMMIT_BYTES = 1000;
-  private static final int MIN_COMMIT_COUNT = 4;
+  private static final int WINDOW_COMMIT_COUNT = 4;
 
   private final ManualEventLoop loop = new ManualEventLoop();
   private final CommitWindow window =
-      new CommitWindow(loop, MIN_COMMIT_COUNT * COMMIT_BYTES, () -> {});
+      new CommitWindow(loop, WINDOW_COMMIT_COUNT * COMMIT_BYTES, () -> {});
   private final List<Runnable> commitsInFlight = new ArrayList<>();
 
   @Test
-  void growsWithFastResultsAndShrinksWithSlowOnes() {
-    submitCommits(10_000);
-    assertThat(commitsInFlight).hasSize(MIN_COMMIT_COUNT);
-
-    answerRounds(20, 5);
-    assertThat(commitsInFlight).hasSize(16 * MIN_COMMIT_COUNT);
-
-    answerRounds(20, 400);
-    assertThat(commitsInFlight).hasSize(MIN_COMMIT_COUNT);
-  }
-
-  @Test
-  void doesNotGrowWhileUnused() {
-    for (int round = 0; round < 100; round++) {
-      submitCommits(1);
-      answerRounds(1, 5);
-    }
-
+  void eachResultAdmitsOneWaitingCommit() {
     submitCommits(100);
+    assertThat(commitsInFlight).hasSize(WINDOW_COMMIT_COUNT);
 
-    assertThat(commitsInFlight).hasSize(MIN_COMMIT_COUNT);
+    commitsInFlight.remove(0).run();
+
+    assertThat(commitsInFlight).hasSize(WINDOW_COMMIT_COUNT);
   }
 
   @Test
@@ -46,7 +32,7 @@ class CommitWindowTest {
 
     window.submitCommit(10, commitsInFlight::add);
 
-    assertThat(commitsInFlight).hasSize(MIN_COMMIT_COUNT + 1);
+    assertThat(commitsInFlight).hasSize(WINDOW_COMMIT_COUNT + 1);
   }
 
   @Test
@@ -54,24 +40,15 @@ class CommitWindowTest {
     submitCommits(100);
 
     loop.advanceMs(500);
-    assertThat(commitsInFlight).hasSize(2 * MIN_COMMIT_COUNT);
+    assertThat(commitsInFlight).hasSize(2 * WINDOW_COMMIT_COUNT);
 
-    List.copyOf(commitsInFlight.subList(0, MIN_COMMIT_COUNT)).forEach(Runnable::run);
-    assertThat(commitsInFlight).hasSize(2 * MIN_COMMIT_COUNT);
+    List.copyOf(commitsInFlight.subList(0, WINDOW_COMMIT_COUNT)).forEach(Runnable::run);
+    assertThat(commitsInFlight).hasSize(2 * WINDOW_COMMIT_COUNT);
   }
 
   private void submitCommits(int count) {
     for (int index = 0; index < count; index++) {
       window.submitCommit(COMMIT_BYTES, commitsInFlight::add);
-    }
-  }
-
-  private void answerRounds(int roundCount, int latencyMs) {
-    for (int round = 0; round < roundCount; round++) {
-      List<Runnable> commits = List.copyOf(commitsInFlight);
-      commitsInFlight.clear();
-      loop.advanceMs(latencyMs);
-      commits.forEach(Runnable::run);
     }
   }
 }

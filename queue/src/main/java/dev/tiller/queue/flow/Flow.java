@@ -1,0 +1,154 @@
+package dev.tiller.queue.flow;
+
+import java.util.ArrayDeque;
+import java.util.function.DoubleSupplier;
+
+/**
+ * A token bucket for one kind of work of one queue on one shard. Work starts while the balance is
+ * positive and is charged in full, so the balance can become a debt. Owned by the shard's loop.
+ */
+public final class Flow {
+  /** A lower pressure limits nothing and is not reported. */
+  static final double MIN_PRESSURE = 0.125;
+
+  private static final double NANOS_PER_S = 1e9;
+
+  private final FlowScheduler scheduler;
+  private final FlowSettings settings;
+  private final DoubleSupplier pressureSource;
+  private final ArrayDeque<Runnable> waiters = new ArrayDeque<>(0);
+  private long balanceBytes;
+  private long unfinishedBytes;
+
+  /** The time up to which the rate limit has been used. */
+  private long refilledAtNanos;
+
+  /** What the rate limit still allows in the current round. */
+  private long allowedBytes;
+
+  private boolean registered;
+  private boolean inRound;
+  private boolean paused;
+
+  Flow(FlowScheduler scheduler, DoubleSupplier pressureSource) {
+    this.scheduler = scheduler;
+    this.pressureSource = pressureSource;
+    settings = scheduler.getSettings();
+    balanceBytes = settings.getBurstBytes();
+  }
+
+  /** Returns whether work may start now without overtaking work that waits. */
+  public boolean isOpen() {
+    return balanceBytes > 0 && waiters.isEmpty() && !paused;
+  }
+
+  /** Runs {@code waiter} in a later task, after the earlier waiters, at a positive balance. */
+  public void awaitTurn(Runnable waiter) {
+    waiters.add(waiter);
+    requestTurn();
+  }
+
+  /** Charges work that has started. */
+  public void chargeCost(long costBytes) {
+    balanceBytes = Math.max(-settings.getMaxDebtBytes(), balanceBytes - costBytes);
+    registerFlow();
+    scheduler.onCostCharged(costBytes);
+  }
+
+  /** Counts started work as a pressure on this flow, until a call with the negated cost. */
+  public void addUnfinishedCost(long costBytes) {
+    unfinishedBytes += costBytes;
+  }
+
+  /** Returns the debt as a pressure from 0 to 1. */
+  double getDebtPressure() {
+    return balanceBytes >= 0 ? 0 : (double) -balanceBytes / settings.getMaxDebtBytes();
+  }
+
+  boolean isIdle() {
+    return balanceBytes > 0 && unfinishedBytes == 0 && waiters.isEmpty();
+  }
+
+  void setPaused(boolean paused) {
+    this.paused = paused;
+    requestTurn();
+  }
+
+  /** Drops the waiters and the debt. */
+  void close() {
+    waiters.clear();
+    balanceBytes = settings.getBurstBytes();
+  }
+
+  /** Applies the current pressure, unless the flow has already joined the current round. */
+  boolean tryJoinRound() {
+    if (inRound) {
+      return false;
+    }
+    inRound = true;
+    double pressure = getMissingBytes() == 0 ? 0 : getPressure();
+    double elapsedS = (scheduler.getRoundNanos() - refilledAtNanos) / NANOS_PER_S;
+    allowedBytes =
+        pressure < MIN_PRESSURE
+            ? Long.MAX_VALUE
+            : (long) Math.ceil(settings.getBytesPerS(pressure) * elapsedS);
+    refilledAtNanos = scheduler.getRoundNanos();
+    return true;
+  }
+
+  /**
+   * Adds up to {@code sliceBytes} to the balance, and returns the amount. The scheduler must have
+   * removed the flow from its rotation.
+   */
+  long refillBalance(long sliceBytes) {
+    long addedBytes = Math.min(sliceBytes, Math.min(allowedBytes, getMissingBytes()));
+    balanceBytes += addedBytes;
+    allowedBytes -= addedBytes;
+    registered = false;
+    if (addedBytes == sliceBytes) {
+      registerFlow();
+    }
+    return addedBytes;
+  }
+
+  /** Runs the waiters that the balance allows. */
+  void finishRound() {
+    inRound = false;
+    while (balanceBytes > 0 && hasRunnableWaiter()) {
+      waiters.remove().run();
+    }
+    if (getMissingBytes() > 0) {
+      registerFlow();
+    }
+  }
+
+  private double getPressure() {
+    return Math.max(
+        pressureSource.getAsDouble(), (double) unfinishedBytes / settings.getMaxDebtBytes());
+  }
+
+  private boolean hasRunnableWaiter() {
+    return !paused && !waiters.isEmpty();
+  }
+
+  /** A flow that waits may take a whole round. */
+  private long getMissingBytes() {
+    long maxBytes = hasRunnableWaiter() ? scheduler.getRoundBytes() : settings.getBurstBytes();
+    return Math.max(0, maxBytes - balanceBytes);
+  }
+
+  private void requestTurn() {
+    if (hasRunnableWaiter()) {
+      registerFlow();
+      scheduler.scheduleRound();
+    }
+  }
+
+  private void registerFlow() {
+    if (!registered) {
+      registered = true;
+      refilledAtNanos = scheduler.getRoundNanos();
+      scheduler.addFlow(this);
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package dev.tiller.queue.flow;
+
+import dev.tiller.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Shares one loop among the {@link Flow}s of its shards. A round divides a bounded amount equally
+ * among the flows that need it, and the loop handles all its input between two rounds. Rounds
+ * therefore follow each other as fast as the loop finishes the work that they admit, whatever the
+ * latency of the network. Owned by that loop. See docs/flow-control.md.
+ */
+public final class FlowScheduler {
+  private static final int SLICES_PER_ROUND = 64;
+  private static final long SHORT_ITERATION_NANOS = 5_000_000;
+  private static final int MAX_ROUND_FACTOR = 4;
+  private static final long RATE_LIMITED_ROUND_INTERVAL_MS = 1;
+
+  private final EventLoop loop;
+  private final FlowSettings settings;
+
+  /** The flows that need a refill, in the order of their turns. */
+  private final ArrayDeque<Flow> flows = new ArrayDeque<>();
+
+  private final List<Flow> roundFlows = new ArrayList<>();
+
+  private long chargedBytes;
+  private long roundNanos;
+  private long roundBytes;
+  private boolean roundScheduled;
+  private boolean timerScheduled;
+
+  /** Creates the scheduler of {@code loop}. */
+  public FlowScheduler(EventLoop loop, FlowSettings settings) {
+    this.loop = loop;
+    this.settings = settings;
+    roundNanos = loop.getMonotonicNanos();
+    roundBytes = settings.roundBytes();
+  }
+
+  FlowSettings getSettings() {
+    return settings;
+  }
+
+  /** Returns when the last round started. */
+  long getRoundNanos() {
+    return roundNanos;
+  }
+
+  /** Returns the size of the last round. */
+  long getRoundBytes() {
+    return roundBytes;
+  }
+
+  void addFlow(Flow flow) {
+    flows.add(flow);
+  }
+
+  /** Starts a round before light traffic can exhaust a balance, but not for each message. */
+  void onCostCharged(long costBytes) {
+    chargedBytes += costBytes;
+    if (chargedBytes >= settings.getBurstBytes() / 2) {
+      scheduleRound();
+    }
+  }
+
+  void scheduleRound() {
+    if (!roundScheduled) {
+      roundScheduled = true;
+      loop.executeAfterPoll(
+          () -> {
+            roundScheduled = false;
+            runRound();
+          });
+    }
+  }
+
+  private void runRound() {
+    chargedBytes = 0;
+    long nowNanos = loop.getMonotonicNanos();
+    roundBytes = computeRoundBytes(nowNanos - roundNanos);
+    roundNanos = nowNanos;
+    boolean exhausted = refillFlows();
+    roundFlows.forEach(Flow::finishRound);
+    roundFlows.clear();
+    if (exhausted) {
+      scheduleRound();
+    } else if (!flows.isEmpty()) {
+      scheduleRateLimitedRound();
+    }
+  }
+
+  /**
+   * Other work, such as that for many connections or followers, can make every iteration long.
+   * Small rounds would then starve the flows without making the loop fast.
+   */
+  private long computeRoundBytes(long elapsedNanos) {
+    double factor = (double) elapsedNanos / SHORT_ITERATION_NANOS;
+    return (long) (settings.roundBytes() * Math.max(1, Math.min(MAX_ROUND_FACTOR, factor)));
+  }
+
+  /** Gives slices in rotation, and returns whether the flows took the whole round. */
+  private boolean refillFlows() {
+    long sliceBytes = Math.max(1, settings.roundBytes() / SLICES_PER_ROUND);
+    long remainingBytes = roundBytes;
+    while (remainingBytes > 0 && !flows.isEmpty()) {
+      Flow flow = flows.remove();
+      if (flow.tryJoinRound()) {
+        roundFlows.add(flow);
+      }
+      remainingBytes -= flow.refillBalance(sliceBytes);
+    }
+    return remainingBytes <= 0;
+  }
+
+  private void scheduleRateLimitedRound() {
+    if (!timerScheduled && !roundScheduled) {
+      timerScheduled = true;
+      loop.schedule(
+          RATE_LIMITED_ROUND_INTERVAL_MS,
+          () -> {
+            timerScheduled = false;
+            scheduleRound();
+          });
+    }
+  }
+}

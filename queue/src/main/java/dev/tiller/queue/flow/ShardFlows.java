@@ -1,0 +1,119 @@
+package dev.tiller.queue.flow;
+
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.WorkCost;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.TransferRecord;
+import dev.tiller.protocol.wire.TransferResponse;
+import dev.tiller.shard.ShardContext;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The flows of one shard's active queues, and the exchange of pressure between a queue and those
+ * that feed it. An idle flow may be replaced between tasks. Owned by the shard's loop.
+ */
+public final class ShardFlows {
+  private static final double PERCENT = 100;
+
+  private final ShardContext context;
+  private final FlowScheduler scheduler;
+  private final Int2ObjectMap<QueueFlows> flowsByQueue = new Int2ObjectOpenHashMap<>();
+  private boolean paused;
+
+  /** Creates an instance whose flows {@code scheduler} refills. */
+  public ShardFlows(ShardContext context, FlowScheduler scheduler) {
+    this.context = context;
+    this.scheduler = scheduler;
+  }
+
+  /**
+   * Returns the charge for storing messages. It is half as much again as that for delivering them,
+   * so that a queue's backlog shrinks while both flows get equal shares.
+   */
+  public static long computeStoreCost(long messageCount, long byteCount) {
+    return WorkCost.computeCost(messageCount, byteCount) * 3 / 2;
+  }
+
+  /** Returns the flow of the sends to a queue. */
+  public Flow getSendFlow(int queueId) {
+    return getFlows(queueId).sends;
+  }
+
+  /** Returns the flow of a queue's grants and commits. */
+  public Flow getDeliveryFlow(int queueId) {
+    return getFlows(queueId).deliveries;
+  }
+
+  /** Charges the local outputs of a commit, and passes the pressure of all to its queue. */
+  public void onOutputsStored(int sourceQueueId, List<OutgoingMessage> outputs) {
+    if (outputs.isEmpty()) {
+      return;
+    }
+    QueueFlows source = getFlows(sourceQueueId);
+    for (int index = 0; index < outputs.size(); index++) {
+      OutgoingMessage output = outputs.get(index);
+      QueueFlows destination = getFlows(RouteKeys.getQueueId(output.getRouteKey()));
+      if (context.range().contains(output.getRouteKey())) {
+        destination.arrivals.chargeCost(computeStoreCost(1, output.getSerializedSize()));
+      }
+      source.recordDestination(destination);
+    }
+  }
+
+  /** Charges a record from another shard, and reports its queue's pressure in {@code response}. */
+  public void onRecordStored(TransferRecord record, TransferResponse.Builder response) {
+    int queueId = RouteKeys.getQueueId(record.getMessage().getRouteKey());
+    long sizeBytes =
+        (long) record.getMessage().getSerializedSize() + record.getStagedBody().getSizeBytes();
+    Flow arrivals = getFlows(queueId).arrivals;
+    arrivals.chargeCost(computeStoreCost(1, sizeBytes));
+    double pressure = arrivals.getDebtPressure();
+    if (pressure >= Flow.MIN_PRESSURE) {
+      response.putPressurePercentByQueue(queueId, (int) Math.ceil(pressure * PERCENT));
+    }
+  }
+
+  /** Records the pressure that a shard has reported after storing a record for a queue. */
+  public void onRecordTransferred(int queueId, int shardId, TransferResponse response) {
+    int percent =
+        response.getPressurePercentByQueueCount() == 0
+            ? 0
+            : response.getPressurePercentByQueueOrDefault(queueId, 0);
+    getFlows(queueId).remotePressure.recordPressure(shardId, percent / PERCENT);
+  }
+
+  /** Stops or resumes all work that can wait. */
+  public void setPaused(boolean paused) {
+    this.paused = paused;
+    visitFlows(flow -> flow.setPaused(paused));
+  }
+
+  /** Forgets the idle queues. */
+  public void onTick() {
+    flowsByQueue.values().removeIf(QueueFlows::isIdle);
+  }
+
+  /** Ensures that no waiter runs any more. */
+  public void close() {
+    visitFlows(Flow::close);
+  }
+
+  private void visitFlows(Consumer<Flow> visitor) {
+    flowsByQueue.values().forEach(flows -> flows.listFlows().forEach(visitor));
+  }
+
+  private QueueFlows getFlows(int queueId) {
+    QueueFlows flows = flowsByQueue.get(queueId);
+    if (flows == null) {
+      flows = new QueueFlows(scheduler, context.store(), context.loop());
+      flowsByQueue.put(queueId, flows);
+      if (paused) {
+        flows.listFlows().forEach(flow -> flow.setPaused(true));
+      }
+    }
+    return flows;
+  }
+}

@@ -1,0 +1,58 @@
+package dev.tiller.queue.lease;
+
+import dev.tiller.protocol.WorkCost;
+import dev.tiller.protocol.wire.Commit;
+import dev.tiller.queue.flow.Flow;
+import dev.tiller.queue.ordering.KeyEntry;
+import dev.tiller.queue.runtime.ShardRuntime;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * Charges a queue for what its commits cost beyond their grants. A grant pays for a commit as large
+ * as its messages, so only a commit that multiplies the work can wait. It then goes before its
+ * queue's next grants.
+ */
+final class CommitAdmission {
+  /** Keeps the wait well below a client's request timeout. */
+  private static final long MAX_WAIT_MS = 2000;
+
+  private final ShardRuntime runtime;
+  private final LeaseTable leases;
+
+  CommitAdmission(ShardRuntime runtime, LeaseTable leases) {
+    this.runtime = runtime;
+    this.leases = leases;
+  }
+
+  /** Runs {@code starter} now or in its turn, but within half of the lease's remaining time. */
+  void admitCommit(KeyEntry entry, Commit commit, Runnable starter) {
+    long messageCount = commit.getMessageCount();
+    long excessBytes =
+        WorkCost.computeCost(commit.getOutputsCount(), commit.getSerializedSize())
+            - WorkCost.computeCost(messageCount, messageCount * entry.getMaxMessageBytes());
+    if (excessBytes <= 0) {
+      starter.run();
+      return;
+    }
+    Flow flow = runtime.flows.getDeliveryFlow(entry.queue.queueId);
+    long maxWaitMs =
+        excessBytes <= runtime.sizes.smallSendBytes() || flow.isOpen()
+            ? 0
+            : Math.min(MAX_WAIT_MS, leases.getRemainingMs(entry, commit.getLease()) / 2);
+    if (maxWaitMs <= 0) {
+      startCommit(entry, excessBytes, starter);
+      return;
+    }
+    // The commit starts once, and the timer does not retain it afterwards.
+    AtomicReference<Runnable> pendingStart =
+        new AtomicReference<>(() -> startCommit(entry, excessBytes, starter));
+    Runnable finishWait = () -> pendingStart.getAndSet(() -> {}).run();
+    flow.awaitTurn(finishWait);
+    runtime.scheduleTask(maxWaitMs, finishWait);
+  }
+
+  private void startCommit(KeyEntry entry, long excessBytes, Runnable starter) {
+    runtime.flows.getDeliveryFlow(entry.queue.queueId).chargeCost(excessBytes);
+    starter.run();
+  }
+}

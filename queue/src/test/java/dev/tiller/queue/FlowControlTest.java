@@ -1,0 +1,161 @@
+package dev.tiller.queue;
+
+import static dev.tiller.queue.TestCluster.AUDIT;
+import static dev.tiller.queue.TestCluster.BILLING;
+import static dev.tiller.queue.TestCluster.DISPATCH;
+import static dev.tiller.queue.TestCluster.createMessage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.queue.flow.FlowSettings;
+import dev.tiller.queue.runtime.QueueServiceSettings;
+import dev.tiller.testsupport.RecordingCall;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FlowControlTest {
+  private static final OutgoingMessage LARGE_MESSAGE =
+      createMessage(DISPATCH, "large", "x".repeat(100_000));
+
+  private final TestCluster cluster =
+      new TestCluster(
+          new QueueServiceSettings(
+              TestCluster.TIMING,
+              QueueServiceSettings.DEFAULT.sizes(),
+              TestCluster.STAGING,
+              new FlowSettings(64_000, 10_000)),
+          64 << 20);
+
+  @Test
+  void slowBatchesDelayNoSend() {
+    TestProducer producer = cluster.openProducer(DISPATCH);
+    for (int sequence = 1; sequence < 100; sequence += 2) {
+      cluster.getShard(DISPATCH).store.setCommitsPaused(true);
+      producer.send(sequence, LARGE_MESSAGE);
+      RecordingCall send = producer.send(sequence + 1, LARGE_MESSAGE);
+      cluster.loop.advanceMs(sequence % 10 == 1 ? 1 : 200);
+      cluster.getShard(DISPATCH).store.setCommitsPaused(false);
+      cluster.loop.runUntilIdle();
+
+      assertThat(send.getFinalResponse().hasSend()).isTrue();
+      assertThat(send.getFinalResponse().getSend().getThrottled()).isFalse();
+    }
+  }
+
+  @Test
+  void floodDelaysNeitherAnotherQueueNorCommits() {
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
+    TestProducer producer = cluster.openProducer(DISPATCH);
+    cluster.getShard(DISPATCH).store.setWritePressure(1);
+    producer.send(1, LARGE_MESSAGE);
+    RecordingCall waitingSend = producer.send(2, LARGE_MESSAGE);
+
+    assertThat(sendSmallMessage(AUDIT).getFinalResponse().hasSend()).isTrue();
+    RecordingCall commit = worker.commit(worker.takeOnlyGrant(), createOutputs(1));
+    assertThat(commit.getFinalResponse().hasCommit()).isTrue();
+    cluster.loop.advanceMs(1000);
+    assertThat(waitingSend.isEnded()).isFalse();
+
+    endWritePressure(DISPATCH);
+    assertThat(waitingSend.getFinalResponse().getSend().getThrottled()).isTrue();
+  }
+
+  @Test
+  void floodingSessionKeepsItsOrderIsOvertakenByAnotherAndIsRefusedBeyondMemory() {
+    TestProducer floodingProducer = cluster.openProducer(DISPATCH);
+    TestProducer otherProducer = cluster.openProducer(DISPATCH);
+    cluster.getShard(DISPATCH).store.setCommitsPaused(true);
+    List<String> acceptedBodies = new ArrayList<>();
+    for (int sequence = 1; sequence <= 100; sequence++) {
+      String body = sequence + "x".repeat(100_000);
+      if (!floodingProducer.send(sequence, createMessage(DISPATCH, "k", body)).isEnded()) {
+        acceptedBodies.add(body);
+      }
+    }
+    otherProducer.send(1, createMessage(DISPATCH, "k", "other"));
+    cluster.getShard(DISPATCH).store.setCommitsPaused(false);
+    cluster.loop.advanceMs(100);
+
+    List<String> bodies = cluster.subscribeWorker(DISPATCH, 1).drainMessages();
+    assertThat(acceptedBodies).hasSizeBetween(20, 99);
+    assertThat(bodies.indexOf("other")).isBetween(0, 9);
+    assertThat(bodies).filteredOn(body -> !body.equals("other")).isEqualTo(acceptedBodies);
+  }
+
+  @Test
+  void sessionKeepsItsOrderAcrossQueues() {
+    TestProducer producer = cluster.openProducer(DISPATCH);
+    cluster.getShard(DISPATCH).store.setWritePressure(1);
+    producer.send(1, LARGE_MESSAGE);
+    producer.send(2, LARGE_MESSAGE);
+    RecordingCall lastSend = producer.send(3, createMessage(AUDIT, "k", "x"));
+    assertThat(lastSend.isEnded()).isFalse();
+
+    endWritePressure(DISPATCH);
+
+    assertThat(lastSend.getFinalResponse().hasSend()).isTrue();
+  }
+
+  @Test
+  void smallOutputsToASaturatedShardSlowOnlyTheirSourceQueue() {
+    cluster.sendToKeys(DISPATCH, "k", 10, 0);
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 9);
+    cluster.getShard(BILLING).store.setWritePressure(1);
+
+    List<RecordingCall> commits =
+        worker.takeGrants().stream()
+            .map(grant -> worker.commit(grant, createOutputs(300)))
+            .toList();
+    worker.addCredit(1);
+
+    assertThat(commits.get(8).isEnded()).isFalse();
+    assertThat(worker.takeGrants()).isEmpty();
+    assertThat(sendSmallMessage(AUDIT).isEnded()).isTrue();
+    assertThat(cluster.subscribeWorker(AUDIT, 1).takeGrants()).hasSize(1);
+
+    endWritePressure(BILLING);
+    cluster.loop.advanceMs(1900);
+    assertThat(commits).allMatch(commit -> commit.getFinalResponse().hasCommit());
+    assertThat(worker.takeGrants()).hasSize(1);
+  }
+
+  @Test
+  void waitingCommitStartsBeforeItsLeaseExpires() {
+    cluster.sendToKeys(DISPATCH, "k", 2, 0);
+    TestWorker worker =
+        cluster.subscribeWorker(
+            Subscribe.newBuilder()
+                .addQueueIds(DISPATCH)
+                .setCredit(2)
+                .setMaxRunLength(1)
+                .setLeaseMs(1000));
+    List<Grant> grants = worker.takeGrants();
+    cluster.getShard(DISPATCH).store.setWritePressure(1);
+    worker.commit(grants.get(0), createOutputs(300));
+    RecordingCall commit = worker.commit(grants.get(1), createOutputs(300));
+    assertThat(commit.isEnded()).isFalse();
+
+    cluster.loop.advanceMs(500);
+
+    assertThat(commit.getFinalResponse().hasCommit()).isTrue();
+  }
+
+  private void endWritePressure(int queueId) {
+    cluster.getShard(queueId).store.setWritePressure(0);
+    cluster.loop.advanceMs(1);
+  }
+
+  private RecordingCall sendSmallMessage(int queueId) {
+    return cluster.openProducer(queueId).send(1, createMessage(queueId, "k", "x"));
+  }
+
+  private static OutgoingMessage[] createOutputs(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> createMessage(BILLING, "k" + index, "x"))
+        .toArray(OutgoingMessage[]::new);
+  }
+}

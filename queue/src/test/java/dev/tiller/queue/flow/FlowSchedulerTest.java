@@ -1,0 +1,104 @@
+package dev.tiller.queue.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.testsupport.ManualEventLoop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FlowSchedulerTest {
+  private static final int ROUND_BYTES = 64_000;
+  private static final int MIN_BYTES_PER_S = 10_000;
+
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final FlowScheduler scheduler =
+      new FlowScheduler(loop, new FlowSettings(ROUND_BYTES, MIN_BYTES_PER_S));
+  private final List<Flow> startedItems = new ArrayList<>();
+  private double pressure;
+
+  @Test
+  void idleLoopAdmitsAnyAmountWithoutDelay() {
+    startFlow(1000, ROUND_BYTES);
+
+    loop.runUntilIdle();
+
+    assertThat(startedItems).hasSize(1000);
+  }
+
+  @Test
+  void otherTasksRunAfterEachRound() {
+    startFlow(1000, 1000);
+    List<Integer> startedCounts = new ArrayList<>();
+    loop.execute(() -> startedCounts.add(startedItems.size()));
+
+    loop.runUntilIdle();
+
+    assertThat(startedCounts).containsExactly(ROUND_BYTES / 1000);
+  }
+
+  @Test
+  void flowsGetEqualCostWhateverTheSizeOfTheirItems() {
+    Flow largeItems = startFlow(100, 100_000);
+    startFlow(10_000, 1000);
+
+    loop.runUntilIdle();
+
+    assertThat(Collections.frequency(startedItems.subList(0, 5050), largeItems)).isBetween(49, 51);
+  }
+
+  @Test
+  void pressureLimitsTheRateOnlyWhileItLasts() {
+    pressure = 1;
+    startFlow(1000, 1000);
+    loop.runUntilIdle();
+    int burstCount = startedItems.size();
+
+    loop.advanceMs(10_000);
+    assertThat(startedItems.size() - burstCount).isBetween(100, 110);
+
+    pressure = 0;
+    loop.advanceMs(1);
+    assertThat(startedItems).hasSize(1000);
+  }
+
+  @Test
+  void lightFlowStaysOpenBesideAHeavyOne() {
+    pressure = 0.5;
+    startFlow(1000, ROUND_BYTES);
+    Flow lightFlow = startFlow(0, 0);
+
+    for (int count = 0; count < 200; count++) {
+      assertThat(lightFlow.isOpen()).isTrue();
+      lightFlow.chargeCost(1000);
+      loop.advanceMs(5);
+    }
+  }
+
+  @Test
+  void pausedFlowResumesAndClosedFlowDoesNot() {
+    Flow pausedFlow = startFlow(3, ROUND_BYTES);
+    pausedFlow.setPaused(true);
+    startFlow(3, ROUND_BYTES).close();
+    loop.advanceMs(100);
+    assertThat(startedItems).isEmpty();
+
+    pausedFlow.setPaused(false);
+    loop.runUntilIdle();
+
+    assertThat(startedItems).containsExactly(pausedFlow, pausedFlow, pausedFlow);
+  }
+
+  private Flow startFlow(int itemCount, int itemBytes) {
+    Flow flow = new Flow(scheduler, () -> pressure);
+    for (int index = 0; index < itemCount; index++) {
+      flow.awaitTurn(
+          () -> {
+            flow.chargeCost(itemBytes);
+            startedItems.add(flow);
+          });
+    }
+    return flow;
+  }
+}
