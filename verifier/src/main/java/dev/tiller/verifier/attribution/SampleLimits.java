@@ -12,13 +12,18 @@ import java.util.function.ToIntFunction;
 /** How many samples of each kind one part keeps, which bounds the size of its file. */
 public record SampleLimits(
     int messageCount, int stallCount, int clientWaitCount, int brokerWaitCount) {
-  /** Returns the limits of each of {@code partCount} parts. */
-  public static SampleLimits forPartCount(int partCount) {
+  /** A run in one process writes no file. */
+  public static final SampleLimits WHOLE_RUN = new SampleLimits(10_000, 2000, 20_000, 20_000);
+
+  /** Returns the limits of one part. Part 0 uses most of its space for the brokers' waits. */
+  public static SampleLimits forPart(int partIndex, int partCount) {
     if (partCount == 1) {
-      return new SampleLimits(10_000, 2000, 20_000, 20_000);
+      return WHOLE_RUN;
     }
     int count = Math.min(400, 50_000 / partCount);
-    return new SampleLimits(count, count / 4, count, 2500);
+    return partIndex == 0
+        ? new SampleLimits(count, count / 4, 2 * count, 3200)
+        : new SampleLimits(count, count / 4, 8 * count, 0);
   }
 
   /** Returns at most {@code maxCount} elements: the longest of each group, in equal numbers. */

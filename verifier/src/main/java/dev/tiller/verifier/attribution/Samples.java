@@ -61,6 +61,12 @@ public record Samples(
       return startMs + lengthMs;
     }
 
+    boolean coversInterval(WaitInterval other) {
+      return maxWaitMs > other.maxWaitMs
+          && startMs <= other.startMs
+          && computeEndMs() >= other.computeEndMs();
+    }
+
     boolean overlapsInterval(long fromMs, long toMs) {
       return startMs <= toMs && computeEndMs() >= fromMs;
     }

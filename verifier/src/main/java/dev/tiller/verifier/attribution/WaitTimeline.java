@@ -9,6 +9,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Joins consecutive waits of a similar duration into intervals, and keeps the longest of each stage
@@ -63,8 +65,25 @@ final class WaitTimeline {
   List<WaitInterval> listIntervals(int maxCount) {
     List<WaitInterval> intervals = new ArrayList<>(closedIntervals);
     intervals.addAll(openIntervals.values());
-    return selectIntervals(intervals, maxCount).stream()
+    return selectIntervals(removeCoveredIntervals(intervals), maxCount).stream()
         .sorted(Comparator.comparing(WaitInterval::stage).thenComparingInt(WaitInterval::startMs))
+        .toList();
+  }
+
+  /**
+   * Removes each interval within one of longer waits at its location, such as an earlier sample.
+   */
+  private static List<WaitInterval> removeCoveredIntervals(List<WaitInterval> intervals) {
+    Function<WaitInterval, List<?>> location =
+        interval ->
+            List.of(interval.stage(), interval.shardId(), interval.sourceId(), interval.targetId());
+    Map<List<?>, List<WaitInterval>> intervalsByLocation =
+        intervals.stream().collect(Collectors.groupingBy(location));
+    return intervals.stream()
+        .filter(
+            inner ->
+                intervalsByLocation.getOrDefault(location.apply(inner), List.of()).stream()
+                    .noneMatch(outer -> outer.coversInterval(inner)))
         .toList();
   }
 

@@ -170,7 +170,7 @@ public final class LoadTraffic {
     EffectSummary effects = context.part().createEffectSummary();
     sendTracker.addEffectsTo(effects);
     clients.forEach(client -> effects.addAll(client.commits()));
-    SampleLimits limits = SampleLimits.forPartCount(context.part().count());
+    SampleLimits limits = SampleLimits.forPart(context.part().index(), context.part().count());
     Samples traces =
         TraceSampler.mergeSamplers(
             clients.stream().map(client -> client.recorder().getTraces()).toList(), limits);

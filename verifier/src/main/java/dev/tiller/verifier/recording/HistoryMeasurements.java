@@ -91,7 +91,7 @@ final class HistoryMeasurements {
   }
 
   Attribution computeAttribution(Samples brokerSamples) {
-    SampleLimits limits = SampleLimits.forPartCount(1);
+    SampleLimits limits = SampleLimits.WHOLE_RUN;
     Samples traces = TraceSampler.mergeSamplers(List.of(recorder.getTraces()), limits);
     Samples samples =
         Samples.concatenate(List.of(traces, clientWaits.createSamples(limits), brokerSamples));

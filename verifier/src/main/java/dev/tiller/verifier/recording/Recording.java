@@ -103,8 +103,7 @@ public final class Recording implements AutoCloseable {
     ending.awaitEmptyQueues();
     processes.forEach(ClientProcess::kill);
     ending.recordFinalStates();
-    Json.writeFile(
-        directory.resolve(WAITS_FILE), waits.createSamples(SampleLimits.forPartCount(1)));
+    Json.writeFile(directory.resolve(WAITS_FILE), waits.createSamples(SampleLimits.WHOLE_RUN));
     Json.writeFile(directory.resolve(USAGE_FILE), monitor.createSnapshot().get(0));
   }
 

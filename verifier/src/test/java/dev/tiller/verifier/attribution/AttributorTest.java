@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 class AttributorTest {
   private static final int FLEET_PART_COUNT = 112;
-  private static final SampleLimits FLEET_LIMITS = SampleLimits.forPartCount(FLEET_PART_COUNT);
+  private static final SampleLimits FLEET_LIMITS = SampleLimits.forPart(0, FLEET_PART_COUNT);
   private static final Segment SEND = new Segment(Segment.Kind.SEND, 5, NO_SHARD, 0, 1000, 2000);
 
   private final Schedule schedule = Schedule.create(0, 60, List.of(1.0, 2.0, 3.0), List.of());
@@ -92,6 +92,19 @@ class AttributorTest {
         new Attributor(schedule, samples).attributeStep(0).slowestByStage();
 
     assertThat(shares).containsExactly(Map.entry("redelivery", 60.0), Map.entry("grant", 40.0));
+  }
+
+  @Test
+  void keepsOneIntervalForAWaitThatGrowsOverManyWindows() {
+    WaitTimeline timeline = new WaitTimeline(schedule);
+    for (int timeMs = 500; timeMs <= 9000; timeMs += 500) {
+      timeline.addWait(
+          1, Wait.newBuilder().setStage(Stage.ADMISSION).setDurationMs(timeMs).build(), timeMs);
+    }
+
+    assertThat(timeline.listIntervals(10))
+        .extracting(WaitInterval::maxWaitMs)
+        .containsExactly(9000);
   }
 
   /** With its table of 62 KB and a timeline of five minutes, the file stays under 150 KB. */
