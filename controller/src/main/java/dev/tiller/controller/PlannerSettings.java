@@ -9,7 +9,7 @@ package dev.tiller.controller;
  *     multiples of it
  * @param minSplitOperationsPerS a shard with less load is never split by load
  * @param maxShardBytes a larger shard is split
- * @param expectedSendsPerShard the part of a queue's expected rate that one shard is planned for
+ * @param expectedSendsPerShard the least expected rate for which a shard is created in advance
  * @param maxMovesPerBroker the most replicas that one broker sends or receives at a time
  * @param maxPeerCount balancing moves no replica to a broker that would have more replication peers
  */
@@ -24,7 +24,7 @@ public record PlannerSettings(
     int maxPeerCount) {
   /** The production settings. */
   public static final PlannerSettings DEFAULT =
-      new PlannerSettings(3, 30_000, 2000, 500, 4L << 30, 5000, 2, 12);
+      new PlannerSettings(3, 30_000, 2000, 500, 4L << 30, 1000, 2, 12);
 
   /** No shard is split once the cluster has this many. */
   public static final int MAX_SHARD_COUNT = 65_536;

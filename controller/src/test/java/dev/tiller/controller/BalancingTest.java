@@ -133,7 +133,7 @@ class BalancingTest {
     int queueId = cluster.executeRequest(request).getQueue().getQueue().getQueueId();
     cluster.loop.advanceMs(30_000);
 
-    assertThat(cluster.executeRequest(request).getQueue().getShardCount()).isEqualTo(12);
+    assertThat(cluster.executeRequest(request).getQueue().getShardCount()).isEqualTo(18);
     cluster.addQueueLoad(queueId, 120_000, 1200);
     assertThat(cluster.computePeakRatio(FakeBroker::getLeaderLoad)).isLessThan(1.05);
   }

@@ -67,11 +67,13 @@ class ClusterOperationsTest {
     zone.forEach(FakeBroker::killProcess);
     cluster.loop.advanceMs(60_000);
     assertHealthyInZones(2);
+    assertThat(cluster.shards.get(0).voterIds).hasSize(3);
 
     zone.forEach(FakeBroker::startProcess);
     cluster.loop.advanceMs(60_000);
     assertHealthyInZones(3);
-    assertThat(cluster.shards.values()).allMatch(shard -> shard.holderIds.size() == 3);
+    assertThat(cluster.shards.values())
+        .allMatch(shard -> shard.holderIds.size() == (shard.shardId == 0 ? 5 : 3));
   }
 
   @Test
@@ -114,6 +116,24 @@ class ClusterOperationsTest {
 
     assertThat(getShard(0).getRoute().getReplicaIdsCount()).isEqualTo(replicaCount);
     assertThat(getShard(0).getHealth()).isEqualTo(ShardReport.Health.HEALTHY);
+  }
+
+  @Test
+  void controllerHasFiveReplicasWhileThereAreFiveBrokers() {
+    assertThat(cluster.shards.get(0).voterIds).hasSize(5);
+
+    cluster.executeRequest(FakeCluster.createDrainRequest(2));
+    cluster.executeRequest(FakeCluster.createDrainRequest(3));
+    cluster.loop.advanceMs(30_000);
+    assertThat(cluster.shards.get(0).voterIds).hasSize(3).doesNotContain(2, 3);
+
+    cluster.addBrokers(1);
+    cluster.loop.advanceMs(30_000);
+    assertThat(cluster.shards.get(0).voterIds).containsExactly(1, 4, 5, 6, 7);
+
+    cluster.getBroker(7).killProcess();
+    cluster.loop.advanceMs(20_000);
+    assertThat(cluster.getStatus().getControllerReplicaCount()).isEqualTo(5);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.tiller.controller.agent.AgentEnvironment;
 import dev.tiller.controller.agent.AgentListener;
 import dev.tiller.controller.agent.ControlAgent;
 import dev.tiller.protocol.routing.RouterSettings;
+import dev.tiller.protocol.wire.LoopTimes;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Routing;
 import dev.tiller.shard.Call;
@@ -16,6 +17,7 @@ import dev.tiller.shard.Row;
 import dev.tiller.shard.replica.LocalRecords;
 import dev.tiller.shard.replica.ReplicaManager;
 import dev.tiller.shard.replica.ReplicaStatus;
+import dev.tiller.shard.replica.ShardLoad;
 import dev.tiller.shard.replica.SplitPoint;
 import dev.tiller.transport.Network;
 import java.util.HashMap;
@@ -31,11 +33,14 @@ import java.util.function.Consumer;
 /** A real control agent whose replicas and disk are fakes. */
 final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   private static final int MOVE_DURATION_MS = 1500;
+  static final double FOLLOWER_COST = 0.25;
 
   final String address;
   final String zone;
   final NavigableMap<Integer, FakeShard> replicas = new TreeMap<>();
   final Set<Integer> unverifiedShardIds = new TreeSet<>();
+  final FakeMachine machine = new FakeMachine();
+  List<ShardLoad> shardLoads = List.of();
   ControlAgent agent;
   int brokerId;
   int createdReplicaCount;
@@ -231,6 +236,17 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   @Override
   public long getFlushDelayMs() {
     return 0;
+  }
+
+  @Override
+  public LoopTimes getLoopTimes() {
+    double load = getLeaderLoad() + FOLLOWER_COST * (getReplicaLoad() - getLeaderLoad());
+    return machine.advanceLoopTimes(cluster.loop.getMonotonicMs(), load, cluster.random);
+  }
+
+  @Override
+  public void setShardLoads(List<ShardLoad> loads) {
+    shardLoads = loads;
   }
 
   @Override

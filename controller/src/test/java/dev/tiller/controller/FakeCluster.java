@@ -202,6 +202,17 @@ final class FakeCluster {
     return statistics.getMax() / statistics.getAverage();
   }
 
+  /** Draws speeds that differ by up to a factor of two, for a mean utilization at a leader load. */
+  void setUnequalSpeeds(double meanLeaderLoad, double meanUtilization) {
+    double meanSpeed = meanLeaderLoad * (1 + 2 * FakeBroker.FOLLOWER_COST) / meanUtilization;
+    brokers.forEach(
+        broker -> broker.machine.maxOperationsPerS = meanSpeed * random.nextDouble(2, 4) / 3);
+  }
+
+  double computeMaxUtilization() {
+    return brokers.stream().mapToDouble(broker -> broker.machine.utilization).max().orElseThrow();
+  }
+
   /** Adds load to queues whose shares follow Zipf's law. */
   void addZipfLoad(int queueCount, double operationsPerS) {
     double harmonicSum = IntStream.rangeClosed(1, queueCount).mapToDouble(rank -> 1.0 / rank).sum();
@@ -217,14 +228,14 @@ final class FakeCluster {
     shards.values().forEach(this::updateLoad);
   }
 
-  private void putQueueLoad(int queueId, double operationsPerS, int keyCount) {
+  void putQueueLoad(int queueId, double operationsPerS, int keyCount) {
     for (long index = 0; index < keyCount; index++) {
       operationsPerSByKey.put(
           RouteKeys.ofHash(queueId, (int) ((index << 32) / keyCount)), operationsPerS / keyCount);
     }
   }
 
-  private void updateLoad(FakeShard shard) {
+  void updateLoad(FakeShard shard) {
     shard.operationsPerS =
         operationsPerSByKey.subMap(shard.range.start(), shard.range.end()).values().stream()
             .mapToDouble(Double::doubleValue)

@@ -1,5 +1,6 @@
 package dev.tiller.replication;
 
+import dev.tiller.protocol.wire.LoopTimes;
 import dev.tiller.raft.Memberships;
 import dev.tiller.raft.Verification;
 import dev.tiller.replication.format.ShardCheckpoint;
@@ -10,6 +11,7 @@ import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.replica.ReplicaManager;
 import dev.tiller.shard.replica.ReplicaStatus;
+import dev.tiller.shard.replica.ShardLoad;
 import dev.tiller.shard.replica.SplitPoint;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import java.util.ArrayList;
@@ -140,6 +142,16 @@ final class ReplicaCommands implements ReplicaManager {
   @Override
   public long getFlushDelayMs() {
     return host.loops.stream().mapToLong(ReplicaLoop::getFlushDelayMs).max().orElse(0);
+  }
+
+  @Override
+  public LoopTimes getLoopTimes() {
+    return host.waitLog.sumLoopTimes();
+  }
+
+  @Override
+  public void setShardLoads(List<ShardLoad> loads) {
+    host.directory.setShardLoads(loads);
   }
 
   @Override

@@ -3,7 +3,9 @@ package dev.tiller.replication;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.replica.ShardLoad;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -38,6 +40,12 @@ final class ShardDirectory {
   /** The end key of each reserved range by its start key. Guarded by this object's monitor. */
   private final NavigableMap<Long, Long> reservedRanges = new TreeMap<>();
 
+  /** Guarded by this object's monitor. */
+  private final Map<Integer, ShardLoad> loadsByShard = new HashMap<>();
+
+  /** The load of a shard that the controller has not reported. Guarded by this object's monitor. */
+  private float meanOperationsPerS = 1;
+
   ShardDirectory(int loopCount) {
     this.loopCount = loopCount;
   }
@@ -52,6 +60,14 @@ final class ShardDirectory {
   int assignLoop(int shardId, int expectedLeaderId) {
     Entry entry = entries.get(shardId);
     return (entry != null ? entry : addEntry(shardId, expectedLeaderId)).loopIndex;
+  }
+
+  synchronized void setShardLoads(List<ShardLoad> loads) {
+    loadsByShard.clear();
+    loads.forEach(load -> loadsByShard.put(load.shardId(), load));
+    meanOperationsPerS =
+        (float)
+            Math.max(1, loads.stream().mapToDouble(ShardLoad::operationsPerS).average().orElse(0));
   }
 
   /** Reserves {@code range} unless it overlaps a reserved one. */
@@ -122,21 +138,29 @@ final class ShardDirectory {
         .toList();
   }
 
+  private ShardLoad getShardLoad(int shardId, int defaultLeaderId) {
+    float defaultLoad = shardId == RouteKeys.CONTROLLER_SHARD_ID ? 0 : meanOperationsPerS;
+    return loadsByShard.getOrDefault(shardId, new ShardLoad(shardId, defaultLeaderId, defaultLoad));
+  }
+
   private Entry getEntry(int shardId) {
     return Objects.requireNonNull(entries.get(shardId));
   }
 
   /**
-   * Spreads each leader's shards over the loops, and then all shards. That evens out this broker's
-   * own leaderships, which cost the most, and brokers that create the same shards in the same order
-   * choose the same loops, so their frames need no hand-off between threads.
+   * Spreads the load of each leader over the loops, and with less weight all load. That evens out
+   * this broker's own leaderships, which cost the most, and brokers that create the same shards in
+   * the same order choose the same loops, so their frames need no hand-off between threads.
    */
   private synchronized Entry addEntry(int shardId, int expectedLeaderId) {
-    long[] weights = new long[loopCount];
+    int leaderId = getShardLoad(shardId, expectedLeaderId).leaderId();
+    double[] weights = new double[loopCount];
     entries.forEach(
         (otherShardId, other) -> {
-          if (!other.isRemoved && otherShardId != RouteKeys.CONTROLLER_SHARD_ID) {
-            weights[other.loopIndex] += other.leaderId == expectedLeaderId ? Integer.MAX_VALUE : 1;
+          if (!other.isRemoved) {
+            ShardLoad load = getShardLoad(otherShardId, other.leaderId);
+            weights[other.loopIndex] +=
+                load.operationsPerS() * (load.leaderId() == leaderId ? 1 : ShardLoad.FOLLOWER_COST);
           }
         });
     int bestIndex = 0;

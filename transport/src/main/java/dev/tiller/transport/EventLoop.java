@@ -40,7 +40,10 @@ public interface EventLoop extends Executor {
     return getMonotonicNanos() / 1_000_000;
   }
 
-  /** Returns how long this loop has worked in all, or 0 if that is unknown. Call it on the loop. */
+  /**
+   * Returns how long this loop has worked or waited for a core in all, or 0 if that is unknown.
+   * Call it on the loop.
+   */
   default long getBusyNanos() {
     return 0;
   }

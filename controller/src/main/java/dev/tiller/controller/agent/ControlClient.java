@@ -49,9 +49,13 @@ final class ControlClient {
     RouterSettings base = configuration.routerSettings();
     // Every broker retries while the controller is down, so they retry more slowly than clients.
     int maxRetryDelayMs = configuration.settings().heartbeatIntervalMs() / 2;
+    // The reply to a held heartbeat must arrive before a ping is due, or pings double the traffic.
+    int heldMs = configuration.settings().heartbeatIntervalMs() * 6 / 5;
+    int pingIntervalMs =
+        Math.max(base.pingIntervalMs(), Math.min(heldMs, base.silenceTimeoutMs() / 2));
     RouterSettings settings =
         new RouterSettings(
-            base.pingIntervalMs(),
+            pingIntervalMs,
             base.silenceTimeoutMs(),
             base.connectTimeoutMs(),
             maxRetryDelayMs,

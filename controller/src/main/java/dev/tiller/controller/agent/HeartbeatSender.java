@@ -5,6 +5,7 @@ import dev.tiller.controller.metadata.PageAssembler;
 import dev.tiller.controller.wire.Heartbeat;
 import dev.tiller.controller.wire.HeartbeatReply;
 import dev.tiller.controller.wire.InternalRequest;
+import dev.tiller.controller.wire.PlannedShard;
 import dev.tiller.controller.wire.ReplicaCommand;
 import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.protocol.ProtocolVersion;
@@ -12,6 +13,7 @@ import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.shard.replica.ReplicaManager;
+import dev.tiller.shard.replica.ShardLoad;
 import dev.tiller.shard.replica.SplitPoint;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -109,6 +111,7 @@ final class HeartbeatSender {
             .setLastSavedBrokerId(context.membership().getLastSavedBrokerId())
             .setFreeDiskBytes(context.environment().replicas().getFreeDiskBytes())
             .setFlushDelayMs(context.environment().replicas().getFlushDelayMs())
+            .setLoopTimes(context.environment().replicas().getLoopTimes())
             .setMaxProtocolVersion(ProtocolVersion.MAX);
     context
         .client()
@@ -138,6 +141,11 @@ final class HeartbeatSender {
       context.membership().applyUpdate(update);
     }
     reply.getDownBrokerIdsList().forEach(synchronizer::offerMetadata);
+    List<ShardLoad> loads =
+        reply.getPlannedShardsList().stream().map(HeartbeatSender::toShardLoad).toList();
+    if (!loads.isEmpty()) {
+      context.environment().replicas().setShardLoads(loads);
+    }
     if (!stopping) {
       for (ReplicaCommand command : reply.getCommandsList()) {
         context.environment().runWhenComplete(executeCommand(command), accepted -> reportChanges());
@@ -189,6 +197,10 @@ final class HeartbeatSender {
       case BY_SIZE -> new SplitPoint.BySize();
       case BY_LOAD, POINT_NOT_SET -> new SplitPoint.ByLoad();
     };
+  }
+
+  private static ShardLoad toShardLoad(PlannedShard shard) {
+    return new ShardLoad(shard.getShardId(), shard.getLeaderId(), shard.getOperationsPerS());
   }
 
   private static List<ShardRoute> extractRoutes(List<ReplicaReport> reports) {

@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 public final class ClusterMetadata implements Catalog {
+  private static final int DEFAULT_CONTROLLER_REPLICA_COUNT = 5;
+
   private final NavigableMap<Long, MetadataRecord> recordsByVersion = new TreeMap<>();
   private final Map<RowKey, MetadataRecord> recordsByKey = new HashMap<>();
   private final NavigableMap<Long, MetadataRecord> tombstones = new TreeMap<>();
@@ -166,10 +168,13 @@ public final class ClusterMetadata implements Catalog {
     return memberIds;
   }
 
-  /** Returns the number of voters that {@code shard} should have. */
-  public int getReplicaCount(ShardRecord shard) {
-    return shard.getRoute().getShardId() == RouteKeys.CONTROLLER_SHARD_ID
-        ? cluster.getControllerReplicaCount()
+  /** Returns the number of voters that the controller should have with that many usable brokers. */
+  public static int chooseControllerReplicaCount(ClusterRecord cluster, long brokerCount) {
+    if (cluster.getControllerReplicaCount() != 0) {
+      return cluster.getControllerReplicaCount();
+    }
+    return brokerCount >= DEFAULT_CONTROLLER_REPLICA_COUNT
+        ? DEFAULT_CONTROLLER_REPLICA_COUNT
         : cluster.getReplicaCount();
   }
 

@@ -38,7 +38,11 @@ public final class InitialMetadata {
   public static ClusterMetadata createMetadata(
       ClusterRecord identity, List<BrokerRecord> brokers, int shardsPerBroker) {
     List<ShardRoute> routes =
-        InitialPlacement.placeShards(brokers, identity.getReplicaCount(), shardsPerBroker);
+        InitialPlacement.placeShards(
+            brokers,
+            identity.getReplicaCount(),
+            ClusterMetadata.chooseControllerReplicaCount(identity, brokers.size()),
+            shardsPerBroker);
     QueueDescriptor deadLetterQueue =
         QueueDescriptor.newBuilder()
             .setQueueId(Catalog.SYSTEM_DEAD_LETTER_QUEUE_ID)
@@ -47,7 +51,6 @@ public final class InitialMetadata {
             .build();
     ClusterRecord cluster =
         identity.toBuilder()
-            .setControllerReplicaCount(identity.getReplicaCount())
             .setBalancingEnabled(true)
             .setLastBrokerId(brokers.size())
             .setLastShardId(routes.size() - 1)

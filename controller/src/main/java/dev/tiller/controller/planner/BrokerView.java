@@ -5,6 +5,7 @@ package dev.tiller.controller.planner;
  *
  * @param warmingUp it became the leader of a shard, or had an unverified replica, within the last
  *     load window
+ * @param capacity the load that it can lead, as a multiple of the mean load; infinite if unknown
  */
 public record BrokerView(
     int brokerId,
@@ -12,7 +13,8 @@ public record BrokerView(
     State state,
     boolean draining,
     boolean warmingUp,
-    long freeDiskBytes) {
+    long freeDiskBytes,
+    double capacity) {
   /** A broker's liveness, from best to worst. */
   public enum State {
     UP,

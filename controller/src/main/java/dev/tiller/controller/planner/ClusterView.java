@@ -14,5 +14,5 @@ public record ClusterView(
     List<BrokerView> brokers,
     List<ShardView> shards,
     double loadVariance,
-    List<ExpectedRate> expectedRates,
+    ExpectedRates expectedRates,
     boolean balancingEnabled) {}

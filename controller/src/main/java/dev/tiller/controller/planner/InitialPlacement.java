@@ -20,12 +20,16 @@ public final class InitialPlacement {
 
   /** Returns the controller's shard and the queue shards. Each lists its leader first. */
   public static List<ShardRoute> placeShards(
-      List<BrokerRecord> brokers, int replicaCount, int shardsPerBroker) {
-    List<List<Integer>> replicaSets = chooseReplicaSets(interleaveZones(brokers), replicaCount);
+      List<BrokerRecord> brokers,
+      int replicaCount,
+      int controllerReplicaCount,
+      int shardsPerBroker) {
+    List<BrokerRecord> ring = interleaveZones(brokers);
+    List<List<Integer>> replicaSets = chooseReplicaSets(ring, replicaCount);
+    List<Integer> controllerIds = chooseReplicaSets(ring, controllerReplicaCount).get(0);
     List<ShardRoute> routes = new ArrayList<>();
     routes.add(
-        createRoute(
-            RouteKeys.CONTROLLER_SHARD_ID, RouteKeys.CONTROLLER_KEY, 0, replicaSets.get(0)));
+        createRoute(RouteKeys.CONTROLLER_SHARD_ID, RouteKeys.CONTROLLER_KEY, 0, controllerIds));
     int shardCount = brokers.size() * shardsPerBroker;
     for (int brokerIndex = 0; brokerIndex < brokers.size(); brokerIndex++) {
       for (int shardIndex = 0; shardIndex < shardsPerBroker; shardIndex++) {

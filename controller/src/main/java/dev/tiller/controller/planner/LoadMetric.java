@@ -9,95 +9,183 @@ import java.util.function.ToDoubleFunction;
 /**
  * One load of the eligible brokers, and the rule for when shifting some of it is worthwhile.
  *
- * <p>A shift must leave its receiver below the sender's former load by a margin. The sum of squared
- * loads then falls with every action, so balancing ends while the load is steady, and measurement
- * noise within the margin cannot reverse an action.
+ * <p>A broker's <em>limit</em> is its capacity, and at most the fair load plus a tolerance. Load
+ * leaves a broker only if that exceeds its limit or another is far below its own, and the receiver
+ * must stay within its limit. One action therefore never causes the next.
  */
 final class LoadMetric {
-  private static final double MARGIN_FRACTION = 0.03;
+  private static final double MIN_TOLERANCE = 0.14;
 
-  /** A broker below this fraction of the mean may take load from any broker above the mean. */
-  private static final double UNDERLOAD_FRACTION = 0.7;
+  /** The fair load is at most this multiple of the mean: that of two brokers out of three. */
+  private static final double MAX_FAIR_LOAD_FACTOR = 1.5;
 
-  /** A shard below this fraction of the mean shard weight is not worth an action. */
-  private static final double MIN_WEIGHT_FRACTION = 0.25;
+  /**
+   * Below this median capacity, as a multiple of the fair load, capacities are reliable. The
+   * tolerance then widens by half of the difference, so that fast brokers can fill theirs.
+   */
+  private static final double RELIABLE_CAPACITY = 2;
+
+  /**
+   * A broker must exceed its limit by this fraction of the fair load, so noise causes no action.
+   */
+  private static final double MARGIN_FRACTION = 0.05;
+
+  /**
+   * A broker below this fraction of the fair load may take load from any broker above that load.
+   */
+  private static final double UNDERLOAD_FRACTION = 0.65;
+
+  /** It also needs room for this fraction, or else it is a slow broker that is already full. */
+  private static final double UNDERLOAD_ROOM_FRACTION = 0.5;
+
+  /** A broker above this multiple of its capacity is critical. */
+  private static final double CRITICAL_LOAD_FACTOR = 1.5;
+
+  /**
+   * To relieve it, others with enough capacity may exceed their limits by this fraction of the fair
+   * load.
+   */
+  private static final double CRITICAL_EXCESS_FRACTION = 0.35;
+
+  /**
+   * Less than this fraction of the fair load is not worth an action, unless most shards are so
+   * small.
+   */
+  private static final double MIN_SHIFT_FRACTION = 0.1;
 
   /** An imbalance must last as long as copying the shard at this rate would take. */
   private static final long COPY_BYTES_PER_MS = 20_000;
 
   private final Projection projection;
   private final ToDoubleFunction<ProjectedBroker> loadFunction;
-  private final List<ProjectedBroker> brokersByLoad;
-  private final double mean;
-  private final double minLoad;
+  private final ToDoubleFunction<ProjectedBroker> capacityFunction;
+  private final List<ProjectedBroker> brokersByExcess;
+  private final double fairLoad;
+  private final double toleratedLoad;
   private final double noise;
 
-  LoadMetric(Projection projection, ToDoubleFunction<ProjectedBroker> loadFunction) {
+  private LoadMetric(
+      Projection projection,
+      ToDoubleFunction<ProjectedBroker> loadFunction,
+      ToDoubleFunction<ProjectedBroker> capacityFunction) {
     this.projection = projection;
     this.loadFunction = loadFunction;
-    brokersByLoad =
-        projection.getEligibleBrokers().stream()
-            .sorted(Comparator.comparingDouble(loadFunction))
-            .toList();
-    mean = brokersByLoad.stream().mapToDouble(loadFunction).average().orElseThrow();
-    minLoad = loadFunction.applyAsDouble(brokersByLoad.get(0));
+    this.capacityFunction = capacityFunction;
     noise = projection.getLoadNoise();
+    List<ProjectedBroker> brokers = projection.getEligibleBrokers();
+    double[] capacities = brokers.stream().mapToDouble(capacityFunction).sorted().toArray();
+    fairLoad = computeFairLoad(brokers.stream().mapToDouble(loadFunction).sum(), capacities);
+    double medianCapacity = capacities[capacities.length / 2];
+    toleratedLoad =
+        Math.max(MIN_TOLERANCE * fairLoad, noise)
+            + Math.max(0, RELIABLE_CAPACITY * fairLoad - medianCapacity) / 2;
+    brokersByExcess = brokers.stream().sorted(Comparator.comparingDouble(this::getExcess)).toList();
   }
 
-  double getLoad(ProjectedBroker broker) {
-    return loadFunction.applyAsDouble(broker);
+  static LoadMetric ofLeaderLoad(Projection projection) {
+    double meanLoad = projection.getMeanLeaderLoad();
+    return new LoadMetric(
+        projection, broker -> broker.leaderLoad, broker -> broker.view.capacity() * meanLoad);
   }
 
-  double getMean() {
-    return mean;
+  static LoadMetric ofReplicaLoad(Projection projection) {
+    return new LoadMetric(
+        projection, broker -> broker.replicaLoad, broker -> Double.POSITIVE_INFINITY);
   }
 
-  /** Returns the eligible brokers in ascending order of their load when this metric was created. */
-  List<ProjectedBroker> getBrokersByLoad() {
-    return brokersByLoad;
+  /** Returns the even share of the load, after brokers with less capacity have been filled. */
+  double getFairLoad() {
+    return fairLoad;
   }
 
-  /** Returns the brokers that should lose load, the busiest first. */
-  List<ProjectedBroker> listSources(double tolerance) {
-    List<ProjectedBroker> sources = new ArrayList<>(brokersByLoad);
-    sources.removeIf(source -> !isImbalanced(source, brokersByLoad.get(0), tolerance));
+  double getLimit(ProjectedBroker broker) {
+    return Math.min(capacityFunction.applyAsDouble(broker), fairLoad + toleratedLoad);
+  }
+
+  /** Returns the load above the broker's limit, which is negative while it has room. */
+  double getExcess(ProjectedBroker broker) {
+    return loadFunction.applyAsDouble(broker) - getLimit(broker);
+  }
+
+  /** Returns the capacity beyond the load, which is negative while the broker is saturated. */
+  double getSpareCapacity(ProjectedBroker broker) {
+    return capacityFunction.applyAsDouble(broker) - loadFunction.applyAsDouble(broker);
+  }
+
+  boolean isOverloaded(ProjectedBroker broker) {
+    return getExcess(broker) > MARGIN_FRACTION * fairLoad || isCritical(broker);
+  }
+
+  boolean isCritical(ProjectedBroker broker) {
+    return loadFunction.applyAsDouble(broker)
+        > CRITICAL_LOAD_FACTOR * capacityFunction.applyAsDouble(broker);
+  }
+
+  /** Returns the eligible brokers in ascending order of excess when this metric was created. */
+  List<ProjectedBroker> getBrokersByExcess() {
+    return brokersByExcess;
+  }
+
+  /** Returns the brokers that should lose load, the highest excess first. */
+  List<ProjectedBroker> listSources() {
+    List<ProjectedBroker> sources = new ArrayList<>(brokersByExcess);
+    sources.removeIf(source -> !isImbalanced(source, brokersByExcess.get(0)));
     Collections.reverse(sources);
     return sources;
   }
 
-  /** Returns whether a broker exceeds the mean by more than the fraction {@code tolerance}. */
-  boolean isOverloaded(ProjectedBroker broker, double tolerance) {
-    return getLoad(broker) > mean + Math.max(noise, mean * tolerance);
+  /**
+   * Returns whether the source exceeds its limit, or the fair load while the target is underloaded.
+   */
+  boolean isImbalanced(ProjectedBroker source, ProjectedBroker target) {
+    return isOverloaded(source)
+        || (loadFunction.applyAsDouble(source) > fairLoad
+            && loadFunction.applyAsDouble(target) < UNDERLOAD_FRACTION * fairLoad - noise
+            && getExcess(target) < -UNDERLOAD_ROOM_FRACTION * fairLoad);
   }
 
-  /** Returns whether the source is overloaded, or is above the mean with an underloaded target. */
-  boolean isImbalanced(ProjectedBroker source, ProjectedBroker target, double tolerance) {
-    return isOverloaded(source, tolerance)
-        || (getLoad(source) > mean && getLoad(target) < mean * UNDERLOAD_FRACTION - noise);
-  }
-
-  /** Returns the load that every receiver must stay below for a shift from {@code source}. */
+  /** Returns the excess that every receiver must stay below for a shift from {@code source}. */
   double getCeiling(ProjectedBroker source) {
-    return getLoad(source) - MARGIN_FRACTION * mean - noise;
+    return isCritical(source)
+        ? CRITICAL_EXCESS_FRACTION * fairLoad
+        : Math.min(0, getExcess(source) - MARGIN_FRACTION * fairLoad - noise);
+  }
+
+  /** Returns whether {@code target} can take {@code load} for the sake of {@code source}. */
+  boolean canTakeLoad(ProjectedBroker source, ProjectedBroker target, double load) {
+    return getExcess(target) + load < getCeiling(source) && load < getSpareCapacity(target);
   }
 
   /** Returns whether {@code shard}'s load should go from {@code source} to {@code target}. */
-  boolean isShiftWorthwhile(
-      ProjectedShard shard, ProjectedBroker source, ProjectedBroker target, double tolerance) {
-    return isImbalanced(source, target, tolerance)
-        && getLoad(target) + shard.weight < getCeiling(source);
+  boolean isShiftWorthwhile(ProjectedShard shard, ProjectedBroker source, ProjectedBroker target) {
+    return isImbalanced(source, target) && canTakeLoad(source, target, shard.weight);
   }
 
-  /** Returns false if no broker could take {@code shard}, which saves the search for a target. */
-  boolean fitsOnLeastLoaded(ProjectedShard shard, ProjectedBroker source) {
-    return minLoad + shard.weight < getCeiling(source);
+  /** Returns the most load that any broker can take from {@code source}. */
+  double computeMaxShift(ProjectedBroker source) {
+    double ceiling = getCeiling(source);
+    return brokersByExcess.stream()
+        .mapToDouble(target -> Math.min(ceiling - getExcess(target), getSpareCapacity(target)))
+        .max()
+        .orElseThrow();
   }
 
-  /** Returns those of {@code shards} that balancing may act on, the heaviest first. */
-  List<ProjectedShard> selectShiftableShards(List<ProjectedShard> shards) {
-    double minWeight = MIN_WEIGHT_FRACTION * projection.getMeanShardWeight();
+  double getMinShift(ProjectedBroker source) {
+    double meanWeight = source.replicaLoad / Math.max(1, source.shards.size());
+    return isCritical(source) ? 0 : Math.min(MIN_SHIFT_FRACTION * fairLoad, meanWeight / 2);
+  }
+
+  /**
+   * Returns whether a part of {@code shard} that is worth an action would fit into {@code room}.
+   */
+  boolean isSplitWorthwhile(ProjectedShard shard, double room) {
+    return Math.min(shard.weight / 2, room) > MIN_SHIFT_FRACTION * fairLoad;
+  }
+
+  /** Returns those of a broker's {@code shards} that balancing may act on, the heaviest first. */
+  List<ProjectedShard> selectShiftableShards(ProjectedBroker broker, List<ProjectedShard> shards) {
     return shards.stream()
-        .filter(shard -> shard.isStable() && shard.weight > minWeight)
+        .filter(shard -> shard.isStable() && shard.weight > getMinShift(broker))
         .sorted(Comparator.comparingDouble(shard -> -shard.weight))
         .toList();
   }
@@ -111,7 +199,25 @@ final class LoadMetric {
   }
 
   String describeLoad(String loadName, ProjectedBroker broker) {
-    return "broker %d has %d%% of the mean %s"
-        .formatted(broker.getId(), Math.round(100 * getLoad(broker) / mean), loadName);
+    return "broker %d has %d%% of the fair %s and a limit of %d%%"
+        .formatted(
+            broker.getId(),
+            Math.round(100 * loadFunction.applyAsDouble(broker) / fairLoad),
+            loadName,
+            Math.round(100 * getLimit(broker) / fairLoad));
+  }
+
+  private static double computeFairLoad(double totalLoad, double[] ascendingCapacities) {
+    double remainingLoad = totalLoad;
+    int remainingCount = ascendingCapacities.length;
+    for (double capacity : ascendingCapacities) {
+      if (remainingCount > 1 && capacity < remainingLoad / remainingCount) {
+        remainingLoad -= capacity;
+        remainingCount--;
+      }
+    }
+    return Math.min(
+        remainingLoad / remainingCount,
+        MAX_FAIR_LOAD_FACTOR * totalLoad / ascendingCapacities.length);
   }
 }

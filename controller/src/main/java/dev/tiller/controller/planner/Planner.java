@@ -15,9 +15,11 @@ public final class Planner {
     new RepairPlanner(projection).planRepairs();
     SplitPlanner splitPlanner = new SplitPlanner(projection);
     splitPlanner.planSplitsBySize();
-    view.expectedRates().forEach(splitPlanner::planSplitsInAdvance);
+    AdvancePlanner advancePlanner = new AdvancePlanner(projection, view.expectedRates());
+    advancePlanner.planSplits();
     if (view.balancingEnabled()) {
       splitPlanner.planSplitsByLoad();
+      advancePlanner.planPlacement();
       new LeaderBalancer(projection, splitPlanner).planBalancing();
       new ReplicaBalancer(projection).planBalancing();
     }

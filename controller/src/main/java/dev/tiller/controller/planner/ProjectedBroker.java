@@ -7,10 +7,13 @@ import java.util.Set;
 
 /** A broker as it will be after every action in progress or planned so far. */
 final class ProjectedBroker {
+  /** A broker needs this many times a new replica's size in free space. */
+  private static final int DISK_HEADROOM_FACTOR = 2;
+
   final BrokerView view;
   final List<ProjectedShard> shards = new ArrayList<>();
 
-  /** The sum of the weights of the shards that it leads. */
+  /** The sum of the weights of the shards that it leads, plus the controller's if it leads that. */
   double leaderLoad;
 
   /** The sum of the weights of all its shards. */
@@ -64,6 +67,23 @@ final class ProjectedBroker {
 
   /** Returns whether a peer's outage, which is probably brief, may explain this broker's load. */
   boolean hasDegradedShard() {
-    return !shards.stream().allMatch(ProjectedShard::isFullyReplicated);
+    return !shards.stream().allMatch(shard -> shard.isMoving() || shard.isFullyReplicated());
+  }
+
+  /** Returns whether most of its load is only expected. {@link AdvancePlanner} places that. */
+  boolean isAwaitingTraffic() {
+    return 2
+            * shards.stream()
+                .filter(ProjectedShard::isAwaitingTraffic)
+                .mapToDouble(shard -> shard.weight)
+                .sum()
+        > replicaLoad;
+  }
+
+  /** Returns whether this broker may receive a replica of {@code shard} and has the disk space. */
+  boolean canStore(ProjectedShard shard) {
+    return view.isEligible()
+        && view.freeDiskBytes()
+            >= DISK_HEADROOM_FACTOR * (incomingBytes + shard.view.storedBytes());
   }
 }

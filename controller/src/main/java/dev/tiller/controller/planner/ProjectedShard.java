@@ -2,13 +2,18 @@ package dev.tiller.controller.planner;
 
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.ShardRoute;
-import dev.tiller.shard.KeyRange;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A shard as it will be after its action in progress or planned. */
 final class ProjectedShard {
+  /** A message is stored once and committed once. */
+  private static final int OPERATIONS_PER_SEND = 2;
+
+  private static final double MAX_AWAITING_LOAD_FRACTION = 0.25;
+  private static final long MAX_AWAITING_BYTES = 16L << 20;
+
   final ShardView view;
   final List<ProjectedBroker> currentVoters;
   List<ProjectedBroker> voters = List.of();
@@ -16,6 +21,12 @@ final class ProjectedShard {
 
   /** The load that balancing assumes, in operations per second. */
   double weight;
+
+  /** Its part of the queues' expected rates. */
+  double expectedSendsPerS;
+
+  /** It will be split, so balancing must not move it: a move delays a split until it ends. */
+  boolean needsSplit;
 
   boolean hasPlannedAction;
 
@@ -69,16 +80,15 @@ final class ProjectedShard {
     return others;
   }
 
-  /** Returns the part of this shard's range that belongs to a queue. */
-  KeyRange intersectQueue(int queueId) {
-    return new KeyRange(
-        Math.max(getRoute().getStartKey(), RouteKeys.getQueueStart(queueId)),
-        Math.min(getRoute().getEndKey(), RouteKeys.getQueueEnd(queueId)));
+  /** Returns whether the shard is nearly empty, and has a small part of its expected load. */
+  boolean isAwaitingTraffic() {
+    return Math.max(view.operationsPerS(), view.currentOperationsPerS())
+            < MAX_AWAITING_LOAD_FRACTION * getExpectedLoad()
+        && view.storedBytes() < MAX_AWAITING_BYTES;
   }
 
-  /** Returns the part of a queue's expected sends per second that falls into this shard. */
-  double computeShareOf(ExpectedRate rate) {
-    KeyRange range = intersectQueue(rate.queueId());
-    return (double) rate.sendsPerS() * (range.end() - range.start()) / (1L << Integer.SIZE);
+  /** Returns the expected operations per second. */
+  double getExpectedLoad() {
+    return OPERATIONS_PER_SEND * expectedSendsPerS;
   }
 }

@@ -3,6 +3,7 @@ package dev.tiller.controller.planner;
 import static java.util.Objects.requireNonNull;
 
 import dev.tiller.controller.PlannerSettings;
+import dev.tiller.controller.wire.PlannedShard;
 import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.ShardRoute;
@@ -26,8 +27,8 @@ final class Projection {
    */
   private static final double IDLE_WEIGHT_FRACTION = 0.05;
 
-  /** A message is stored once and committed once. */
-  private static final int OPERATIONS_PER_SEND = 2;
+  /** Leading the controller of this many brokers costs as much as a broker's mean load. */
+  private static final double BROKERS_PER_CONTROLLER_LOAD = 300;
 
   private final PlannerSettings settings;
   private final long nowMs;
@@ -38,6 +39,7 @@ final class Projection {
   private final List<ProjectedBroker> eligibleBrokers = new ArrayList<>();
   private final NavigableMap<Long, ProjectedShard> shardsByStartKey = new TreeMap<>();
   private final List<Action> actions = new ArrayList<>();
+  private final double controllerLoad;
   private double totalOperationsPerS;
   private double totalWeight;
 
@@ -56,11 +58,17 @@ final class Projection {
     for (ShardView shardView : view.shards()) {
       ShardRoute route = shardView.record().getRoute();
       ProjectedShard shard = new ProjectedShard(shardView, getBrokers(route.getReplicaIdsList()));
-      shard.weight = shard.isController() ? 0 : getIdleWeight() + shardView.operationsPerS();
+      shard.expectedSendsPerS =
+          view.expectedRates().computeRate(route.getStartKey(), route.getEndKey());
       shardsByStartKey.put(route.getStartKey(), shard);
     }
-    view.expectedRates().stream().filter(ExpectedRate::recent).forEach(this::addExpectedLoad);
+    assignWeights();
     getShards().forEach(this::projectShard);
+    controllerLoad = totalWeight / Math.max(BROKERS_PER_CONTROLLER_LOAD, eligibleBrokers.size());
+    ProjectedBroker controllerLeader = shardsByStartKey.firstEntry().getValue().leader;
+    if (controllerLeader != null) {
+      controllerLeader.leaderLoad += controllerLoad;
+    }
   }
 
   PlannerSettings getSettings() {
@@ -91,8 +99,8 @@ final class Projection {
     return Math.sqrt(loadVariance / eligibleBrokers.size());
   }
 
-  double getMeanShardWeight() {
-    return totalWeight / shardsByStartKey.size();
+  double getMeanLeaderLoad() {
+    return (totalWeight + controllerLoad) / eligibleBrokers.size();
   }
 
   boolean hasMoveCapacity(ProjectedBroker broker) {
@@ -138,19 +146,66 @@ final class Projection {
   }
 
   Plan toPlan() {
-    return new Plan(actions, imbalanceStartsMs);
+    return new Plan(actions, imbalanceStartsMs, computeRelativeLoads(), listPlannedShards());
   }
 
   private double getIdleWeight() {
     return settings.minSplitOperationsPerS() * IDLE_WEIGHT_FRACTION;
   }
 
-  private void addExpectedLoad(ExpectedRate rate) {
-    for (ProjectedShard shard : getShardsOfQueue(rate.queueId())) {
-      if (shard.view.operationsPerS() < getIdleWeight()) {
-        shard.weight += OPERATIONS_PER_SEND * shard.computeShareOf(rate);
+  /**
+   * An idle shard weighs its expected load. For the others, the expectation counts less as the
+   * measured load approaches it, and not at all once they are equal in sum.
+   */
+  private void assignWeights() {
+    double expectedLoad = 0;
+    double measuredLoad = 0;
+    for (ProjectedShard shard : getShards()) {
+      if (!isIdle(shard) && shard.expectedSendsPerS > 0) {
+        expectedLoad += shard.getExpectedLoad();
+        measuredLoad += shard.view.operationsPerS();
       }
     }
+    double missingFraction = measuredLoad < expectedLoad ? 1 - measuredLoad / expectedLoad : 0;
+    for (ProjectedShard shard : getShards()) {
+      double missingLoad = shard.getExpectedLoad() * (isIdle(shard) ? 1 : missingFraction);
+      shard.weight =
+          shard.isController() ? 0 : getIdleWeight() + shard.view.operationsPerS() + missingLoad;
+    }
+  }
+
+  private boolean isIdle(ProjectedShard shard) {
+    return shard.view.operationsPerS() < getIdleWeight();
+  }
+
+  private Map<Integer, Double> computeRelativeLoads() {
+    Map<Integer, Double> relativeLoads = new HashMap<>();
+    eligibleBrokers.forEach(broker -> relativeLoads.put(broker.getId(), 0.0));
+    for (ProjectedShard shard : getShards()) {
+      double load = getLeaderLoad(shard) / getMeanLeaderLoad();
+      relativeLoads.computeIfPresent(shard.getRoute().getLeaderId(), (id, sum) -> sum + load);
+    }
+    return relativeLoads;
+  }
+
+  private Map<Integer, List<PlannedShard>> listPlannedShards() {
+    Map<Integer, List<PlannedShard>> shardsByBroker = new HashMap<>();
+    for (ProjectedShard shard : getShards()) {
+      PlannedShard planned =
+          PlannedShard.newBuilder()
+              .setShardId(shard.getId())
+              .setLeaderId(shard.leader == null ? 0 : shard.leader.getId())
+              .setOperationsPerS((float) getLeaderLoad(shard))
+              .build();
+      shard.voters.forEach(
+          voter ->
+              shardsByBroker.computeIfAbsent(voter.getId(), id -> new ArrayList<>()).add(planned));
+    }
+    return shardsByBroker;
+  }
+
+  private double getLeaderLoad(ProjectedShard shard) {
+    return shard.isController() ? controllerLoad : shard.weight;
   }
 
   private void projectShard(ProjectedShard shard) {
@@ -214,6 +269,7 @@ final class Projection {
     return brokersById.computeIfAbsent(
         brokerId,
         id ->
-            new ProjectedBroker(new BrokerView(id, "", BrokerView.State.FAILED, false, false, 0)));
+            new ProjectedBroker(
+                new BrokerView(id, "", BrokerView.State.FAILED, false, false, 0, 0)));
   }
 }

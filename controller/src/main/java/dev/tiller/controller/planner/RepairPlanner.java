@@ -15,8 +15,7 @@ final class RepairPlanner {
 
   RepairPlanner(Projection projection) {
     this.projection = projection;
-    selector =
-        new TargetSelector(projection, new LoadMetric(projection, broker -> broker.replicaLoad));
+    selector = new TargetSelector(projection, LoadMetric.ofReplicaLoad(projection));
   }
 
   /** Plans for the shards with the most failed voters first. */

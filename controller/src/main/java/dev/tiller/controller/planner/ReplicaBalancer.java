@@ -1,39 +1,47 @@
 package dev.tiller.controller.planner;
 
+import dev.tiller.shard.replica.ShardLoad;
 import java.util.List;
 
 /** Evens out the load that brokers replicate, and so their disk writes, by moving followers. */
 final class ReplicaBalancer {
-  private static final double TOLERANCE = 0.15;
 
   private final Projection projection;
   private final LoadMetric metric;
+  private final LoadMetric leaderMetric;
   private final TargetSelector selector;
 
   ReplicaBalancer(Projection projection) {
     this.projection = projection;
-    metric = new LoadMetric(projection, broker -> broker.replicaLoad);
+    metric = LoadMetric.ofReplicaLoad(projection);
+    leaderMetric = LoadMetric.ofLeaderLoad(projection);
     selector = new TargetSelector(projection, metric);
   }
 
   void planBalancing() {
-    for (ProjectedBroker source : metric.listSources(TOLERANCE)) {
+    for (ProjectedBroker source : metric.listSources()) {
       long imbalanceMs = projection.trackImbalance(Imbalance.Kind.REPLICA_LOAD, source.getId());
-      if (!source.hasDegradedShard()) {
+      if (!source.hasDegradedShard() && !source.isAwaitingTraffic()) {
         planMove(source, imbalanceMs);
       }
     }
   }
 
   private void planMove(ProjectedBroker source, long imbalanceMs) {
-    for (ProjectedShard shard : metric.selectShiftableShards(source.shards)) {
+    double maxShift = metric.computeMaxShift(source);
+    for (ProjectedShard shard : metric.selectShiftableShards(source, source.shards)) {
       ProjectedBroker leader = shard.leader;
-      if (leader == null || leader == source || !metric.fitsOnLeastLoaded(shard, source)) {
+      if (leader == null || leader == source || shard.needsSplit || shard.weight >= maxShift) {
         continue;
       }
       ProjectedBroker target =
           selector.chooseReplacement(
-              shard, source, broker -> metric.isShiftWorthwhile(shard, source, broker, TOLERANCE));
+              shard,
+              source,
+              broker ->
+                  metric.isShiftWorthwhile(shard, source, broker)
+                      && leaderMetric.getSpareCapacity(broker)
+                          > ShardLoad.FOLLOWER_COST * shard.weight);
       if (target != null && metric.isMoveDue(shard, target, imbalanceMs)) {
         List<ProjectedBroker> voters = shard.listVotersExcept(source);
         voters.add(target);

@@ -1,7 +1,6 @@
 package dev.tiller.controller.planner;
 
 import dev.tiller.controller.PlannerSettings;
-import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.replica.SplitPoint;
 import java.util.Comparator;
 import java.util.List;
@@ -18,9 +17,6 @@ final class SplitPlanner {
    * Splitting by load ends at this multiple of the initial shard count, however the load shifts.
    */
   private static final int MAX_LOAD_SPLIT_FACTOR = 12;
-
-  /** Lower, so that the shards of deleted queues cannot prevent every split by load. */
-  private static final int MAX_ADVANCE_SPLIT_FACTOR = 8;
 
   private final Projection projection;
   private final PlannerSettings settings;
@@ -39,35 +35,6 @@ final class SplitPlanner {
       if (shard.view.storedBytes() > settings.maxShardBytes() && canSplit(shard)) {
         projection.planSplit(
             shard, new SplitPoint.BySize(), "it stores " + shard.view.storedBytes() + " bytes");
-      }
-    }
-  }
-
-  /**
-   * Divides the queue into equal parts, and halves the number of parts in a shard with each split.
-   */
-  void planSplitsInAdvance(ExpectedRate rate) {
-    double queuePartCount =
-        Math.min(
-            loopCount, Math.ceil((double) rate.sendsPerS() / settings.expectedSendsPerShard()));
-    for (ProjectedShard shard : projection.getShardsOfQueue(rate.queueId())) {
-      long partCount = Math.round(queuePartCount * shard.computeShareOf(rate) / rate.sendsPerS());
-      // No measurement is involved, so the shard need not be stable.
-      boolean idle =
-          shard.view.state() != ShardView.State.BLOCKED
-              && !shard.isMoving()
-              && !shard.hasPlannedAction;
-      if (partCount > 1
-          && projection.getMaxShardCount() < MAX_ADVANCE_SPLIT_FACTOR * loopCount
-          && idle
-          && shard.view.splittable()
-          && shard.isFullyReplicated()) {
-        KeyRange range = shard.intersectQueue(rate.queueId());
-        long splitKey = range.start() + (range.end() - range.start()) * (partCount / 2) / partCount;
-        projection.planSplit(
-            shard,
-            new SplitPoint.AtKey(splitKey),
-            "queue %d expects %d sends/s".formatted(rate.queueId(), rate.sendsPerS()));
       }
     }
   }

@@ -16,11 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class TargetSelector {
   private static final int CANDIDATES_PER_ZONE = 16;
 
-  /** A new pair of replication peers costs as much as this fraction of the mean load. */
+  /** A new pair of replication peers costs as much as this fraction of the fair load. */
   private static final double NEW_PEER_COST = 0.05;
-
-  /** A target needs this many times the replica's size in free space. */
-  private static final int DISK_HEADROOM_FACTOR = 2;
 
   private record Rating(
       ProjectedBroker broker, int sameZoneCount, boolean atMoveLimit, double cost) {}
@@ -38,7 +35,7 @@ final class TargetSelector {
   TargetSelector(Projection projection, LoadMetric metric) {
     this.projection = projection;
     this.metric = metric;
-    for (ProjectedBroker broker : metric.getBrokersByLoad()) {
+    for (ProjectedBroker broker : metric.getBrokersByExcess()) {
       if (brokerCountsByZone.merge(broker.view.zone(), 1, Integer::sum) <= CANDIDATES_PER_ZONE) {
         leastLoadedBrokers.add(broker);
       }
@@ -64,12 +61,14 @@ final class TargetSelector {
     peerSets.forEach(candidates::addAll);
     Rating best = null;
     for (ProjectedBroker broker : candidates) {
-      if (!canReceive(broker, shard) || retainedVoters.contains(broker)) {
+      if (!broker.canStore(shard)
+          || shard.currentVoters.contains(broker)
+          || retainedVoters.contains(broker)) {
         continue;
       }
-      double cost = metric.getLoad(broker);
+      double cost = metric.getExcess(broker);
       for (Set<ProjectedBroker> peers : peerSets) {
-        cost += peers.contains(broker) ? 0 : NEW_PEER_COST * metric.getMean();
+        cost += peers.contains(broker) ? 0 : NEW_PEER_COST * metric.getFairLoad();
       }
       Rating rating =
           new Rating(
@@ -105,12 +104,5 @@ final class TargetSelector {
     Set<ProjectedBroker> peers = broker.listPeersAndSelf();
     return !peers.addAll(retainedVoters)
         || peers.size() - 1 <= projection.getSettings().maxPeerCount();
-  }
-
-  private static boolean canReceive(ProjectedBroker broker, ProjectedShard shard) {
-    long requiredBytes = DISK_HEADROOM_FACTOR * (broker.incomingBytes + shard.view.storedBytes());
-    return broker.view.isEligible()
-        && broker.view.freeDiskBytes() >= requiredBytes
-        && !shard.currentVoters.contains(broker);
   }
 }

@@ -2,9 +2,12 @@ package dev.tiller.controller.service;
 
 import dev.tiller.controller.ControlSettings;
 import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.wire.BrokerRecord;
+import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.controller.wire.Heartbeat;
 import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.transport.EventLoop;
 import java.util.HashMap;
@@ -28,6 +31,7 @@ final class ClusterObserver {
   private final ControlSettings settings;
   private final LoadEstimator estimator;
   private final SlowBrokerDetector slowBrokers;
+  private final CapacityEstimator capacities = new CapacityEstimator();
   private final Map<Integer, ReceivedHeartbeat> heartbeats = new HashMap<>();
   private final Map<Integer, LoadAverage> loads = new HashMap<>();
   private final Map<Integer, Long> changeTimesMs = new HashMap<>();
@@ -54,6 +58,7 @@ final class ClusterObserver {
 
   void recordHeartbeat(Heartbeat heartbeat) {
     slowBrokers.recordHeartbeat(heartbeat.getBrokerId(), heartbeat.getFlushDelayMs());
+    capacities.recordLoopTimes(heartbeat.getBrokerId(), heartbeat.getLoopTimes());
     Map<Integer, ReplicaReport> reportsByShard = new HashMap<>();
     for (ReplicaReport report : heartbeat.getReplicasList()) {
       ShardRoute route = report.getRoute();
@@ -73,6 +78,7 @@ final class ClusterObserver {
   void forgetBroker(int brokerId) {
     heartbeats.remove(brokerId);
     slowBrokers.forgetBroker(brokerId);
+    capacities.forgetBroker(brokerId);
     warmupStartTimesMs.remove(brokerId);
   }
 
@@ -92,6 +98,28 @@ final class ClusterObserver {
 
   boolean isUp(int brokerId) {
     return heartbeats.containsKey(brokerId) && !isDown(brokerId);
+  }
+
+  /** Returns the number of voters that {@code shard} should have. */
+  int getReplicaCount(ShardRecord shard) {
+    ClusterRecord cluster = metadata.getCluster();
+    if (shard.getRoute().getShardId() != RouteKeys.CONTROLLER_SHARD_ID) {
+      return cluster.getReplicaCount();
+    }
+    // A voter counts until it would be replaced, so that a restart changes nothing.
+    long brokerCount =
+        metadata.getBrokers().stream()
+            .filter(broker -> !broker.getDraining())
+            .map(BrokerRecord::getBrokerId)
+            .filter(
+                id -> shard.getRoute().getReplicaIdsList().contains(id) ? !hasFailed(id) : isUp(id))
+            .count();
+    return ClusterMetadata.chooseControllerReplicaCount(cluster, brokerCount);
+  }
+
+  /** Returns whether a broker has been down for the repair delay. */
+  boolean hasFailed(int brokerId) {
+    return isDown(brokerId) && getSilenceMs(brokerId) >= settings.planner().repairDelayMs();
   }
 
   /** Returns whether a broker became a leader, or had an unverified replica, in the last window. */
@@ -122,6 +150,19 @@ final class ClusterObserver {
     loads.forEach((shardId, load) -> rates.put(shardId, load.getOperationsPerS()));
     estimator.addRates(rates);
     return estimator;
+  }
+
+  /**
+   * Samples the capacity of the brokers in {@code relativeLoads}. Call it once per planning round.
+   */
+  void updateCapacities(Map<Integer, Double> relativeLoads) {
+    relativeLoads.keySet().stream().filter(this::isWarmingUp).forEach(capacities::recordWarmup);
+    capacities.updateCapacities(relativeLoads);
+  }
+
+  /** Returns the load that a broker can lead, as a multiple of the mean load. */
+  double getCapacity(int brokerId) {
+    return capacities.getCapacity(brokerId);
   }
 
   /** Returns how long this leader has seen the shard with its current range, members and leader. */

@@ -36,7 +36,8 @@ final class ClusterReporter {
         ClusterReport.newBuilder()
             .setClusterId(cluster.getClusterId())
             .setReplicaCount(cluster.getReplicaCount())
-            .setControllerReplicaCount(cluster.getControllerReplicaCount())
+            .setControllerReplicaCount(
+                observer.getReplicaCount(metadata.getShardAt(RouteKeys.CONTROLLER_KEY)))
             .setBalancingEnabled(cluster.getBalancingEnabled())
             .setControllerLeaderId(
                 metadata.getShardAt(RouteKeys.CONTROLLER_KEY).getRoute().getLeaderId())
@@ -72,7 +73,7 @@ final class ClusterReporter {
     for (int brokerId : shard.getRoute().getReplicaIdsList()) {
       usableCount += isUsable(brokerId, leaderReport) ? 1 : 0;
     }
-    if (usableCount < metadata.getReplicaCount(shard)) {
+    if (usableCount < observer.getReplicaCount(shard)) {
       return ShardReport.Health.UNDER_REPLICATED;
     }
     return shard.getTargetVoterIdsCount() > 0
@@ -134,10 +135,10 @@ final class ClusterReporter {
                 .orElse("broker " + brokerId + " lags behind the leader"));
       }
     }
-    if (route.getReplicaIdsCount() < metadata.getReplicaCount(shard)) {
+    if (route.getReplicaIdsCount() < observer.getReplicaCount(shard)) {
       reasons.add(
           "it has %d of %d replicas"
-              .formatted(route.getReplicaIdsCount(), metadata.getReplicaCount(shard)));
+              .formatted(route.getReplicaIdsCount(), observer.getReplicaCount(shard)));
     }
     if (shard.getTargetVoterIdsCount() > 0) {
       reasons.add("moving to brokers " + shard.getTargetVoterIdsList());

@@ -7,6 +7,7 @@ import dev.tiller.controller.wire.BrokerRecord;
 import dev.tiller.controller.wire.Heartbeat;
 import dev.tiller.controller.wire.HeartbeatReply;
 import dev.tiller.controller.wire.InternalResponse;
+import dev.tiller.controller.wire.PlannedShard;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.ControllerResponse;
 import dev.tiller.protocol.wire.Response;
@@ -14,6 +15,7 @@ import dev.tiller.shard.Call;
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -38,6 +40,7 @@ final class HeartbeatResponder {
   /** One per unanswered call, which the broker bounds for each connection. */
   private final Deque<PropagationWait> propagationWaits = new ArrayDeque<>();
 
+  private Map<Integer, List<PlannedShard>> plannedShards = Map.of();
   private long publishedVersion;
   private boolean publicationScheduled;
 
@@ -53,6 +56,11 @@ final class HeartbeatResponder {
     this.operations = operations;
     this.loop = loop;
     this.settings = settings;
+  }
+
+  /** Sets the shards, by broker ID, that later replies announce. */
+  void setPlannedShards(Map<Integer, List<PlannedShard>> plannedShards) {
+    this.plannedShards = plannedShards;
   }
 
   /** Takes over the call of a heartbeat that the observer has recorded. */
@@ -82,7 +90,9 @@ final class HeartbeatResponder {
     held.timer().cancel();
     Heartbeat heartbeat = observer.getHeartbeat(brokerId);
     HeartbeatReply.Builder reply =
-        HeartbeatReply.newBuilder().addAllCommands(operations.createCommands(heartbeat));
+        HeartbeatReply.newBuilder()
+            .addAllCommands(operations.createCommands(heartbeat))
+            .addAllPlannedShards(plannedShards.getOrDefault(brokerId, List.of()));
     if (heartbeat.getMetadataVersion() < metadata.getVersion()) {
       reply.setMetadataPage(
           metadata.createPage(heartbeat.getMetadataVersion(), settings.metadataPageSize()));

@@ -5,13 +5,11 @@ import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.planner.Action;
 import dev.tiller.controller.planner.BrokerView;
 import dev.tiller.controller.planner.ClusterView;
-import dev.tiller.controller.planner.ExpectedRate;
 import dev.tiller.controller.planner.Plan;
 import dev.tiller.controller.planner.Planner;
 import dev.tiller.controller.planner.ShardView;
 import dev.tiller.controller.wire.BrokerRecord;
 import dev.tiller.controller.wire.Heartbeat;
-import dev.tiller.controller.wire.QueueRecord;
 import dev.tiller.controller.wire.ReplicaCommand;
 import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.controller.wire.ShardRecord;
@@ -25,9 +23,6 @@ import java.util.TreeSet;
  * Runs the planner once per heartbeat interval and starts its actions. Owned by the shard's loop.
  */
 final class PlanningLoop {
-  /** How long idle shards are placed by a queue's expected rate. Afterwards only load counts. */
-  private static final long EXPECTED_RATE_VALIDITY_MS = 60 * 60 * 1000;
-
   private final ClusterMetadata metadata;
   private final ClusterObserver observer;
   private final ShardOperations operations;
@@ -70,12 +65,18 @@ final class PlanningLoop {
             metadata.getBrokers().stream().map(this::createBrokerView).toList(),
             metadata.getShards().stream().map(shard -> createShardView(shard, loads)).toList(),
             loads.getLoadVariance(),
-            queues.getWideQueues().stream().map(this::createExpectedRate).toList(),
+            queues.getExpectedRates().pollRates(),
             metadata.getCluster().getBalancingEnabled());
     plan = Planner.createPlan(view, plan, settings.planner());
+    observer.updateCapacities(plan.relativeLoads());
+    heartbeats.setPlannedShards(plan.plannedShards());
     Set<Integer> commandedBrokerIds = new TreeSet<>();
     for (Action action : plan.actions()) {
       commandedBrokerIds.add(operations.startAction(action));
+      if (action instanceof Action.Move move) {
+        // A new replica's loop is chosen by its planned leader, before its first message arrives.
+        commandedBrokerIds.addAll(move.targetVoterIds());
+      }
     }
     commandedBrokerIds.forEach(heartbeats::answerHeartbeat);
     scheduleRound();
@@ -103,7 +104,7 @@ final class PlanningLoop {
     Heartbeat heartbeat = observer.getHeartbeat(brokerId);
     BrokerView.State state = BrokerView.State.TRANSITIONING;
     if (observer.isDown(brokerId)) {
-      boolean failed = observer.getSilenceMs(brokerId) >= settings.planner().repairDelayMs();
+      boolean failed = observer.hasFailed(brokerId);
       state = failed ? BrokerView.State.FAILED : BrokerView.State.DOWN;
     } else if (observer.getSlowBrokers().isSlow(brokerId)) {
       boolean failed = observer.getSlowBrokers().isPersistentlySlow(brokerId);
@@ -117,7 +118,8 @@ final class PlanningLoop {
         state,
         broker.getDraining(),
         observer.isWarmingUp(brokerId),
-        heartbeat.getFreeDiskBytes());
+        heartbeat.getFreeDiskBytes(),
+        observer.getCapacity(brokerId));
   }
 
   private ShardView createShardView(ShardRecord shard, LoadEstimator loads) {
@@ -138,18 +140,12 @@ final class PlanningLoop {
             : shard;
     return new ShardView(
         record,
-        metadata.getReplicaCount(shard),
+        observer.getReplicaCount(shard),
         state,
         report.getLaggingFollowerIdsList(),
         !operations.isInSplitBackoff(shardId),
         loads.getSustainedLoad(shardId),
         observer.getOperationsPerS(shardId),
         report.getStoredBytes());
-  }
-
-  private ExpectedRate createExpectedRate(QueueRecord queue) {
-    boolean recent =
-        loop.getWallClockMs() - queue.getExpectedRateSetAtMs() < EXPECTED_RATE_VALIDITY_MS;
-    return new ExpectedRate(queue.getQueue().getQueueId(), queue.getExpectedSendsPerS(), recent);
   }
 }

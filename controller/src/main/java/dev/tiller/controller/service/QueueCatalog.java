@@ -23,14 +23,12 @@ import dev.tiller.shard.Catalog;
 import dev.tiller.shard.Principal;
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** Creates, changes, deletes and lists queues. Owned by the shard's loop. */
@@ -48,7 +46,7 @@ final class QueueCatalog {
   /** By queue ID: the names of the queues whose dead-letter queue it is. */
   private final Map<Integer, NavigableSet<String>> deadLetterSources = new HashMap<>();
 
-  private final Map<Integer, QueueRecord> wideQueues = new TreeMap<>();
+  private final ExpectedRateIndex expectedRates;
 
   QueueCatalog(
       MetadataStore store, MetadataBarrier barrier, EventLoop loop, ControlSettings settings) {
@@ -57,12 +55,12 @@ final class QueueCatalog {
     this.barrier = barrier;
     this.loop = loop;
     this.settings = settings;
+    expectedRates = new ExpectedRateIndex(loop, settings.planner().loadWindowMs());
     metadata.getQueues().values().forEach(this::addToIndexes);
   }
 
-  /** Returns the queues whose expected rate needs more than one shard. */
-  Collection<QueueRecord> getWideQueues() {
-    return wideQueues.values();
+  ExpectedRateIndex getExpectedRates() {
+    return expectedRates;
   }
 
   QueueEntry putQueue(Principal principal, PutQueue request) {
@@ -295,9 +293,7 @@ final class QueueCatalog {
           .computeIfAbsent(deadLetterQueueId, id -> new TreeSet<>())
           .add(queue.getName());
     }
-    if (record.getExpectedSendsPerS() > settings.planner().expectedSendsPerShard()) {
-      wideQueues.put(queue.getQueueId(), record);
-    }
+    expectedRates.addQueue(record);
   }
 
   private void removeFromIndexes(QueueRecord record) {
@@ -307,7 +303,7 @@ final class QueueCatalog {
     if (sources != null && sources.remove(queue.getName()) && sources.isEmpty()) {
       deadLetterSources.remove(deadLetterQueueId);
     }
-    wideQueues.remove(queue.getQueueId());
+    expectedRates.removeQueue(record);
   }
 
   private static void requireRight(Principal principal, Principal.Right right, String name) {

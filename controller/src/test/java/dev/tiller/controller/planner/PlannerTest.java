@@ -26,6 +26,7 @@ class PlannerTest {
   private static final int BROKER_COUNT = 1000;
   private static final int ZONE_COUNT = 3;
   private static final long FREE_DISK_BYTES = 1L << 40;
+  private static final double CAPACITY = Double.POSITIVE_INFINITY;
 
   private final List<BrokerView> brokers = new ArrayList<>();
   private final Map<Integer, ShardRoute> routes = new HashMap<>();
@@ -42,9 +43,15 @@ class PlannerTest {
           BrokerRecord.newBuilder().setBrokerId(brokerId).setZone(getZone(brokerId)).build());
       brokers.add(
           new BrokerView(
-              brokerId, getZone(brokerId), BrokerView.State.UP, false, false, FREE_DISK_BYTES));
+              brokerId,
+              getZone(brokerId),
+              BrokerView.State.UP,
+              false,
+              false,
+              FREE_DISK_BYTES,
+              CAPACITY));
     }
-    InitialPlacement.placeShards(records, 3, 3)
+    InitialPlacement.placeShards(records, 3, 3, 3)
         .forEach(route -> routes.put(route.getShardId(), route));
   }
 
@@ -121,7 +128,7 @@ class PlannerTest {
     int newBrokerId = BROKER_COUNT + 1;
     brokers.add(
         new BrokerView(
-            newBrokerId, getZone(1), BrokerView.State.UP, false, false, FREE_DISK_BYTES));
+            newBrokerId, getZone(1), BrokerView.State.UP, false, false, FREE_DISK_BYTES, CAPACITY));
 
     assertThat(runRounds(10)).isZero();
     runRounds(20);
@@ -136,7 +143,7 @@ class PlannerTest {
       List<ShardView> shards = listRoutesByKey().stream().map(this::createView).toList();
       plan =
           Planner.createPlan(
-              new ClusterView(nowMs, brokers, shards, 0, List.of(), true),
+              new ClusterView(nowMs, brokers, shards, 0, ExpectedRates.NONE, true),
               plan,
               PlannerSettings.DEFAULT);
       plan.actions().forEach(this::applyAction);
@@ -196,7 +203,8 @@ class PlannerTest {
       int brokerId, BrokerView.State state, boolean draining, long freeDiskBytes) {
     brokers.set(
         brokerId - 1,
-        new BrokerView(brokerId, getZone(brokerId), state, draining, false, freeDiskBytes));
+        new BrokerView(
+            brokerId, getZone(brokerId), state, draining, false, freeDiskBytes, CAPACITY));
   }
 
   private void assertZoneSpread() {

@@ -24,7 +24,7 @@ public final class WaitSampler {
 
   public static final int WINDOW_MS = 500;
 
-  static final int SAMPLE_INTERVAL_MS = 20;
+  public static final int SAMPLE_INTERVAL_MS = 20;
 
   /** Shorter waits are not recorded. */
   static final int MIN_WAIT_MS = 5;

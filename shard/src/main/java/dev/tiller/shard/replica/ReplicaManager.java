@@ -1,5 +1,6 @@
 package dev.tiller.shard.replica;
 
+import dev.tiller.protocol.wire.LoopTimes;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import java.util.List;
@@ -69,9 +70,18 @@ public interface ReplicaManager {
    */
   CompletableFuture<Boolean> vouchForReplica(int shardId);
 
+  /**
+   * Sets the loads of the shards that this broker has or is about to get, by which each new replica
+   * is assigned to an event loop.
+   */
+  void setShardLoads(List<ShardLoad> loads);
+
   /** Returns the last measured free space of the data volume. */
   long getFreeDiskBytes();
 
   /** Returns the age of the oldest unflushed log write at the last tick, or 0. */
   long getFlushDelayMs();
+
+  /** Returns the sum of the running totals of the loops that own replicas. */
+  LoopTimes getLoopTimes();
 }

@@ -48,8 +48,7 @@ final class QueueOperator {
         base.withMaxAttempts(1).withDeadLetterQueue(RedriveActor.DEAD_LETTER_QUEUE));
     createQueue(History.formatQueueName(0), base.withMaxDepth(scheduler.drawValue(0, 0, 10)));
     createQueue(PARKING_QUEUE, base.withMaxAttempts(scheduler.drawValue(0, 2)));
-    createQueue(
-        History.formatQueueName(2), base.withExpectedRate(scheduler.drawValue(0, 0, 10_000)));
+    createQueue(History.formatQueueName(2), base.withExpectedRate(scheduler.drawValue(0, 0, 2000)));
     createQueue(
         History.formatQueueName(Traffic.REDRIVEN_QUEUE),
         base.withMaxAttempts(1).withDeadLetterQueue(DEAD_LETTER_QUEUE));

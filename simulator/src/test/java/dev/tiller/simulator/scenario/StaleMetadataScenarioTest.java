@@ -55,6 +55,7 @@ class StaleMetadataScenarioTest {
   @BeforeEach
   void createQueuesAndToken() {
     cluster.awaitResult(admin.setBalancingEnabled(false));
+    cluster.awaitResult(admin.setControllerReplicaCount(3));
     cluster.awaitResult(admin.createQueue(QUEUE, OPTIONS));
     cluster.awaitResult(admin.createQueue(OTHER_QUEUE, OPTIONS));
     token =

@@ -1,7 +1,6 @@
 package dev.tiller.transport.netty;
 
 import dev.tiller.transport.EventLoop;
-import java.lang.management.ManagementFactory;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -15,6 +14,7 @@ final class NettyEventLoop implements EventLoop {
 
   private final TimeSlicedLoop delegate;
   private final Consumer<Throwable> errorHandler;
+  private final RunnableTime runnableTime = new RunnableTime();
 
   NettyEventLoop(TimeSlicedLoop delegate, Consumer<Throwable> errorHandler) {
     this.delegate = delegate;
@@ -58,7 +58,7 @@ final class NettyEventLoop implements EventLoop {
 
   @Override
   public long getBusyNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    return runnableTime.readNanos();
   }
 
   @Override

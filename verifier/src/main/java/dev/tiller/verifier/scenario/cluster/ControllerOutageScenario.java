@@ -53,6 +53,7 @@ public final class ControllerOutageScenario implements Scenario {
   private static List<LocalBroker> moveControllerToNewBrokers(LocalCluster cluster) {
     try (ClusterOperator operator = new ClusterOperator(cluster)) {
       operator.getAdmin().setBalancingEnabled(false).join();
+      operator.getAdmin().setControllerReplicaCount(3).join();
       List<LocalBroker> targets = operator.addBrokers(3);
       for (int index = 0; index < targets.size(); index++) {
         operator
