@@ -12,6 +12,7 @@ import dev.tiller.client.Message;
 import dev.tiller.client.SendReceipt;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
@@ -89,6 +90,16 @@ final class HttpJson {
     @Override
     public String lease() {
       return node.required("lease").asText();
+    }
+
+    @Override
+    public Duration leaseDuration() {
+      return Duration.ofMillis(node.required("lease_ms").asLong());
+    }
+
+    @Override
+    public boolean isolated() {
+      return node.path("isolated").asBoolean();
     }
 
     @Override

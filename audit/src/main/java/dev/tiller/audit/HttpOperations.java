@@ -2,6 +2,7 @@ package dev.tiller.audit;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tiller.client.AnonymousSession;
 import dev.tiller.client.CommitReceipt;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.ErrorCode;
@@ -63,6 +64,23 @@ final class HttpOperations implements LowLevelClient {
   }
 
   @Override
+  public CompletableFuture<AnonymousSession> openAnonymousSession(@Nullable String queue) {
+    return postRequest("producers", HttpJson.createObject().put("queue", queue))
+        .thenApply(
+            reply ->
+                new AnonymousSession(
+                    reply.required("id").asText(),
+                    reply.required("epoch").asLong(),
+                    reply.required("next_sequence").asLong()));
+  }
+
+  @Override
+  public CompletableFuture<Void> closeAnonymousSession(String producerId) {
+    return postRequest("producers/" + producerId + "/close", HttpJson.createObject())
+        .thenAccept(reply -> {});
+  }
+
+  @Override
   public CompletableFuture<List<SendReceipt>> send(
       String producerId, long epoch, long firstSequence, List<Message> messages) {
     ObjectNode body =
@@ -86,8 +104,8 @@ final class HttpOperations implements LowLevelClient {
 
   @Override
   public CompletableFuture<CommitReceipt> commit(
-      String lease, StateChange stateChange, List<Message> outputs) {
-    ObjectNode body = HttpJson.createObject();
+      String lease, int messageCount, StateChange stateChange, List<Message> outputs) {
+    ObjectNode body = HttpJson.createObject().put("message_count", messageCount);
     HttpJson.putMessages(body, "outputs", outputs);
     body.put("chained_state", stateChange.isChained());
     if (stateChange.isDeletion()) {
@@ -100,6 +118,12 @@ final class HttpOperations implements LowLevelClient {
             ? commitInBatch(body.put("lease", lease))
             : postRequest("leases/" + lease + "/commit", body);
     return result.thenApply(reply -> new CommitReceipt(reply.required("duplicate").asBoolean()));
+  }
+
+  @Override
+  public CompletableFuture<Void> release(String lease) {
+    return postRequest("leases/" + lease + "/release", HttpJson.createObject())
+        .thenAccept(reply -> {});
   }
 
   @Override

@@ -34,10 +34,24 @@ public interface LowLevelClient {
   CompletableFuture<ProducerSession> resetProducer(String name, long nextSequence);
 
   /**
+   * Opens a session that needs no name. It can send to any queue.
+   *
+   * @param queue the main destination, on one of whose shards the session is kept, or null
+   */
+  CompletableFuture<AnonymousSession> openAnonymousSession(@Nullable String queue);
+
+  /**
+   * Deletes an anonymous session, if it exists. After that, none of its unanswered sends can still
+   * be stored.
+   */
+  CompletableFuture<Void> closeAnonymousSession(String producerId);
+
+  /**
    * Sends messages with consecutive sequences. A refusal stores none of them and consumes no
    * sequence. Wait for the result before sending higher sequences.
    *
-   * @param producerId a producer name, or {@link SendReceipt#producerId}
+   * @param producerId a producer name, {@link AnonymousSession#id} or {@link
+   *     SendReceipt#producerId}
    * @return one receipt per message
    */
   CompletableFuture<List<SendReceipt>> send(
@@ -53,8 +67,22 @@ public interface LowLevelClient {
    * Acknowledges a message, changes its key's state and stores outputs, in one step. A commit that
    * is refused for its content leaves the lease valid.
    */
+  default CompletableFuture<CommitReceipt> commit(
+      String lease, StateChange stateChange, List<Message> outputs) {
+    return commit(lease, 1, stateChange, outputs);
+  }
+
+  /**
+   * Commits consecutive messages of one key and one receive in one step. Repeat it only with the
+   * same {@code messageCount}.
+   *
+   * @param lease the lease of the first message
+   */
   CompletableFuture<CommitReceipt> commit(
-      String lease, StateChange stateChange, List<Message> outputs);
+      String lease, int messageCount, StateChange stateChange, List<Message> outputs);
+
+  /** Returns an unprocessed message, and the later ones of its key, without counting an attempt. */
+  CompletableFuture<Void> release(String lease);
 
   /**
    * Extends a lease.

@@ -32,12 +32,15 @@ final class HttpPayloads {
       POST /v1/queues/{queue}/purge
       POST /v1/queues/{queue}/redrive
       GET /v1/queues/{queue}/keys/{key}
+      POST /v1/producers
+      POST /v1/producers/{id}/close
       POST /v1/producers/{id}/open
       GET /v1/producers/{id}
       DELETE /v1/producers/{id}
       POST /v1/producers/{id}/reset
       GET /v1/producers?limit=10000
       POST /v1/leases/{lease}/renew
+      POST /v1/leases/{lease}/release
       POST /v1/heads/{head}/retry
       POST /v1/heads/{head}/discard
       """

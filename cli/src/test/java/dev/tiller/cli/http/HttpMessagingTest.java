@@ -18,6 +18,26 @@ class HttpMessagingTest extends HttpFixture {
   private static final String MESSAGE = "'key':'k','body':'first'";
 
   @Test
+  void oneCommitCoversSeveralMessagesAndReleaseCountsNoAttempt() {
+    for (int index = 0; index < 3; index++) {
+      sendMessage("'key':'k','body':'" + index + "'");
+    }
+    JsonNode run =
+        receiveMessages(queuePath, "{'max_messages':3,'max_messages_per_key':3,'wait_ms':20000}");
+    assertThat(run.findValuesAsText("lease_ms")).containsExactly("30000", "30000", "30000");
+
+    postLease(run.get(0), "commit", "{'message_count':4}").expectProblem(400, "INVALID_REQUEST");
+    postLease(run.get(0), "commit", "{'message_count':0}").expectProblem(400, "INVALID_REQUEST");
+    postLease(run.get(0), "commit", "{'message_count':2,'state':'s'}").expectSuccess();
+    postLease(run.get(2), "release", "").expectSuccess();
+
+    JsonNode delivery = receiveMessage();
+    assertThat(delivery.get("body").asText()).isEqualTo("2");
+    assertThat(delivery.get("state").asText()).isEqualTo("s");
+    assertThat(delivery.get("attempt").asInt()).isEqualTo(1);
+  }
+
+  @Test
   void deduplicatesSendsAcrossEpochsAndRefusesGapsAndFencedEpochs() {
     assertJson(
         postSend(epoch, 1, MESSAGE).expectSuccess(),

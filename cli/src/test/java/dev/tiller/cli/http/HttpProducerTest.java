@@ -50,6 +50,27 @@ class HttpProducerTest extends HttpFixture {
   }
 
   @Test
+  void anonymousProducersDeduplicateSeparatelyUntilTheyAreClosed() {
+    for (String body : List.of("", "{'queue':'" + queue + "'}")) {
+      JsonNode session = http.post("/v1/producers", body).expectSuccess();
+      String path = "/v1/producers/" + session.get("id").asText();
+      String send = formatSend(session.get("epoch").asLong(), 1, BODY);
+
+      http.post(path + "/send", send).expectSuccess();
+      assertJson(
+          http.post(path + "/send", send).expectSuccess(),
+          "{'results':[{'sequence':1,'duplicate':true}]}");
+      http.post(path + "/close", "").expectSuccess();
+      http.post(path + "/close", "").expectSuccess();
+      http.post(path + "/send", send).expectProblem(409, "SESSION_EXPIRED");
+    }
+
+    assertThat(readQueueField("stored_total")).isEqualTo(2);
+    http.post("/v1/producers", "{'queue':'absent'}").expectProblem(404, "QUEUE_NOT_FOUND");
+    http.post(producerPath + "/close", "").expectProblem(400, "INVALID_REQUEST");
+  }
+
+  @Test
   void invalidRequestsLeaveTheProducerOpen() {
     reopenProducer(-1).expectProblem(400, "INVALID_REQUEST");
     http.post(producerPath + "/open", "{'epoch':1}").expectProblem(400, "INVALID_REQUEST");

@@ -26,6 +26,7 @@ public final class MessageApi {
     api.addRoute(POST, "/v1/commits", MessageApi::commitLeases);
     api.addRoute(POST, "/v1/producers/:id/send", MessageApi::sendMessages);
     api.addRoute(POST, "/v1/queues/:queue/receive", MessageApi::receiveMessages);
+    api.addRoute(POST, "/v1/leases/:lease/release", MessageApi::releaseLease);
     api.addRoute(POST, "/v1/leases/:lease/renew", MessageApi::renewLease);
     api.addRoute(POST, "/v1/leases/:lease/nack", MessageApi::nackLease);
     api.addRoute(GET, "/v1/queues/:queue/keys/:key/state", MessageApi::readState);
@@ -79,7 +80,13 @@ public final class MessageApi {
 
   private static CompletableFuture<CommitReceipt> startCommit(
       ApiRequest request, RequestBodies.Commit commit) {
-    return getOperations(request).commit(commit.lease(), commit.stateChange(), commit.outputs());
+    return getOperations(request)
+        .commit(commit.lease(), commit.messageCount(), commit.stateChange(), commit.outputs());
+  }
+
+  private static CompletableFuture<?> releaseLease(ApiRequest request) throws IOException {
+    request.requireEmptyBody();
+    return getOperations(request).release(request.getPathParameter("lease"));
   }
 
   private static CompletableFuture<?> renewLease(ApiRequest request) throws IOException {

@@ -11,16 +11,18 @@ import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.json.JsonInput;
 import dev.tiller.gateway.json.JsonOutput;
 import java.io.IOException;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** The routes that open, reset, inspect and delete producer names. */
+/** The routes that open, reset, inspect and delete producers. */
 public final class ProducerApi {
   private static final int DEFAULT_LIMIT = 100;
 
   private ProducerApi() {}
 
   public static void addRoutes(ApiRouter api) {
+    api.addRoute(POST, "/v1/producers", ProducerApi::openAnonymousSession);
+    api.addRoute(POST, "/v1/producers/:id/close", ProducerApi::closeAnonymousSession);
     api.addRoute(POST, "/v1/producers/:id/open", ProducerApi::openProducer);
     api.addRoute(POST, "/v1/producers/:id/reset", ProducerApi::resetProducer);
     api.addRoute(GET, "/v1/producers", ProducerApi::listProducers, "after", "limit");
@@ -29,9 +31,22 @@ public final class ProducerApi {
     api.addRoute(DELETE, "/v1/producers/:id", ProducerApi::deleteProducer, "epoch");
   }
 
+  private static CompletableFuture<?> openAnonymousSession(ApiRequest request) throws IOException {
+    Optional<String> queue =
+        request.parseBody(input -> parseSingleField(input, "queue", JsonInput::readText));
+    return request.getClient().getLowLevelClient().openAnonymousSession(queue.orElse(null));
+  }
+
+  private static CompletableFuture<?> closeAnonymousSession(ApiRequest request) throws IOException {
+    request.requireEmptyBody();
+    return request.getClient().getLowLevelClient().closeAnonymousSession(getName(request));
+  }
+
   private static CompletableFuture<?> openProducer(ApiRequest request) throws IOException {
     long previousEpoch =
-        request.parseBody(input -> parseSingleField(input, "previous_epoch")).orElse(0);
+        request
+            .parseBody(input -> parseSingleField(input, "previous_epoch", JsonInput::readLong))
+            .orElse(0L);
     return request.getClient().getLowLevelClient().openProducer(getName(request), previousEpoch);
   }
 
@@ -39,7 +54,7 @@ public final class ProducerApi {
     long nextSequence =
         request.parseBody(
             input ->
-                parseSingleField(input, "next_sequence")
+                parseSingleField(input, "next_sequence", JsonInput::readLong)
                     .orElseThrow(() -> input.createError("\"next_sequence\" is required")));
     return request.getClient().getLowLevelClient().resetProducer(getName(request), nextSequence);
   }
@@ -72,15 +87,16 @@ public final class ProducerApi {
             .thenCompose(producer -> admin.deleteProducer(name, producer.epoch()));
   }
 
-  private static OptionalLong parseSingleField(JsonInput input, String name) throws IOException {
-    OptionalLong value = OptionalLong.empty();
+  private static <T> Optional<T> parseSingleField(
+      JsonInput input, String name, JsonInput.ObjectParser<T> valueParser) throws IOException {
+    Optional<T> value = Optional.empty();
     for (String field = input.readNonNullFieldName();
         field != null;
         field = input.readNonNullFieldName()) {
       if (!field.equals(name)) {
         throw input.createUnknownFieldError(name);
       }
-      value = OptionalLong.of(input.readLong());
+      value = Optional.of(valueParser.parseFields(input));
     }
     return value;
   }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestBodies {
   record Send(long epoch, long firstSequence, List<Message> messages) {}
 
-  record Commit(String lease, StateChange stateChange, List<Message> outputs) {}
+  record Commit(String lease, int messageCount, StateChange stateChange, List<Message> outputs) {}
 
   record Nack(@Nullable Duration delay, String error) {}
 
@@ -92,6 +92,7 @@ final class RequestBodies {
     List<StateChange> changes = new ArrayList<>(1);
     List<Message> outputs = List.of();
     boolean chained = false;
+    int messageCount = 1;
     for (String field = input.readFieldName(); field != null; field = input.readFieldName()) {
       switch (field) {
         case "state" ->
@@ -107,10 +108,11 @@ final class RequestBodies {
             outputs =
                 input.isNull() ? List.of() : input.readMessages(Limits.MAX_OUTPUTS_PER_COMMIT);
         case "chained_state" -> chained = !input.isNull() && input.readBoolean();
+        case "message_count" -> messageCount = input.isNull() ? 1 : input.readInt();
         case "lease" -> lease = input.readText();
         default ->
             throw input.createUnknownFieldError(
-                "state, state_base64, delete_state, chained_state, outputs, lease");
+                "state, state_base64, delete_state, chained_state, outputs, message_count, lease");
       }
     }
     if (lease == null) {
@@ -124,7 +126,7 @@ final class RequestBodies {
           "expected at most one of \"state\", \"state_base64\" and \"delete_state\"");
     }
     StateChange change = changes.isEmpty() ? StateChange.KEEP : changes.get(0);
-    return new Commit(lease, chained ? change.asChained() : change, outputs);
+    return new Commit(lease, messageCount, chained ? change.asChained() : change, outputs);
   }
 
   static Duration parseRenew(JsonInput input) throws IOException {

@@ -83,8 +83,12 @@ public final class JsonOutput {
             .put("fencing_token", delivery.fencingToken())
             .put("message_id", delivery.messageId())
             .put("attempt", delivery.attempt())
+            .put("lease_ms", delivery.leaseDuration().toMillis())
             .put("key", delivery.key())
             .putPOJO("headers", delivery.headers());
+    if (delivery.isolated()) {
+      object.put("isolated", true);
+    }
     return putBytes(putBytes(object, "state", delivery.state()), "body", delivery.body());
   }
 

@@ -5,6 +5,7 @@ import dev.tiller.protocol.wire.DeliveredMessage;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Header;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -91,6 +92,16 @@ public final class GrantedMessage implements Delivery {
   @Override
   public String lease() {
     return new LeaseReference(grant.getLease(), index).encodeText();
+  }
+
+  @Override
+  public Duration leaseDuration() {
+    return Duration.ofMillis(grant.getLeaseMs());
+  }
+
+  @Override
+  public boolean isolated() {
+    return grant.getIsolated();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.tiller.client.internal.lowlevel;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.client.AnonymousSession;
 import dev.tiller.client.CommitReceipt;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.LowLevelClient;
@@ -18,6 +19,7 @@ import dev.tiller.client.internal.producer.ProducerIds;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.CloseSession;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.Nack;
@@ -28,6 +30,7 @@ import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.SendResult;
+import dev.tiller.protocol.wire.SessionId;
 import dev.tiller.protocol.wire.SessionOpened;
 import dev.tiller.protocol.wire.StateResult;
 import java.time.Duration;
@@ -94,6 +97,48 @@ public final class DefaultLowLevelClient implements LowLevelClient {
   }
 
   @Override
+  public CompletableFuture<AnonymousSession> openAnonymousSession(@Nullable String queue) {
+    return Operation.start(
+        context,
+        operation -> {
+          if (queue == null) {
+            submitAnonymousOpen(operation, context.getRandom().nextLong(RouteKeys.END_KEY));
+          } else {
+            int hash = context.getRandom().nextInt();
+            operation.resolveQueue(
+                queue, queueId -> submitAnonymousOpen(operation, RouteKeys.ofHash(queueId, hash)));
+          }
+        });
+  }
+
+  private void submitAnonymousOpen(Operation<AnonymousSession> operation, long homeKey) {
+    submitOpen(
+        operation,
+        OpenSession.newBuilder().setSession(SessionId.newBuilder().setRouteKey(homeKey)),
+        opened ->
+            new AnonymousSession(
+                ProducerIds.formatId(opened.getSession()),
+                opened.getEpoch(),
+                opened.getNextSequence()));
+  }
+
+  @Override
+  public CompletableFuture<Void> closeAnonymousSession(String producerId) {
+    return Operation.catchRefusal(
+        () -> {
+          SessionId session = ProducerIds.parseId(producerId);
+          return Operation.start(
+              context,
+              operation ->
+                  operation.callKey(
+                      session.getRouteKey(),
+                      Request.newBuilder()
+                          .setCloseSession(CloseSession.newBuilder().setSession(session)),
+                      operation.afterWrite(response -> operation.complete(null))));
+        });
+  }
+
+  @Override
   public CompletableFuture<List<SendReceipt>> send(
       String producerId, long epoch, long firstSequence, List<Message> messages) {
     return Operation.catchRefusal(
@@ -139,7 +184,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
 
   @Override
   public CompletableFuture<CommitReceipt> commit(
-      String lease, StateChange stateChange, List<Message> outputs) {
+      String lease, int messageCount, StateChange stateChange, List<Message> outputs) {
     return Operation.catchRefusal(
         () -> {
           LeaseReference reference = LeaseReference.decodeText(lease);
@@ -148,7 +193,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
                   .setLease(reference.handle())
                   .setFirstIndex(reference.index())
                   .setChainedState(stateChange.isChained())
-                  .setMessageCount(1);
+                  .setMessageCount(messageCount);
           byte[] newState = stateChange.getNewState();
           if (newState != null) {
             commit.setState(ByteString.copyFrom(newState));
@@ -169,6 +214,11 @@ public final class DefaultLowLevelClient implements LowLevelClient {
                             operation, sender, commit.clone().addAllOutputs(routed).build()));
               });
         });
+  }
+
+  @Override
+  public CompletableFuture<Void> release(String lease) {
+    return Operation.catchRefusal(() -> sendNack(LeaseReference.decodeText(lease).createReturn()));
   }
 
   @Override

@@ -32,7 +32,8 @@ public final class ProducerIds {
         .build();
   }
 
-  static String formatId(SessionId session) {
+  /** Returns the name, or the text form of an anonymous session. */
+  public static String formatId(SessionId session) {
     return session.getName().isEmpty()
         ? "~"
             + Long.toHexString(session.getRouteKey())
