@@ -13,7 +13,6 @@ import dev.tiller.verifier.workload.WorkloadBuilder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
-import java.util.List;
 
 /**
  * Drains a backlog beside live traffic on the same queues. Every whole second of the drain is
@@ -23,7 +22,6 @@ public final class SteadyDrainScenario implements Scenario {
   private static final int BACKLOG_COUNT = 1_000_000;
   private static final int LIVE_SENDS_PER_SECOND = 5000;
   private static final int MAX_SECONDS = 3600;
-  private static final double JUDGED_FRACTION = 0.9;
 
   @Override
   public String getName() {
@@ -55,7 +53,11 @@ public final class SteadyDrainScenario implements Scenario {
       run.stopSending();
       LoadResult result = report.expectVerified(run.finishAndVerify());
       DoubleSummaryStatistics commits =
-          summarizeCommits(result.timeline(), JUDGED_FRACTION * backlogCount * stageCount);
+          result.timeline().stream()
+              .limit((long) result.backlogDrainS())
+              .skip(1)
+              .mapToDouble(Measurements.Second::commits)
+              .summaryStatistics();
       report.addFigure("drain.duration_s", result.backlogDrainS());
       report.addFigure("drain.mean_commits_per_s", commits.getAverage());
       report.expectAtLeast(
@@ -63,23 +65,5 @@ public final class SteadyDrainScenario implements Scenario {
       report.expectAtMost(
           "drain.max_percent_of_mean", 100 * commits.getMax() / commits.getAverage(), 125);
     }
-  }
-
-  /**
-   * Summarizes the seconds after the first that end before {@code maxCommitCount} backlog commits.
-   */
-  private static DoubleSummaryStatistics summarizeCommits(
-      List<Measurements.Second> timeline, double maxCommitCount) {
-    DoubleSummaryStatistics commits = new DoubleSummaryStatistics();
-    long commitCount = timeline.get(0).commits();
-    for (Measurements.Second second : timeline.subList(1, timeline.size())) {
-      // Each timed commit ends a live message, which took two commits.
-      commitCount += second.commits() - 2 * second.timed();
-      if (commitCount > maxCommitCount && commits.getCount() > 0) {
-        break;
-      }
-      commits.accept((double) second.commits());
-    }
-    return commits;
   }
 }
