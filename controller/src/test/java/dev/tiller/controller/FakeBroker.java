@@ -19,6 +19,7 @@ import dev.tiller.shard.replica.ReplicaManager;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.shard.replica.ShardLoad;
 import dev.tiller.shard.replica.SplitPoint;
+import dev.tiller.shard.replica.SplitResult;
 import dev.tiller.transport.Network;
 import java.util.HashMap;
 import java.util.List;
@@ -177,6 +178,7 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
             : List.of(),
         List.of(),
         leading ? shard.countOperations(cluster.loop.getMonotonicMs(), cluster.random) : 0,
+        0,
         shard.storedBytes);
   }
 
@@ -207,15 +209,13 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   }
 
   @Override
-  public CompletableFuture<Boolean> splitShard(
-      int shardId, long expectedEndKey, int childShardId, SplitPoint splitPoint) {
-    return runAsLeader(
-        shardId,
-        shard -> {
-          if (shard.range.end() == expectedEndKey) {
-            cluster.splitShard(shard, childShardId, splitPoint);
-          }
-        });
+  public CompletableFuture<SplitResult> splitShard(
+      int shardId, long expectedEndKey, int firstChildShardId, SplitPoint splitPoint) {
+    FakeShard shard = replicas.get(shardId);
+    return CompletableFuture.completedFuture(
+        shard != null && shard.leaderId == brokerId && shard.range.end() == expectedEndKey
+            ? cluster.splitShard(shard, firstChildShardId, splitPoint)
+            : SplitResult.NOT_READY);
   }
 
   @Override

@@ -27,6 +27,7 @@ import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Principal;
 import dev.tiller.shard.ShardContext;
 import dev.tiller.shard.replica.SplitPoint;
+import dev.tiller.shard.replica.SplitResult;
 import dev.tiller.testsupport.InMemoryNetwork;
 import dev.tiller.testsupport.InMemoryRowStore;
 import dev.tiller.testsupport.ManualEventLoop;
@@ -62,6 +63,7 @@ final class FakeCluster {
   final List<FakeBroker> brokers = new ArrayList<>();
   final Map<Integer, FakeBroker> brokersById = new HashMap<>();
   final Map<Integer, FakeShard> shards = new TreeMap<>();
+  SplitResult splitResult = SplitResult.APPLIED;
 
   /** Returns true for a call between brokers that it takes over. */
   Predicate<Call> interceptor = call -> false;
@@ -324,22 +326,33 @@ final class FakeCluster {
     }
   }
 
-  void splitShard(FakeShard parent, int childShardId, SplitPoint point) {
+  SplitResult splitShard(FakeShard parent, int firstChildShardId, SplitPoint point) {
     KeyRange range = parent.range;
-    long splitKey = range.start() + (range.end() - range.start()) / 2;
-    if (point instanceof SplitPoint.AtKey atKey) {
-      splitKey = atKey.routeKey();
+    List<Long> splitKeys = List.of(range.start() + (range.end() - range.start()) / 2);
+    if (point instanceof SplitPoint.AtKeys atKeys) {
+      splitKeys = atKeys.routeKeys();
     } else if (point instanceof SplitPoint.ByLoad) {
-      splitKey = findMedianKey(parent);
+      splitKeys = chooseSplitKeys(parent, point.partCount());
     }
-    if (splitKey <= range.start() || splitKey >= range.end()) {
-      return;
+    if (splitKeys.isEmpty()
+        || splitKeys.stream().anyMatch(key -> key <= range.start() || key >= range.end())) {
+      return SplitResult.INDIVISIBLE;
     }
+    if (splitResult == SplitResult.APPLIED) {
+      parent.storedBytes /= splitKeys.size() + 1;
+      for (int index = splitKeys.size() - 1; index >= 0; index--) {
+        addChild(parent, firstChildShardId + index, splitKeys.get(index));
+      }
+    }
+    return splitResult;
+  }
+
+  private void addChild(FakeShard parent, int childShardId, long splitKey) {
+    KeyRange range = parent.range;
     FakeShard child =
         new FakeShard(childShardId, new KeyRange(splitKey, range.end()), parent.voterIds);
     assertThat(shards.put(childShardId, child)).isNull();
     parent.range = new KeyRange(range.start(), splitKey);
-    parent.storedBytes /= 2;
     child.storedBytes = parent.storedBytes;
     parent.voterIds.forEach(id -> getBroker(id).addReplica(child));
     setLeader(child, parent.leaderId);
@@ -347,15 +360,19 @@ final class FakeCluster {
     updateLoad(child);
   }
 
-  private long findMedianKey(FakeShard shard) {
+  private List<Long> chooseSplitKeys(FakeShard shard, int partCount) {
+    List<Long> splitKeys = new ArrayList<>();
     double lowerLoad = 0;
     for (Map.Entry<Long, Double> entry :
         operationsPerSByKey.subMap(shard.range.start(), shard.range.end()).entrySet()) {
-      if (lowerLoad > 0 && lowerLoad + entry.getValue() > shard.operationsPerS / 2) {
-        return entry.getKey();
+      int partIndex = splitKeys.size() + 1;
+      if (lowerLoad > 0
+          && partIndex < partCount
+          && lowerLoad + entry.getValue() > shard.operationsPerS * partIndex / partCount) {
+        splitKeys.add(entry.getKey());
       }
       lowerLoad += entry.getValue();
     }
-    return shard.range.end();
+    return splitKeys;
   }
 }

@@ -9,6 +9,7 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Incident;
 import dev.tiller.protocol.wire.Wait;
 import dev.tiller.queue.ordering.LoadSampler;
+import dev.tiller.queue.producer.ProducerBacklog;
 import dev.tiller.queue.producer.SendScheduler;
 import dev.tiller.queue.runtime.QueueDependencies;
 import dev.tiller.queue.runtime.ShardMetadata;
@@ -17,7 +18,7 @@ import dev.tiller.shard.Call;
 import dev.tiller.shard.ShardContext;
 import dev.tiller.shard.ShardService;
 import java.util.ArrayDeque;
-import java.util.OptionalLong;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +30,15 @@ import org.jspecify.annotations.Nullable;
 public final class QueueService implements ShardService {
   private static final long SPLIT_POLL_MS = 1;
 
+  /** A split waits at most this many timeouts for an outbox that keeps draining. */
+  private static final int MAX_SPLIT_TIMEOUTS = 2;
+
   /** The heap that a waiting call needs beyond its encoded size. */
   private static final int CALL_OVERHEAD_BYTES = 400;
 
   private final ShardRuntime runtime;
   private final SendScheduler sendScheduler;
+  private final ProducerBacklog producerBacklog;
   private final LoadSampler loadSampler = new LoadSampler();
   private final ArrayDeque<Call> waitingCalls = new ArrayDeque<>();
 
@@ -46,6 +51,7 @@ public final class QueueService implements ShardService {
   /** Creates the service and starts its recovery. */
   public QueueService(ShardContext context, QueueDependencies dependencies) {
     runtime = new ShardRuntime(context, dependencies);
+    producerBacklog = new ProducerBacklog(runtime.loop::getMonotonicMs);
     sendScheduler =
         new SendScheduler(
             runtime,
@@ -59,9 +65,9 @@ public final class QueueService implements ShardService {
   @Override
   public void onCall(Call call) {
     if (call.getRequest().hasSend()) {
+      producerBacklog.recordSend(call.getRequest().getSend());
       sendScheduler.onSend(call);
-    } else if (recovered && (!splitting || call.getRequest().hasTransfer())) {
-      // Two shards that split at once drain into each other, so a split lets transfers pass.
+    } else if (recovered && (!splitting || isServedDuringSplit(call))) {
       requireNonNull(shard).handleCall(call);
     } else {
       runtime.sendMemory.addBytes(getHeapBytes(call));
@@ -90,18 +96,19 @@ public final class QueueService implements ShardService {
   }
 
   @Override
-  public OptionalLong chooseSplitKey() {
-    return loadSampler.chooseSplitKey();
+  public long getWaitingSendCount() {
+    return producerBacklog.getWaitingCount();
   }
 
   @Override
-  public void prepareSplit(long splitKey, Consumer<Boolean> onPrepared) {
+  public List<Long> chooseSplitKeys(int partCount) {
+    return loadSampler.chooseSplitKeys(partCount);
+  }
+
+  @Override
+  public void prepareSplit(List<Long> splitKeys, Consumer<Boolean> onPrepared) {
     long timeoutMs = runtime.timing.splitTimeoutMs();
-    boolean dividesRange = splitKey > runtime.range.start() && splitKey < runtime.range.end();
-    if (!dividesRange
-        || !recovered
-        || splitting
-        || requireNonNull(shard).getOutbox().getLagMs() >= timeoutMs) {
+    if (!recovered || splitting || isOutboxStalled()) {
       runtime.waits.recordIncident(
           Incident.Kind.REFUSED_SPLIT, recovered ? "the outbox lags" : "the leader is recovering");
       onPrepared.accept(false);
@@ -109,22 +116,27 @@ public final class QueueService implements ShardService {
     }
     splitting = true;
     sendScheduler.setPaused(true);
-    pollSplit(splitKey, runtime.loop.getMonotonicMs() + timeoutMs, onPrepared);
+    pollSplit(
+        splitKeys, runtime.loop.getMonotonicMs() + MAX_SPLIT_TIMEOUTS * timeoutMs, onPrepared);
   }
 
-  private void pollSplit(long splitKey, long deadlineMs, Consumer<Boolean> onPrepared) {
+  private void pollSplit(List<Long> splitKeys, long deadlineMs, Consumer<Boolean> onPrepared) {
     QueueShard recoveredShard = requireNonNull(shard);
-    if (recoveredShard.isReadyToSplit(splitKey)) {
-      recoveredShard.writeSplit(splitKey);
+    if (recoveredShard.isReadyToSplit(splitKeys)) {
+      recoveredShard.writeSplit(splitKeys);
       onPrepared.accept(true);
-    } else if (runtime.loop.getMonotonicMs() < deadlineMs) {
-      runtime.scheduleTask(SPLIT_POLL_MS, () -> pollSplit(splitKey, deadlineMs, onPrepared));
+    } else if (runtime.loop.getMonotonicMs() < deadlineMs && !isOutboxStalled()) {
+      runtime.scheduleTask(SPLIT_POLL_MS, () -> pollSplit(splitKeys, deadlineMs, onPrepared));
     } else {
       splitting = false;
       runtime.waits.recordIncident(Incident.Kind.REFUSED_SPLIT, "the outbox did not drain in time");
       onPrepared.accept(false);
       resumeCalls();
     }
+  }
+
+  private boolean isOutboxStalled() {
+    return requireNonNull(shard).getOutbox().getLagMs() >= runtime.timing.splitTimeoutMs();
   }
 
   private void onShardRowRead(@Nullable ByteString value) {
@@ -157,6 +169,11 @@ public final class QueueService implements ShardService {
       runtime.sendMemory.releaseBytes(getHeapBytes(call));
       handler.accept(call);
     }
+  }
+
+  /** Two shards that split at once drain into each other, and a pause must not end leases. */
+  private static boolean isServedDuringSplit(Call call) {
+    return call.getRequest().hasTransfer() || call.getRequest().hasRenew();
   }
 
   private static long getHeapBytes(Call call) {

@@ -2,6 +2,7 @@ package dev.tiller.queue;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.FailureCode;
@@ -45,6 +46,8 @@ import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.staging.BodyStager;
 import dev.tiller.queue.staging.StagedBodyReceiver;
 import dev.tiller.shard.Call;
+import dev.tiller.shard.KeyRange;
+import java.util.List;
 
 /** Connects the parts of a queue service whose shard row has been read. */
 final class QueueShard implements KeyListener {
@@ -176,18 +179,25 @@ final class QueueShard implements KeyListener {
   }
 
   /** Returns whether {@link #writeSplit} is possible now. If not, it may be a moment later. */
-  boolean isReadyToSplit(long splitKey) {
-    return getSplitQueue(splitKey).isLoaded() && outbox.isEmpty();
+  boolean isReadyToSplit(List<Long> splitKeys) {
+    // Collecting the queues first starts all their reads together.
+    List<QueueState> queues = splitKeys.stream().map(this::getSplitQueue).toList();
+    return queues.stream().allMatch(QueueState::isLoaded) && outbox.isEmpty();
   }
 
-  /** Writes the rows that the right half inherits, and ends the subscriptions. */
-  void writeSplit(long splitKey) {
+  /** Writes the rows that the children inherit, and ends the subscriptions. */
+  void writeSplit(List<Long> splitKeys) {
     subscriptions.failAll(
         Failures.create(FailureCode.WRONG_SHARD, "shard " + runtime.shardId + " has split"));
-    keys.getQueues()
-        .writeChildRow(getSplitQueue(splitKey), splitKey, metadata.getRow().getNextNumber());
-    sources.writeChildRows(splitKey, metadata.getRow().getNextOutboxPosition());
-    metadata.writeChildRow(splitKey);
+    long endKey = runtime.range.end();
+    for (long splitKey : Lists.reverse(splitKeys)) {
+      KeyRange childRange = new KeyRange(splitKey, endKey);
+      keys.getQueues()
+          .writeChildRow(getSplitQueue(splitKey), childRange, metadata.getRow().getNextNumber());
+      sources.writeChildRows(splitKey, metadata.getRow().getNextOutboxPosition());
+      metadata.writeChildRow(childRange);
+      endKey = splitKey;
+    }
   }
 
   @Override

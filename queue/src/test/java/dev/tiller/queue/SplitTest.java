@@ -62,10 +62,10 @@ class SplitTest {
   @Test
   void splitKeyDividesTheLoadAndIsAbsentForOneHotKey() {
     cluster.sendMessages(DISPATCH, "hot", "1", "2", "3");
-    assertThat(cluster.getShard(DISPATCH).service.chooseSplitKey()).isEmpty();
+    assertThat(cluster.getShard(DISPATCH).service.chooseSplitKeys(2)).isEmpty();
 
     cluster.sendMessages(AUDIT, "other", "1", "2", "3");
-    assertThat(cluster.getShard(DISPATCH).service.chooseSplitKey())
-        .hasValue(getRouteKey(AUDIT, "other"));
+    assertThat(cluster.getShard(DISPATCH).service.chooseSplitKeys(2))
+        .containsExactly(getRouteKey(AUDIT, "other"));
   }
 }

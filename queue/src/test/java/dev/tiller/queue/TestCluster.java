@@ -2,6 +2,8 @@ package dev.tiller.queue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.ConnectionPool;
@@ -236,20 +238,24 @@ final class TestCluster {
   }
 
   /** Tries to split a shard, and returns whether its service agreed. */
-  boolean splitShard(long splitKey) {
+  boolean splitShard(long... splitKeys) {
     loop.runUntilIdle();
-    TestShard parent = findShard(splitKey);
+    TestShard parent = findShard(splitKeys[0]);
     List<Boolean> results = new ArrayList<>();
-    parent.service.prepareSplit(splitKey, results::add);
+    parent.service.prepareSplit(Longs.asList(splitKeys), results::add);
     do {
       loop.advanceMs(1);
     } while (results.isEmpty());
     if (results.get(0)) {
       parent.stopLeader();
-      TestShard child = addShard(splitKey, parent.range.end());
-      parent.range = new KeyRange(parent.range.start(), splitKey);
-      child.rows.putAll(parent.rows);
-      for (TestShard shard : List.of(parent, child)) {
+      List<TestShard> parts = new ArrayList<>(List.of(parent));
+      for (long splitKey : Lists.reverse(Longs.asList(splitKeys))) {
+        TestShard child = addShard(splitKey, parent.range.end());
+        parent.range = new KeyRange(parent.range.start(), splitKey);
+        child.rows.putAll(parent.rows);
+        parts.add(child);
+      }
+      for (TestShard shard : parts) {
         shard.rows.keySet().removeIf(key -> !shard.range.contains(key.routeKey()));
         shard.startLeader();
         shard.pauseCommitsAfter(maxBatchesAfterSplit);

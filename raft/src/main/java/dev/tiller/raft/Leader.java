@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of a leader during one term: commits, verification, membership and transfer. */
 final class Leader {
+  /** A transfer whose target keeps catching up lasts at most this many election timeouts. */
+  private static final int MAX_TRANSFER_TIMEOUTS = 2;
+
   private final LocalReplica local;
   private final RaftLog log;
   private final long firstIndex;
@@ -16,7 +19,8 @@ final class Leader {
   private long commitIndexAtLastTick;
   private long caughtUpIndex;
   private @Nullable FollowerProgress transferTarget;
-  private long transferDeadlineTick;
+  private long transferStartTick;
+  private long transferProgressTick;
   private boolean isTimeoutNowSent;
 
   /** The caller appends the term's first entry next. */
@@ -45,7 +49,9 @@ final class Leader {
     for (Replicator replicator : replicators) {
       replicator.onTick();
     }
-    if (currentTick >= transferDeadlineTick) {
+    long electionTicks = local.getSettings().electionTicks();
+    if (currentTick >= transferProgressTick + electionTicks
+        || currentTick >= transferStartTick + MAX_TRANSFER_TIMEOUTS * electionTicks) {
       transferTarget = null;
     }
     // The next response repeats a TimeoutNow that was lost.
@@ -77,7 +83,11 @@ final class Leader {
       replicator.stopPipelining();
     }
     progress.recordSender(message, log.getLastIndex());
+    long previousMatchIndex = progress.getMatchIndex();
     replicator.onResponse(message.getAppendResponse());
+    if (progress == transferTarget && progress.getMatchIndex() > previousMatchIndex) {
+      transferProgressTick = currentTick;
+    }
     if (!progress.isVerified() && progress.getBarrierIndex() > log.getLastIndex()) {
       appendEntry(Entry.newBuilder());
     }
@@ -179,7 +189,8 @@ final class Leader {
         transferTarget = progress;
       }
     }
-    transferDeadlineTick = currentTick + local.getSettings().electionTicks();
+    transferStartTick = currentTick;
+    transferProgressTick = currentTick;
     sendTimeoutNowIfReady();
     return isTransferring();
   }

@@ -214,7 +214,8 @@ public final class RaftNode {
    * Starts to transfer leadership; returns false unless {@code targetId} is an active, verified
    * voter. {@link #NO_REPLICA} selects the one with the longest log. The target campaigns once it
    * holds the whole log and all of it is committed, so the host should propose nothing while {@link
-   * #isTransferringLeadership}. The attempt ends after one election timeout.
+   * #isTransferringLeadership}. The attempt ends after one election timeout without progress of the
+   * target, or after two in all.
    */
   public boolean transferLeadership(int targetId) {
     return leader != null && leader.startTransfer(targetId);

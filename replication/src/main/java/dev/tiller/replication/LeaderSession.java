@@ -20,6 +20,7 @@ import dev.tiller.shard.RowStore;
 import dev.tiller.shard.ScanResult;
 import dev.tiller.shard.ShardContext;
 import dev.tiller.shard.ShardService;
+import dev.tiller.shard.replica.SplitResult;
 import dev.tiller.storage.CorruptionException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,11 +43,15 @@ final class LeaderSession implements RowStore {
 
   private static final int EFFICIENT_BATCH_BYTES = 128 << 10;
 
+  /** How long after requests were paused a split still waits for followers that are behind. */
+  private static final int SPLIT_CATCH_UP_TICKS = 5;
+
   private record SealedBatch(ByteString payload, List<Runnable> actions, long sealedMs) {}
 
   private record ProposedBatch(long index, int sizeBytes, List<Runnable> actions, long sealedMs) {}
 
-  private record SplitRequest(Split split, CompletableFuture<Boolean> result) {}
+  private record SplitRequest(
+      Split split, long catchUpDeadlineMs, CompletableFuture<SplitResult> result) {}
 
   private final Replica replica;
   private final RaftNode node;
@@ -201,6 +206,10 @@ final class LeaderSession implements RowStore {
     return service.getOperationCount();
   }
 
+  long getWaitingSendCount() {
+    return service.getWaitingSendCount();
+  }
+
   /**
    * Returns the service, or null once it takes no more calls. The service is between calls now, so
    * this is where a batch that has grown large is sealed early.
@@ -227,11 +236,12 @@ final class LeaderSession implements RowStore {
     peerDiskReserve = loop.drainLimits.getLeastReserve(node.getMembership());
   }
 
-  /** Proposes sealed batches as far as back-pressure and a leadership transfer allow. */
+  /** Proposes sealed batches as far as back-pressure, a leadership transfer and a split allow. */
   void proposeBatches() {
     while (!sealedBatches.isEmpty()
         && proposedBytes < host.settings.maxUncommittedBytes()
         && !node.isTransferringLeadership()
+        && !isSplitAwaitingFollowers()
         && !host.backPressure.shouldPauseProposals()) {
       SealedBatch batch = sealedBatches.removeFirst();
       int sizeBytes = batch.payload().size();
@@ -266,10 +276,11 @@ final class LeaderSession implements RowStore {
   }
 
   /** Asks the service to prepare {@code split}, and proposes it if the service agrees. */
-  void startSplit(Split split, CompletableFuture<Boolean> result) {
-    splitRequest = new SplitRequest(split, result);
+  void startSplit(Split split, CompletableFuture<SplitResult> result) {
+    long catchUpMs = (long) SPLIT_CATCH_UP_TICKS * host.settings.tickMs();
+    splitRequest = new SplitRequest(split, loop.eventLoop.getMonotonicMs() + catchUpMs, result);
     service.prepareSplit(
-        split.splitKey(),
+        split.splitKeys(),
         isPrepared -> {
           if (isPrepared) {
             sealBatch(split);
@@ -287,7 +298,7 @@ final class LeaderSession implements RowStore {
       return () -> {};
     }
     splitRequest = null;
-    return () -> request.result().complete(true);
+    return () -> request.result().complete(SplitResult.APPLIED);
   }
 
   void stop() {
@@ -319,11 +330,20 @@ final class LeaderSession implements RowStore {
         .orElse(RaftNode.NO_REPLICA);
   }
 
+  /** A follower cannot acknowledge or lead any child before it has applied the split. */
+  private boolean isSplitAwaitingFollowers() {
+    return splitRequest != null
+        && !isWritable
+        && sealedBatches.size() == 1
+        && loop.eventLoop.getMonotonicMs() < splitRequest.catchUpDeadlineMs()
+        && replica.membershipDriver.hasFollowerCatchingUp();
+  }
+
   private void failSplit() {
     SplitRequest request = splitRequest;
     splitRequest = null;
     if (request != null) {
-      request.result().complete(false);
+      request.result().complete(SplitResult.ABORTED);
     }
   }
 

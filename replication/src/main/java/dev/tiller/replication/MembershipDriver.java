@@ -16,8 +16,8 @@ final class MembershipDriver {
   /** A follower lags if it lacks an entry that was committed this many ticks ago. */
   private static final int LAG_TICKS = 10;
 
-  /** The shard pauses while a transfer's target catches up, so the target must be this close. */
-  private static final int TRANSFER_LAG_TICKS = 1;
+  /** A follower is caught up if it has every entry that was committed this many ticks ago. */
+  private static final int CAUGHT_UP_TICKS = 1;
 
   private final RaftNode node;
   private final int brokerId;
@@ -74,9 +74,17 @@ final class MembershipDriver {
     return leaderId != RaftNode.NO_REPLICA ? leaderId : successorId;
   }
 
-  /** Starts a transfer to the first of {@code candidateIds} that is a caught-up voter. */
+  /**
+   * Starts a transfer to the first of {@code candidateIds} that is caught up, or else to the first
+   * that does not lag. The shard pauses until its target has the whole log.
+   */
   boolean transferLeadership(List<Integer> candidateIds) {
-    List<Integer> laggingIds = listFollowersBehind(TRANSFER_LAG_TICKS);
+    return transferLeadership(candidateIds, CAUGHT_UP_TICKS)
+        || transferLeadership(candidateIds, LAG_TICKS);
+  }
+
+  private boolean transferLeadership(List<Integer> candidateIds, int maxAgeTicks) {
+    List<Integer> laggingIds = listFollowersBehind(maxAgeTicks);
     for (int candidateId : candidateIds) {
       if (!laggingIds.contains(candidateId) && node.transferLeadership(candidateId)) {
         successorId = candidateId;
@@ -114,9 +122,19 @@ final class MembershipDriver {
     return listFollowersBehind(LAG_TICKS);
   }
 
+  /** Returns whether a follower that responds is not caught up. */
+  boolean hasFollowerCatchingUp() {
+    long requiredIndex = getPastCommitIndex(CAUGHT_UP_TICKS);
+    return node.getStatus().followers().stream()
+        .anyMatch(follower -> follower.active() && follower.matchIndex() < requiredIndex);
+  }
+
+  private long getPastCommitIndex(int ageTicks) {
+    return recentCommitIndexes[Math.floorMod(tickCount - ageTicks, recentCommitIndexes.length)];
+  }
+
   private List<Integer> listFollowersBehind(int ageTicks) {
-    long requiredIndex =
-        recentCommitIndexes[Math.floorMod(tickCount - ageTicks, recentCommitIndexes.length)];
+    long requiredIndex = getPastCommitIndex(ageTicks);
     return node.getStatus().followers().stream()
         .filter(
             follower ->

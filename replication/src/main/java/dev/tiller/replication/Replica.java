@@ -52,6 +52,7 @@ final class Replica {
   final ReplicaRows rows;
   final SnapshotSenders snapshotSenders;
   final MembershipDriver membershipDriver;
+  final SplitDriver splitDriver;
   final ReplicaRepair repair;
   private final FollowerRepairs followerRepairs;
   private final DeferredAppends deferredAppends;
@@ -83,6 +84,7 @@ final class Replica {
     positions.truncateAfter(node.getLastIndex());
     rows = new ReplicaRows(shard, node, state.checkpoint(), state.buffers());
     snapshotSenders = new SnapshotSenders(this);
+    splitDriver = new SplitDriver(this);
     deferredAppends = new DeferredAppends(this);
     catchUpLimiter = new CatchUpLimiter(node, host.disk, host.settings);
     int electionTicks = host.settings.raft().electionTicks();
@@ -284,7 +286,7 @@ final class Replica {
         entry = node.pollCommittedEntry()) {
       applyEntry(entry);
     }
-    if (node.isTransferringLeadership()) {
+    if (node.isTransferringLeadership() || (session != null && session.isSplitting())) {
       deferredAppends.stopDeferring();
     }
     long servingTerm = repair.isDamaged() ? 0 : node.getServingTerm();
@@ -367,10 +369,10 @@ final class Replica {
     }
     Split split = decoder.getSplit();
     if (split != null) {
-      Runnable onChildStarted = session == null ? () -> {} : session.takeSplitCallback(split);
+      Runnable onChildrenStarted = session == null ? () -> {} : session.takeSplitCallback(split);
       stopSession();
       deferredAppends.stopDeferring();
-      rows.applySplit(split, onChildStarted);
+      rows.applySplit(split, onChildrenStarted);
       // Followers create the child only when they learn the commit index.
       node.sendHeartbeats();
       publishedMembership = null;

@@ -13,12 +13,13 @@ import dev.tiller.shard.replica.ReplicaManager;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.shard.replica.ShardLoad;
 import dev.tiller.shard.replica.SplitPoint;
+import dev.tiller.shard.replica.SplitResult;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Carries the control agent's commands to the loops of their shards. Thread-safe. */
@@ -110,12 +111,14 @@ final class ReplicaCommands implements ReplicaManager {
   }
 
   @Override
-  public CompletableFuture<Boolean> splitShard(
-      int shardId, long expectedEndKey, int childShardId, SplitPoint splitPoint) {
-    return startCommand(
-        shardId,
-        (replica, result) ->
-            new SplitAttempt(replica, expectedEndKey, childShardId, result).start(splitPoint));
+  public CompletableFuture<SplitResult> splitShard(
+      int shardId, long expectedEndKey, int firstChildShardId, SplitPoint splitPoint) {
+    return runCommand(
+            shardId,
+            replica ->
+                replica.splitDriver.startSplit(expectedEndKey, firstChildShardId, splitPoint),
+            CompletableFuture.completedFuture(SplitResult.NOT_READY))
+        .thenCompose(Function.identity());
   }
 
   @Override
@@ -182,21 +185,21 @@ final class ReplicaCommands implements ReplicaManager {
   }
 
   private CompletableFuture<Boolean> runCommand(int shardId, Predicate<Replica> command) {
-    return startCommand(shardId, (replica, result) -> result.complete(command.test(replica)));
+    return runCommand(shardId, command::test, false);
   }
 
-  /** Runs {@code command} on the shard's loop; the result is false if there is no replica. */
-  private CompletableFuture<Boolean> startCommand(
-      int shardId, BiConsumer<Replica, CompletableFuture<Boolean>> command) {
-    CompletableFuture<Boolean> result = new CompletableFuture<>();
+  /** Runs {@code command} on the shard's loop, if the shard has a replica here. */
+  private <T> CompletableFuture<T> runCommand(
+      int shardId, Function<Replica, T> command, T resultWithoutReplica) {
+    CompletableFuture<T> result = new CompletableFuture<>();
     ReplicaLoop loop = host.loops.get(host.directory.getLoopIndex(shardId));
     loop.eventLoop.execute(
         () -> {
           Replica replica = loop.shards.findReplica(shardId);
           if (replica == null) {
-            result.complete(false);
+            result.complete(resultWithoutReplica);
           } else {
-            command.accept(replica, result);
+            result.complete(command.apply(replica));
             replica.advance();
           }
         });

@@ -18,6 +18,7 @@ import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -131,41 +132,55 @@ final class ReplicaRows {
   }
 
   /**
-   * Gives the upper part of the range to a child by writing both checkpoints in one batch. No row
-   * moves. This replica continues at once. The child starts when the batch is durable, because
-   * recovery could not use its WAL records without its checkpoint.
+   * Gives the upper parts of the range to children by writing all checkpoints in one batch. No row
+   * moves. This replica continues at once. The children start when the batch is durable, because
+   * recovery could not use their WAL records without their checkpoints.
    */
-  void applySplit(Split split, Runnable onChildStarted) {
-    if (split.splitKey() <= range.start() || split.splitKey() >= range.end()) {
+  void applySplit(Split split, Runnable onChildrenStarted) {
+    if (!split.dividesRange(range)) {
       throw new IllegalStateException(split + " does not divide " + range);
     }
-    int childId = split.childShardId();
+    List<KeyRange> parts = split.listParts(range);
+    host.directory.replaceRange(range, parts);
+    range = parts.get(0);
+    recordSplit(split);
+
+    AtomicInteger unstartedCount = new AtomicInteger(split.splitKeys().size());
+    Runnable onChildStarted =
+        () -> {
+          if (unstartedCount.decrementAndGet() == 0) {
+            onChildrenStarted.run();
+          }
+        };
+    CheckpointBatch batch = new CheckpointBatch();
+    List<Runnable> startActions = new ArrayList<>();
+    int childId = split.firstChildShardId();
+    for (KeyRange childRange : parts.subList(1, parts.size())) {
+      startActions.add(prepareChild(childId++, childRange, batch, onChildStarted));
+    }
+    writeCheckpoint(batch);
+    host.storage.getWriter().flushStore(() -> startActions.forEach(Runnable::run));
+  }
+
+  /** Adds a child's first checkpoint to {@code batch}, and returns the action that starts it. */
+  private Runnable prepareChild(
+      int childId, KeyRange childRange, CheckpointBatch batch, Runnable onStarted) {
     int leaderId = node.getLeaderId();
     Verification verification = node.getVerificationAt(node.getAppliedIndex());
     ShardCheckpoint child =
         Records.createFirstCheckpoint(
-            new KeyRange(split.splitKey(), range.end()),
-            node.getAppliedMetadata().getMembership(),
-            leaderId);
+            childRange, node.getAppliedMetadata().getMembership(), leaderId);
     host.directory.assignLoop(childId, leaderId);
     host.directory.setBeingCreated(childId, true);
-    host.directory.splitRange(range, split.splitKey());
-    range = new KeyRange(range.start(), split.splitKey());
-    recordSplit(childId);
-
-    CheckpointBatch batch = new CheckpointBatch();
     host.shardStore.putCheckpoint(batch, childId, child);
-    writeCheckpoint(batch);
-    Runnable startChild =
-        () ->
-            host.executeOnShardLoop(
-                childId,
-                leaderId,
-                loop -> {
-                  loop.shards.getOrAddShard(childId).onCreated(child, verification);
-                  onChildStarted.run();
-                });
-    host.storage.getWriter().flushStore(startChild);
+    return () ->
+        host.executeOnShardLoop(
+            childId,
+            leaderId,
+            loop -> {
+              loop.shards.getOrAddShard(childId).onCreated(child, verification);
+              onStarted.run();
+            });
   }
 
   private void releaseBuffer(WriteBuffer frozen) {
@@ -176,9 +191,13 @@ final class ReplicaRows {
     }
   }
 
-  private void recordSplit(int childId) {
+  private void recordSplit(Split split) {
     splits.add(
-        SplitRecord.newBuilder().setIndex(node.getAppliedIndex()).setChildShardId(childId).build());
+        SplitRecord.newBuilder()
+            .setIndex(node.getAppliedIndex())
+            .setChildShardId(split.firstChildShardId())
+            .setExtraChildCount(split.splitKeys().size() - 1)
+            .build());
     if (splits.size() > MAX_RECORDED_SPLITS) {
       splits.remove(0);
     }
@@ -186,6 +205,10 @@ final class ReplicaRows {
     storedBytes = 0;
     tickCount = 0;
     host.metrics.splits.increment();
-    LOG.info("Split shard {} from shard {} at key {}", childId, shard.shardId, range.end());
+    LOG.info(
+        "Split shard {} at the keys {}; the first new shard is {}",
+        shard.shardId,
+        split.splitKeys(),
+        split.firstChildShardId());
   }
 }

@@ -22,6 +22,7 @@ final class ReplicaStatuses {
           case PRE_CANDIDATE, CANDIDATE -> Role.CANDIDATE;
           case LEADER -> Role.LEADER;
         };
+    LeaderSession session = replica.getSession();
     return new ReplicaStatus(
         replica.shard.shardId,
         replica.rows.isPresent() ? replica.rows.getRange() : null,
@@ -38,6 +39,7 @@ final class ReplicaStatuses {
         replica.membershipDriver.listLaggingFollowers(),
         status.awaitedVoters().stream().map(ReplicaStatuses::describeAwaitedVoter).toList(),
         replica.getOperationCount(),
+        session == null ? 0 : session.getWaitingSendCount(),
         replica.rows.getStoredBytes());
   }
 

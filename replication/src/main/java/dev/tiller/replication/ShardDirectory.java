@@ -87,11 +87,10 @@ final class ShardDirectory {
     }
   }
 
-  /** Divides a reserved range in two. */
-  synchronized void splitRange(KeyRange range, long splitKey) {
+  /** Replaces a reserved range by {@code parts} of it, and frees any remainder. */
+  synchronized void replaceRange(KeyRange range, List<KeyRange> parts) {
     releaseRange(range);
-    reservedRanges.put(range.start(), splitKey);
-    reservedRanges.put(splitKey, range.end());
+    parts.forEach(part -> reservedRanges.put(part.start(), part.end()));
   }
 
   /** Records whether an assigned shard's first checkpoint is being written. */

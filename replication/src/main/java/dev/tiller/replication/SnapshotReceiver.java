@@ -18,6 +18,7 @@ import dev.tiller.replication.store.Records;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.transport.EventLoop;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -170,8 +171,7 @@ final class SnapshotReceiver {
     recordSkippedSplits(offered, replica.node, batch);
     shard.discardReplica(replica, offered.getApplied(), batch);
     if (replica.rows.isPresent() && range.end() < oldRange.end()) {
-      host.directory.splitRange(oldRange, range.end());
-      host.directory.releaseRange(new KeyRange(range.end(), oldRange.end()));
+      host.directory.replaceRange(oldRange, List.of(range));
     }
     shard.startReplica(
         ShardCheckpoint.getDefaultInstance(), replica.node.getVerificationAt(index + 1));
@@ -188,13 +188,15 @@ final class SnapshotReceiver {
     for (SplitRecord split : offered.getSplitsList()) {
       Verification verification = node.getVerificationAt(split.getIndex());
       if (split.getIndex() > knownIndex && verification != Verification.EMPTY) {
-        int childId = split.getChildShardId();
-        batch.put(MetadataKind.SKIPPED_SPLIT.createKey(childId), ByteString.EMPTY);
-        host.metrics.skippedSplits.increment();
-        host.executeOnShardLoop(
-            childId,
-            offered.getLeaderId(),
-            loop -> loop.shards.getOrAddShard(childId).onSplitSkipped(verification));
+        for (int offset = 0; offset <= split.getExtraChildCount(); offset++) {
+          int childId = split.getChildShardId() + offset;
+          batch.put(MetadataKind.SKIPPED_SPLIT.createKey(childId), ByteString.EMPTY);
+          host.metrics.skippedSplits.increment();
+          host.executeOnShardLoop(
+              childId,
+              offered.getLeaderId(),
+              loop -> loop.shards.getOrAddShard(childId).onSplitSkipped(verification));
+        }
       }
     }
   }

@@ -139,16 +139,29 @@ class RandomFaultTest {
     for (ReplicaStatus status : listLedReplicas(broker)) {
       List<Integer> brokerIds = new ArrayList<>(List.of(1, 2, 3, 4));
       Collections.shuffle(brokerIds, random);
-      SplitPoint point = new SplitPoint.AtKey(random.nextInt(TestCluster.KEY_COUNT));
       int shardId = status.shardId();
       switch (random.nextInt(12)) {
         case 0 -> broker.getManager().changeMembership(shardId, brokerIds.subList(0, 3));
         case 1 -> broker.getManager().transferLeadership(shardId, brokerIds.get(0));
-        case 2 ->
-            broker.getManager().splitShard(shardId, status.range().end(), nextShardId++, point);
+        case 2 -> splitShard(broker, status);
         default -> {}
       }
     }
+  }
+
+  private void splitShard(TestBroker leader, ReplicaStatus status) {
+    long endKey = status.range().end();
+    List<Long> splitKeys =
+        random
+            .longs(1 + random.nextInt(3), status.range().start(), endKey)
+            .distinct()
+            .sorted()
+            .boxed()
+            .toList();
+    leader
+        .getManager()
+        .splitShard(status.shardId(), endKey, nextShardId, new SplitPoint.AtKeys(splitKeys));
+    nextShardId += splitKeys.size();
   }
 
   /** Does the controller's part of a move. */

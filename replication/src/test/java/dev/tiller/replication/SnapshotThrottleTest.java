@@ -79,7 +79,7 @@ class SnapshotThrottleTest {
     // After a restart, shards request their permits in order of ID.
     int parentId = 100;
     cluster.await(
-        leader.getManager().splitShard(SHARD_ID, KEY_COUNT, parentId, new SplitPoint.AtKey(1)));
+        leader.getManager().splitShard(SHARD_ID, KEY_COUNT, parentId, new SplitPoint.AtKeys(1)));
     cluster.awaitReadiness();
     receiver.isIsolated = true;
     for (int endKey = KEY_COUNT; endKey > 2; endKey--) {
@@ -87,7 +87,7 @@ class SnapshotThrottleTest {
       cluster.await(
           leader
               .getManager()
-              .splitShard(parentId, endKey, childId, new SplitPoint.AtKey(endKey - 1)));
+              .splitShard(parentId, endKey, childId, new SplitPoint.AtKeys(endKey - 1)));
     }
     cluster.awaitCheckpoints();
     cluster.incrementCounters(1);

@@ -13,13 +13,14 @@ import dev.tiller.replication.store.Records;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.shard.replica.SplitPoint;
+import dev.tiller.shard.replica.SplitResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class SplitAndMoveTest {
   private static final int CHILD_ID = 2;
-  private static final SplitPoint AT_KEY_10 = new SplitPoint.AtKey(10);
+  private static final SplitPoint AT_KEY_10 = new SplitPoint.AtKeys(10);
 
   private final TestCluster cluster = new TestCluster(1, 6, 3);
   private final TestBroker leader = cluster.awaitLeader(SHARD_ID);
@@ -28,11 +29,11 @@ class SplitAndMoveTest {
   @Test
   void splitKeepsEveryRowAndBothHalvesAreLedWithoutATimeout() {
     cluster.incrementCounters(2);
-    CompletableFuture<Boolean> split = startSplit(AT_KEY_10);
+    CompletableFuture<SplitResult> split = startSplit(AT_KEY_10);
     cluster.waitUntil(() -> leader.findService(SHARD_ID) == null);
     long startMs = cluster.getTimeMs();
 
-    assertThat(cluster.await(split)).isTrue();
+    assertThat(cluster.await(split)).isEqualTo(SplitResult.APPLIED);
 
     assertThat(cluster.awaitLeader(CHILD_ID)).isSameAs(leader);
     assertThat(cluster.getTimeMs() - startMs).isLessThan(SETTINGS.tickMs());
@@ -43,30 +44,34 @@ class SplitAndMoveTest {
   @Test
   void shardKeepsServingWhileItsReplicasCheckpointForASplit() {
     leader.checkpointThread.pause();
-    CompletableFuture<Boolean> split = startSplit(AT_KEY_10);
+    CompletableFuture<SplitResult> split = startSplit(AT_KEY_10);
 
     cluster.incrementCounters(2);
     assertThat(leader.getMetric("splits.applied")).isZero();
 
     leader.checkpointThread.resume();
-    assertThat(cluster.await(split)).isTrue();
+    assertThat(cluster.await(split)).isEqualTo(SplitResult.APPLIED);
   }
 
   @Test
   void repeatedSplitIsRefused() {
     cluster.await(startSplit(AT_KEY_10));
 
-    assertThat(cluster.await(startSplit(new SplitPoint.AtKey(5)))).isFalse();
+    assertThat(cluster.await(startSplit(new SplitPoint.AtKeys(5))))
+        .isEqualTo(SplitResult.NOT_READY);
     assertHoldsBothHalves(leader);
   }
 
   @Test
   void splitIsRefusedWithoutAKeyInsideTheRangeOrTheConsentOfTheService() {
-    assertThat(cluster.await(startSplit(new SplitPoint.AtKey(0)))).isFalse();
-    assertThat(cluster.await(startSplit(new SplitPoint.ByLoad()))).isFalse();
-    assertThat(cluster.await(startSplit(new SplitPoint.BySize()))).isFalse();
+    assertThat(cluster.await(startSplit(new SplitPoint.AtKeys(0))))
+        .isEqualTo(SplitResult.INDIVISIBLE);
+    assertThat(cluster.await(startSplit(new SplitPoint.ByLoad(2))))
+        .isEqualTo(SplitResult.INDIVISIBLE);
+    assertThat(cluster.await(startSplit(new SplitPoint.BySize())))
+        .isEqualTo(SplitResult.INDIVISIBLE);
     cluster.awaitService(SHARD_ID).acceptsSplits = false;
-    assertThat(cluster.await(startSplit(AT_KEY_10))).isFalse();
+    assertThat(cluster.await(startSplit(AT_KEY_10))).isEqualTo(SplitResult.NOT_READY);
 
     cluster.assertStoresConverge();
   }
@@ -75,7 +80,7 @@ class SplitAndMoveTest {
   void splitBySizeHalvesTheBytes() {
     cluster.assertStoresConverge();
 
-    assertThat(cluster.await(startSplit(new SplitPoint.BySize()))).isTrue();
+    assertThat(cluster.await(startSplit(new SplitPoint.BySize()))).isEqualTo(SplitResult.APPLIED);
 
     assertThat(cluster.awaitService(CHILD_ID).context.range().start()).isEqualTo(KEY_COUNT / 2);
   }
@@ -170,7 +175,7 @@ class SplitAndMoveTest {
     assertThat(follower.listReplicas()).isEmpty();
   }
 
-  private CompletableFuture<Boolean> startSplit(SplitPoint point) {
+  private CompletableFuture<SplitResult> startSplit(SplitPoint point) {
     return leader.getManager().splitShard(SHARD_ID, KEY_COUNT, CHILD_ID, point);
   }
 

@@ -1,6 +1,6 @@
 package dev.tiller.shard;
 
-import java.util.OptionalLong;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -23,19 +23,24 @@ public interface ShardService {
     return 0;
   }
 
-  /** Returns a route key that divides the recent load about evenly, if there is one. */
-  default OptionalLong chooseSplitKey() {
-    return OptionalLong.empty();
+  /** Returns about how many messages wait in producers because this shard is too slow. */
+  default long getWaitingSendCount() {
+    return 0;
+  }
+
+  /** Returns ascending route keys that divide the recent load into at most {@code partCount}. */
+  default List<Long> chooseSplitKeys(int partCount) {
+    return List.of();
   }
 
   /**
-   * Prepares to give the route keys from {@code splitKey} upward to a new shard. The service either
-   * passes false and continues, or writes the new shard's own rows under {@code splitKey} and
-   * passes true. In that case the host seals the open batch with the split inside the callback,
+   * Prepares to start a new shard at each of {@code splitKeys}, which ascend inside the range. The
+   * service either passes false and continues, or writes each new shard's own rows under its key
+   * and passes true. In that case the host seals the open batch with the split inside the callback,
    * delivers no more calls, discards later writes and {@code afterCommit} actions, and stops the
    * service after that batch's actions ran.
    */
-  default void prepareSplit(long splitKey, Consumer<Boolean> onPrepared) {
+  default void prepareSplit(List<Long> splitKeys, Consumer<Boolean> onPrepared) {
     onPrepared.accept(false);
   }
 }

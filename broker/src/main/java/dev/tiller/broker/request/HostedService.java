@@ -7,7 +7,6 @@ import dev.tiller.shard.Call;
 import dev.tiller.shard.ShardService;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Wraps a service so that its unanswered calls fail when it stops. */
@@ -52,13 +51,18 @@ public final class HostedService implements ShardService {
   }
 
   @Override
-  public OptionalLong chooseSplitKey() {
-    return delegate.chooseSplitKey();
+  public long getWaitingSendCount() {
+    return delegate.getWaitingSendCount();
   }
 
   @Override
-  public void prepareSplit(long splitKey, Consumer<Boolean> onPrepared) {
-    delegate.prepareSplit(splitKey, onPrepared);
+  public List<Long> chooseSplitKeys(int partCount) {
+    return delegate.chooseSplitKeys(partCount);
+  }
+
+  @Override
+  public void prepareSplit(List<Long> splitKeys, Consumer<Boolean> onPrepared) {
+    delegate.prepareSplit(splitKeys, onPrepared);
   }
 
   void removeOpenCall(int index) {

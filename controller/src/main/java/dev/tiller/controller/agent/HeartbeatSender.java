@@ -8,6 +8,7 @@ import dev.tiller.controller.wire.InternalRequest;
 import dev.tiller.controller.wire.PlannedShard;
 import dev.tiller.controller.wire.ReplicaCommand;
 import dev.tiller.controller.wire.ReplicaReport;
+import dev.tiller.controller.wire.SplitFailure;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
@@ -15,6 +16,8 @@ import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.shard.replica.ReplicaManager;
 import dev.tiller.shard.replica.ShardLoad;
 import dev.tiller.shard.replica.SplitPoint;
+import dev.tiller.shard.replica.SplitResult;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -34,6 +37,7 @@ final class HeartbeatSender {
   /** Only the reply to the newest heartbeat triggers the next one. */
   private long newestSequence;
 
+  private final List<SplitFailure> unreportedFailures = new ArrayList<>();
   private List<ShardRoute> reportedRoutes = List.of();
   private boolean controllerReachable = true;
   private boolean receivedReply;
@@ -64,11 +68,16 @@ final class HeartbeatSender {
     return receivedReply && controllerReachable;
   }
 
-  /** Sends a heartbeat early if a local replica's range, members or leader changed. */
+  /**
+   * Sends a heartbeat early if a local replica's range, members or leader changed, or a split
+   * failed.
+   */
   void reportChanges() {
     localView.pollReplicas(
         reports -> {
-          if (controllerReachable && !extractRoutes(reports).equals(reportedRoutes)) {
+          if (controllerReachable
+              && (!extractRoutes(reports).equals(reportedRoutes)
+                  || !unreportedFailures.isEmpty())) {
             sendReports(reports);
           }
         });
@@ -107,12 +116,14 @@ final class HeartbeatSender {
             .setMetadataVersion(version)
             .setSampledAtMs(context.getLoop().getMonotonicMs())
             .addAllReplicas(reports)
+            .addAllSplitFailures(unreportedFailures)
             .setStopping(stopping)
             .setLastSavedBrokerId(context.membership().getLastSavedBrokerId())
             .setFreeDiskBytes(context.environment().replicas().getFreeDiskBytes())
             .setFlushDelayMs(context.environment().replicas().getFlushDelayMs())
             .setLoopTimes(context.environment().replicas().getLoopTimes())
             .setMaxProtocolVersion(ProtocolVersion.MAX);
+    unreportedFailures.clear();
     context
         .client()
         .getController()
@@ -175,15 +186,12 @@ final class HeartbeatSender {
   private CompletableFuture<Boolean> executeCommand(ReplicaCommand command) {
     ReplicaManager replicas = context.environment().replicas();
     int shardId = command.getShardId();
-    ReplicaCommand.Split split = command.getSplit();
     return switch (command.getBodyCase()) {
       case CHANGE_MEMBERSHIP ->
           replicas.changeMembership(shardId, command.getChangeMembership().getTargetVoterIdsList());
       case TRANSFER_LEADERSHIP_TO ->
           replicas.transferLeadership(shardId, command.getTransferLeadershipTo());
-      case SPLIT ->
-          replicas.splitShard(
-              shardId, split.getExpectedEndKey(), split.getChildShardId(), toSplitPoint(split));
+      case SPLIT -> splitShard(shardId, command.getSplit());
       case REMOVE_AT_MEMBERSHIP_INDEX ->
           replicas.removeReplica(shardId, command.getRemoveAtMembershipIndex());
       // A controller of a later release repeats the command until this broker is upgraded.
@@ -191,11 +199,35 @@ final class HeartbeatSender {
     };
   }
 
+  private CompletableFuture<Boolean> splitShard(int shardId, ReplicaCommand.Split split) {
+    AgentEnvironment environment = context.environment();
+    int firstChildId = split.getFirstChildShardId();
+    CompletableFuture<SplitResult> attempt =
+        environment
+            .replicas()
+            .splitShard(shardId, split.getExpectedEndKey(), firstChildId, toSplitPoint(split));
+    CompletableFuture<Boolean> applied = new CompletableFuture<>();
+    environment.runWhenComplete(
+        attempt,
+        result -> {
+          if (result == SplitResult.ABORTED || result == SplitResult.INDIVISIBLE) {
+            unreportedFailures.add(
+                SplitFailure.newBuilder()
+                    .setShardId(shardId)
+                    .setFirstChildShardId(firstChildId)
+                    .setIndivisible(result == SplitResult.INDIVISIBLE)
+                    .build());
+          }
+          applied.complete(result == SplitResult.APPLIED);
+        });
+    return applied;
+  }
+
   private static SplitPoint toSplitPoint(ReplicaCommand.Split split) {
     return switch (split.getPointCase()) {
-      case AT_KEY -> new SplitPoint.AtKey(split.getAtKey());
-      case BY_SIZE -> new SplitPoint.BySize();
-      case BY_LOAD, POINT_NOT_SET -> new SplitPoint.ByLoad();
+      case AT_KEYS -> new SplitPoint.AtKeys(split.getAtKeys().getRouteKeysList());
+      case BY_LOAD_PART_COUNT -> new SplitPoint.ByLoad(split.getByLoadPartCount());
+      case BY_SIZE, POINT_NOT_SET -> new SplitPoint.BySize();
     };
   }
 

@@ -37,6 +37,7 @@ final class ReplicaReports {
                 .map(ReplicaStatus.AwaitedBroker::brokerId)
                 .toList())
         .setOperationCount(status.operationCount())
+        .setWaitingSendCount(status.waitingSendCount())
         .setStoredBytes(status.approximateBytes())
         .build();
   }

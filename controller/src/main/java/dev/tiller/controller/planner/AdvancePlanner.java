@@ -48,7 +48,8 @@ final class AdvancePlanner {
     int spareShardCount = MAX_SHARDS_PER_LOOP * loopCount - projection.getMaxShardCount();
     for (ProjectedShard shard : projection.getShards()) {
       long neededCount = Math.round(shard.expectedSendsPerS / partRate + PART_COUNT_BIAS);
-      int partCount = (int) Math.min(neededCount, spareShardCount + 1L);
+      int partCount =
+          (int) Math.min(neededCount, Math.min(SplitPoint.MAX_PART_COUNT, spareShardCount + 1));
       List<Long> splitKeys =
           partCount > 1 && shard.view.splittable()
               ? rates.divideRange(
@@ -62,7 +63,7 @@ final class AdvancePlanner {
       if (isAvailable(shard)) {
         projection.planSplit(
             shard,
-            new SplitPoint.AtKey(splitKeys.get(splitKeys.size() / 2)),
+            new SplitPoint.AtKeys(splitKeys),
             "its queues expect " + Math.round(shard.expectedSendsPerS) + " sends/s");
       }
     }

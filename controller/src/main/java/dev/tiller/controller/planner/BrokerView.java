@@ -32,6 +32,11 @@ public record BrokerView(
     return state == State.UP && !draining;
   }
 
+  /** Returns whether the broker sends heartbeats. A shard that needs a split may make it slow. */
+  boolean isRunning() {
+    return state == State.UP || state == State.SLOW;
+  }
+
   /** Returns whether the broker's replicas must be replaced. */
   boolean isLeaving() {
     return state == State.FAILED || draining;

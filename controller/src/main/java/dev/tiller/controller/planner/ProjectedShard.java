@@ -60,10 +60,7 @@ final class ProjectedShard {
   }
 
   boolean isCaughtUp(ProjectedBroker voter) {
-    // A broker may be slow because of a shard that needs a split.
-    BrokerView.State state = voter.view.state();
-    return (state == BrokerView.State.UP || state == BrokerView.State.SLOW)
-        && !view.laggingIds().contains(voter.getId());
+    return voter.view.isRunning() && !view.laggingIds().contains(voter.getId());
   }
 
   /** Returns the voters to which leadership can be transferred now. */

@@ -42,6 +42,7 @@ final class Projection {
   private final double controllerLoad;
   private double totalOperationsPerS;
   private double totalWeight;
+  private int plannedChildCount;
 
   Projection(ClusterView view, Plan previousPlan, PlannerSettings settings) {
     this.settings = settings;
@@ -136,11 +137,13 @@ final class Projection {
 
   /** Returns an upper bound on the number of shards after the actions of this plan. */
   int getMaxShardCount() {
-    return shardsByStartKey.size() + actions.size();
+    return shardsByStartKey.size() + plannedChildCount;
   }
 
   void planSplit(ProjectedShard shard, SplitPoint point, String reason) {
-    if (getMaxShardCount() < PlannerSettings.MAX_SHARD_COUNT) {
+    int childCount = point.partCount() - 1;
+    if (getMaxShardCount() + childCount <= PlannerSettings.MAX_SHARD_COUNT) {
+      plannedChildCount += childCount;
       addAction(shard, new Action.Split(shard.getId(), point, reason));
     }
   }

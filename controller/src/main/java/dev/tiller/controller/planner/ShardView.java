@@ -11,8 +11,10 @@ import java.util.List;
  * @param replicaCount the number of voters that it should have
  * @param laggingIds members that are silent, unverified or far behind
  * @param splittable no recent split failed
+ * @param newPart it is a small part of a recent split by load, and has had no action since
  * @param operationsPerS its sustained load when the cluster is at its recent peak
  * @param currentOperationsPerS its load in about the last second
+ * @param offeredOperationsPerS that load plus the load that waits in producers
  */
 public record ShardView(
     ShardRecord record,
@@ -20,8 +22,10 @@ public record ShardView(
     State state,
     List<Integer> laggingIds,
     boolean splittable,
+    boolean newPart,
     double operationsPerS,
     double currentOperationsPerS,
+    double offeredOperationsPerS,
     long storedBytes) {
   /** Decides which actions a shard can take. */
   public enum State {

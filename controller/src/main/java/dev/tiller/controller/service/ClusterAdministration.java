@@ -80,6 +80,7 @@ final class ClusterAdministration {
       store.putBroker(broker.toBuilder().setZone(heartbeat.getZone()));
     }
     observer.recordHeartbeat(heartbeat);
+    heartbeat.getSplitFailuresList().forEach(operations.getSplits()::recordFailure);
     heartbeats.holdHeartbeat(call, heartbeat);
   }
 
@@ -154,14 +155,15 @@ final class ClusterAdministration {
     }
     ReplicaCommand pending = operations.getPendingCommand(shardId);
     if (pending.hasSplit()
-        && (!request.hasSplitKey() || pending.getSplit().getAtKey() == splitKey)) {
+        && (!request.hasSplitKey()
+            || pending.getSplit().getAtKeys().getRouteKeysList().contains(splitKey))) {
       return;
     }
     boolean byLoad = !request.hasSplitKey() && observer.getOperationsPerS(shardId) >= 1;
     startAction(
         new Action.Split(
             shardId,
-            byLoad ? new SplitPoint.ByLoad() : new SplitPoint.AtKey(splitKey),
+            byLoad ? new SplitPoint.ByLoad(2) : new SplitPoint.AtKeys(splitKey),
             "operator request"));
   }
 

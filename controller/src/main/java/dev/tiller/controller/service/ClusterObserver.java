@@ -11,6 +11,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.transport.EventLoop;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -22,6 +23,12 @@ import org.jspecify.annotations.Nullable;
  * a few heartbeats. Owned by the shard's loop.
  */
 final class ClusterObserver {
+  /** A waiting send will be stored and committed. */
+  private static final int OPERATIONS_PER_SEND = 2;
+
+  /** Bounds the effect of a backlog that has grown for long, and of a false report. */
+  private static final int MAX_OFFERED_LOAD_FACTOR = 8;
+
   private record ReceivedHeartbeat(
       Heartbeat heartbeat, long receivedAtMs, Map<Integer, ReplicaReport> reportsByShard) {}
 
@@ -144,6 +151,25 @@ final class ClusterObserver {
     return getLoad(shardId).getOperationsPerS();
   }
 
+  /** Returns the current rate plus that which would clear the producers' backlog in one window. */
+  double getOfferedOperationsPerS(ShardRecord shard) {
+    double currentRate = getOperationsPerS(shard.getRoute().getShardId());
+    ReplicaReport report = findLeaderReport(shard);
+    long waitingCount = report == null ? 0 : report.getWaitingSendCount();
+    double backlogRate =
+        1000.0 * OPERATIONS_PER_SEND * waitingCount / settings.planner().loadWindowMs();
+    return Math.min(currentRate + backlogRate, MAX_OFFERED_LOAD_FACTOR * currentRate);
+  }
+
+  double getSustainedLoad(int shardId) {
+    return estimator.getSustainedLoad(shardId);
+  }
+
+  /** Replaces the sustained load of a shard whose range changed by an estimate. */
+  void resetLoad(int shardId, double operationsPerS) {
+    estimator.resetLoad(shardId, operationsPerS);
+  }
+
   /** Adds the current rates to the sustained loads. Call it once per planning round. */
   LoadEstimator updateLoadEstimates() {
     SortedMap<Integer, Double> rates = new TreeMap<>();
@@ -229,11 +255,14 @@ final class ClusterObserver {
     parent.setAwaitingBootstrap(false).getRouteBuilder().setEndKey(childRoute.getStartKey());
     putShard(parent);
     putShard(copyMembers(childReport, child));
-    LoadAverage parentLoad = getLoad(parent.getRoute().getShardId());
-    double halfLoad = parentLoad.getOperationsPerS() / 2;
-    parentLoad.resetToEstimate(halfLoad);
-    getLoad(childRoute.getShardId()).resetToEstimate(halfLoad);
-    estimator.recordSplit(parent.getRoute().getShardId(), childRoute.getShardId());
+    // SplitTracker replaces the sustained load, unless it no longer follows the split.
+    int parentId = parent.getRoute().getShardId();
+    double halfLoad = getSustainedLoad(parentId) / 2;
+    double halfRate = getOperationsPerS(parentId) / 2;
+    for (int partId : List.of(parentId, childRoute.getShardId())) {
+      getLoad(partId).resetToEstimate(halfRate);
+      resetLoad(partId, halfLoad);
+    }
     return child.build();
   }
 

@@ -1,7 +1,6 @@
 package dev.tiller.controller.service;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 
@@ -70,11 +69,10 @@ final class LoadEstimator {
     shareVariance.addValue(variance, total, Math.exp(-trafficWindows / VARIANCE_WINDOWS));
   }
 
-  /** Gives each half of a split half of the share, as an estimate with the weight of one round. */
-  void recordSplit(int parentShardId, int childShardId) {
-    double halfShare = getShare(parentShardId).getValue() / 2;
-    for (int shardId : List.of(parentShardId, childShardId)) {
-      getShare(shardId).addValue(halfShare, peakOperationsPerS, 0);
+  /** Replaces a shard's sustained load by an estimate with the weight of one round. */
+  void resetLoad(int shardId, double operationsPerS) {
+    if (peakOperationsPerS > 0) {
+      getShare(shardId).addValue(operationsPerS / peakOperationsPerS, peakOperationsPerS, 0);
     }
   }
 

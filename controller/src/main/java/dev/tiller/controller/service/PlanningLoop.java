@@ -143,9 +143,11 @@ final class PlanningLoop {
         observer.getReplicaCount(shard),
         state,
         report.getLaggingFollowerIdsList(),
-        !operations.isInSplitBackoff(shardId),
+        !operations.getSplits().isInBackoff(shardId),
+        operations.getSplits().isNewPart(shardId),
         loads.getSustainedLoad(shardId),
         observer.getOperationsPerS(shardId),
+        observer.getOfferedOperationsPerS(shard),
         report.getStoredBytes());
   }
 }

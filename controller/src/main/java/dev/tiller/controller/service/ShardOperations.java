@@ -1,6 +1,7 @@
 package dev.tiller.controller.service;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tiller.controller.ControlSettings;
 import dev.tiller.controller.metadata.ClusterMetadata;
@@ -9,8 +10,6 @@ import dev.tiller.controller.wire.Heartbeat;
 import dev.tiller.controller.wire.ReplicaCommand;
 import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.controller.wire.ShardRecord;
-import dev.tiller.protocol.wire.ShardRoute;
-import dev.tiller.shard.replica.SplitPoint;
 import dev.tiller.transport.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
@@ -22,16 +21,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tracks the moves, splits and leadership transfers in progress, and derives each broker's commands
- * from them. A move is stored in the shard's record. The other two take milliseconds, so they stay
- * in memory and end with a timeout or with this leadership. Owned by the shard's loop.
+ * from them. A move is stored in the shard's record. The other two are brief, so they stay in
+ * memory and end with this leadership at the latest. Owned by the shard's loop.
  */
 final class ShardOperations {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardOperations.class);
 
-  /** After a split timed out, as for a single hot key, the next waits this many load windows. */
-  private static final int SPLIT_BACKOFF_WINDOWS = 15;
-
-  private record PendingCommand(ReplicaCommand command, long deadlineMs) {}
+  private record PendingTransfer(ReplicaCommand command, long deadlineMs) {}
 
   private final MetadataStore store;
   private final ClusterMetadata metadata;
@@ -39,8 +35,8 @@ final class ShardOperations {
   private final EventLoop loop;
   private final ControlSettings settings;
   private final MeterRegistry meters;
-  private final Map<Integer, PendingCommand> pendingCommands = new HashMap<>();
-  private final Map<Integer, Long> splitBackoffEndsMs = new HashMap<>();
+  private final Map<Integer, PendingTransfer> pendingTransfers = new HashMap<>();
+  private final SplitTracker splits;
 
   ShardOperations(
       MetadataStore store,
@@ -54,12 +50,18 @@ final class ShardOperations {
     this.loop = loop;
     this.settings = settings;
     this.meters = meters;
+    splits = new SplitTracker(store, observer, loop, settings.planner());
+  }
+
+  SplitTracker getSplits() {
+    return splits;
   }
 
   /** Starts an action, and returns the broker that has a new command. */
   int startAction(Action action) {
     LOGGER.info("Starting {}", action);
     ShardRecord shard = requireNonNull(metadata.findShard(action.shardId()));
+    splits.onActionStarted(action.shardId());
     if (action instanceof Action.Move move) {
       meters.counter("tiller.controller.moves").increment();
       store.putShard(
@@ -70,39 +72,34 @@ final class ShardOperations {
     } else if (action instanceof Action.Transfer transfer) {
       startTransfer(action.shardId(), transfer.targetLeaderId());
     } else if (action instanceof Action.Split split) {
-      startSplit(shard.getRoute(), split.point());
+      meters.counter("tiller.controller.splits").increment();
+      splits.startSplit(shard, split.point());
     }
     return shard.getRoute().getLeaderId();
   }
 
   /** Returns a shard's split or leadership transfer in progress, or the default instance. */
   ReplicaCommand getPendingCommand(int shardId) {
-    PendingCommand pending = pendingCommands.get(shardId);
-    return pending == null ? ReplicaCommand.getDefaultInstance() : pending.command();
+    PendingTransfer pending = pendingTransfers.get(shardId);
+    return pending == null
+        ? requireNonNullElse(splits.findCommand(shardId), ReplicaCommand.getDefaultInstance())
+        : pending.command();
   }
 
   boolean isBusy(ShardRecord shard) {
-    return shard.getTargetVoterIdsCount() > 0
-        || pendingCommands.containsKey(shard.getRoute().getShardId());
-  }
-
-  boolean isInSplitBackoff(int shardId) {
-    return loop.getMonotonicMs() < splitBackoffEndsMs.getOrDefault(shardId, Long.MIN_VALUE);
+    return shard.getTargetVoterIdsCount() > 0 || hasPendingCommand(shard.getRoute().getShardId());
   }
 
   /** Ends those of a shard's operations that have taken effect or timed out. */
   void retireOperations(ShardRecord shard) {
     int shardId = shard.getRoute().getShardId();
-    PendingCommand pending = pendingCommands.get(shardId);
-    if (pending != null && hasTakenEffect(pending.command(), shard.getRoute())) {
-      pendingCommands.remove(shardId);
-    } else if (pending != null && loop.getMonotonicMs() >= pending.deadlineMs()) {
-      pendingCommands.remove(shardId);
-      if (pending.command().hasSplit()) {
-        long backoffMs = (long) SPLIT_BACKOFF_WINDOWS * settings.planner().loadWindowMs();
-        splitBackoffEndsMs.put(shardId, loop.getMonotonicMs() + backoffMs);
-      }
+    PendingTransfer pending = pendingTransfers.get(shardId);
+    if (pending != null
+        && (shard.getRoute().getLeaderId() == pending.command().getTransferLeadershipTo()
+            || loop.getMonotonicMs() >= pending.deadlineMs())) {
+      pendingTransfers.remove(shardId);
     }
+    splits.retireSplit(shard);
     if (shard.getTargetVoterIdsCount() > 0 && isMoveComplete(shard)) {
       LOGGER.info("Shard {} now has the replicas {}", shardId, shard.getTargetVoterIdsList());
       store.putShard(shard.toBuilder().clearTargetVoterIds().clearTargetLeaderId());
@@ -129,7 +126,7 @@ final class ShardOperations {
                 .setShardId(shardId)
                 .setRemoveAtMembershipIndex(shard.getMembershipIndex())
                 .build());
-      } else if (report.getLeading() && pendingCommands.containsKey(shardId)) {
+      } else if (report.getLeading() && hasPendingCommand(shardId)) {
         commands.add(getPendingCommand(shardId));
       } else if (report.getLeading()
           && shard.getTargetVoterIdsCount() > 0
@@ -174,40 +171,18 @@ final class ShardOperations {
         && leaderReport.getRoute().getReplicaIdsList().equals(shard.getTargetVoterIdsList());
   }
 
-  private static boolean hasTakenEffect(ReplicaCommand command, ShardRoute route) {
-    return command.hasSplit()
-        ? route.getEndKey() != command.getSplit().getExpectedEndKey()
-        : route.getLeaderId() == command.getTransferLeadershipTo();
+  private boolean hasPendingCommand(int shardId) {
+    return getPendingCommand(shardId).getBodyCase() != ReplicaCommand.BodyCase.BODY_NOT_SET;
   }
 
   private void startTransfer(int shardId, int targetLeaderId) {
     meters.counter("tiller.controller.leader.transfers").increment();
-    addPendingCommand(
-        ReplicaCommand.newBuilder().setShardId(shardId).setTransferLeadershipTo(targetLeaderId));
-  }
-
-  /** Takes a new child ID each time. No command leaves before the counter is durable. */
-  private void startSplit(ShardRoute route, SplitPoint point) {
-    meters.counter("tiller.controller.splits").increment();
-    int childShardId = metadata.getCluster().getLastShardId() + 1;
-    store.putCluster(metadata.getCluster().toBuilder().setLastShardId(childShardId));
-    ReplicaCommand.Split.Builder split =
-        ReplicaCommand.Split.newBuilder()
-            .setExpectedEndKey(route.getEndKey())
-            .setChildShardId(childShardId);
-    if (point instanceof SplitPoint.AtKey atKey) {
-      split.setAtKey(atKey.routeKey());
-    } else if (point instanceof SplitPoint.BySize) {
-      split.setBySize(true);
-    } else {
-      split.setByLoad(true);
-    }
-    addPendingCommand(ReplicaCommand.newBuilder().setShardId(route.getShardId()).setSplit(split));
-  }
-
-  private void addPendingCommand(ReplicaCommand.Builder command) {
-    pendingCommands.put(
-        command.getShardId(),
-        new PendingCommand(command.build(), loop.getMonotonicMs() + settings.brokerTimeoutMs()));
+    ReplicaCommand command =
+        ReplicaCommand.newBuilder()
+            .setShardId(shardId)
+            .setTransferLeadershipTo(targetLeaderId)
+            .build();
+    pendingTransfers.put(
+        shardId, new PendingTransfer(command, loop.getMonotonicMs() + settings.brokerTimeoutMs()));
   }
 }

@@ -160,6 +160,8 @@ class PlannerTest {
         ShardView.State.STABLE,
         List.of(),
         true,
+        false,
+        load,
         load,
         load,
         shardBytes);

@@ -57,16 +57,19 @@ public final class QueueTable {
   }
 
   /**
-   * Gives the shard that starts at {@code splitKey} its estimated share of a queue's counts.
+   * Gives a split's child its estimated share of the counts of the queue in which it starts.
+   * Children must be passed in descending order.
    *
    * @param nextNumber above the number of every existing message
    */
-  public void writeChildRow(QueueState queue, long splitKey, long nextNumber) {
+  public void writeChildRow(QueueState queue, KeyRange childRange, long nextNumber) {
+    long splitKey = childRange.start();
     KeyRange range = queue.range;
     if (splitKey == range.start()) {
       return;
     }
-    double fraction = (double) (range.end() - splitKey) / (range.end() - range.start());
+    long endKey = Math.min(range.end(), childRange.end());
+    double fraction = (double) (endKey - splitKey) / (endKey - range.start());
     QueueRow.Builder counts = editCounts(queue);
     QueueRow.Builder child =
         QueueRow.newBuilder()

@@ -6,7 +6,7 @@ import dev.tiller.queue.flow.FlowSettings;
 public record QueueServiceSettings(Timing timing, Sizes sizes, Staging staging, FlowSettings flow) {
   public static final QueueServiceSettings DEFAULT =
       new QueueServiceSettings(
-          new Timing(500, 500, 600_000, 3_600_000, 250),
+          new Timing(500, 500, 600_000, 3_600_000, 1000),
           new Sizes(256, 1 << 20, 100_000, 1 << 20, 1 << 20, 8 << 20, 16 << 10, 2_000_000),
           new Staging(768, 24 << 20, 500, 60_000),
           FlowSettings.DEFAULT);
@@ -19,7 +19,8 @@ public record QueueServiceSettings(Timing timing, Sizes sizes, Staging staging, 
    *     shard checks for deleted queues and rows to trim
    * @param revocationRetentionMs how long a retried commit gets a definite answer, at least
    * @param sessionRetentionMs how long an idle anonymous session is kept, at least
-   * @param splitTimeoutMs how long a split may pause requests while the outbox drains
+   * @param splitTimeoutMs how long a split pauses requests for an outbox that makes no progress. It
+   *     waits twice as long for one that does.
    */
   public record Timing(
       long reconnectGraceMs,

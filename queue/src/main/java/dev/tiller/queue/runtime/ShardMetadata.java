@@ -97,10 +97,11 @@ public final class ShardMetadata {
     runtime.store.put(getRowKey(runtime.range.start()), row.build().toByteString());
   }
 
-  /** Writes the row of the shard that a split at {@code splitKey} creates. */
-  public void writeChildRow(long splitKey) {
-    KeyRange range = runtime.range;
-    double childFraction = (double) (range.end() - splitKey) / (range.end() - range.start());
+  /** Writes the row of a split's child. Children must be passed in descending order. */
+  public void writeChildRow(KeyRange childRange) {
+    long splitKey = childRange.start();
+    double childFraction =
+        (double) (childRange.end() - splitKey) / (childRange.end() - runtime.range.start());
     long childProducerCount = Math.round(row.getNamedProducerCount() * childFraction);
     row.setNamedProducerCount(row.getNamedProducerCount() - childProducerCount);
     ShardRow childRow =

@@ -2,6 +2,8 @@ package dev.tiller.replication.rows;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +31,9 @@ public final class MutationDecoder {
     offset = slice.getOffset();
     endOffset = offset + payload.size();
     byte entryType = array[consumeBytes(1)];
-    if (entryType == MutationEncoder.SPLIT_ENTRY) {
-      int childShardId = ByteArrays.getInt(array, consumeBytes(Integer.BYTES));
-      split = new Split(childShardId, ByteArrays.getLong(array, consumeBytes(Long.BYTES)));
+    if (entryType == MutationEncoder.SPLIT_ENTRY
+        || entryType == MutationEncoder.FORMAT_1_SPLIT_ENTRY) {
+      split = readSplit(entryType);
     } else if (entryType == MutationEncoder.PLAIN_ENTRY) {
       split = null;
     } else {
@@ -96,6 +98,19 @@ public final class MutationDecoder {
       }
     }
     throw new CorruptionException("unknown mutation type " + code);
+  }
+
+  private Split readSplit(byte entryType) {
+    int firstChildShardId = ByteArrays.getInt(array, consumeBytes(Integer.BYTES));
+    int keyCount = entryType == MutationEncoder.SPLIT_ENTRY ? array[consumeBytes(1)] : 1;
+    if (keyCount < 1) {
+      throw new CorruptionException("split entry has " + keyCount + " keys");
+    }
+    List<Long> splitKeys = new ArrayList<>();
+    while (splitKeys.size() < keyCount) {
+      splitKeys.add(ByteArrays.getLong(array, consumeBytes(Long.BYTES)));
+    }
+    return new Split(firstChildShardId, splitKeys);
   }
 
   private int readVarint() {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.shard.RowKey;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,15 +13,18 @@ import org.jspecify.annotations.Nullable;
  * Collects mutations and encodes them as the payload of one log entry. Not thread-safe.
  *
  * <pre>
- * payload  = (PLAIN_ENTRY | SPLIT_ENTRY childShardId:4 splitKey:8) mutation*
+ * payload  = (PLAIN_ENTRY | split) mutation*
+ * split    = SPLIT_ENTRY firstChildShardId:4 keyCount:1 splitKey:8*
+ *          | FORMAT_1_SPLIT_ENTRY childShardId:4 splitKey:8
  * mutation = type:1 keyLength:2 key valueLength:varint value
  * </pre>
  */
 public final class MutationEncoder {
   static final byte PLAIN_ENTRY = 1;
-  static final byte SPLIT_ENTRY = 2;
-  static final int SPLIT_BYTES = Integer.BYTES + Long.BYTES;
+  static final byte FORMAT_1_SPLIT_ENTRY = 2;
+  static final byte SPLIT_ENTRY = 3;
   static final int MUTATION_HEADER_BYTES = 1 + Short.BYTES;
+  private static final int SPLIT_HEADER_BYTES = 1 + Integer.BYTES + 1;
 
   private record Mutation(MutationType type, RowKey key, ByteString value) {}
 
@@ -45,12 +49,14 @@ public final class MutationEncoder {
 
   /** Returns the payload and starts an empty one. */
   public ByteString finishPayload(@Nullable Split split) {
-    int offset = split == null ? 1 : 1 + SPLIT_BYTES;
+    int offset = split == null ? 1 : SPLIT_HEADER_BYTES + Long.BYTES * split.splitKeys().size();
     byte[] payload = new byte[offset + sizeBytes];
-    payload[0] = split == null ? PLAIN_ENTRY : SPLIT_ENTRY;
-    if (split != null) {
-      ByteArrays.putInt(payload, 1, split.childShardId());
-      ByteArrays.putLong(payload, 1 + Integer.BYTES, split.splitKey());
+    if (split == null) {
+      payload[0] = PLAIN_ENTRY;
+    } else {
+      ByteBuffer header = ByteBuffer.wrap(payload).put(SPLIT_ENTRY);
+      header.putInt(split.firstChildShardId()).put((byte) split.splitKeys().size());
+      split.splitKeys().forEach(header::putLong);
     }
     for (Mutation mutation : mutations) {
       offset = writeMutation(mutation, payload, offset);

@@ -14,7 +14,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class MutationDecoderTest {
-  private static final Split SPLIT = new Split(9, 1L << 40);
+  private static final Split SPLIT = new Split(9, List.of(-5L, 1L << 40));
   private static final RowKey KEY = new RowKey(3, -1, ByteString.copyFromUtf8("suffix"));
   private static final ByteString VALUE = ByteString.copyFromUtf8("x".repeat(200));
 
@@ -35,6 +35,20 @@ class MutationDecoderTest {
       assertThat(buffers.findRow(KEY)).isEqualTo(new BufferedRow(VALUE));
       buffers.releaseBuffer(buffers.freezeBuffer());
     }
+  }
+
+  @Test
+  void splitEntryOfFormat1Decodes() {
+    String split = "02" + "00000009" + "0000010000000000";
+    MutationEncoder encoder = new MutationEncoder();
+    encoder.addMutation(MutationType.INSERT, KEY, VALUE);
+    ByteString mutations = encoder.finishPayload(null).substring(1);
+
+    MutationDecoder decoder = new MutationDecoder(ByteString.fromHex(split).concat(mutations));
+    buffers.applyMutations(decoder);
+
+    assertThat(decoder.getSplit()).isEqualTo(new Split(9, List.of(1L << 40)));
+    assertThat(buffers.findRow(KEY)).isEqualTo(new BufferedRow(VALUE));
   }
 
   @Test

@@ -40,19 +40,19 @@ public interface ReplicaManager {
    */
   CompletableFuture<Boolean> changeMembership(int shardId, List<Integer> targetVoterIds);
 
-  /** Starts to transfer leadership; returns false unless led here with a caught-up target. */
+  /** Starts to transfer leadership; returns false unless led here, or if the target lags. */
   CompletableFuture<Boolean> transferLeadership(int shardId, int targetId);
 
   /**
-   * Splits a shard led here. The child takes the upper part of the range and the same members.
+   * Splits a shard led here. It keeps the lowest part of its range, and the children get its
+   * members and consecutive IDs. A repeated command joins the attempt in progress.
    *
    * @param expectedEndKey the split happens only if the range still ends here. The caller must use
-   *     each {@code childShardId} with one pair of {@code shardId} and {@code expectedEndKey} only,
-   *     which makes retries safe.
-   * @return true once the child runs here; false if the split was refused or its outcome is unknown
+   *     each child ID with one pair of {@code shardId} and {@code expectedEndKey} only, which makes
+   *     retries safe.
    */
-  CompletableFuture<Boolean> splitShard(
-      int shardId, long expectedEndKey, int childShardId, SplitPoint splitPoint);
+  CompletableFuture<SplitResult> splitShard(
+      int shardId, long expectedEndKey, int firstChildShardId, SplitPoint splitPoint);
 
   /**
    * Deletes the local replica and its rows, leaving a tombstone.

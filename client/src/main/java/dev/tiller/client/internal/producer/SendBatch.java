@@ -58,12 +58,13 @@ final class SendBatch {
     return sends.stream().allMatch(send -> hasSameQueue(sends.get(0), send));
   }
 
-  Request.Builder createRequest(SessionOpened identity) {
+  Request.Builder createRequest(SessionOpened identity, int waitingCount) {
     Send.Builder request =
         Send.newBuilder()
             .setSession(identity.getSession())
             .setEpoch(identity.getEpoch())
-            .setFirstSequence(firstSequence);
+            .setFirstSequence(firstSequence)
+            .setWaitingCount(waitingCount);
     sends.forEach(send -> request.addMessages(send.message));
     return Request.newBuilder().setSend(request);
   }

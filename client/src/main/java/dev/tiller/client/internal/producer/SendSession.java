@@ -196,7 +196,10 @@ final class SendSession {
     context.getRouter().recordWait(stage, homeKey, acceptedMs);
     batch.failure = null;
     batch.attemptedFirst = batches.getFirst() == batch;
-    sendRequest(batch.createRequest(current), response -> onSendResponse(current, batch, response));
+    int waitingCount = batches.size() < window.getSize() ? 0 : waitingSends.size();
+    sendRequest(
+        batch.createRequest(current, waitingCount),
+        response -> onSendResponse(current, batch, response));
   }
 
   private void sendRequest(Request.Builder request, ResponseHandler handler) {

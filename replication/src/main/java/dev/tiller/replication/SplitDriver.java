@@ -1,0 +1,124 @@
+package dev.tiller.replication;
+
+import dev.tiller.protocol.wire.Incident;
+import dev.tiller.replication.format.CheckpointRequest;
+import dev.tiller.replication.format.PeerMessage;
+import dev.tiller.replication.rows.Split;
+import dev.tiller.replication.store.StoredRanges;
+import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.ShardService;
+import dev.tiller.shard.replica.SplitPoint;
+import dev.tiller.shard.replica.SplitResult;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one split command at a time as far as the service: it chooses the keys and has the replicas
+ * checkpoint the shard. The children are unavailable during the checkpoint that the split itself
+ * needs, so little should be left for that one. Owned by the shard's loop.
+ */
+final class SplitDriver {
+  private record Attempt(
+      long expectedEndKey, int firstChildShardId, CompletableFuture<SplitResult> result) {}
+
+  private final Replica replica;
+  private final ReplicaLoop loop;
+  private @Nullable Attempt lastAttempt;
+
+  SplitDriver(Replica replica) {
+    this.replica = replica;
+    this.loop = replica.shard.loop;
+  }
+
+  /** Implements {@link dev.tiller.shard.replica.ReplicaManager#splitShard}. */
+  CompletableFuture<SplitResult> startSplit(
+      long expectedEndKey, int firstChildShardId, SplitPoint point) {
+    if (lastAttempt != null && !lastAttempt.result().isDone()) {
+      return lastAttempt.firstChildShardId() == firstChildShardId
+          ? lastAttempt.result()
+          : CompletableFuture.completedFuture(SplitResult.NOT_READY);
+    }
+    LeaderSession session = replica.getSession();
+    ShardService service = session == null ? null : session.acquireService();
+    KeyRange range = replica.rows.getRange();
+    if (service == null || range.end() != expectedEndKey) {
+      return CompletableFuture.completedFuture(SplitResult.NOT_READY);
+    }
+    Attempt attempt = new Attempt(expectedEndKey, firstChildShardId, new CompletableFuture<>());
+    lastAttempt = attempt;
+    if (point instanceof SplitPoint.AtKeys atKeys) {
+      onKeysChosen(attempt, atKeys.routeKeys());
+    } else if (point instanceof SplitPoint.ByLoad) {
+      onKeysChosen(attempt, service.chooseSplitKeys(point.partCount()));
+    } else {
+      loop.host.storage.submitRead(
+          () -> StoredRanges.findMedianKey(loop.host.storage.getStore(), range),
+          loop.eventLoop,
+          splitKey -> onKeysChosen(attempt, splitKey.stream().boxed().toList()));
+    }
+    return attempt.result();
+  }
+
+  private void onKeysChosen(Attempt attempt, List<Long> splitKeys) {
+    Split split = new Split(attempt.firstChildShardId(), splitKeys);
+    if (!split.dividesRange(replica.rows.getRange())) {
+      refuseSplit(attempt, SplitResult.INDIVISIBLE, "no key divides the shard");
+      return;
+    }
+    Runnable proposeSplit =
+        () -> runIfReady(attempt, session -> session.startSplit(split, attempt.result()));
+    long startMs = loop.eventLoop.getMonotonicMs();
+    checkpointReplicas(
+        attempt,
+        () -> {
+          if (loop.eventLoop.getMonotonicMs() - startMs < loop.host.settings.tickMs()) {
+            proposeSplit.run();
+          } else {
+            // The second checkpoint covers what was written during the first.
+            checkpointReplicas(attempt, proposeSplit);
+          }
+        });
+  }
+
+  private void checkpointReplicas(Attempt attempt, Runnable onDurable) {
+    runIfReady(
+        attempt,
+        session -> {
+          requestFollowerCheckpoints();
+          replica.rows.flushCheckpoint(onDurable);
+        });
+  }
+
+  private void requestFollowerCheckpoints() {
+    PeerMessage.Builder request =
+        PeerMessage.newBuilder().setCheckpointRequest(CheckpointRequest.getDefaultInstance());
+    for (int voterId : replica.node.getMembership().getVotersList()) {
+      if (voterId != loop.getBrokerId()) {
+        replica.shard.sendMessage(voterId, request);
+      }
+    }
+  }
+
+  /** Runs the next {@code step} of an attempt, or ends the attempt if the shard cannot split. */
+  private void runIfReady(Attempt attempt, Consumer<LeaderSession> step) {
+    LeaderSession session = replica.getSession();
+    if (session == null || replica.rows.getRange().end() != attempt.expectedEndKey()) {
+      refuseSplit(attempt, SplitResult.NOT_READY, "the leadership ended");
+    } else if (!replica.membershipDriver.isStable()) {
+      refuseSplit(attempt, SplitResult.NOT_READY, "the membership is changing");
+    } else if (replica.snapshotSenders.isStreaming()) {
+      refuseSplit(attempt, SplitResult.NOT_READY, "a snapshot is being sent");
+    } else if (replica.node.isTransferringLeadership()) {
+      refuseSplit(attempt, SplitResult.NOT_READY, "the leadership is being transferred");
+    } else {
+      step.accept(session);
+    }
+  }
+
+  private void refuseSplit(Attempt attempt, SplitResult result, String reason) {
+    loop.waits.recordIncident(Incident.Kind.REFUSED_SPLIT, replica.shard.shardId, reason);
+    attempt.result().complete(result);
+  }
+}
