@@ -205,6 +205,7 @@ final class ReplicaRows {
     storedBytes = 0;
     tickCount = 0;
     host.metrics.splits.increment();
+    host.metrics.splitChildren.increment(split.splitKeys().size());
     LOG.info(
         "Split shard {} at the keys {}; the first new shard is {}",
         shard.shardId,

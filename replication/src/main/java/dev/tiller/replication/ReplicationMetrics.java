@@ -24,6 +24,7 @@ final class ReplicationMetrics {
   final Counter installedSnapshots;
   final Counter abortedSnapshots;
   final Counter splits;
+  final Counter splitChildren;
   final Counter skippedSplits;
   final Counter removals;
   final Counter scrubbedBytes;
@@ -52,6 +53,7 @@ final class ReplicationMetrics {
     installedSnapshots = registry.counter(PREFIX + "snapshots.installed");
     abortedSnapshots = registry.counter(PREFIX + "snapshots.aborted");
     splits = registry.counter(PREFIX + "splits.applied");
+    splitChildren = registry.counter(PREFIX + "splits.children");
     skippedSplits = registry.counter(PREFIX + "splits.skipped");
     removals = registry.counter(PREFIX + "replicas.removed");
     scrubbedBytes = registry.counter(PREFIX + "scrub.bytes");

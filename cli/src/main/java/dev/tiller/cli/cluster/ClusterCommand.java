@@ -111,9 +111,15 @@ public final class ClusterCommand {
       description = "Split a shard now. Busy and large shards split by themselves.",
       footer = "  tiller cluster split-shard 4")
   static final class SplitCommand extends ShardCommand {
+    @Option(
+        names = "--parts",
+        paramLabel = "COUNT",
+        description = "The number of parts, from 2 to 64 (default: ${DEFAULT-VALUE}).")
+    private int partCount = 2;
+
     @Override
     CompletableFuture<Void> startOperation(AdminClient admin) {
-      return admin.splitShard(shardId);
+      return admin.splitShardIntoParts(shardId, partCount);
     }
   }
 

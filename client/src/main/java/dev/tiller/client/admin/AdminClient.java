@@ -54,10 +54,15 @@ public interface AdminClient {
   CompletableFuture<Void> setBalancingEnabled(boolean enabled);
 
   /** Starts to split a shard into halves of equal load, unless it is split during this call. */
-  CompletableFuture<Void> splitShard(int shardId);
+  default CompletableFuture<Void> splitShard(int shardId) {
+    return splitShardIntoParts(shardId, 2);
+  }
 
   /** Starts to split a shard so that the new one begins at the route key {@code splitKey}. */
   CompletableFuture<Void> splitShard(int shardId, long splitKey);
+
+  /** Like {@link #splitShard(int)}, with at most {@code partCount} parts, from 2 to 64. */
+  CompletableFuture<Void> splitShardIntoParts(int shardId, int partCount);
 
   /** Starts to move a shard's replica. While balancing is enabled, it may move back. */
   CompletableFuture<Void> moveReplica(int shardId, int sourceBrokerId, int targetBrokerId);

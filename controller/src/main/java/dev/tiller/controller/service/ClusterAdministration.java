@@ -27,6 +27,7 @@ import dev.tiller.shard.Call;
 import dev.tiller.shard.replica.SplitPoint;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -148,7 +149,11 @@ final class ClusterAdministration {
     RefusalException.throwIfPresent(
         Validation.checkRange(
             "split_key", splitKey, route.getStartKey() + 1, route.getEndKey() - 1));
-    if (metadata.getShards().size() >= PlannerSettings.MAX_SHARD_COUNT) {
+    int partCount =
+        request.hasSplitKey() || request.getPartCount() == 0 ? 2 : request.getPartCount();
+    RefusalException.throwIfPresent(
+        Validation.checkRange("part_count", partCount, 2, SplitPoint.MAX_PART_COUNT));
+    if (metadata.getShards().size() + partCount - 1 > PlannerSettings.MAX_SHARD_COUNT) {
       throw new RefusalException(
           FailureCode.QUOTA_EXCEEDED,
           "the cluster has reached its limit of " + PlannerSettings.MAX_SHARD_COUNT + " shards");
@@ -159,12 +164,9 @@ final class ClusterAdministration {
             || pending.getSplit().getAtKeys().getRouteKeysList().contains(splitKey))) {
       return;
     }
-    boolean byLoad = !request.hasSplitKey() && observer.getOperationsPerS(shardId) >= 1;
-    startAction(
-        new Action.Split(
-            shardId,
-            byLoad ? new SplitPoint.ByLoad(2) : new SplitPoint.AtKeys(splitKey),
-            "operator request"));
+    SplitPoint point =
+        request.hasSplitKey() ? new SplitPoint.AtKeys(splitKey) : chooseEvenSplit(route, partCount);
+    startAction(new Action.Split(shardId, point, "operator request"));
   }
 
   void moveReplica(MoveReplica request) {
@@ -203,6 +205,19 @@ final class ClusterAdministration {
     if (targetId != (pendingTargetId == 0 ? route.getLeaderId() : pendingTargetId)) {
       startAction(new Action.Transfer(route.getShardId(), targetId, "operator request"));
     }
+  }
+
+  /** Divides the load, or the range of an idle shard. */
+  private SplitPoint chooseEvenSplit(ShardRoute route, int maxPartCount) {
+    if (observer.getOperationsPerS(route.getShardId()) >= 1) {
+      return new SplitPoint.ByLoad(maxPartCount);
+    }
+    long width = route.getEndKey() - route.getStartKey();
+    long partCount = Math.min(maxPartCount, width);
+    return new SplitPoint.AtKeys(
+        LongStream.range(1, partCount)
+            .mapToObj(index -> route.getStartKey() + width / partCount * index)
+            .toList());
   }
 
   private boolean isAlreadySplit(ShardRoute route, SplitShard request) {

@@ -106,10 +106,10 @@ final class SplitTracker {
     pendingSplits.remove(shardId);
     Backoff previous = backoffs.get(shardId);
     int doubledCount = previous == null ? 1 : 2 * previous.windowCount();
-    int windowCount =
-        failure.getIndivisible()
-            ? MAX_BACKOFF_WINDOWS
-            : Math.min(doubledCount, MAX_BACKOFF_WINDOWS);
+    // A new leader has no samples of the load yet.
+    boolean lasting =
+        failure.getIndivisible() && observer.getUnchangedMs(shardId) >= settings.loadWindowMs();
+    int windowCount = lasting ? MAX_BACKOFF_WINDOWS : Math.min(doubledCount, MAX_BACKOFF_WINDOWS);
     backoffs.put(shardId, new Backoff(windowCount, computeEndMs(windowCount)));
     LOGGER.info(
         "Shard {} did not split: {}",

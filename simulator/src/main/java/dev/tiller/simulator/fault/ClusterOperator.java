@@ -42,10 +42,11 @@ final class ClusterOperator {
                   .toList();
           return status.shardCount() >= MAX_SHARD_COUNT
               ? CompletableFuture.completedFuture(null)
-              : admin.splitShard(
+              : admin.splitShardIntoParts(
                   scheduler
                       .drawElement(busyShards.isEmpty() ? status.shards() : busyShards)
-                      .shardId());
+                      .shardId(),
+                  scheduler.drawValue(2, 2, 3, 4, 8));
         });
   }
 

@@ -28,8 +28,9 @@ final class TopologyFaults {
             status.shards().stream()
                 .filter(candidate -> candidate.shardId() != CONTROLLER_SHARD_ID)
                 .toList());
-    admin.splitShard(shard.shardId()).join();
-    return ActiveFault.withoutUndo("shard " + shard.shardId());
+    int partCount = selector.drawElement(List.of(2, 3, 5));
+    admin.splitShardIntoParts(shard.shardId(), partCount).join();
+    return ActiveFault.withoutUndo("shard " + shard.shardId() + " into " + partCount + " parts");
   }
 
   /** Moves a replica, or only the leadership if every broker has a replica of the shard. */

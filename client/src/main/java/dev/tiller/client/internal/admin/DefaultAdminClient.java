@@ -167,10 +167,10 @@ public final class DefaultAdminClient implements AdminClient {
   }
 
   @Override
-  public CompletableFuture<Void> splitShard(int shardId) {
+  public CompletableFuture<Void> splitShardIntoParts(int shardId, int partCount) {
     return writeAfterRead(
         ControllerRequest.newBuilder().setGetClusterStatus(GetClusterStatus.getDefaultInstance()),
-        response -> createSplitShard(shardId, response.getClusterReport()),
+        response -> createSplitShard(shardId, partCount, response.getClusterReport()),
         () -> {});
   }
 
@@ -417,11 +417,12 @@ public final class DefaultAdminClient implements AdminClient {
   }
 
   /** Leaves it to the controller to refuse a {@code shardId} that {@code report} lacks. */
-  private static ControllerRequest.Builder createSplitShard(int shardId, ClusterReport report) {
+  private static ControllerRequest.Builder createSplitShard(
+      int shardId, int partCount, ClusterReport report) {
     SplitShard.Builder request = SplitShard.newBuilder().setShardId(shardId);
     for (ShardReport shard : report.getShardsList()) {
       if (shard.getRoute().getShardId() == shardId) {
-        request.setExpectedEndKey(shard.getRoute().getEndKey());
+        request.setPartCount(partCount).setExpectedEndKey(shard.getRoute().getEndKey());
       }
     }
     return ControllerRequest.newBuilder().setSplitShard(request);
