@@ -19,7 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /** Carries the control agent's commands to the loops of their shards. Thread-safe. */
@@ -113,12 +113,12 @@ final class ReplicaCommands implements ReplicaManager {
   @Override
   public CompletableFuture<SplitResult> splitShard(
       int shardId, long expectedEndKey, int firstChildShardId, SplitPoint splitPoint) {
-    return runCommand(
-            shardId,
-            replica ->
-                replica.splitDriver.startSplit(expectedEndKey, firstChildShardId, splitPoint),
-            CompletableFuture.completedFuture(SplitResult.NOT_READY))
-        .thenCompose(Function.identity());
+    return startCommand(
+        shardId,
+        SplitResult.NOT_READY,
+        (replica, result) ->
+            replica.splitDriver.startSplit(
+                new SplitDriver.Attempt(expectedEndKey, firstChildShardId, result), splitPoint));
   }
 
   @Override
@@ -185,12 +185,13 @@ final class ReplicaCommands implements ReplicaManager {
   }
 
   private CompletableFuture<Boolean> runCommand(int shardId, Predicate<Replica> command) {
-    return runCommand(shardId, command::test, false);
+    return startCommand(
+        shardId, false, (replica, result) -> result.complete(command.test(replica)));
   }
 
   /** Runs {@code command} on the shard's loop, if the shard has a replica here. */
-  private <T> CompletableFuture<T> runCommand(
-      int shardId, Function<Replica, T> command, T resultWithoutReplica) {
+  private <T> CompletableFuture<T> startCommand(
+      int shardId, T resultWithoutReplica, BiConsumer<Replica, CompletableFuture<T>> command) {
     CompletableFuture<T> result = new CompletableFuture<>();
     ReplicaLoop loop = host.loops.get(host.directory.getLoopIndex(shardId));
     loop.eventLoop.execute(
@@ -199,7 +200,7 @@ final class ReplicaCommands implements ReplicaManager {
           if (replica == null) {
             result.complete(resultWithoutReplica);
           } else {
-            result.complete(command.apply(replica));
+            command.accept(replica, result);
             replica.advance();
           }
         });

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * needs, so little should be left for that one. Owned by the shard's loop.
  */
 final class SplitDriver {
-  private record Attempt(
+  /** Holds the parameters of {@link dev.tiller.shard.replica.ReplicaManager#splitShard}. */
+  record Attempt(
       long expectedEndKey, int firstChildShardId, CompletableFuture<SplitResult> result) {}
 
   private final Replica replica;
@@ -32,21 +33,15 @@ final class SplitDriver {
     this.loop = replica.shard.loop;
   }
 
-  /** Implements {@link dev.tiller.shard.replica.ReplicaManager#splitShard}. */
-  CompletableFuture<SplitResult> startSplit(
-      long expectedEndKey, int firstChildShardId, SplitPoint point) {
-    if (lastAttempt != null && !lastAttempt.result().isDone()) {
-      return lastAttempt.firstChildShardId() == firstChildShardId
-          ? lastAttempt.result()
-          : CompletableFuture.completedFuture(SplitResult.NOT_READY);
-    }
+  void startSplit(Attempt attempt, SplitPoint point) {
     LeaderSession session = replica.getSession();
     ShardService service = session == null ? null : session.acquireService();
     KeyRange range = replica.rows.getRange();
-    if (service == null || range.end() != expectedEndKey) {
-      return CompletableFuture.completedFuture(SplitResult.NOT_READY);
+    boolean isBusy = lastAttempt != null && !lastAttempt.result().isDone();
+    if (service == null || isBusy || range.end() != attempt.expectedEndKey()) {
+      attempt.result().complete(SplitResult.NOT_READY);
+      return;
     }
-    Attempt attempt = new Attempt(expectedEndKey, firstChildShardId, new CompletableFuture<>());
     lastAttempt = attempt;
     if (point instanceof SplitPoint.AtKeys atKeys) {
       onKeysChosen(attempt, atKeys.routeKeys());
@@ -58,7 +53,6 @@ final class SplitDriver {
           loop.eventLoop,
           splitKey -> onKeysChosen(attempt, splitKey.stream().boxed().toList()));
     }
-    return attempt.result();
   }
 
   private void onKeysChosen(Attempt attempt, List<Long> splitKeys) {

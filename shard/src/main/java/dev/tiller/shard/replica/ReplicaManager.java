@@ -45,7 +45,7 @@ public interface ReplicaManager {
 
   /**
    * Splits a shard led here. It keeps the lowest part of its range, and the children get its
-   * members and consecutive IDs. A repeated command joins the attempt in progress.
+   * members and consecutive IDs. A shard makes one attempt at a time.
    *
    * @param expectedEndKey the split happens only if the range still ends here. The caller must use
    *     each child ID with one pair of {@code shardId} and {@code expectedEndKey} only, which makes

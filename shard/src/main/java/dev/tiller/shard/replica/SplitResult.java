@@ -4,7 +4,10 @@ package dev.tiller.shard.replica;
 public enum SplitResult {
   /** Every child runs on this broker. */
   APPLIED,
-  /** The shard cannot split at present, or the command is out of date. No request was delayed. */
+  /**
+   * The shard cannot split at present, or the command is repeated or out of date. No request was
+   * delayed.
+   */
   NOT_READY,
   /**
    * Requests were paused, but the service or the leadership ended the attempt. It may yet apply.
