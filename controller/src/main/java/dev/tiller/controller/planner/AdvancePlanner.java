@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Splits and places shards by the queues' expected rates before their traffic starts. Such a shard
  * is nearly empty, so all its replicas move at once, to the brokers that already replicate the new
- * leader's shards. That adds no replication peer, and evens out the followers' load too.
+ * leader's shards. That adds no replication peer, and evens out the followers' load too. The small
+ * parts of a split by load are placed in the same way, before their load has been measured.
  */
 final class AdvancePlanner {
   /**
@@ -69,14 +70,14 @@ final class AdvancePlanner {
     }
   }
 
-  /** Gives shards that await their traffic to the brokers that lead the least. */
+  /** Gives shards that await their traffic, and new parts, to the brokers that lead the least. */
   void planPlacement() {
     LoadMetric metric = LoadMetric.ofLeaderLoad(projection);
     double maxLoad = (1 + TOLERANCE) * metric.getFairLoad();
     List<ProjectedBroker> targets = new ArrayList<>(projection.getEligibleBrokers());
     targets.removeIf(target -> metric.getLimit(target) < maxLoad);
     List<ProjectedBroker> sources = new ArrayList<>(projection.getEligibleBrokers());
-    sources.removeIf(source -> source.leaderLoad <= maxLoad || source.hasDegradedShard());
+    sources.removeIf(source -> source.leaderLoad <= maxLoad);
     sources.sort(BY_LEADER_LOAD.reversed());
     for (ProjectedBroker source : sources) {
       boolean shifted = !targets.isEmpty();
@@ -96,15 +97,18 @@ final class AdvancePlanner {
   }
 
   private boolean planShift(ProjectedBroker source, ProjectedBroker target, LoadMetric metric) {
-    double margin = MARGIN_FRACTION * metric.getFairLoad() + projection.getLoadNoise();
-    double maxWeight = computeFinalLoad(source) - target.leaderLoad - margin;
+    double loadDifference = computeFinalLoad(source) - target.leaderLoad;
+    boolean degraded = source.hasDegradedShard();
     double idealWeight =
         Math.min(
             source.leaderLoad - metric.getFairLoad(), metric.getFairLoad() - target.leaderLoad);
     ProjectedShard shard =
         source.listLedShards().stream()
-            .filter(led -> led.isAwaitingTraffic() && isAvailable(led) && !led.needsSplit)
-            .filter(led -> led.weight > margin && led.weight < maxWeight)
+            .filter(led -> led.view.newPart() || (led.isAwaitingTraffic() && !degraded))
+            .filter(led -> isAvailable(led) && !led.needsSplit)
+            .filter(
+                led ->
+                    Math.min(led.weight, loadDifference - led.weight) > computeMargin(led, metric))
             .min(Comparator.comparingDouble(led -> Math.abs(led.weight - idealWeight)))
             .orElse(null);
     List<ProjectedBroker> voters = shard == null ? null : chooseVoters(shard, target);
@@ -118,6 +122,12 @@ final class AdvancePlanner {
       projection.planMove(shard, voters, target, reason);
     }
     return true;
+  }
+
+  /** The load that caused a split also raised the noise, which must not hold back its parts. */
+  private double computeMargin(ProjectedShard shard, LoadMetric metric) {
+    return MARGIN_FRACTION * metric.getFairLoad()
+        + (shard.view.newPart() ? 0 : projection.getLoadNoise());
   }
 
   /** Returns the voters for a shard that {@code leader} takes over, or null if there are none. */
@@ -161,6 +171,6 @@ final class AdvancePlanner {
     return shard.view.state() != ShardView.State.BLOCKED
         && !shard.isMoving()
         && !shard.hasPlannedAction
-        && shard.isFullyReplicated();
+        && (shard.view.newPart() ? shard.areVotersRunning() : shard.isFullyReplicated());
   }
 }

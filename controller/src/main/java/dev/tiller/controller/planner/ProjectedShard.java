@@ -55,6 +55,10 @@ final class ProjectedShard {
     return view.state() == ShardView.State.STABLE && !hasPlannedAction;
   }
 
+  boolean areVotersRunning() {
+    return currentVoters.stream().allMatch(voter -> voter.view.isRunning());
+  }
+
   boolean isFullyReplicated() {
     return currentVoters.stream().allMatch(this::isCaughtUp);
   }

@@ -40,7 +40,6 @@ final class Projection {
   private final NavigableMap<Long, ProjectedShard> shardsByStartKey = new TreeMap<>();
   private final List<Action> actions = new ArrayList<>();
   private final double controllerLoad;
-  private double totalOperationsPerS;
   private double totalWeight;
   private int plannedChildCount;
 
@@ -88,11 +87,6 @@ final class Projection {
     Long firstStartKey =
         requireNonNull(shardsByStartKey.floorKey(RouteKeys.getQueueStart(queueId)));
     return shardsByStartKey.subMap(firstStartKey, RouteKeys.getQueueEnd(queueId)).values();
-  }
-
-  /** Returns the measured load that each eligible broker would lead in perfect balance. */
-  double getMeanOperationsPerS() {
-    return totalOperationsPerS / eligibleBrokers.size();
   }
 
   /** Returns the standard deviation of a typical broker's load from one second to the next. */
@@ -222,7 +216,6 @@ final class Projection {
                 : record.getRoute().getLeaderId());
     assignShard(shard, voters, voters.contains(leader) ? leader : null);
     countMoves(shard);
-    totalOperationsPerS += shard.view.operationsPerS();
     totalWeight += shard.weight;
   }
 

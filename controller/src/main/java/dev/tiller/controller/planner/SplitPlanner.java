@@ -112,7 +112,6 @@ final class SplitPlanner {
 
   /** Followers may lag, because overload can be the cause, but their brokers must be running. */
   private static boolean isAvailable(ProjectedShard shard) {
-    return shard.isStable()
-        && shard.currentVoters.stream().allMatch(voter -> voter.view.isRunning());
+    return shard.isStable() && shard.areVotersRunning();
   }
 }
