@@ -14,7 +14,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** Checks a complete history, on one thread. {@link OrderChecker} covers order and visibility. */
 final class Checker {
@@ -22,14 +21,12 @@ final class Checker {
   private final Report report = new Report();
   private final Effects effects;
   private final List<Lease> leases;
-  private final Set<History.Release> releases;
   private final Map<String, List<Lease>> leasesByBody;
   private final Map<String, String> sentKeysByBody = new HashMap<>();
 
   private Checker(History history) {
     this.history = history;
     effects = new Effects(history, report);
-    releases = Set.copyOf(history.getEvents(History.Release.class));
     leases =
         history.getEvents(Lease.class).stream()
             .sorted(Comparator.comparingLong(Lease::token))
@@ -105,9 +102,9 @@ final class Checker {
       report.addObservation(Promise.DELIVERED_STATE, valid, lease);
     }
     if (lease.key().startsWith(Requests.FAILING)) {
-      report.addObservation(Promise.DEAD_LETTER, isAttemptAllowed(lease), lease);
+      report.addObservation(Promise.DEAD_LETTER, lease.attempt() <= Requests.MAX_ATTEMPTS, lease);
     } else if (lease.key().startsWith(Requests.PARKING)) {
-      report.addObservation(Promise.PARKING, isAttemptAllowed(lease), lease);
+      report.addObservation(Promise.PARKING, lease.attempt() <= Requests.MAX_ATTEMPTS, lease);
     } else if (lease.key().startsWith(Requests.DEAD)) {
       report.addObservation(
           Promise.DEAD_LETTER, effects.getAppliedLeases(lease.body()).size() == 1, lease);
@@ -121,21 +118,6 @@ final class Checker {
                   report.addObservation(
                       Promise.P3_STALE_LEASE, !effects.isApplied(lease.id()), lease, newer));
     }
-  }
-
-  /** One attempt beyond the limit may follow an expiry, but not a nack. */
-  private boolean isAttemptAllowed(Lease lease) {
-    if (lease.attempt() != Requests.MAX_ATTEMPTS + 1) {
-      return lease.attempt() <= Requests.MAX_ATTEMPTS;
-    }
-    return leasesByBody.getOrDefault(lease.body(), List.of()).stream()
-        .filter(other -> other.key().equals(lease.key()) && other.token() < lease.token())
-        .max(Comparator.comparingLong(Lease::token))
-        .filter(
-            previous ->
-                previous.attempt() >= Requests.MAX_ATTEMPTS
-                    && releases.contains(new History.Release(previous.id(), "nack " + History.OK)))
-        .isEmpty();
   }
 
   /** Requires one key's token order to be strict and to agree with real time and the commits. */

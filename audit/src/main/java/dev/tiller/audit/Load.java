@@ -158,12 +158,10 @@ final class Load {
             Requests.retryRequest(
                 () ->
                     messageAdmin.describeKey(Requests.PARKING, Objects.requireNonNull(key.key())));
-        // The checker verifies the cause of each extra attempt.
-        int extraCount = key.failedAttempts() > Requests.MAX_ATTEMPTS ? 1 : 0;
         history.addProbe(
             Promise.PARKING,
             key.toString(),
-            "PARKED " + key.headMessageId() + " " + (Requests.MAX_ATTEMPTS + extraCount),
+            "PARKED " + key.headMessageId() + " " + Requests.MAX_ATTEMPTS,
             later.status() + " " + later.headMessageId() + " " + later.failedAttempts());
       }
       retries.add(messageAdmin.retryHead(key.headReference()));

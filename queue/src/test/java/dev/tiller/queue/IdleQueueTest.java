@@ -1,5 +1,6 @@
 package dev.tiller.queue;
 
+import dev.tiller.protocol.wire.Subscribe;
 import static dev.tiller.queue.TestCatalog.LEASE_MS;
 import static dev.tiller.queue.TestCluster.BILLING;
 import static dev.tiller.queue.TestCluster.DISPATCH;
@@ -10,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Nack;
-import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.queue.runtime.Tables;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -30,19 +30,7 @@ class IdleQueueTest {
   void abandonedLeasesBecomeDeadLettersAfterAFailoverOrSplit(boolean splits) {
     cluster.catalog.editSettings(
         DISPATCH, settings -> settings.setMaxAttempts(1).setDeadLetterQueueId(BILLING));
-    cluster.sendToKeys(DISPATCH, "leased", KEY_COUNT, 0);
-    TestWorker worker =
-        cluster.subscribeWorker(
-            Subscribe.newBuilder()
-                .addQueueIds(DISPATCH)
-                .setCredit(2 * KEY_COUNT)
-                .setConfirmsIsolation(true));
-    assertThat(worker.takeGrants()).hasSize(KEY_COUNT);
-    cluster.loop.advanceMs(LEASE_MS + TIMING.tickMs());
-    List<Grant> lastAttempts = worker.takeGrants();
-    assertThat(lastAttempts).hasSize(KEY_COUNT).allMatch(Grant::getIsolated);
-    lastAttempts.forEach(worker::renew);
-    cluster.sendToKeys(DISPATCH, "backlog", BACKLOG_KEY_COUNT, 0);
+    leaseKeys((worker, grant) -> {});
 
     if (splits) {
       cluster.splitShard(RouteKeys.ofHash(DISPATCH, 1 << 31));
@@ -52,6 +40,24 @@ class IdleQueueTest {
     cluster.loop.advanceMs(LEASE_MS + 2 * TIMING.tickMs());
 
     assertThat(cluster.subscribeWorker(BILLING, 1).drainMessages()).hasSize(KEY_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void manyLeasesAbandonedTogetherBecomeDeadLettersWithoutAnotherAttempt(boolean confirmsIsolation) {
+    int leaseCount = 500;
+    cluster.catalog.editSettings(
+        DISPATCH, settings -> settings.setMaxAttempts(1).setDeadLetterQueueId(BILLING));
+    cluster.sendToKeys(DISPATCH, "leased", leaseCount, 0);
+    Subscribe.Builder subscribe =
+        Subscribe.newBuilder().addQueueIds(DISPATCH).setCredit(leaseCount).setConfirmsIsolation(confirmsIsolation);
+    assertThat(cluster.subscribeWorker(subscribe).takeGrants()).hasSize(leaseCount);
+
+    cluster.failOver(DISPATCH);
+    cluster.loop.advanceMs(LEASE_MS + 2 * TIMING.tickMs());
+
+    assertThat(cluster.subscribeWorker(BILLING, 1).drainMessages()).hasSize(leaseCount);
+    assertThat(cluster.subscribeWorker(DISPATCH, 1).takeGrants()).isEmpty();
   }
 
   @Test

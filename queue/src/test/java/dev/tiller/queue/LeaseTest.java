@@ -176,25 +176,6 @@ class LeaseTest {
     assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getParkedKeyCount)).isEqualTo(1);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void onlyAttemptOfAReceiveParksItsKeyUnlessTheReceiveSpansShards(boolean spansShards) {
-    worker.nack(grant, Nack.newBuilder().setUnattempted(true));
-    cluster.catalog.editSettings(DISPATCH, settings -> settings.setMaxAttempts(1));
-    cluster.subscribeWorker(
-        Subscribe.newBuilder().addQueueIds(DISPATCH).setCredit(1).setSpansShards(spansShards));
-    cluster.failOver(DISPATCH);
-    cluster.loop.advanceMs(LEASE_MS + TIMING.reconnectGraceMs());
-
-    assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getParkedKeyCount))
-        .isEqualTo(spansShards ? 0 : 1);
-    assertThat(cluster.subscribeWorker(DISPATCH, 1).takeGrants())
-        .hasSize(spansShards ? 1 : 0)
-        .allMatch(Grant::getIsolated);
-    cluster.loop.advanceMs(LEASE_MS);
-    assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getParkedKeyCount)).isEqualTo(1);
-  }
-
   @Test
   void commitRefusedForItsContentLeavesTheLeaseValid() {
     cluster.catalog.deleteQueue(BILLING);

@@ -304,8 +304,6 @@ final class Dispatcher {
       if (subscription.confirmsIsolation) {
         leases.getIsolatedAttempts().awaitConfirmation(entry);
       }
-    } else if (subscription.confirmsIsolation || subscription.spansShards) {
-      leases.getIsolatedAttempts().onSharedGrant(entry, queue.getSettings());
     }
     return grant.build();
   }

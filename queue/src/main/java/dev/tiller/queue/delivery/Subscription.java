@@ -19,7 +19,6 @@ final class Subscription {
   final ByteLimit byteLimit;
   final SubscriptionMemory.Reservation reservation;
   final boolean confirmsIsolation;
-  final boolean spansShards;
   final List<Attachment> attachments = new ArrayList<>();
 
   /** Served in rotation when credit arrives. Their queues may have run out of keys since. */
@@ -61,7 +60,6 @@ final class Subscription {
     workerId = request.getWorkerId();
     leaseMs = request.getLeaseMs();
     confirmsIsolation = request.getConfirmsIsolation();
-    spansShards = request.getSpansShards();
     credit = request.getCredit();
     maxRunLength = Math.max(1, request.getMaxRunLength());
     heldTokens = new LongOpenHashSet(request.getHeldTokensList());

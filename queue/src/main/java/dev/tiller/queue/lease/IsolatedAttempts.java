@@ -3,7 +3,6 @@ package dev.tiller.queue.lease;
 import static java.util.Objects.requireNonNull;
 
 import dev.tiller.protocol.wire.QueueDescriptor;
-import dev.tiller.protocol.wire.QueueSettings;
 import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
@@ -54,20 +53,8 @@ public final class IsolatedAttempts {
       return false;
     }
     QueueDescriptor queue = catalog.findQueue(entry.queue.queueId);
-    return queue != null && isLastAttempt(entry, queue.getSettings());
-  }
-
-  /** Records that a new lease's worker may also hold leases of other queues or shards. */
-  public void onSharedGrant(KeyEntry entry, QueueSettings settings) {
-    if (isLastAttempt(entry, settings)) {
-      editor.markLeaseShared(entry);
-    }
-  }
-
-  /** Returns whether one more failure of the key's first message reaches {@code max_attempts}. */
-  static boolean isLastAttempt(KeyEntry entry, QueueSettings settings) {
-    return settings.getMaxAttempts() > 0
-        && entry.getFailedAttempts() >= settings.getMaxAttempts() - 1;
+    int maxAttempts = queue == null ? 0 : queue.getSettings().getMaxAttempts();
+    return maxAttempts > 0 && entry.getFailedAttempts() >= maxAttempts - 1;
   }
 
   /**

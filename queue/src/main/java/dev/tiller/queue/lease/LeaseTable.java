@@ -150,7 +150,8 @@ public final class LeaseTable {
       if (lease.isAwaitingStart()) {
         revokeLease(entry);
       } else {
-        expireAttempt(entry, lease);
+        // The lease's duration has already spaced the attempts, so there is no backoff.
+        failAttempt(entry, IsolatedAttempts.EXPIRY_ERROR, OptionalLong.of(0));
       }
     }
   }
@@ -222,16 +223,15 @@ public final class LeaseTable {
   /** Ends a lease, then parks the key or retries after {@code delayMs} or the queue's backoff. */
   void failAttempt(KeyEntry entry, String error, OptionalLong delayMs) {
     revokeLease(entry);
-    QueueSettings settings = getSettings(entry);
-    boolean exhausted = IsolatedAttempts.isLastAttempt(entry, settings);
     // The errors of a backlog's keys can be much larger than its messages.
     editor.recordFailure(
         entry, runtime.store.isDiskReserveLow() ? "not recorded: the disk is full" : error);
-    if (exhausted) {
+    QueueSettings settings = getSettings(entry);
+    int attemptCount = entry.getFailedAttempts();
+    if (settings.getMaxAttempts() > 0 && attemptCount >= settings.getMaxAttempts()) {
       editor.parkKey(entry);
       return;
     }
-    int attemptCount = entry.getFailedAttempts();
     long backoffMs =
         (long) settings.getRetryBackoffMs() << Math.min(attemptCount - 1, MAX_BACKOFF_DOUBLINGS);
     editor.startBackoff(
@@ -256,28 +256,6 @@ public final class LeaseTable {
       editor.setLeaseDeadline(entry, deadlineMs);
     }
     return (int) Math.max(0, lease.getDeadlineMs() - nowMs);
-  }
-
-  /**
-   * Another message may have crashed the worker, so only a lease that was isolated or alone parks
-   * its key. Any other last attempt is followed by one that is isolated. The lease's duration
-   * replaces a backoff.
-   */
-  private void expireAttempt(KeyEntry entry, Lease lease) {
-    revokeLease(entry);
-    long previousExpiryMs = editor.recordExpiry(entry);
-    boolean alone =
-        !lease.isShared()
-            && lease.getUncommittedCount() == 1
-            && !leaseBytesByQueue.containsKey(entry.queue.queueId)
-            && previousExpiryMs <= lease.grantedAtMs;
-    boolean exhausted =
-        isolatedAttempts.isIsolated(entry)
-            || (alone && IsolatedAttempts.isLastAttempt(entry, getSettings(entry)));
-    editor.recordFailure(entry, IsolatedAttempts.EXPIRY_ERROR);
-    if (exhausted) {
-      editor.parkKey(entry);
-    }
   }
 
   private QueueSettings getSettings(KeyEntry entry) {

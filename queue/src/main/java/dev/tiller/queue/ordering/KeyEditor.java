@@ -121,22 +121,6 @@ public final class KeyEditor {
     keys.markDirty(entry);
   }
 
-  /** Sets {@link Lease#isShared} of the key's lease. */
-  public void markLeaseShared(KeyEntry entry) {
-    requireNonNull(entry.lease).shared = true;
-    keys.markDirty(entry);
-  }
-
-  /**
-   * Records that the key's lease has expired, and returns the time of its queue's previous expiry.
-   */
-  public long recordExpiry(KeyEntry entry) {
-    QueueRow.Builder counts = editCounts(entry);
-    long previousMs = counts.getLastExpiryMs();
-    counts.setLastExpiryMs(metadata.getClockMs());
-    return previousMs;
-  }
-
   /** Acknowledges the first {@code count} leased messages. The lease ends with its last one. */
   public void commitMessages(KeyEntry entry, int count) {
     Lease lease = requireNonNull(entry.lease);

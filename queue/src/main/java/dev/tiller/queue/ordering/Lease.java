@@ -15,7 +15,6 @@ public final class Lease {
   long deadlineMs;
   boolean stateChanged;
   boolean awaitingStart;
-  boolean shared;
   private int grantedDurationMs;
 
   /** Lets a commit delete body rows without a read. Null if the key has none. */
@@ -55,7 +54,6 @@ public final class Lease {
     committedCount = row.getCommittedCount();
     stateChanged = committedCount > 0 && !row.getStateUnchanged();
     awaitingStart = row.getAwaitingStart();
-    shared = row.getShared();
     if (row.getGrantedDurationMs() != 0) {
       grantedDurationMs = row.getGrantedDurationMs();
     }
@@ -89,18 +87,9 @@ public final class Lease {
     return awaitingStart;
   }
 
-  /**
-   * Returns whether this is a last attempt whose worker may hold leases that the shard cannot see.
-   */
-  public boolean isShared() {
-    return shared;
-  }
-
   LeaseRow toRow() {
     LeaseRow.Builder row = LeaseRow.newBuilder();
-    row.setStateUnchanged(committedCount > 0 && !stateChanged)
-        .setAwaitingStart(awaitingStart)
-        .setShared(shared);
+    row.setStateUnchanged(committedCount > 0 && !stateChanged).setAwaitingStart(awaitingStart);
     if (deadlineMs - grantedAtMs != grantedDurationMs) {
       row.setGrantedDurationMs(grantedDurationMs);
     }

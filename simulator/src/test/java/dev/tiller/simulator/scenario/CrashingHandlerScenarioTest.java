@@ -31,41 +31,10 @@ class CrashingHandlerScenarioTest {
   private static final int HANDLER_MS = 1000;
 
   private int crashCount;
-  private int failingAttemptCount;
 
   @ScenarioTest
   void workerDeadLettersOnlyTheMessagesThatCrashIt(Pipeline pipeline) {
-    verifyWorker(pipeline, MAX_ATTEMPTS);
-    assertThat(crashCount).isLessThanOrEqualTo(3 * MAX_ATTEMPTS);
-  }
-
-  @ScenarioTest
-  void aCrashDuringTheOnlyAttemptDeadLettersOnlyItsCause(Pipeline pipeline) {
-    verifyWorker(pipeline, 1);
-    assertThat(crashCount).isLessThanOrEqualTo(3 * 2);
-  }
-
-  @ScenarioTest
-  void aCrashDuringALastAttemptAfterANackDeadLettersOnlyItsCause(Pipeline pipeline) {
-    failingAttemptCount = 1;
-    verifyWorker(pipeline, 2);
-    assertThat(crashCount).isLessThanOrEqualTo(3 * 2);
-  }
-
-  @ScenarioTest
-  void concurrentReceivesDeadLetterOnlyTheMessageThatCrashesTheirProcess(Pipeline pipeline) {
-    verifyReceives(pipeline, MAX_ATTEMPTS);
-    assertThat(crashCount).isEqualTo(MAX_ATTEMPTS);
-  }
-
-  @ScenarioTest
-  void concurrentReceivesWithOneAttemptDeadLetterOnlyTheCauseOfACrash(Pipeline pipeline) {
-    verifyReceives(pipeline, 1);
-    assertThat(crashCount).isEqualTo(2);
-  }
-
-  private void verifyWorker(Pipeline pipeline, int maxAttempts) {
-    configureQueues(pipeline, maxAttempts);
+    configureQueues(pipeline);
     for (int index = 0; index < 2 * CONCURRENCY; index++) {
       String body = index % 7 == 0 ? POISON : "healthy";
       String queue = index % 2 == 0 ? INPUT : OUTPUT;
@@ -84,10 +53,12 @@ class CrashingHandlerScenarioTest {
 
     assertThat(listDeadLetterKeys(pipeline))
         .containsExactlyInAnyOrder("poison0", "poison7", "poison14");
+    assertThat(crashCount).isLessThanOrEqualTo(3 * MAX_ATTEMPTS);
   }
 
-  private void verifyReceives(Pipeline pipeline, int maxAttempts) {
-    configureQueues(pipeline, maxAttempts);
+  @ScenarioTest
+  void concurrentReceivesDeadLetterOnlyTheMessageThatCrashesTheirProcess(Pipeline pipeline) {
+    configureQueues(pipeline);
     pipeline.saveMessage(Pipeline.createMessage(POISON, POISON));
     pipeline.saveOnManyKeys(CONCURRENCY - 1);
 
@@ -97,12 +68,13 @@ class CrashingHandlerScenarioTest {
             IntStream.range(0, CONCURRENCY).forEach(index -> receiveInLoop(pipeline, application)));
 
     assertThat(listDeadLetterKeys(pipeline)).containsExactly(POISON);
+    assertThat(crashCount).isEqualTo(MAX_ATTEMPTS);
   }
 
-  private static void configureQueues(Pipeline pipeline, int maxAttempts) {
+  private static void configureQueues(Pipeline pipeline) {
     pipeline.awaitResult(pipeline.getAdmin().createQueue(DEAD, QueueOptions.DEFAULT));
     QueueOptions options =
-        QueueOptions.DEFAULT.withMaxAttempts(maxAttempts).withDeadLetterQueue(DEAD);
+        QueueOptions.DEFAULT.withMaxAttempts(MAX_ATTEMPTS).withDeadLetterQueue(DEAD);
     pipeline.awaitResult(pipeline.getAdmin().updateQueue(INPUT, options));
     pipeline.awaitResult(pipeline.getAdmin().updateQueue(OUTPUT, options));
   }
@@ -141,9 +113,6 @@ class CrashingHandlerScenarioTest {
 
   private CompletableFuture<Void> handleMessage(
       Pipeline pipeline, Application application, ReceivedMessage message) {
-    if (message.attempt() <= failingAttemptCount) {
-      return CompletableFuture.failedFuture(new IllegalStateException("scripted failure"));
-    }
     if (decodeBody(message).equals(POISON)) {
       application
           .thread()

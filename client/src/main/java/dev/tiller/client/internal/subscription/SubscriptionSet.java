@@ -163,7 +163,6 @@ public final class SubscriptionSet {
         .setWorkerId(workerId)
         .setLeaseMs(leaseMs)
         .setConfirmsIsolation(listener.confirmsIsolation())
-        .setSpansShards(capacity > 1 && shardCount > 1)
         .setMaxRunLength(runLength)
         .setMaxBytes(maxBytesPerShard)
         .setEndKey(shard.getEndKey())
