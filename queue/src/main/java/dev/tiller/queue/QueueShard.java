@@ -102,7 +102,7 @@ final class QueueShard implements KeyListener {
     stateReader = new StateReader(runtime, outbox);
     deadLetterMover = new DeadLetterMover(runtime, keys, editor, writer, growth);
     RunLoader loader = new RunLoader(runtime, keys, states, outbox, holds);
-    subscriptions = new Subscriptions(runtime, metadata, keys, leases, loader);
+    subscriptions = new Subscriptions(runtime, keys, leases, loader);
 
     QueuePurger purger =
         new QueuePurger(runtime, writer.getDelayedMessages(), keys, editor, leases, growth);

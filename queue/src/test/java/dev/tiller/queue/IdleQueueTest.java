@@ -1,6 +1,5 @@
 package dev.tiller.queue;
 
-import dev.tiller.protocol.wire.Subscribe;
 import static dev.tiller.queue.TestCatalog.LEASE_MS;
 import static dev.tiller.queue.TestCluster.BILLING;
 import static dev.tiller.queue.TestCluster.DISPATCH;
@@ -11,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Nack;
+import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.queue.runtime.Tables;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -44,13 +44,17 @@ class IdleQueueTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void manyLeasesAbandonedTogetherBecomeDeadLettersWithoutAnotherAttempt(boolean confirmsIsolation) {
+  void manyLeasesAbandonedTogetherBecomeDeadLettersWithoutAnotherAttempt(
+      boolean confirmsIsolation) {
     int leaseCount = 500;
     cluster.catalog.editSettings(
         DISPATCH, settings -> settings.setMaxAttempts(1).setDeadLetterQueueId(BILLING));
     cluster.sendToKeys(DISPATCH, "leased", leaseCount, 0);
     Subscribe.Builder subscribe =
-        Subscribe.newBuilder().addQueueIds(DISPATCH).setCredit(leaseCount).setConfirmsIsolation(confirmsIsolation);
+        Subscribe.newBuilder()
+            .addQueueIds(DISPATCH)
+            .setCredit(leaseCount)
+            .setConfirmsIsolation(confirmsIsolation);
     assertThat(cluster.subscribeWorker(subscribe).takeGrants()).hasSize(leaseCount);
 
     cluster.failOver(DISPATCH);

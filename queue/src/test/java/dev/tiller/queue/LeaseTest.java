@@ -176,6 +176,30 @@ class LeaseTest {
     assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getParkedKeyCount)).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedSubscribeRevokesNoGrantOfALaterSubscription(boolean failsOver) {
+    cluster.sendMessages(BILLING, "k", "1");
+    Subscribe.Builder request =
+        Subscribe.newBuilder()
+            .addQueueIds(BILLING)
+            .setCredit(1)
+            .setReconnecting(true)
+            .setSequence(2);
+    TestWorker holder = cluster.subscribeWorker(request);
+    Grant held = holder.takeOnlyGrant();
+    if (failsOver) {
+      cluster.failOver(BILLING);
+    }
+
+    TestWorker stale =
+        new TestWorker(
+            cluster, request.clone().setSequence(1), holder.getSubscription().getPrincipal());
+
+    assertThat(stale.takeGrants()).isEmpty();
+    assertThat(holder.commit(held).getFinalResponse().hasCommit()).isTrue();
+  }
+
   @Test
   void commitRefusedForItsContentLeavesTheLeaseValid() {
     cluster.catalog.deleteQueue(BILLING);

@@ -51,7 +51,7 @@ final class TestWorker {
   }
 
   void reconnect(Grant... heldGrants) {
-    request.setReconnecting(true).clearHeldTokens();
+    request.setReconnecting(true).setSequence(request.getSequence() + 1).clearHeldTokens();
     Arrays.stream(heldGrants)
         .forEach(grant -> request.addHeldTokens(grant.getLease().getFirstToken()));
     subscribeToShards();

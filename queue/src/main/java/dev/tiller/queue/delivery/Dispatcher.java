@@ -287,7 +287,13 @@ final class Dispatcher {
         Grant.newBuilder()
             .setLease(
                 leases.grantLease(
-                    entry, run.messages, run.state, subscription.workerId, principal, leaseMs))
+                    entry,
+                    run.messages,
+                    run.state,
+                    subscription.workerId,
+                    subscription.sequence,
+                    principal,
+                    leaseMs))
             .setLeaseMs(leaseMs)
             .setAttempt(entry.getFailedAttempts() + 1);
     if (run.state != null) {

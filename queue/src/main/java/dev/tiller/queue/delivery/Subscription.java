@@ -2,6 +2,7 @@ package dev.tiller.queue.delivery;
 
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.shard.Call;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Subscription {
   final Call call;
   final long workerId;
+  final int sequence;
   final int leaseMs;
   final ByteLimit byteLimit;
   final SubscriptionMemory.Reservation reservation;
@@ -50,25 +52,38 @@ final class Subscription {
   private int unsettledIndex;
 
   private final LongSet heldTokens;
-  private final long firstOwnToken;
+  private final boolean reconnecting;
 
-  Subscription(Call call, long nextToken, SubscriptionMemory.Reservation reservation) {
+  Subscription(Call call, SubscriptionMemory.Reservation reservation) {
     Subscribe request = call.getRequest().getSubscribe();
     this.call = call;
     this.reservation = reservation;
     byteLimit = new ByteLimit(Integer.toUnsignedLong(request.getMaxBytes()));
     workerId = request.getWorkerId();
+    sequence = request.getSequence();
     leaseMs = request.getLeaseMs();
     confirmsIsolation = request.getConfirmsIsolation();
     credit = request.getCredit();
     maxRunLength = Math.max(1, request.getMaxRunLength());
     heldTokens = new LongOpenHashSet(request.getHeldTokensList());
-    firstOwnToken = request.getReconnecting() ? nextToken : 0;
+    reconnecting = request.getReconnecting();
   }
 
-  /** Returns whether the worker has declared that it never received one of its earlier grants. */
-  boolean isLostGrant(long firstToken) {
-    return firstToken < firstOwnToken && !heldTokens.contains(firstToken);
+  /** Returns whether the worker sent this subscription after the one with {@code otherSequence}. */
+  boolean isLaterThan(int otherSequence) {
+    return sequence - otherSequence > 0;
+  }
+
+  /**
+   * Returns whether the worker has declared that it never received one of its earlier grants.
+   * Without the sequence, (1) a Subscribe is delayed on a connection that the worker closes, (2)
+   * its repetition gets grants, and (3) the first arrives and revokes them, since it does not list
+   * them.
+   */
+  boolean isLostGrant(Lease lease) {
+    return reconnecting
+        && isLaterThan(lease.subscriptionSequence)
+        && !heldTokens.contains(lease.firstToken);
   }
 
   /** Returns a queue that has been loading or had ready keys ever since the start, or null. */

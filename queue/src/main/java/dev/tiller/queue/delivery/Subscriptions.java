@@ -14,7 +14,6 @@ import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.QueueTable;
-import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
@@ -22,14 +21,12 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, changes and ends the subscriptions of workers. */
 public final class Subscriptions {
   private final ShardRuntime runtime;
-  private final ShardMetadata metadata;
   private final QueueTable queues;
   private final LeaseTable leases;
   private final DeliveryResponder responder;
@@ -39,14 +36,8 @@ public final class Subscriptions {
   private final Int2ObjectMap<QueueSubscribers> subscribersByQueue = new Int2ObjectOpenHashMap<>();
 
   /** Creates an instance without subscriptions. */
-  public Subscriptions(
-      ShardRuntime runtime,
-      ShardMetadata metadata,
-      KeyTable keys,
-      LeaseTable leases,
-      RunLoader loader) {
+  public Subscriptions(ShardRuntime runtime, KeyTable keys, LeaseTable leases, RunLoader loader) {
     this.runtime = runtime;
-    this.metadata = metadata;
     this.leases = leases;
     queues = keys.getQueues();
     memory = new SubscriptionMemory(runtime.subscriptionPool);
@@ -72,8 +63,7 @@ public final class Subscriptions {
       call.fail(FailureCode.OVERLOADED, "the broker's memory for subscriptions is full");
       return;
     }
-    Subscription subscription =
-        new Subscription(call, metadata.getRow().getNextToken(), reservation);
+    Subscription subscription = new Subscription(call, reservation);
     call.releaseRequest();
     subscriptionsByWorker.put(subscription.workerId, subscription);
     request.getQueueIdsList().stream()
@@ -83,9 +73,9 @@ public final class Subscriptions {
     responder.watchSubscription(subscription);
     dispatcher.activateSubscription(subscription);
     if (request.getReconnecting()) {
-      Arrays.stream(leases.listTokens(subscription.workerId))
+      leases.listLeases(subscription.workerId).stream()
           .filter(subscription::isLostGrant)
-          .forEach(token -> leases.revokeLostGrant(subscription.workerId, token));
+          .forEach(lease -> leases.revokeLostGrant(lease.workerId, lease.firstToken));
     }
     call.setDisconnectHandler(
         () -> {
@@ -115,7 +105,7 @@ public final class Subscriptions {
   /** Returns whether a lease's worker has reconnected without it. */
   public boolean isLostGrant(Lease lease) {
     Subscription subscription = subscriptionsByWorker.get(lease.workerId);
-    return subscription != null && subscription.isLostGrant(lease.firstToken);
+    return subscription != null && subscription.isLostGrant(lease);
   }
 
   /** Adds the grants that are possible to the open batch. */
@@ -154,6 +144,12 @@ public final class Subscriptions {
     if (replaced != null && !isOwner(principal, replaced)) {
       return Failures.create(
           FailureCode.PERMISSION_DENIED, "worker_id belongs to another principal");
+    }
+    if (replaced != null && replaced.isLaterThan(request.getSequence())) {
+      return Failures.create(
+          FailureCode.UNAVAILABLE,
+          "sequence is %d but the worker has subscribed with %d"
+              .formatted(request.getSequence(), replaced.sequence));
     }
     int queueCount = request.getQueueIdsCount();
     Failure failure =

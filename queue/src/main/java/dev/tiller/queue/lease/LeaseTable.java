@@ -22,7 +22,9 @@ import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Principal;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +82,7 @@ public final class LeaseTable {
       List<StoredMessage> messages,
       @Nullable ByteString state,
       long workerId,
+      int subscriptionSequence,
       Principal principal,
       int leaseMs) {
     int count = messages.size();
@@ -89,6 +92,7 @@ public final class LeaseTable {
             metadata.allocateTokens(count),
             count,
             workerId,
+            subscriptionSequence,
             principal.getName(),
             nowMs,
             nowMs + leaseMs);
@@ -126,10 +130,12 @@ public final class LeaseTable {
     editor.endLease(entry);
   }
 
-  /** Returns the first tokens of a worker's leases that are in memory, in ascending order. */
-  public long[] listTokens(long workerId) {
-    Long2ObjectMap<KeyEntry> leases = leasesByWorker.get(workerId);
-    return leases == null ? new long[0] : leases.keySet().longStream().sorted().toArray();
+  /** Returns a worker's leases that are in memory, in the order of their tokens. */
+  public List<Lease> listLeases(long workerId) {
+    return leasesByWorker.getOrDefault(workerId, Long2ObjectMaps.emptyMap()).values().stream()
+        .map(entry -> requireNonNull(entry.getLease()))
+        .sorted(Comparator.comparingLong(lease -> lease.firstToken))
+        .toList();
   }
 
   /** Makes a grant that never reached its worker ready again, if it is still live. */

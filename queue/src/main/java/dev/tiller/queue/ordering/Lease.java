@@ -9,6 +9,7 @@ public final class Lease {
   public final long firstToken;
   public final int tokenCount;
   public final long workerId;
+  public final int subscriptionSequence;
   public final String principalName;
   public final long grantedAtMs;
   int committedCount;
@@ -31,12 +32,14 @@ public final class Lease {
       long firstToken,
       int tokenCount,
       long workerId,
+      int subscriptionSequence,
       String principalName,
       long grantedAtMs,
       long deadlineMs) {
     this.firstToken = firstToken;
     this.tokenCount = tokenCount;
     this.workerId = workerId;
+    this.subscriptionSequence = subscriptionSequence;
     this.principalName = principalName;
     this.grantedAtMs = grantedAtMs;
     this.deadlineMs = deadlineMs;
@@ -48,6 +51,7 @@ public final class Lease {
         row.getFirstToken(),
         row.getTokenCount(),
         row.getWorkerId(),
+        row.getSubscriptionSequence(),
         row.getPrincipalName().intern(),
         row.getGrantedAtMs(),
         row.getDeadlineMs());
@@ -102,6 +106,7 @@ public final class Lease {
         .setTokenCount(tokenCount)
         .setCommittedCount(committedCount)
         .setWorkerId(workerId)
+        .setSubscriptionSequence(subscriptionSequence)
         .setPrincipalName(principalName)
         .setGrantedAtMs(grantedAtMs)
         .setDeadlineMs(deadlineMs)

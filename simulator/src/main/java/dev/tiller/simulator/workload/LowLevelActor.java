@@ -22,6 +22,11 @@ final class LowLevelActor {
   private static final int MAX_STEP_GAP_MS = 800;
   private static final int MAX_REPEAT_DELAY_MS = 3000;
   private static final Duration LEASE_DURATION = Duration.ofMillis(300);
+  private static final int LONG_LEASE_MS = 6000;
+  private static final double LONG_LEASE_PROBABILITY = 0.3;
+
+  /** Each leader of a shard rounds its clock to a millisecond. */
+  private static final int CLOCK_TOLERANCE_MS = 5;
 
   private final Traffic traffic;
   private final Scheduler scheduler;
@@ -65,23 +70,29 @@ final class LowLevelActor {
       return;
     }
     traffic.countOutcome("read-state", readState(traffic, client, traffic.drawKeyedAddress()));
+    // A long lease outlasts a failover, and the requests that a fault has delayed.
+    long leaseMs =
+        scheduler.drawChance(LONG_LEASE_PROBABILITY) ? LONG_LEASE_MS : LEASE_DURATION.toMillis();
+    long minDeadlineMs = scheduler.getNowMs() + leaseMs;
     ReceiveOptions options =
         ReceiveOptions.DEFAULT
             .withMaxMessages(scheduler.drawValue(1, 5))
             .withWaitTime(Duration.ofMillis(scheduler.drawValue(0, 400)))
-            .withLeaseDuration(LEASE_DURATION);
+            .withLeaseDuration(Duration.ofMillis(leaseMs));
     traffic.observeOutcome(
         client.receive(scheduler.drawElement(Traffic.QUEUE_NAMES), options),
-        deliveries -> deliveries.forEach(this::handleDelivery),
+        deliveries -> deliveries.forEach(delivery -> handleDelivery(delivery, minDeadlineMs)),
         failure -> {});
     loop.schedule(scheduler.getRandom().nextInt(MAX_STEP_GAP_MS), this::runStep);
   }
 
-  private void handleDelivery(Delivery delivery) {
+  private void handleDelivery(Delivery delivery, long minDeadlineMs) {
     Delivered event = history.recordDelivery(delivery, delivery.state());
     if (scheduler.drawChance(0.7)) {
+      int remainingMs = (int) Math.max(0, minDeadlineMs - scheduler.getNowMs());
       loop.schedule(
-          scheduler.drawValue(0, 0, 300, 600), () -> commitDelivery(delivery, event, false));
+          scheduler.drawValue(0, remainingMs * 3 / 4, 300, 600),
+          () -> commitDelivery(delivery, event, minDeadlineMs, false));
       return;
     }
     loop.schedule(
@@ -89,12 +100,28 @@ final class LowLevelActor {
         () ->
             traffic.observeOutcome(
                 client.renew(delivery.lease(), LEASE_DURATION),
-                remaining -> commitDelivery(delivery, event, false),
-                failure ->
-                    commitDelivery(delivery, event, failure.getCode() == ErrorCode.LEASE_EXPIRED)));
+                remaining -> commitDelivery(delivery, event, minDeadlineMs, false),
+                failure -> {
+                  boolean expired = failure.getCode() == ErrorCode.LEASE_EXPIRED;
+                  if (expired) {
+                    checkExpiry(event, minDeadlineMs);
+                  }
+                  commitDelivery(delivery, event, minDeadlineMs, expired);
+                }));
   }
 
-  private void commitDelivery(Delivery delivery, Delivered event, boolean knownExpired) {
+  /** Checks that a lease lasted its duration from the start of its receive. */
+  private void checkExpiry(Delivered event, long minDeadlineMs) {
+    long remainingMs = minDeadlineMs - scheduler.getNowMs();
+    if (remainingMs > CLOCK_TOLERANCE_MS
+        && !scheduler.getCounts().containsKey("fault.clock-jump")) {
+      scheduler.reportViolation(
+          "P6: a lease with %d ms left was refused as expired: %s".formatted(remainingMs, event));
+    }
+  }
+
+  private void commitDelivery(
+      Delivery delivery, Delivered event, long minDeadlineMs, boolean knownExpired) {
     StateChange state =
         delivery.key() == null
             ? StateChange.KEEP
@@ -114,6 +141,7 @@ final class LowLevelActor {
         failure -> {
           traffic.recordCommitOutcome(event, failure);
           if (failure.getCode() == ErrorCode.LEASE_EXPIRED) {
+            checkExpiry(event, minDeadlineMs);
             repeatCommitLater(commit, event, false);
           }
         });

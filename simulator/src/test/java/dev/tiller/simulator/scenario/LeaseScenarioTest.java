@@ -110,6 +110,30 @@ class LeaseScenarioTest {
   }
 
   @ScenarioTest
+  void delayedResubscriptionRevokesNoLeaseThatAReceiveHasReturned(Pipeline pipeline) {
+    int shardId = pipeline.findShard(INPUT).shardId();
+    SimulatedBroker successor = pipeline.listReplicas(INPUT).get(1);
+    Application application = pipeline.startApplication(List.of(successor));
+    Duration duration = Duration.ofSeconds(30);
+    ReceiveOptions options =
+        ReceiveOptions.DEFAULT.withWaitTime(duration).withLeaseDuration(duration);
+    CompletableFuture<List<Delivery>> receive = application.getRequests().receive(INPUT, options);
+    pipeline.runForMs(1000);
+
+    // The first Subscribe to the successor arrives after its repetition, which another broker
+    // relays.
+    int delayMs = 10_000;
+    pipeline.blockPath(application.getProcess(), successor.getProcess(), delayMs);
+    pipeline.transferLeadership(shardId, successor);
+    pipeline.saveMessages(KEY, "a");
+    Delivery delivery = pipeline.awaitResult(receive).get(0);
+    pipeline.runForMs(delayMs);
+
+    assertThat(pipeline.awaitErrorCode(commitDelivery(application, delivery, "a"))).isNull();
+    pipeline.verifyEffects(Map.of(KEY, "a"));
+  }
+
+  @ScenarioTest
   void changedQueueSettingsEndNoLeaseOfARenewingWorker(Pipeline pipeline) {
     pipeline.saveMessages(KEY, "a");
     startWorker(pipeline, pipeline.startApplication(), 2L * LEASE_MS);

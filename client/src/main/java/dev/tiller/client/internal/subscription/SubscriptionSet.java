@@ -33,7 +33,6 @@ public final class SubscriptionSet {
   private final ClientContext context;
   private final SubscriptionListener listener;
   private final CreditAllocator allocator;
-  private final int capacity;
   private final int leaseMs;
   private final Runnable rangeListener = this::assignQueuesToShards;
   private final Map<String, Integer> queueIdsByName = new LinkedHashMap<>();
@@ -44,6 +43,7 @@ public final class SubscriptionSet {
   private final Set<String> resolvingNames = new HashSet<>();
   private final Map<Integer, ShardSubscription> subscriptionsByShardId = new HashMap<>();
   private long workerId;
+  private int subscribeSequence;
   private int runLength = 1;
   private int maxBytesPerShard;
   private int shardCount;
@@ -71,7 +71,6 @@ public final class SubscriptionSet {
       ClientContext context, SubscriptionListener listener, int capacity, int leaseMs) {
     this.context = context;
     this.listener = listener;
-    this.capacity = capacity;
     this.leaseMs = leaseMs;
     allocator = new CreditAllocator(capacity, context.getTuning().recallDelayMs());
   }
@@ -159,8 +158,10 @@ public final class SubscriptionSet {
   }
 
   Subscribe.Builder createSubscribe(ShardLocation shard, boolean afterFailure) {
+    subscribeSequence++;
     return Subscribe.newBuilder()
         .setWorkerId(workerId)
+        .setSequence(subscribeSequence)
         .setLeaseMs(leaseMs)
         .setConfirmsIsolation(listener.confirmsIsolation())
         .setMaxRunLength(runLength)
