@@ -1,0 +1,346 @@
+package dev.tiller.cli.conformance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.cli.SharedCluster;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.client.admin.StoredMessage;
+import dev.tiller.verifier.cluster.LocalBroker;
+import dev.tiller.verifier.cluster.LocalCluster;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.function.ThrowingConsumer;
+
+/** The behavior that every client library must have. Each test runs its languages concurrently. */
+@ExtendWith(SharedCluster.class)
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ConformanceTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final QueueOptions SHORT_LEASE =
+      QueueOptions.DEFAULT.withLeaseDuration(Duration.ofSeconds(2));
+  private static final Map<Language, ClientProcess> DRIVERS = new ConcurrentHashMap<>();
+  private static LocalCluster cluster;
+  private static TillerClient observer;
+
+  private interface ProxyScenario {
+    void runScenario(ClientProcess driver, FaultyProxy proxy, TestQueue queue);
+  }
+
+  @BeforeAll
+  static void connectObserver(LocalCluster sharedCluster) {
+    cluster = sharedCluster;
+    observer = cluster.createClientBuilder().requestTimeout(TIMEOUT).build();
+  }
+
+  @AfterAll
+  static void closeDrivers() {
+    DRIVERS.values().forEach(ClientProcess::close);
+    observer.close();
+  }
+
+  @Test
+  void pipelineHasExactResultsWhenABrokerAndAWorkerAreKilled() {
+    int keyCount = 10;
+    int roundCount = 60;
+    CyclicBarrier brokerKill =
+        new CyclicBarrier(Language.values().length, () -> cluster.getBroker(0).getProcess().kill());
+    List<String> expected = IntStream.rangeClosed(1, roundCount).mapToObj(String::valueOf).toList();
+    runInLanguages(
+        List.of(Language.values()),
+        driver -> {
+          TestQueue dispatch = createQueue(SHORT_LEASE);
+          TestQueue billing = createQueue(SHORT_LEASE);
+          TestQueue results = createQueue();
+          List<ClientProcess.Input> inputs =
+              IntStream.range(0, keyCount * roundCount)
+                  .mapToObj(
+                      index ->
+                          dispatch.createInput(
+                              "k" + index % keyCount,
+                              expected.get(index / keyCount),
+                              "sleep_ms",
+                              "2"))
+                  .toList();
+          int third = inputs.size() / 3;
+          try (FaultyProxy fallback = new FaultyProxy(cluster.getBroker(1))) {
+            // The HTTP clients can use only the first broker until it is killed.
+            fallback.setActions("", FaultyProxy.Action.REFUSE);
+            List<String> urls = List.of(cluster.getBroker(0).getHttpUrl(), fallback.getUrl());
+            driver.connectClient(urls, cluster.getBootstrap(), TIMEOUT);
+            driver.startWorker(billing.name, results.name);
+            try (ClientProcess killedWorker = driver.startCopy()) {
+              killedWorker.connectClient(urls, cluster.getBootstrap(), TIMEOUT);
+              killedWorker.startWorker(dispatch.name, billing.name);
+              driver.sendMessages(dispatch.createInput("held", "1", "sleep_ms", "600000"));
+              TestQueue.waitUntil(() -> dispatch.readStats().leased() == 1);
+              driver.startSends(inputs.subList(0, third));
+              TestQueue.waitUntil(() -> results.readStats().storedTotal() > 0);
+              driver.startSends(inputs.subList(third, 2 * third));
+              brokerKill.await(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+            }
+            fallback.forwardAll();
+            driver.startSends(inputs.subList(2 * third, inputs.size()));
+            driver.startWorker(dispatch.name, billing.name);
+
+            assertThat(driver.flushSends()).hasSameSizeAs(inputs).containsOnly("SAVED");
+            results.waitForStoredCount(inputs.size() + 1);
+          }
+          assertThat(results.peekHeaders("held", "count")).containsExactly("1");
+          for (int index = 0; index < keyCount; index++) {
+            assertThat(results.peekBodies("k" + index)).isEqualTo(expected);
+            assertThat(results.peekHeaders("k" + index, "count")).isEqualTo(expected);
+            assertThat(
+                    observer
+                        .getLowLevelClient()
+                        .readState(dispatch.name, "k" + index)
+                        .join()
+                        .orElseThrow())
+                .asString(UTF_8)
+                .isEqualTo(String.valueOf(roundCount));
+          }
+        });
+  }
+
+  @Test
+  void refusedSendFailsAloneAndOthersKeepTheirBytes() {
+    runInAllLanguages(
+        driver -> {
+          TestQueue input = createQueue();
+          TestQueue output = createQueue();
+          String key = "ü/\"\\ 🚢";
+          List<byte[]> bodies = List.of(new byte[] {-1, 0}, new byte[0], key.getBytes(UTF_8));
+
+          assertThat(
+                  driver.sendMessages(
+                      input.createInput(key, bodies.get(0)),
+                      ClientProcess.Input.create("absent", key, new byte[1], Map.of()),
+                      input.createInput(key, bodies.get(1)),
+                      input.createInput("k".repeat(1025), "long key"),
+                      input.createInput(key, bodies.get(2)),
+                      input.createInput(null, "unkeyed"),
+                      input.createInput(null, "unkeyed")))
+              .containsExactly(
+                  "SAVED", "QUEUE_NOT_FOUND", "SAVED", "TOO_LARGE", "SAVED", "SAVED", "SAVED");
+          driver.startWorker(input.name, output.name);
+
+          output.waitForStoredCount(5);
+          assertThat(output.peekMessages(key))
+              .map(StoredMessage::body)
+              .containsExactlyElementsOf(bodies);
+        });
+  }
+
+  @Test
+  void namedProducerStopsAtAFailedSendAndResumes() {
+    runInAllLanguages(
+        driver -> {
+          TestQueue queue = createQueue();
+          long epoch = Long.parseLong(driver.openProducer(queue.name, 0).get(0));
+          assertThat(
+                  driver.sendMessages(
+                      queue.createInput("k", "1"),
+                      queue.createInput("k".repeat(1025), "2"),
+                      queue.createInput("k", "3")))
+              .containsExactly("SAVED", "TOO_LARGE", "SESSION_EXPIRED");
+
+          assertThat(driver.openProducer(queue.name, epoch)).endsWith("2");
+          assertThat(driver.sendMessages(queue.createInput("k", "2"))).containsExactly("SAVED");
+          long lastEpoch = observer.getLowLevelClient().openProducer(queue.name).join().epoch();
+          assertThat(driver.sendMessages(queue.createInput("k", "3")))
+              .containsExactly("FENCED_EPOCH");
+          observer.getAdminClient().getProducerAdmin().deleteProducer(queue.name, lastEpoch).join();
+
+          assertThat(driver.openProducer(queue.name, epoch)).containsExactly("SESSION_EXPIRED");
+          assertThat(queue.peekBodies("k")).containsExactly("1", "2");
+        });
+  }
+
+  @Test
+  void failedHandlerOrRefusedCommitDiscardsOnlyItsOwnEffects() {
+    runInAllLanguages(
+        driver -> {
+          TestQueue input = createQueue();
+          TestQueue output = createQueue();
+          // These raise the worker's run length, so that the failures occur within runs.
+          driver.startSends(Collections.nCopies(100, input.createInput("warm-up", "")));
+          driver.startWorker(input.name, output.name);
+          output.waitForStoredCount(100);
+
+          driver.sendMessages(
+              input.createInput("k", "a"),
+              input.createInput("k", "b", "throw", "no truck"),
+              input.createInput("k", "c", "nack", ""),
+              input.createInput("k", "d", "delete_state", ""),
+              input.createInput("k", "e"),
+              input.createInput("refused", "a"),
+              input.createInput("refused", "b"),
+              input.createInput("refused", "c", "output_queue", "absent"),
+              input.createInput("refused", "d"));
+
+          input.waitForError("refused", "QUEUE_NOT_FOUND");
+          output.waitForStoredCount(107);
+          assertThat(output.peekBodies("refused")).containsExactly("a", "b");
+          assertThat(output.peekBodies("k")).containsExactly("a", "b", "c", "d", "e");
+          assertThat(output.peekHeaders("k", "count")).containsExactly("1", "2", "3", "4", "1");
+          assertThat(output.peekHeaders("k", "attempt")).containsExactly("1", "2", "2", "1", "1");
+        });
+  }
+
+  @Test
+  void closeRenewsAndCommitsARunningHandlerAndSavesPendingSends() {
+    runInAllLanguages(
+        driver -> {
+          TestQueue input = createQueue(SHORT_LEASE);
+          TestQueue output = createQueue();
+          driver.sendMessages(input.createInput("k", "slow", "sleep_ms", "2500"));
+          driver.startWorker(input.name, output.name);
+          TestQueue.waitUntil(() -> input.readStats().ready() == 0);
+          // Handlers start in the order of their deliveries.
+          driver.sendMessages(input.createInput("later", ""));
+          TestQueue.waitUntil(() -> !output.peekBodies("later").isEmpty());
+
+          driver.startSends(List.of(output.createInput("pending", "saved")));
+          driver.closeClient(TIMEOUT);
+
+          assertThat(output.peekHeaders("k", "attempt")).containsExactly("1");
+          assertThat(output.peekBodies("pending")).containsExactly("saved");
+          assertThat(driver.sendMessages(input.createInput("k", "late")))
+              .containsExactly("SAVED", "UNAVAILABLE");
+        });
+  }
+
+  @Test
+  void lostResponsesAreRetriedWithTheClusterIdAndTakeEffectOnce() {
+    runThroughProxy(
+        TIMEOUT,
+        (driver, proxy, input) -> {
+          TestQueue output = createQueue();
+          FaultyProxy.Action[] actions = {
+            FaultyProxy.Action.DROP_RESPONSE,
+            FaultyProxy.Action.REPLACE_RESPONSE,
+            FaultyProxy.Action.FORWARD
+          };
+          proxy.setActions("/send", actions);
+          assertThat(driver.sendMessages(input.createInput("k", "a"))).containsExactly("SAVED");
+          proxy.setActions("/commits", actions);
+          driver.startWorker(input.name, output.name);
+
+          TestQueue.waitUntil(
+              () ->
+                  proxy.getRequests().stream()
+                          .filter(request -> request.path().endsWith("/commits"))
+                          .count()
+                      == actions.length);
+          input.waitForStoredCount(1);
+          output.waitForStoredCount(1);
+          assertThat(proxy.getRequests().stream().skip(1))
+              .allMatch(request -> request.clusterId() != null);
+        });
+  }
+
+  @Test
+  void refusalAfterALostResponseIsUnknownAndTheSessionIsClosedBeforeLaterSends() {
+    runThroughProxy(
+        Duration.ofSeconds(1),
+        (driver, proxy, queue) -> {
+          proxy.setActions("/send", FaultyProxy.Action.REFUSE);
+          assertThat(driver.sendMessages(queue.createInput("k", "a")))
+              .containsExactly("UNAVAILABLE");
+          proxy.setActions("/send", FaultyProxy.Action.DROP_RESPONSE, FaultyProxy.Action.REFUSE);
+          assertThat(driver.sendMessages(queue.createInput("k", "b")))
+              .containsExactly("OUTCOME_UNKNOWN");
+          proxy.forwardAll();
+          assertThat(driver.sendMessages(queue.createInput("k", "c"))).containsExactly("SAVED");
+
+          assertThat(queue.peekBodies("k")).containsExactly("b", "c");
+          assertThat(proxy.getRequests())
+              .map(request -> request.path().replaceAll(".*/", ""))
+              .endsWith("close", "producers", "send");
+        });
+  }
+
+  @Test
+  void expiredSessionIsReplaced() {
+    runThroughProxy(
+        TIMEOUT,
+        (driver, proxy, queue) -> {
+          driver.sendMessages(queue.createInput("k", "a"));
+          List<FaultyProxy.Request> requests = proxy.getRequests();
+          String producerId =
+              requests.get(requests.size() - 1).path().replaceAll("/v1/producers/|/send", "");
+          observer.getLowLevelClient().closeAnonymousSession(producerId).join();
+
+          assertThat(driver.sendMessages(queue.createInput("k", "b"))).containsExactly("SAVED");
+          assertThat(queue.peekBodies("k")).containsExactly("a", "b");
+        });
+  }
+
+  private static TestQueue createQueue() {
+    return createQueue(QueueOptions.DEFAULT);
+  }
+
+  private static TestQueue createQueue(QueueOptions options) {
+    return new TestQueue(observer, options);
+  }
+
+  private static void runInAllLanguages(ThrowingConsumer<ClientProcess> scenario) {
+    List<String> urls = cluster.getBrokers().stream().map(LocalBroker::getHttpUrl).toList();
+    runInLanguages(
+        List.of(Language.values()),
+        driver -> {
+          driver.connectClient(urls, cluster.getBootstrap(), TIMEOUT);
+          scenario.accept(driver);
+        });
+  }
+
+  /** The Java client does not use HTTP; ProducerTest and WorkerTest inject its faults. */
+  private static void runThroughProxy(Duration sendTimeout, ProxyScenario scenario) {
+    runInLanguages(
+        List.of(Language.PYTHON, Language.TYPESCRIPT),
+        driver -> {
+          try (FaultyProxy proxy = new FaultyProxy(cluster.getBroker(1))) {
+            driver.connectClient(List.of(proxy.getUrl()), "", sendTimeout);
+            scenario.runScenario(driver, proxy, createQueue());
+          }
+        });
+  }
+
+  private static void runInLanguages(
+      List<Language> languages, ThrowingConsumer<ClientProcess> scenario) {
+    CompletableFuture.allOf(
+            languages.stream()
+                .map(
+                    language ->
+                        CompletableFuture.runAsync(
+                            () -> runInLanguage(language, scenario),
+                            task -> new Thread(task).start()))
+                .toArray(CompletableFuture<?>[]::new))
+        .join();
+  }
+
+  private static void runInLanguage(Language language, ThrowingConsumer<ClientProcess> scenario) {
+    ClientProcess driver =
+        DRIVERS.computeIfAbsent(language, key -> new ClientProcess(key.prepareDriver()));
+    try {
+      scenario.accept(driver);
+    } catch (Throwable failure) {
+      throw new AssertionError("the " + language + " client failed: " + failure, failure);
+    } finally {
+      driver.closeClient(Duration.ZERO);
+    }
+  }
+}

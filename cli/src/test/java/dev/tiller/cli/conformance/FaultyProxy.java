@@ -1,0 +1,116 @@
+package dev.tiller.cli.conformance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.tiller.gateway.json.JsonOutput;
+import dev.tiller.verifier.cluster.LocalBroker;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** An HTTP proxy in front of one broker that records requests and injects faults. */
+final class FaultyProxy implements AutoCloseable {
+  enum Action {
+    FORWARD,
+    REFUSE,
+    DROP_RESPONSE,
+    REPLACE_RESPONSE
+  }
+
+  record Request(String path, @Nullable String clusterId) {}
+
+  private static final String CLUSTER_HEADER = "Tiller-Cluster-Id";
+  private static final HttpClient CLIENT =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  private final String brokerUrl;
+  private final HttpServer server;
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+  private final List<Request> requests = new CopyOnWriteArrayList<>();
+  private volatile Function<String, Action> policy = path -> Action.FORWARD;
+
+  FaultyProxy(LocalBroker broker) throws IOException {
+    brokerUrl = broker.getHttpUrl();
+    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext("/", this::handleRequest);
+    server.setExecutor(executor);
+    server.start();
+  }
+
+  String getUrl() {
+    return "http://127.0.0.1:" + server.getAddress().getPort();
+  }
+
+  List<Request> getRequests() {
+    return List.copyOf(requests);
+  }
+
+  /** Applies {@code actions} to successive requests whose path has the suffix. The last repeats. */
+  void setActions(String pathSuffix, Action... actions) {
+    AtomicInteger matchCount = new AtomicInteger();
+    policy =
+        path ->
+            path.endsWith(pathSuffix)
+                ? actions[Math.min(matchCount.getAndIncrement(), actions.length - 1)]
+                : Action.FORWARD;
+  }
+
+  void forwardAll() {
+    setActions("", Action.FORWARD);
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+    executor.shutdownNow();
+  }
+
+  private void handleRequest(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String path = exchange.getRequestURI().getRawPath();
+      byte[] body = exchange.getRequestBody().readAllBytes();
+      requests.add(new Request(path, exchange.getRequestHeaders().getFirst(CLUSTER_HEADER)));
+      Action action = policy.apply(path);
+      if (action == Action.REFUSE) {
+        sendResponse(
+            exchange,
+            503,
+            JsonOutput.encodeValue(Map.of("code", "UNAVAILABLE", "detail", "injected")));
+        return;
+      }
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create(brokerUrl + path))
+              .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.ofByteArray(body))
+              .build();
+      HttpResponse<byte[]> response =
+          CLIENT.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
+      if (action == Action.FORWARD) {
+        exchange
+            .getResponseHeaders()
+            .put(CLUSTER_HEADER, response.headers().allValues(CLUSTER_HEADER));
+        sendResponse(exchange, response.statusCode(), response.body());
+      } else if (action == Action.REPLACE_RESPONSE) {
+        sendResponse(exchange, 502, "<h1>Bad Gateway</h1>".getBytes(UTF_8));
+      }
+    }
+  }
+
+  private static void sendResponse(HttpExchange exchange, int status, byte[] body)
+      throws IOException {
+    exchange.sendResponseHeaders(status, body.length);
+    exchange.getResponseBody().write(body);
+  }
+}

@@ -1,0 +1,133 @@
+package dev.tiller.cli.conformance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.tiller.client.Message;
+import dev.tiller.client.NamedProducer;
+import dev.tiller.client.Producer;
+import dev.tiller.client.ReceivedMessage;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.Transaction;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Executes the commands that {@link ClientProcess} describes with the Java client. */
+final class JavaDriver {
+  private final List<CompletableFuture<String>> outcomes = new ArrayList<>();
+  private TillerClient client;
+  private Producer producer;
+
+  public static void main(String[] arguments) throws IOException {
+    PrintStream replies = System.out;
+    System.setOut(System.err);
+    JavaDriver driver = new JavaDriver();
+    ObjectMapper mapper = new ObjectMapper();
+    BufferedReader input = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    for (String line = input.readLine(); line != null; line = input.readLine()) {
+      JsonNode command = mapper.readTree(line);
+      List<?> result;
+      try {
+        result = driver.executeCommand(command.get(0).asText(), command.get(1));
+      } catch (TillerException exception) {
+        result = List.of(exception.getCode());
+      }
+      replies.println(mapper.writeValueAsString(result));
+    }
+  }
+
+  private List<?> executeCommand(String name, JsonNode arguments) throws IOException {
+    switch (name) {
+      case "connect" -> {
+        client =
+            TillerClient.builder(arguments.get("bootstrap").asText())
+                .sendTimeout(Duration.ofMillis(arguments.get("send_timeout_ms").asLong()))
+                .build();
+        producer = client.openProducer();
+        outcomes.clear();
+      }
+      case "open" -> {
+        NamedProducer named =
+            client.openProducer(
+                arguments.get("name").asText(), arguments.get("previous_epoch").asLong());
+        producer = named;
+        return List.of(named.getEpoch(), named.getInitialSequence());
+      }
+      case "send" -> {
+        for (JsonNode message : arguments.get("messages")) {
+          sendMessage(message);
+        }
+      }
+      case "flush" -> {
+        producer.flush().join();
+        List<String> codes = outcomes.stream().map(CompletableFuture::join).toList();
+        outcomes.clear();
+        return codes;
+      }
+      case "work" -> {
+        String outputQueue = arguments.get("output_queue").asText();
+        client
+            .newWorker(arguments.get("queue").asText())
+            .concurrency(8)
+            .start((message, transaction) -> handleMessage(message, transaction, outputQueue));
+      }
+      case "close" -> client.close(Duration.ofMillis(arguments.get("timeout_ms").asLong()));
+      default -> throw new IllegalArgumentException("unknown command " + name);
+    }
+    return List.of();
+  }
+
+  private void sendMessage(JsonNode fields) throws IOException {
+    Message message =
+        Message.of(
+            fields.get("queue").asText(),
+            fields.get("key").textValue(),
+            fields.get("body").binaryValue());
+    for (Map.Entry<String, JsonNode> header : fields.get("headers").properties()) {
+      message = message.withHeader(header.getKey(), header.getValue().asText());
+    }
+    outcomes.add(
+        producer
+            .send(message)
+            .handle(
+                (receipt, failure) ->
+                    failure == null ? "SAVED" : ((TillerException) failure).getCode().name()));
+  }
+
+  private static void handleMessage(
+      ReceivedMessage message, Transaction transaction, String outputQueue)
+      throws InterruptedException {
+    Map<String, String> headers = message.headers();
+    byte[] state = transaction.getState();
+    String count =
+        String.valueOf(state == null ? 1 : Integer.parseInt(new String(state, UTF_8)) + 1);
+    if (message.key() != null) {
+      transaction.setState(count.getBytes(UTF_8));
+    }
+    if (headers.containsKey("delete_state")) {
+      transaction.deleteState();
+    }
+    transaction.send(
+        Message.of(headers.getOrDefault("output_queue", outputQueue), message.key(), message.body())
+            .withHeader("count", count)
+            .withHeader("attempt", String.valueOf(message.attempt())));
+    if (message.attempt() == 1) {
+      Thread.sleep(Long.parseLong(headers.getOrDefault("sleep_ms", "0")));
+      if (headers.containsKey("throw")) {
+        throw new IllegalStateException(headers.get("throw"));
+      }
+      if (headers.containsKey("nack")) {
+        transaction.nack(Duration.ZERO);
+      }
+    }
+  }
+}

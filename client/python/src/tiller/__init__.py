@@ -1,0 +1,20 @@
+"""Producers and workers for Tiller, the exactly-once work queue."""
+
+from ._client import Client
+from ._errors import ErrorCode, TillerError
+from ._messages import Message
+from ._producer import NamedProducer, Producer
+from ._transaction import Handler, Transaction
+from ._worker import Worker
+
+__all__ = [
+    "Client",
+    "ErrorCode",
+    "Handler",
+    "Message",
+    "NamedProducer",
+    "Producer",
+    "TillerError",
+    "Transaction",
+    "Worker",
+]

@@ -1,0 +1,166 @@
+"""The entry point of the package."""
+
+import inspect
+import json
+import math
+import signal
+import ssl
+import threading
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+from ._closeable import Closeable
+from ._errors import TillerError
+from ._messages import JsonObject, decode_content, to_milliseconds
+from ._producer import NamedProducer, Producer
+from ._retry import retry_request
+from ._run import CommitListener, ErrorListener, RunOptions
+from ._session import AnonymousSession, Session
+from ._transaction import Handler
+from ._transport import REQUEST_TIMEOUT_S, Transport, format_path
+from ._worker import MAX_RECEIVE_COUNT, Worker
+
+
+class Client(Closeable):
+    """The connections to one cluster. Thread-safe: share one in a process, created after any fork.
+
+    Args:
+        urls: The HTTP addresses of some brokers, as a sequence or separated by commas.
+        token: The access token of a secured cluster.
+        ssl_context: The TLS settings for https addresses, such as the trusted authority.
+        send_timeout: For how many seconds a send or commit is retried.
+        send_buffer_bytes: The memory for the unsaved messages of each producer.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        *,
+        token: str | None = None,
+        ssl_context: ssl.SSLContext | None = None,
+        send_timeout: float = 60.0,
+        send_buffer_bytes: int = 32 << 20,
+    ) -> None:
+        _check_range("send_timeout", send_timeout, 0.1, threading.TIMEOUT_MAX)
+        _check_range("send_buffer_bytes", send_buffer_bytes, 1, math.inf)
+        urls = urls.split(",") if isinstance(urls, str) else urls
+        self._transport = Transport(urls, token, ssl_context)
+        self._send_timeout = send_timeout
+        self._buffer_bytes = send_buffer_bytes
+        self._workers: set[Closeable] = set()
+        self._producers: set[Closeable] = set()
+        self._closing = threading.Event()
+        self._closed = threading.Event()
+
+    def open_producer(self) -> Producer:
+        """Returns an anonymous producer, which deduplicates its own retries."""
+        self._require_open()
+        session = AnonymousSession(self._transport)
+        producer = Producer(
+            session, self._send_timeout, self._buffer_bytes, self._producers.discard
+        )
+        self._producers.add(producer)
+        return producer
+
+    def open_named_producer(self, name: str, previous_epoch: int = 0) -> NamedProducer:
+        """Opens `name`, which fences its previous holder.
+
+        Raises SESSION_EXPIRED if the name was deleted since `previous_epoch`, which is 0 at first.
+        """
+        self._require_open()
+        path = format_path("producers", name, "open")
+        reply = self._call_api("POST", path, json.dumps({"previous_epoch": previous_epoch}))
+        session = Session(self._transport, name, reply["epoch"], reply["next_sequence"])
+        producer = NamedProducer(
+            session, self._send_timeout, self._buffer_bytes, self._producers.discard
+        )
+        self._producers.add(producer)
+        return producer
+
+    def start_worker(
+        self,
+        queue: str,
+        handler: Handler,
+        *,
+        concurrency: int = 1,
+        lease_duration: float | None = None,
+        max_run_length: int = 256,
+        on_commit: CommitListener | None = None,
+        on_error: ErrorListener | None = None,
+    ) -> Worker:
+        """Calls `handler` on background threads. Returning commits, and raising nacks.
+
+        Args:
+            concurrency: How many handlers run at once, each for a different key.
+            lease_duration: In seconds; by default the queue's. Leases are renewed automatically.
+            max_run_length: How many messages of one key may be leased and committed together.
+            on_commit: Receives each handled message with its commit's error, or with None.
+            on_error: Receives the errors of handlers, commits and receives, instead of the log.
+        """
+        self._require_open()
+        if inspect.iscoroutinefunction(handler):
+            raise TypeError("handler must not be async; use asyncio.run_coroutine_threadsafe in it")
+        _check_range("concurrency", concurrency, 1, MAX_RECEIVE_COUNT)
+        _check_range("max_run_length", max_run_length, 1, 1024)
+        lease_ms = None
+        if lease_duration is not None:
+            _check_range("lease_duration", lease_duration, 0.1, 12 * 3600)
+            lease_ms = to_milliseconds(lease_duration)
+        options = RunOptions(queue, handler, on_commit, on_error, self._send_timeout)
+        worker = Worker(
+            self._transport, options, concurrency, max_run_length, lease_ms, self._workers.discard
+        )
+        self._workers.add(worker)
+        return worker
+
+    def read_state(self, queue: str, key: str) -> bytes | None:
+        """Returns a key's state, or None if it is unset. The read is linearizable."""
+        reply = self._call_api("GET", format_path("queues", queue, "keys", key, "state"))
+        return decode_content(reply, "state")
+
+    def put_queue(self, queue: str, **settings: int | str | bool) -> dict[str, Any]:
+        """Creates a queue or changes `settings`, which have their HTTP names, such as lease_ms."""
+        return self._call_api("PUT", format_path("queues", queue), json.dumps(settings))
+
+    def get_queue(self, queue: str) -> dict[str, Any]:
+        """Returns a queue's settings and counts under their HTTP names, such as "ready"."""
+        return self._call_api("GET", format_path("queues", queue))
+
+    def wait_for_shutdown(self) -> None:
+        """Blocks the main thread until SIGINT or SIGTERM, or until the client starts to close."""
+        previous_handler = signal.signal(signal.SIGTERM, signal.default_int_handler)
+        try:
+            with suppress(KeyboardInterrupt):
+                # A signal that another thread receives does not interrupt the wait.
+                while not self._closing.wait(0.2):
+                    pass
+        finally:
+            signal.signal(signal.SIGTERM, previous_handler)
+
+    def _call_api(self, method: str, path: str, body: str = "") -> JsonObject:
+        attempt = partial(self._transport.send_request, method, path, body)
+        return retry_request(attempt, REQUEST_TIMEOUT_S, self._closed, has_effect=method != "GET")
+
+    def _require_open(self) -> None:
+        if self._closing.is_set():
+            raise TillerError("UNAVAILABLE", "the client is closed")
+
+    def _start_closing(self) -> None:
+        self._closing.set()
+
+    def _finish_closing(self, deadline: float) -> None:
+        # Workers close first, because their handlers may use the producers.
+        for resources in (self._workers.copy(), self._producers.copy()):
+            for resource in resources:
+                resource._start_closing()
+            for resource in resources:
+                resource._finish_closing(deadline)
+        self._closed.set()
+        self._transport.close()
+
+
+def _check_range(name: str, value: float, minimum: float, maximum: float) -> None:
+    if not minimum <= value <= maximum:
+        raise ValueError(f"{name} is {value} but must be from {minimum} to {maximum}")

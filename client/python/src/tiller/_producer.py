@@ -1,0 +1,214 @@
+"""Producers: the buffering and batching of sends."""
+
+import threading
+import time
+from collections import deque
+from collections.abc import Callable, Mapping
+from concurrent.futures import Future, InvalidStateError
+from contextlib import suppress
+from dataclasses import dataclass
+
+from ._closeable import Closeable
+from ._errors import CONTENT_REFUSAL_CODES, QUEUE_REFUSAL_CODES, TillerError
+from ._messages import encode_message
+from ._session import AnonymousSession, Session
+from ._threads import logger, start_thread
+
+MAX_BATCH_COUNT = 5000
+MAX_BATCH_BYTES = 4 << 20
+# A batch is retried until its last deadline, so its deadlines must be close together.
+MAX_DEADLINE_SPREAD_S = 1.0
+# The memory of a send's future and bookkeeping.
+SEND_OVERHEAD_BYTES = 1500
+
+
+@dataclass(slots=True)
+class PendingSend:
+    queue: str
+    encoded: str
+    deadline: float
+    future: Future[None]
+
+
+class Producer(Closeable):
+    """Batches and retries sends. Each is stored once, in its key's call order. Thread-safe."""
+
+    def __init__(
+        self,
+        session: Session | AnonymousSession,
+        send_timeout: float,
+        buffer_bytes: int,
+        on_closed: Callable[[Closeable], None],
+    ) -> None:
+        self._session = session
+        self._send_timeout = send_timeout
+        self._free_bytes = buffer_bytes
+        self._on_closed = on_closed
+        self._condition = threading.Condition()
+        self._waiting: deque[PendingSend] = deque()
+        self._batch: list[PendingSend] = []
+        self._last_future: Future[None] | None = None
+        self._refusal: TillerError | None = None
+        self._aborted = threading.Event()
+        self._thread = start_thread("producer", self._send_batches)
+
+    def send(
+        self,
+        queue: str,
+        key: str | None,
+        body: bytes | str,
+        *,
+        headers: Mapping[str, str] | None = None,
+        delay: float = 0,
+    ) -> Future[None]:
+        """Returns a future that completes when the message is saved, or fails with TillerError.
+
+        The call blocks while the send buffer is full. A message whose `key` is None has no order
+        and no state. `delay` is in seconds.
+        """
+        future: Future[None] = Future()
+        future.set_running_or_notify_cancel()
+        try:
+            self._enqueue_send(queue, encode_message(queue, key, body, headers, delay), future)
+        except BaseException as error:
+            self._on_send_failed(error, was_enqueued=False)
+            if not isinstance(error, TillerError):
+                raise
+            future.set_exception(error)
+        return future
+
+    def flush(self, timeout: float | None = None) -> None:
+        """Waits until every earlier send has succeeded or failed, or raises TimeoutError."""
+        if self._last_future:
+            self._last_future.exception(timeout)
+
+    def _enqueue_send(self, queue: str, encoded: str, future: Future[None]) -> None:
+        with self._condition:
+            # A future's callback runs on the only thread that can free buffer space.
+            if self._free_bytes <= 0 and threading.current_thread() is not self._thread:
+                self._condition.wait_for(
+                    lambda: self._free_bytes > 0 or self._refusal, self._send_timeout
+                )
+            if self._refusal:
+                raise TillerError(self._refusal.code, self._refusal.detail)
+            if self._free_bytes <= 0:
+                raise TillerError("OVERLOADED", "the unsaved messages exceed send_buffer_bytes")
+            self._free_bytes -= len(encoded) + SEND_OVERHEAD_BYTES
+            if not self._waiting:
+                self._condition.notify_all()
+            deadline = time.monotonic() + self._send_timeout
+            self._waiting.append(PendingSend(queue, encoded, deadline, future))
+            self._last_future = future
+
+    def _send_batches(self) -> None:
+        while byte_count := self._fill_batch():
+            self._store_batch(self._batch)
+            with self._condition:
+                self._free_bytes += byte_count + len(self._batch) * SEND_OVERHEAD_BYTES
+                self._batch = []
+                self._condition.notify_all()
+        if isinstance(self._session, AnonymousSession):
+            self._session.close()
+        self._on_closed(self)
+
+    def _fill_batch(self) -> int:
+        """Waits for sends, and returns their encoded size, or 0 if there will be no more."""
+        with self._condition:
+            self._condition.wait_for(lambda: self._waiting or self._refusal)
+            waiting, batch, byte_count = self._waiting, self._batch, 0
+            while waiting and len(batch) < MAX_BATCH_COUNT and byte_count < MAX_BATCH_BYTES:
+                if batch and waiting[0].deadline > batch[0].deadline + MAX_DEADLINE_SPREAD_S:
+                    break
+                byte_count += len(waiting[0].encoded)
+                batch.append(waiting.popleft())
+            return byte_count
+
+    def _store_batch(self, batch: list[PendingSend]) -> None:
+        if batch[0].future.done():
+            return
+        try:
+            timeout = batch[-1].deadline - time.monotonic()
+            if timeout <= 0:
+                raise TillerError("UNAVAILABLE", "send_timeout elapsed behind earlier sends")
+            messages = [send.encoded for send in batch]
+            self._session.store_messages(batch[0].queue, messages, timeout, self._aborted)
+        except TillerError as error:
+            if _may_have_valid_sends(batch, error):
+                middle = len(batch) // 2
+                self._store_batch(batch[:middle])
+                self._store_batch(batch[middle:])
+            else:
+                _resolve_sends(batch, error)
+                self._on_send_failed(error, was_enqueued=True)
+        else:
+            _resolve_sends(batch, None)
+
+    def _on_send_failed(self, error: BaseException, *, was_enqueued: bool) -> None:
+        """An anonymous producer continues after a failed send."""
+
+    def _refuse_new_sends(self, refusal: TillerError) -> None:
+        with self._condition:
+            self._refusal = self._refusal or refusal
+            self._condition.notify_all()
+
+    def _fail_pending_sends(self, batch_error: TillerError, waiting_error: TillerError) -> None:
+        with self._condition:
+            batch, waiting = list(self._batch), list(self._waiting)
+            self._waiting.clear()
+        _resolve_sends([send for send in batch if not send.future.done()], batch_error)
+        _resolve_sends(waiting, waiting_error)
+
+    def _start_closing(self) -> None:
+        self._refuse_new_sends(TillerError("UNAVAILABLE", "the producer is closed"))
+
+    def _finish_closing(self, deadline: float) -> None:
+        self._thread.join(deadline - time.monotonic())
+        self._aborted.set()
+        self._fail_pending_sends(
+            TillerError("OUTCOME_UNKNOWN", "the producer was closed before the response arrived"),
+            TillerError("UNAVAILABLE", "the producer was closed before the message was sent"),
+        )
+
+
+class NamedProducer(Producer):
+    """A producer that can resume after a restart. It stores no message after a failed one."""
+
+    def __init__(
+        self,
+        session: Session,
+        send_timeout: float,
+        buffer_bytes: int,
+        on_closed: Callable[[Closeable], None],
+    ) -> None:
+        self.epoch = session.epoch
+        """Save it before the first send, and pass it as `previous_epoch` after a restart."""
+        self.initial_sequence = session.next_sequence
+        """The sequence of the first send, from 1. All lower sequences are stored."""
+        super().__init__(session, send_timeout, buffer_bytes, on_closed)
+
+    def _on_send_failed(self, error: BaseException, *, was_enqueued: bool) -> None:
+        if isinstance(error, TillerError) and error.code == "FENCED_EPOCH":
+            refusal = error
+        else:
+            detail = f"open the producer again with previous_epoch {self.epoch}; it stopped at"
+            refusal = TillerError("SESSION_EXPIRED", f"{detail} {error}")
+        self._refuse_new_sends(refusal)
+        if was_enqueued:
+            self._fail_pending_sends(refusal, refusal)
+
+
+def _may_have_valid_sends(batch: list[PendingSend], error: TillerError) -> bool:
+    if error.code in QUEUE_REFUSAL_CODES:
+        return any(send.queue != batch[0].queue for send in batch)
+    return error.code in CONTENT_REFUSAL_CODES and len(batch) > 1
+
+
+def _resolve_sends(sends: list[PendingSend], error: TillerError | None) -> None:
+    if error and sends:
+        logger.warning("%d send(s) failed, the first to %r: %s", len(sends), sends[0].queue, error)
+    for send in sends:
+        with suppress(InvalidStateError):  # A close may have timed out meanwhile.
+            if error:
+                send.future.set_exception(TillerError(error.code, error.detail))
+            else:
+                send.future.set_result(None)

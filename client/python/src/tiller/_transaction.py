@@ -1,0 +1,71 @@
+"""The effects that a handler stages."""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+
+from ._errors import TillerError
+from ._messages import JsonObject, Message, encode_message, to_milliseconds
+
+
+@dataclass(slots=True)
+class Effects:
+    """What the handler of `message` has staged."""
+
+    message: Message
+    state: bytes | None
+    state_changed: bool = False
+    outputs: list[str] = field(default_factory=list)
+    nack: JsonObject | None = None
+    finished: bool = False
+
+
+class Transaction:
+    """Collects a handler's effects, which are committed with the ack when the handler returns."""
+
+    __slots__ = ("_effects",)
+
+    def __init__(self, effects: Effects) -> None:
+        self._effects = effects
+
+    @property
+    def state(self) -> bytes | None:
+        """The key's state with this transaction's change, or None if it is unset."""
+        return self._effects.state
+
+    def set_state(self, state: bytes | str) -> None:
+        """Replaces the key's state."""
+        effects = self._get_open_effects()
+        if effects.message.key is None:
+            raise TillerError("INVALID_REQUEST", "a message without a key has no state")
+        effects.state = state.encode() if isinstance(state, str) else bytes(memoryview(state))
+        effects.state_changed = True
+
+    def delete_state(self) -> None:
+        """Deletes the key's state."""
+        effects = self._get_open_effects()
+        effects.state = None
+        effects.state_changed = effects.message.key is not None
+
+    def send(
+        self,
+        queue: str,
+        key: str | None,
+        body: bytes | str,
+        *,
+        headers: Mapping[str, str] | None = None,
+        delay: float = 0,
+    ) -> None:
+        """Adds an output, which is stored if and only if the commit succeeds."""
+        self._get_open_effects().outputs.append(encode_message(queue, key, body, headers, delay))
+
+    def nack(self, delay: float) -> None:
+        """Discards the effects, counts a failed attempt, and retries after `delay` seconds."""
+        self._get_open_effects().nack = {"delay_ms": to_milliseconds(delay)}
+
+    def _get_open_effects(self) -> Effects:
+        if self._effects.finished:
+            raise RuntimeError("the transaction cannot change after its handler has returned")
+        return self._effects
+
+
+Handler = Callable[[Message, Transaction], None]

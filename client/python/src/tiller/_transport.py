@@ -1,0 +1,168 @@
+"""Single HTTP requests over pooled connections, with failover between brokers."""
+
+import json
+import random
+import selectors
+import ssl
+import time
+from collections import deque
+from collections.abc import Sequence
+from contextlib import suppress
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from urllib.parse import quote, urlsplit
+
+from ._errors import ErrorCode, TillerError
+from ._messages import JsonObject
+
+CLUSTER_HEADER = "Tiller-Cluster-Id"
+MAX_REQUEST_BYTES = 32 << 20
+CONNECT_TIMEOUT_S = 3.0
+# A broker answers within 10 s, and closes a connection that is idle for 120 s.
+ATTEMPT_TIMEOUT_S = 12.0
+MAX_IDLE_S = 30.0
+# Allows a second attempt after a broker that does not answer.
+REQUEST_TIMEOUT_S = 15.0
+# Any other response of a proxy leaves the outcome unknown.
+PROXY_REFUSAL_CODES: dict[int, ErrorCode] = {
+    400: "INVALID_REQUEST",
+    401: "UNAUTHENTICATED",
+    403: "PERMISSION_DENIED",
+    404: "UNAVAILABLE",
+    413: "TOO_LARGE",
+    429: "OVERLOADED",
+}
+
+
+def format_path(*segments: str) -> str:
+    for segment in segments:
+        if segment in ("", ".", ".."):
+            raise TillerError("INVALID_REQUEST", f"{segment!r} cannot be written in a URL path")
+    return "/v1/" + "/".join(quote(segment, safe="") for segment in segments)
+
+
+class ConnectionPool:
+    """The idle connections to one broker. Thread-safe."""
+
+    def __init__(self, url: str, ssl_context: ssl.SSLContext | None) -> None:
+        self.url = url
+        parts = urlsplit(url)
+        if parts.scheme not in ("http", "https") or not parts.hostname:
+            raise ValueError(f"the URL is {url!r} but must be like 'http://localhost:7401'")
+        if ssl_context and parts.scheme == "http":
+            raise ValueError(f"the URL is {url!r} but ssl_context requires https")
+        self.path_prefix = parts.path.rstrip("/")
+        self._host, self._port = parts.hostname, parts.port
+        self._uses_tls = parts.scheme == "https"
+        self._ssl_context = ssl_context
+        self._idle: deque[tuple[HTTPConnection, float]] = deque()
+
+    def acquire_connection(self, timeout: float) -> HTTPConnection:
+        connection = self._take_idle_connection() or self._open_connection(timeout)
+        connection.sock.settimeout(timeout)
+        return connection
+
+    def release_connection(self, connection: HTTPConnection) -> None:
+        self._idle.append((connection, time.monotonic() + MAX_IDLE_S))
+
+    def close(self) -> None:
+        while connection := self._take_idle_connection():
+            connection.close()
+
+    def _take_idle_connection(self) -> HTTPConnection | None:
+        with suppress(IndexError):
+            while True:
+                connection, expiry_time = self._idle.pop()
+                if time.monotonic() < expiry_time and not _is_closed_by_peer(connection):
+                    return connection
+                connection.close()
+        return None
+
+    def _open_connection(self, timeout: float) -> HTTPConnection:
+        connection = (
+            HTTPSConnection(self._host, self._port or 443, context=self._ssl_context)
+            if self._uses_tls
+            else HTTPConnection(self._host, self._port or 80)
+        )
+        connection.timeout = min(timeout, CONNECT_TIMEOUT_S)
+        try:
+            connection.connect()
+        except OSError as error:
+            connection.close()
+            raise TillerError("UNAVAILABLE", f"cannot connect to {self.url}: {error}") from error
+        return connection
+
+
+class Transport:
+    """Sends requests to one broker until it fails, and then to the next. Thread-safe."""
+
+    def __init__(
+        self, urls: Sequence[str], token: str | None, ssl_context: ssl.SSLContext | None
+    ) -> None:
+        if not urls:
+            raise ValueError("urls must name at least one broker")
+        self._pools = [ConnectionPool(url.strip(), ssl_context) for url in urls]
+        random.shuffle(self._pools)
+        self._pool_index = 0
+        self._closed = False
+        self._headers = {"Content-Type": "application/json"}
+        if token := (token or "").strip():
+            if not (token.isascii() and token.isprintable()):
+                raise ValueError("token must consist of printable ASCII characters")
+            self._headers["Authorization"] = f"Bearer {token}"
+
+    def send_request(
+        self, method: str, path: str, body: str = "", timeout: float = ATTEMPT_TIMEOUT_S
+    ) -> JsonObject:
+        """Makes one attempt, and returns the reply or raises TillerError."""
+        if len(body) > MAX_REQUEST_BYTES:
+            detail = f"the request has {len(body)} bytes but the limit is {MAX_REQUEST_BYTES}"
+            raise TillerError("TOO_LARGE", detail)
+        index = self._pool_index
+        try:
+            return self._send_to_broker(self._pools[index], method, path, body, timeout)
+        except TillerError as error:
+            if error.code in ("UNAVAILABLE", "OUTCOME_UNKNOWN") and self._pool_index == index:
+                self._pool_index = (index + 1) % len(self._pools)
+            raise
+
+    def close(self) -> None:
+        self._closed = True
+        for pool in self._pools:
+            pool.close()
+
+    def _send_to_broker(
+        self, pool: ConnectionPool, method: str, path: str, body: str, timeout: float
+    ) -> JsonObject:
+        connection = pool.acquire_connection(timeout)
+        try:
+            connection.request(method, pool.path_prefix + path, body.encode(), self._headers.copy())
+            response = connection.getresponse()
+            content = response.read()
+        except (OSError, HTTPException) as error:
+            connection.close()
+            detail = f"no response from {pool.url}: {error!r}"
+            raise TillerError("OUTCOME_UNKNOWN", detail) from error
+        if self._closed or response.will_close:
+            connection.close()
+        else:
+            pool.release_connection(connection)
+        if cluster_id := response.getheader(CLUSTER_HEADER):
+            self._headers.setdefault(CLUSTER_HEADER, cluster_id)
+        return _parse_reply(pool.url, response.status, content)
+
+
+def _is_closed_by_peer(connection: HTTPConnection) -> bool:
+    with selectors.DefaultSelector() as selector:
+        selector.register(connection.sock, selectors.EVENT_READ)
+        return bool(selector.select(0))
+
+
+def _parse_reply(url: str, status: int, content: bytes) -> JsonObject:
+    with suppress(ValueError):
+        match json.loads(content):
+            case dict(reply) if status == 200:
+                return reply
+            case {"code": code, "detail": detail}:
+                raise TillerError(code, detail)
+    code = PROXY_REFUSAL_CODES.get(status, "OUTCOME_UNKNOWN")
+    raise TillerError(code, f"{url} answered with status {status} but not with a Tiller reply")

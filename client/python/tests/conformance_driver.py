@@ -1,0 +1,64 @@
+"""Executes the commands of the conformance suite; ClientProcess.java describes them."""
+
+import json
+import sys
+import time
+from base64 import b64decode
+
+import tiller
+
+
+class Driver:
+    def connect(self, urls, bootstrap, send_timeout_ms):
+        self.client = tiller.Client(urls, send_timeout=send_timeout_ms / 1000)
+        self.producer = self.client.open_producer()
+        self.futures = []
+
+    def open(self, name, previous_epoch):
+        self.producer = self.client.open_named_producer(name, previous_epoch)
+        return [self.producer.epoch, self.producer.initial_sequence]
+
+    def send(self, messages):
+        for message in messages:
+            self.futures.append(self.producer.send(**message | {"body": b64decode(message["body"])}))
+
+    def flush(self):
+        self.producer.flush()
+        errors = [future.exception(timeout=0) for future in self.futures]
+        self.futures.clear()
+        return [error.code if error else "SAVED" for error in errors]
+
+    def work(self, queue, output_queue):
+        def handle_message(message, transaction):
+            count = int(transaction.state or 0) + 1
+            if message.key is not None:
+                transaction.set_state(str(count))
+            if "delete_state" in message.headers:
+                transaction.delete_state()
+            transaction.send(
+                message.headers.get("output_queue", output_queue),
+                message.key,
+                message.body,
+                headers={"count": str(count), "attempt": str(message.attempt)},
+            )
+            if message.attempt == 1:
+                time.sleep(int(message.headers.get("sleep_ms", 0)) / 1000)
+                if "throw" in message.headers:
+                    raise RuntimeError(message.headers["throw"])
+                if "nack" in message.headers:
+                    transaction.nack(0)
+
+        self.client.start_worker(queue, handle_message, concurrency=8)
+
+    def close(self, timeout_ms):
+        self.client.close(timeout_ms / 1000)
+
+
+driver = Driver()
+for line in sys.stdin:
+    name, arguments = json.loads(line)
+    try:
+        result = getattr(driver, name)(**arguments)
+    except tiller.TillerError as error:
+        result = [error.code]
+    print(json.dumps(result or []), flush=True)

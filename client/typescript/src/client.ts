@@ -1,0 +1,127 @@
+import type { SecureContextOptions } from "node:tls";
+import { Closeable } from "./closeable.js";
+import { MAX_TIMEOUT_MS } from "./condition.js";
+import { checkRange, TillerError } from "./errors.js";
+import { decodeState } from "./messages.js";
+import { NamedProducer, Producer, type ProducerSettings } from "./producer.js";
+import { retryRequest } from "./retry.js";
+import { AnonymousSession, EpochSession, type OpenReply } from "./session.js";
+import type { Handler } from "./transaction.js";
+import { formatPath, REQUEST_TIMEOUT_MS, Transport } from "./transport.js";
+import { Worker, type WorkerOptions } from "./worker.js";
+
+export interface ClientOptions {
+  /** The access token of a secured cluster. */
+  token?: string;
+  /** The TLS settings for https addresses, such as the trusted authority `ca`. */
+  tls?: SecureContextOptions;
+  /** How long a send or commit is retried. The default is 60 s. */
+  sendTimeoutMs?: number;
+  /** The memory for the unsaved messages of each producer. The default is 256 MiB. */
+  sendBufferBytes?: number;
+}
+
+/** Settings or counts of a queue under their HTTP names, such as `lease_ms` and `ready`. */
+export type QueueFields = Record<string, string | number | boolean | null>;
+
+/** The connections to one cluster. Share one in a process. */
+export class Client extends Closeable {
+  private readonly transport: Transport;
+  private readonly settings: ProducerSettings;
+  private readonly workers = new Set<Worker>();
+  private readonly producers = new Set<Producer>();
+  private readonly aborter = new AbortController();
+  private closing = false;
+
+  /** @param urls The HTTP addresses of some brokers, as an array or separated by commas. */
+  constructor(urls: string | readonly string[], options: ClientOptions = {}) {
+    super();
+    const { token, tls, sendTimeoutMs = 60_000, sendBufferBytes = 256 << 20 } = options;
+    this.settings = {
+      sendTimeoutMs: checkRange("sendTimeoutMs", sendTimeoutMs, 100, MAX_TIMEOUT_MS),
+      sendBufferBytes: checkRange("sendBufferBytes", sendBufferBytes, 1, Number.MAX_SAFE_INTEGER),
+      onClosed: (producer) => this.producers.delete(producer),
+    };
+    this.transport = new Transport(typeof urls === "string" ? urls.split(",") : urls, token, tls);
+  }
+
+  /** Returns an anonymous producer, which deduplicates its own retries. */
+  openProducer(): Producer {
+    this.requireOpen();
+    const producer = new Producer(new AnonymousSession(this.transport), this.settings);
+    this.producers.add(producer);
+    return producer;
+  }
+
+  /**
+   * Opens `name`, which fences its previous holder. Rejects with SESSION_EXPIRED if the name was
+   * deleted since `previousEpoch`, which is 0 at first.
+   */
+  async openNamedProducer(name: string, previousEpoch = 0): Promise<NamedProducer> {
+    this.requireOpen();
+    checkRange("previousEpoch", previousEpoch, 0, Number.MAX_SAFE_INTEGER);
+    const path = formatPath("producers", name, "open");
+    const reply = await this.callApi<OpenReply>("POST", path, { previous_epoch: previousEpoch });
+    this.requireOpen();
+    const producer = new NamedProducer(
+      new EpochSession(this.transport, name, reply),
+      this.settings,
+    );
+    this.producers.add(producer);
+    return producer;
+  }
+
+  /** Calls `handler` for the messages of `queue`. The worker keeps the process alive. */
+  startWorker(queue: string, handler: Handler, options: WorkerOptions = {}): Worker {
+    this.requireOpen();
+    if (typeof handler !== "function") {
+      throw new TypeError(`handler has the type ${typeof handler} but must be a function`);
+    }
+    const { sendTimeoutMs } = this.settings;
+    const removeWorker = (worker: Worker) => this.workers.delete(worker);
+    const worker = new Worker(this.transport, queue, handler, options, sendTimeoutMs, removeWorker);
+    this.workers.add(worker);
+    return worker;
+  }
+
+  /** Returns a key's state, or null if it is unset. The read is linearizable. */
+  async readState(queue: string, key: string): Promise<Buffer | null> {
+    const path = formatPath("queues", queue, "keys", key, "state");
+    return decodeState(await this.callApi("GET", path));
+  }
+
+  /** Creates a queue, or changes the given settings. */
+  async putQueue(queue: string, settings: QueueFields = {}): Promise<QueueFields> {
+    return this.callApi("PUT", formatPath("queues", queue), settings);
+  }
+
+  /** Returns a queue's settings and counts. */
+  async getQueue(queue: string): Promise<QueueFields> {
+    return this.callApi("GET", formatPath("queues", queue));
+  }
+
+  protected override async finishWork(timeoutMs: number): Promise<void> {
+    this.closing = true;
+    const deadline = performance.now() + timeoutMs;
+    const closeResource = (resource: Closeable) => resource.close(deadline - performance.now());
+    // Workers close first, because their handlers may use the producers.
+    await Promise.all([...this.workers].map(closeResource));
+    await Promise.all([...this.producers].map(closeResource));
+    this.aborter.abort();
+    this.transport.close();
+  }
+
+  private callApi<T>(method: string, path: string, body?: object): Promise<T> {
+    return retryRequest(() => this.transport.sendRequest(method, path, JSON.stringify(body)), {
+      timeoutMs: REQUEST_TIMEOUT_MS,
+      signal: this.aborter.signal,
+      hasEffect: method !== "GET",
+    });
+  }
+
+  private requireOpen(): void {
+    if (this.closing) {
+      throw new TillerError("UNAVAILABLE", "the client is closed");
+    }
+  }
+}

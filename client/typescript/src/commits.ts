@@ -1,0 +1,76 @@
+import { isContentRefusal, TillerError } from "./errors.js";
+import { formatPath, type Problem, type Transport } from "./transport.js";
+
+const MAX_BATCH_COUNT = 1000;
+const MAX_BATCH_BYTES = 2 << 20;
+const MAX_BATCHES_IN_FLIGHT = 4;
+const COMMITS_PATH = formatPath("commits");
+
+interface PendingCommit {
+  encoded: string;
+  resolve(): void;
+  reject(error: unknown): void;
+}
+
+interface CommitsReply {
+  results: (Problem | { duplicate: boolean })[];
+}
+
+/** Sends concurrent commits in shared requests. */
+export class CommitBatcher {
+  private readonly waiting: PendingCommit[] = [];
+  private inFlightCount = 0;
+
+  constructor(private readonly transport: Transport) {}
+
+  /** Makes one attempt, and rejects with a TillerError unless it succeeds. */
+  sendCommit(encoded: string): Promise<void> {
+    return new Promise((resolve, reject) => {
+      if (this.waiting.push({ encoded, resolve, reject }) === 1) {
+        setImmediate(() => this.startBatches());
+      }
+    });
+  }
+
+  private startBatches(): void {
+    while (this.waiting.length > 0 && this.inFlightCount < MAX_BATCHES_IN_FLIGHT) {
+      this.inFlightCount++;
+      void this.sendBatch(this.takeBatch()).then(() => {
+        this.inFlightCount--;
+        this.startBatches();
+      });
+    }
+  }
+
+  private takeBatch(): PendingCommit[] {
+    const maxCount = Math.min(this.waiting.length, MAX_BATCH_COUNT);
+    let count = 0;
+    for (let byteCount = 0; count < maxCount && byteCount < MAX_BATCH_BYTES; count++) {
+      byteCount += this.waiting[count]!.encoded.length;
+    }
+    return this.waiting.splice(0, count);
+  }
+
+  private async sendBatch(batch: PendingCommit[]): Promise<void> {
+    try {
+      const body = `{"commits":[${batch.map((commit) => commit.encoded).join()}]}`;
+      const reply = await this.transport.sendRequest<CommitsReply>("POST", COMMITS_PATH, body);
+      batch.forEach((commit, index) => {
+        const result = reply.results[index]!;
+        if ("code" in result) {
+          commit.reject(new TillerError(result.code, result.detail));
+        } else {
+          commit.resolve();
+        }
+      });
+    } catch (error) {
+      const middle = batch.length >> 1;
+      if (isContentRefusal(error) && middle > 0) {
+        await this.sendBatch(batch.slice(0, middle));
+        await this.sendBatch(batch.slice(middle));
+      } else {
+        batch.forEach((commit) => commit.reject(error));
+      }
+    }
+  }
+}

@@ -1,0 +1,61 @@
+export type ErrorCode =
+  | "CONFLICT"
+  | "FENCED_EPOCH"
+  | "INVALID_REQUEST"
+  | "LEASE_EXPIRED"
+  | "NOT_FOUND"
+  | "OUTCOME_UNKNOWN"
+  | "OVERLOADED"
+  | "PERMISSION_DENIED"
+  | "QUEUE_NOT_FOUND"
+  | "QUOTA_EXCEEDED"
+  | "SEQUENCE_GAP"
+  | "SESSION_EXPIRED"
+  | "TOO_LARGE"
+  | "UNAUTHENTICATED"
+  | "UNAVAILABLE"
+  | "UNSUPPORTED_VERSION";
+
+/** A failed operation. It had no effect unless `code` is "OUTCOME_UNKNOWN". */
+export class TillerError extends Error {
+  override readonly name = "TillerError";
+
+  constructor(
+    readonly code: ErrorCode,
+    readonly detail: string,
+  ) {
+    super(`${code}: ${detail}`);
+  }
+}
+
+export function hasCode(error: unknown, ...codes: ErrorCode[]): boolean {
+  return error instanceof TillerError && codes.includes(error.code);
+}
+
+export function isQueueRefusal(error: unknown): boolean {
+  return hasCode(error, "PERMISSION_DENIED", "QUEUE_NOT_FOUND");
+}
+
+/** Returns whether one message can have caused this refusal of a whole batch. */
+export function isContentRefusal(error: unknown): boolean {
+  return isQueueRefusal(error) || hasCode(error, "INVALID_REQUEST", "TOO_LARGE");
+}
+
+/** Returns the error of `operation`, or null if it succeeds. */
+export function getFailure(operation: Promise<unknown>): Promise<TillerError | null> {
+  return operation.then(() => null, toTillerError);
+}
+
+/** An unexpected error leaves the outcome unknown. */
+export function toTillerError(error: unknown): TillerError {
+  return error instanceof TillerError ? error : new TillerError("OUTCOME_UNKNOWN", String(error));
+}
+
+export function checkRange(name: string, value: number, minimum: number, maximum: number): number {
+  if (!Number.isInteger(value) || value < minimum || value > maximum) {
+    throw new RangeError(
+      `${name} is ${value} but must be an integer from ${minimum} to ${maximum}`,
+    );
+  }
+  return value;
+}

@@ -1,0 +1,109 @@
+import { isUint8Array } from "node:util/types";
+import { checkRange } from "./errors.js";
+
+/** A body or state. A string is stored as UTF-8. */
+export type Content = string | Uint8Array;
+
+export interface SendOptions {
+  headers?: Readonly<Record<string, string>>;
+  /** The message is delivered no earlier than this long after it is stored. */
+  delayMs?: number;
+}
+
+/** One delivery of a message. */
+export interface Message {
+  readonly queue: string;
+  readonly key: string | null;
+  readonly body: Buffer;
+  readonly headers: Readonly<Record<string, string>>;
+  /** The same in every delivery: an idempotency key for outside systems. */
+  readonly messageId: string;
+  /** Increases with each delivery of the key, to fence outside writes. */
+  readonly fencingToken: number;
+  /** The number of this attempt, from 1. */
+  readonly attempt: number;
+}
+
+export interface StateFields {
+  state?: string | null;
+  state_base64?: string;
+}
+
+/** A leased message as the HTTP API returns it. */
+export interface Delivery extends StateFields {
+  lease: string;
+  lease_ms: number;
+  isolated?: boolean;
+  key: string | null;
+  body?: string;
+  body_base64?: string;
+  headers: Record<string, string>;
+  message_id: string;
+  fencing_token: number;
+  attempt: number;
+}
+
+export function decodeMessage(queue: string, delivery: Delivery): Message {
+  return {
+    queue,
+    key: delivery.key,
+    body: decodeContent(delivery.body, delivery.body_base64) ?? Buffer.alloc(0),
+    headers: delivery.headers,
+    messageId: delivery.message_id,
+    fencingToken: delivery.fencing_token,
+    attempt: delivery.attempt,
+  };
+}
+
+export function decodeState(fields: StateFields): Buffer | null {
+  return decodeContent(fields.state, fields.state_base64);
+}
+
+/** Returns the JSON field `name`, or its Base64 variant. */
+export function encodeContent(name: string, content: Content): string {
+  checkContent(name, content);
+  if (typeof content === "string") {
+    return `"${name}":${JSON.stringify(content)}`;
+  }
+  const view = Buffer.from(content.buffer, content.byteOffset, content.byteLength);
+  return `"${name}_base64":"${view.toString("base64")}"`;
+}
+
+/** Returns the JSON object of a send or an output. */
+export function encodeMessage(
+  queue: string,
+  key: string | null,
+  body: Content,
+  { headers, delayMs }: SendOptions = {},
+): string {
+  if (typeof queue !== "string" || (typeof key !== "string" && key !== null)) {
+    throw new TypeError("queue must be a string, and key must be a string or null");
+  }
+  let fields = `"queue":${JSON.stringify(queue)},"key":${JSON.stringify(key)}`;
+  if (headers) {
+    fields += `,"headers":${JSON.stringify(headers)}`;
+  }
+  if (delayMs !== undefined) {
+    fields += `,"delay_ms":${roundDelay(delayMs)}`;
+  }
+  return `{${fields},${encodeContent("body", body)}}`;
+}
+
+export function roundDelay(delayMs: number): number {
+  return checkRange("delayMs", Math.ceil(delayMs), 0, Number.MAX_SAFE_INTEGER);
+}
+
+export function checkContent(name: string, content: unknown): void {
+  if (typeof content !== "string" && !isUint8Array(content)) {
+    throw new TypeError(
+      `${name} has the type ${typeof content} but must be a string or Uint8Array`,
+    );
+  }
+}
+
+function decodeContent(text: string | null | undefined, base64: string | undefined): Buffer | null {
+  if (typeof text === "string") {
+    return Buffer.from(text);
+  }
+  return base64 === undefined ? null : Buffer.from(base64, "base64");
+}

@@ -1,0 +1,205 @@
+import { Closeable } from "./closeable.js";
+import { Condition } from "./condition.js";
+import {
+  getFailure,
+  hasCode,
+  isContentRefusal,
+  isQueueRefusal,
+  TillerError,
+  toTillerError,
+} from "./errors.js";
+import { type Content, encodeMessage, type SendOptions } from "./messages.js";
+import type { EpochSession, Session } from "./session.js";
+
+const MAX_BATCH_COUNT = 5000;
+const MAX_BATCH_BYTES = 4 << 20;
+/** A batch is retried until its last deadline, so its deadlines must be close together. */
+const MAX_DEADLINE_SPREAD_MS = 1000;
+/** The memory of a send's promise and bookkeeping. */
+const SEND_OVERHEAD_BYTES = 500;
+/** `waitForCapacity` waits until at most this part of the buffer is in use. */
+const CAPACITY_RATIO = 1 / 8;
+
+export interface ProducerSettings {
+  sendTimeoutMs: number;
+  sendBufferBytes: number;
+  onClosed(producer: Producer): void;
+}
+
+interface PendingSend {
+  queue: string;
+  encoded: string;
+  deadline: number;
+  resolve(): void;
+  reject(error: TillerError): void;
+}
+
+interface Batch {
+  sends: PendingSend[];
+  byteCount: number;
+}
+
+/** Batches and retries sends. Each is stored once, in its key's call order. */
+export class Producer extends Closeable {
+  private readonly waitingBatches: Batch[] = [];
+  private readonly condition = new Condition();
+  private readonly aborter = new AbortController();
+  private activeBatch?: Batch;
+  private acceptedBytes = 0;
+  private resolvedBytes = 0;
+  protected refusal?: TillerError;
+
+  constructor(
+    private readonly session: Session,
+    private readonly settings: ProducerSettings,
+  ) {
+    super();
+  }
+
+  /**
+   * Resolves when the message is saved, or rejects with a TillerError: with OVERLOADED at once if
+   * the send buffer is full. A message whose `key` is null has no order and no state.
+   */
+  send(queue: string, key: string | null, body: Content, options?: SendOptions): Promise<void> {
+    return new Promise((resolve, reject) => {
+      try {
+        const encoded = encodeMessage(queue, key, body, options);
+        const deadline = performance.now() + this.settings.sendTimeoutMs;
+        this.enqueueSend({ queue, encoded, deadline, resolve, reject });
+      } catch (error) {
+        this.onSendFailed?.(error, false);
+        throw error;
+      }
+    });
+  }
+
+  /** Resolves when most of the send buffer is free. Await it in a loop that does not await sends. */
+  waitForCapacity(): Promise<void> {
+    const maxBytes = this.settings.sendBufferBytes * CAPACITY_RATIO;
+    return this.condition.waitUntil(() => this.bufferedBytes <= maxBytes);
+  }
+
+  /** Resolves when every earlier send has succeeded or failed. */
+  flush(): Promise<void> {
+    const endOffset = this.acceptedBytes;
+    return this.condition.waitUntil(() => this.resolvedBytes >= endOffset);
+  }
+
+  protected onSendFailed?(error: unknown, wasEnqueued: boolean): void;
+
+  protected override async finishWork(timeoutMs: number): Promise<void> {
+    this.refusal ??= new TillerError("UNAVAILABLE", "the producer is closed");
+    await this.condition.waitUntil(() => this.bufferedBytes === 0, timeoutMs);
+    if (this.bufferedBytes === 0) {
+      await this.session.close?.();
+    } else {
+      this.abortSends(
+        new TillerError("OUTCOME_UNKNOWN", "the producer was closed before the response arrived"),
+        new TillerError("UNAVAILABLE", "the producer was closed before the message was sent"),
+      );
+    }
+    this.settings.onClosed(this);
+  }
+
+  protected abortSends(activeError: TillerError, waitingError: TillerError): void {
+    this.aborter.abort();
+    this.activeBatch?.sends.forEach((send) => send.reject(activeError));
+    for (const batch of this.waitingBatches) {
+      batch.sends.forEach((send) => send.reject(waitingError));
+    }
+  }
+
+  private get bufferedBytes(): number {
+    return this.acceptedBytes - this.resolvedBytes;
+  }
+
+  private enqueueSend(send: PendingSend): void {
+    if (this.refusal) {
+      throw this.refusal;
+    }
+    if (this.bufferedBytes >= this.settings.sendBufferBytes) {
+      const detail = "the unsaved messages exceed sendBufferBytes; await waitForCapacity() first";
+      throw new TillerError("OVERLOADED", detail);
+    }
+    if (this.bufferedBytes === 0) {
+      setImmediate(() => void this.sendBatches());
+    }
+    let batch = this.waitingBatches.at(-1);
+    if (!batch || !hasCapacity(batch, send)) {
+      batch = { sends: [], byteCount: 0 };
+      this.waitingBatches.push(batch);
+    }
+    batch.sends.push(send);
+    batch.byteCount += send.encoded.length + SEND_OVERHEAD_BYTES;
+    this.acceptedBytes += send.encoded.length + SEND_OVERHEAD_BYTES;
+  }
+
+  private async sendBatches(): Promise<void> {
+    while ((this.activeBatch = this.waitingBatches.shift())) {
+      await this.storeSends(this.activeBatch.sends);
+      this.resolvedBytes += this.activeBatch.byteCount;
+      this.condition.notifyAll();
+    }
+  }
+
+  private async storeSends(sends: PendingSend[]): Promise<void> {
+    const timeoutMs = sends.at(-1)!.deadline - performance.now();
+    const options = { timeoutMs, signal: this.aborter.signal };
+    const messages = sends.map((send) => send.encoded);
+    const error =
+      timeoutMs > 0
+        ? await getFailure(this.session.storeMessages(messages, options, sends[0]!.queue))
+        : new TillerError("UNAVAILABLE", "sendTimeoutMs elapsed behind earlier sends");
+    if (!error) {
+      sends.forEach((send) => send.resolve());
+    } else if (mayHaveValidSends(sends, error)) {
+      const middle = sends.length >> 1;
+      await this.storeSends(sends.slice(0, middle));
+      await this.storeSends(sends.slice(middle));
+    } else {
+      sends.forEach((send) => send.reject(error));
+      if (!options.signal.aborted) {
+        this.onSendFailed?.(error, true);
+      }
+    }
+  }
+}
+
+/** A producer that can resume after a restart. It stores no message after a failed one. */
+export class NamedProducer extends Producer {
+  /** Save it before the first send, and pass it as `previousEpoch` after a restart. */
+  readonly epoch: number;
+  /** The sequence of the first send, from 1. All lower sequences are stored. */
+  readonly initialSequence: number;
+
+  constructor(session: EpochSession, settings: ProducerSettings) {
+    super(session, settings);
+    this.epoch = session.epoch;
+    this.initialSequence = session.nextSequence;
+  }
+
+  protected override onSendFailed(error: unknown, wasEnqueued: boolean): void {
+    const remedy = `open the producer again with previousEpoch ${this.epoch}`;
+    const refusal = hasCode(error, "FENCED_EPOCH")
+      ? toTillerError(error)
+      : new TillerError("SESSION_EXPIRED", `${remedy}; it stopped at ${String(error)}`);
+    this.refusal ??= refusal;
+    if (wasEnqueued) {
+      this.abortSends(refusal, refusal);
+    }
+  }
+}
+
+function hasCapacity({ sends, byteCount }: Batch, send: PendingSend): boolean {
+  return (
+    sends.length < MAX_BATCH_COUNT &&
+    byteCount < MAX_BATCH_BYTES &&
+    send.deadline <= sends[0]!.deadline + MAX_DEADLINE_SPREAD_MS
+  );
+}
+
+function mayHaveValidSends(sends: PendingSend[], error: TillerError): boolean {
+  return isQueueRefusal(error)
+    ? sends.some((send) => send.queue !== sends[0]!.queue)
+    : isContentRefusal(error) && sends.length > 1;
+}

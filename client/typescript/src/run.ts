@@ -1,0 +1,143 @@
+import { inspect } from "node:util";
+import type { CommitBatcher } from "./commits.js";
+import { getFailure, isContentRefusal, TillerError } from "./errors.js";
+import type { Reporter } from "./listeners.js";
+import { decodeMessage, decodeState, type Delivery, encodeContent } from "./messages.js";
+import type { Lease } from "./renewer.js";
+import { type RetryOptions, retryRequest } from "./retry.js";
+import {
+  createEffects,
+  type Effects,
+  type Handler,
+  type Nack,
+  Transaction,
+} from "./transaction.js";
+import { formatPath, REQUEST_TIMEOUT_MS, type Transport } from "./transport.js";
+
+// A run that reaches one of these targets has a cost of 1.
+const TARGET_DURATION_MS = 20;
+const TARGET_OUTPUT_BYTES = 512 << 10;
+const TARGET_OUTPUT_COUNT = 250;
+const MAX_COST = 4;
+const MAX_ERROR_LENGTH = 1024;
+
+/** What all runs of a worker share. */
+export interface RunOptions {
+  queue: string;
+  handler: Handler;
+  reporter: Reporter;
+  commitRetry: RetryOptions;
+}
+
+/** The messages of one key that are leased, handled and committed together. */
+export class Run {
+  private readonly handled: Effects[] = [];
+  private nack: Nack | null = null;
+
+  constructor(
+    private readonly deliveries: Delivery[],
+    readonly lease: Lease,
+    private readonly options: RunOptions,
+    private readonly transport: Transport,
+    private readonly batcher: CommitBatcher,
+  ) {}
+
+  /** Handles messages until one fails. Returns the mean cost, or null if none succeeded. */
+  async callHandlers(stopping: AbortSignal): Promise<number | null> {
+    const { queue, handler, reporter } = this.options;
+    const startTime = performance.now();
+    let state = decodeState(this.deliveries[0]!);
+    let cost = 0;
+    let outputCost = 0;
+    for (const delivery of this.deliveries) {
+      if (stopping.aborted || this.lease.ended || cost >= MAX_COST) {
+        break;
+      }
+      const effects = createEffects(decodeMessage(queue, delivery), state);
+      try {
+        const result = handler(effects.message, new Transaction(effects));
+        if (result !== undefined) {
+          await result;
+        }
+      } catch (error) {
+        effects.nack = createNack(error);
+        reporter.reportError(error, effects.message);
+      }
+      effects.finished = true;
+      if (effects.nack) {
+        this.nack = effects.nack;
+        break;
+      }
+      this.handled.push(effects);
+      state = effects.state;
+      for (const output of effects.outputs) {
+        outputCost += Math.max(output.length / TARGET_OUTPUT_BYTES, 1 / TARGET_OUTPUT_COUNT);
+      }
+      cost = Math.max(outputCost, (performance.now() - startTime) / TARGET_DURATION_MS);
+    }
+    return this.handled.length > 0 ? cost / this.handled.length : null;
+  }
+
+  /** Commits the handled messages, and nacks a failed one or releases the rest. */
+  async endLease(): Promise<void> {
+    const count = this.handled.length;
+    if (count > 0 && !(await this.commitRange(0, count))) {
+      return;
+    }
+    if (this.nack) {
+      await this.returnMessage(count, "nack", this.nack);
+    } else if (count < this.deliveries.length) {
+      await this.returnMessage(count, "release", {});
+    }
+  }
+
+  /** Returns whether all were committed. Bisects a refused range to nack only the cause. */
+  private async commitRange(start: number, end: number): Promise<boolean> {
+    const { reporter, commitRetry } = this.options;
+    const attempt = () => this.batcher.sendCommit(this.encodeCommit(start, end));
+    const error = await getFailure(retryRequest(attempt, commitRetry));
+    if (isContentRefusal(error)) {
+      if (end - start > 1) {
+        const middle = (start + end) >> 1;
+        return (await this.commitRange(start, middle)) && this.commitRange(middle, end);
+      }
+      await this.returnMessage(start, "nack", createNack(error));
+    }
+    this.handled.slice(start, end).forEach(({ message }) => reporter.reportCommit(message, error));
+    if (error) {
+      reporter.reportError(error, this.handled[start]!.message);
+      const skipped = new TillerError("LEASE_EXPIRED", "the commit of an earlier message failed");
+      this.handled.slice(end).forEach(({ message }) => reporter.reportCommit(message, skipped));
+    }
+    return !error;
+  }
+
+  private encodeCommit(start: number, end: number): string {
+    const handled = this.handled.slice(start, end);
+    const lease = JSON.stringify(this.deliveries[start]!.lease);
+    let fields = `"lease":${lease},"message_count":${handled.length},"chained_state":true`;
+    if (handled.some((effects) => effects.stateChanged)) {
+      const { state } = handled.at(-1)!;
+      fields += state ? `,${encodeContent("state", state)}` : ',"state":null';
+    }
+    return `{${fields},"outputs":[${handled.flatMap((effects) => effects.outputs).join()}]}`;
+  }
+
+  private async returnMessage(index: number, action: string, body: Nack): Promise<void> {
+    const { queue, reporter, commitRetry } = this.options;
+    const delivery = this.deliveries[index]!;
+    const path = formatPath("leases", delivery.lease, action);
+    const attempt = () => this.transport.sendRequest("POST", path, JSON.stringify(body));
+    const retry = { ...commitRetry, timeoutMs: REQUEST_TIMEOUT_MS };
+    const error = await getFailure(retryRequest(attempt, retry));
+    if (error && error.code !== "LEASE_EXPIRED") {
+      reporter.reportError(error, decodeMessage(queue, delivery));
+    }
+  }
+}
+
+function createNack(error: unknown): Nack {
+  const text = error instanceof Error ? String(error) : inspect(error);
+  // Encoding replaces unpaired surrogates, which a broker would refuse.
+  return { error: Buffer.from(text.slice(0, MAX_ERROR_LENGTH)).toString() };
+}

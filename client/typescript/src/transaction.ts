@@ -1,0 +1,76 @@
+import { TillerError } from "./errors.js";
+import {
+  checkContent,
+  type Content,
+  encodeMessage,
+  type Message,
+  roundDelay,
+  type SendOptions,
+} from "./messages.js";
+
+/** Returning or resolving commits the transaction. Throwing or rejecting nacks the message. */
+export type Handler = (message: Message, transaction: Transaction) => unknown;
+
+export interface Nack {
+  delay_ms?: number;
+  error?: string;
+}
+
+/** What the handler of `message` has staged. */
+export interface Effects {
+  readonly message: Message;
+  readonly outputs: string[];
+  state: Buffer | null;
+  stateChanged: boolean;
+  nack: Nack | null;
+  finished: boolean;
+}
+
+export function createEffects(message: Message, state: Buffer | null): Effects {
+  return { message, outputs: [], state, stateChanged: false, nack: null, finished: false };
+}
+
+/** Collects a handler's effects, which are committed with the ack when the handler returns. */
+export class Transaction {
+  constructor(private readonly effects: Effects) {}
+
+  /** A copy of the key's state with this transaction's change, or null if it is unset. */
+  get state(): Buffer | null {
+    return this.effects.state && Buffer.from(this.effects.state);
+  }
+
+  /** Replaces the key's state. */
+  setState(state: Content): void {
+    const effects = this.getOpenEffects();
+    checkContent("state", state);
+    if (effects.message.key === null) {
+      throw new TillerError("INVALID_REQUEST", "a message without a key has no state");
+    }
+    effects.state = Buffer.from(state);
+    effects.stateChanged = true;
+  }
+
+  /** Deletes the key's state. */
+  deleteState(): void {
+    const effects = this.getOpenEffects();
+    effects.state = null;
+    effects.stateChanged = effects.message.key !== null;
+  }
+
+  /** Adds an output, which is stored if and only if the commit succeeds. */
+  send(queue: string, key: string | null, body: Content, options?: SendOptions): void {
+    this.getOpenEffects().outputs.push(encodeMessage(queue, key, body, options));
+  }
+
+  /** Discards the effects, counts a failed attempt, and retries after `delayMs`. */
+  nack(delayMs: number): void {
+    this.getOpenEffects().nack = { delay_ms: roundDelay(delayMs) };
+  }
+
+  private getOpenEffects(): Effects {
+    if (this.effects.finished) {
+      throw new Error("the transaction cannot change after its handler has returned");
+    }
+    return this.effects;
+  }
+}

@@ -1,0 +1,174 @@
+import http from "node:http";
+import https from "node:https";
+import type { SecureContextOptions } from "node:tls";
+import { type ErrorCode, hasCode, TillerError } from "./errors.js";
+
+const CLUSTER_HEADER = "tiller-cluster-id";
+const MAX_REQUEST_BYTES = 32 << 20;
+const CONNECT_TIMEOUT_MS = 3000;
+/** A broker answers within 10 s, and closes a connection that is idle for 120 s. */
+export const ATTEMPT_TIMEOUT_MS = 12_000;
+const MAX_IDLE_MS = 30_000;
+/** Allows a second attempt after a broker that does not answer. */
+export const REQUEST_TIMEOUT_MS = 15_000;
+/** Any other response of a proxy leaves the outcome unknown. */
+const PROXY_REFUSAL_CODES: Record<number, ErrorCode> = {
+  400: "INVALID_REQUEST",
+  401: "UNAUTHENTICATED",
+  403: "PERMISSION_DENIED",
+  404: "UNAVAILABLE",
+  413: "TOO_LARGE",
+  429: "OVERLOADED",
+};
+
+export interface Problem {
+  code: ErrorCode;
+  detail: string;
+}
+
+interface Broker {
+  url: string;
+  agent: http.Agent;
+}
+
+export function formatPath(...segments: string[]): string {
+  const invalid = segments.find((segment) => ["", ".", ".."].includes(segment));
+  if (invalid !== undefined) {
+    throw new TillerError("INVALID_REQUEST", `"${invalid}" cannot be written in a URL path`);
+  }
+  return `/v1/${segments.map(encodeURIComponent).join("/")}`;
+}
+
+/** Sends requests to one broker until it fails, and then to the next. */
+export class Transport {
+  private readonly brokers: Broker[] = [];
+  private readonly headers: Record<string, string> = { "content-type": "application/json" };
+  private brokerIndex = 0;
+
+  constructor(urls: readonly string[], token?: string, tls?: SecureContextOptions) {
+    if (urls.length === 0) {
+      throw new TypeError("urls must name at least one broker");
+    }
+    for (const url of urls) {
+      const randomIndex = Math.floor(Math.random() * (this.brokers.length + 1));
+      this.brokers.splice(randomIndex, 0, createBroker(url.trim(), tls));
+    }
+    if (token) {
+      this.headers.authorization = `Bearer ${token.trim()}`;
+      http.validateHeaderValue("token", this.headers.authorization);
+    }
+  }
+
+  /** Makes one attempt, and returns the reply or throws a TillerError. */
+  async sendRequest<T>(
+    method: string,
+    path: string,
+    body = "",
+    timeoutMs = ATTEMPT_TIMEOUT_MS,
+  ): Promise<T> {
+    const content = Buffer.from(body);
+    if (content.length > MAX_REQUEST_BYTES) {
+      const detail = `the request has ${content.length} bytes but the limit is ${MAX_REQUEST_BYTES}`;
+      throw new TillerError("TOO_LARGE", detail);
+    }
+    const index = this.brokerIndex;
+    const broker = this.brokers[index]!;
+    try {
+      const [status, text] = await this.sendToBroker(broker, method, path, content, timeoutMs);
+      return parseReply(broker.url, status, text) as T;
+    } catch (error) {
+      if (hasCode(error, "UNAVAILABLE", "OUTCOME_UNKNOWN") && this.brokerIndex === index) {
+        this.brokerIndex = (index + 1) % this.brokers.length;
+      }
+      throw error;
+    }
+  }
+
+  close(): void {
+    this.brokers.forEach((broker) => broker.agent.destroy());
+  }
+
+  private sendToBroker(
+    { url, agent }: Broker,
+    method: string,
+    path: string,
+    content: Buffer,
+    timeoutMs: number,
+  ): Promise<[status: number, text: string]> {
+    return new Promise((resolve, reject) => {
+      const usesTls = agent instanceof https.Agent;
+      const request = (usesTls ? https : http).request(url + path, {
+        method,
+        agent,
+        headers: this.headers,
+      });
+      let connected = false;
+      const failRequest = (error: NodeJS.ErrnoException) => {
+        const cause = `${url}: ${error.message || error.code}`;
+        reject(
+          connected
+            ? new TillerError("OUTCOME_UNKNOWN", `no response from ${cause}`)
+            : new TillerError("UNAVAILABLE", `cannot connect to ${cause}`),
+        );
+      };
+      request.on("error", failRequest);
+      request.on("timeout", () => request.destroy(new Error("timed out")));
+      request.on("socket", (socket) => {
+        // Nothing is written before this, so an earlier failure certainly had no effect.
+        const writeRequest = () => {
+          connected = true;
+          socket.setTimeout(timeoutMs);
+          request.end(content);
+        };
+        if (socket.connecting) {
+          socket.setTimeout(Math.min(timeoutMs, CONNECT_TIMEOUT_MS));
+          socket.once(usesTls ? "secureConnect" : "connect", writeRequest);
+        } else {
+          writeRequest();
+        }
+      });
+      request.on("response", (response) => {
+        const clusterId = response.headers[CLUSTER_HEADER];
+        if (typeof clusterId === "string") {
+          this.headers[CLUSTER_HEADER] ??= clusterId;
+        }
+        const chunks: Buffer[] = [];
+        response.on("data", (chunk: Buffer) => chunks.push(chunk));
+        response.on("end", () => resolve([response.statusCode!, Buffer.concat(chunks).toString()]));
+        response.on("error", failRequest);
+      });
+    });
+  }
+}
+
+function createBroker(url: string, tls: SecureContextOptions | undefined): Broker {
+  if (!/^https?:\/\//i.test(url)) {
+    throw new TypeError(`the URL is "${url}" but must be like "http://localhost:7401"`);
+  }
+  const { protocol, origin, pathname } = new URL(url);
+  if (tls && protocol === "http:") {
+    throw new TypeError(`the URL is "${url}" but the option tls requires https`);
+  }
+  const options = { keepAlive: true, timeout: MAX_IDLE_MS, ...tls };
+  return {
+    url: origin + pathname.replace(/\/$/, ""),
+    agent: protocol === "https:" ? new https.Agent(options) : new http.Agent(options),
+  };
+}
+
+function parseReply(url: string, status: number, text: string): object {
+  let reply: Partial<Problem> | null;
+  try {
+    reply = JSON.parse(text) as Partial<Problem> | null;
+  } catch {
+    reply = null;
+  }
+  if (reply && status === 200) {
+    return reply;
+  }
+  if (reply?.code && reply.detail !== undefined) {
+    throw new TillerError(reply.code, reply.detail);
+  }
+  const detail = `${url} answered with status ${status} but not with a Tiller reply`;
+  throw new TillerError(PROXY_REFUSAL_CODES[status] ?? "OUTCOME_UNKNOWN", detail);
+}

@@ -1,0 +1,156 @@
+import { Closeable } from "./closeable.js";
+import { CommitBatcher } from "./commits.js";
+import { Condition } from "./condition.js";
+import { checkRange } from "./errors.js";
+import { type Listeners, Reporter } from "./listeners.js";
+import type { Delivery } from "./messages.js";
+import { LeaseRenewer } from "./renewer.js";
+import { retryRequest, waitForAbort } from "./retry.js";
+import { Run, type RunOptions } from "./run.js";
+import type { Handler } from "./transaction.js";
+import { formatPath, REQUEST_TIMEOUT_MS, type Transport } from "./transport.js";
+
+/** A close waits for the last receive, since interrupting it could lose the leases in its reply. */
+const RECEIVE_WAIT_MS = 1000;
+const MAX_RECEIVE_COUNT = 10_000;
+const ERROR_DELAY_MS = 1000;
+/** Handlers that end within this time share the next receive. */
+const LINGER_MS = 5;
+const MAX_ISOLATION_PAUSE_MS = 5000;
+/** Runs that may await their commits without occupying handler slots. */
+const MAX_PENDING_COMMITS = 128;
+const COST_SMOOTHING_FACTOR = 0.2;
+
+export interface WorkerOptions extends Listeners {
+  /** How many handlers run at once, each for a different key. The default is 1. */
+  concurrency?: number;
+  /** The lease duration; by default the queue's. Leases are renewed automatically. */
+  leaseMs?: number;
+  /** How many messages of one key may be leased and committed together. The default is 256. */
+  maxRunLength?: number;
+}
+
+/** Calls a handler for the messages of one queue until it is closed. */
+export class Worker extends Closeable {
+  private readonly stopper = new AbortController();
+  private readonly aborter = new AbortController();
+  private readonly condition = new Condition();
+  private readonly receivePath: string;
+  private readonly concurrency: number;
+  private readonly maxRunLength: number;
+  private readonly leaseMs?: number;
+  private readonly runOptions: RunOptions;
+  private readonly batcher: CommitBatcher;
+  private readonly renewer: LeaseRenewer;
+  private handlingCount = 0;
+  private runCount = 0;
+  private messageCost = 1;
+  private finished = false;
+
+  constructor(
+    private readonly transport: Transport,
+    queue: string,
+    handler: Handler,
+    options: WorkerOptions,
+    commitTimeoutMs: number,
+    private readonly onClosed: (worker: Worker) => void,
+  ) {
+    super();
+    this.receivePath = formatPath("queues", queue, "receive");
+    this.concurrency = checkRange("concurrency", options.concurrency ?? 1, 1, MAX_RECEIVE_COUNT);
+    this.maxRunLength = checkRange("maxRunLength", options.maxRunLength ?? 256, 1, 1024);
+    if (options.leaseMs !== undefined) {
+      this.leaseMs = checkRange("leaseMs", options.leaseMs, 100, 12 * 3_600_000);
+    }
+    const commitRetry = { timeoutMs: commitTimeoutMs, signal: this.aborter.signal };
+    this.runOptions = { queue, handler, reporter: new Reporter(queue, options), commitRetry };
+    this.batcher = new CommitBatcher(transport);
+    this.renewer = new LeaseRenewer(transport, this.aborter.signal);
+    void this.receiveUntilStopped();
+  }
+
+  protected override async finishWork(timeoutMs: number): Promise<void> {
+    this.stopper.abort();
+    await this.condition.waitUntil(() => this.finished, timeoutMs);
+    this.aborter.abort();
+    this.onClosed(this);
+  }
+
+  private async receiveUntilStopped(): Promise<void> {
+    const isIdle = () => this.runCount === 0;
+    while (!this.stopper.signal.aborted) {
+      const deliveries = await this.receiveDeliveries(this.countFreeSlots());
+      const runs = this.createRuns(deliveries);
+      if (deliveries[0]?.isolated) {
+        // A crash during this last attempt must be the fault of its own message.
+        await this.condition.waitUntil(isIdle, MAX_ISOLATION_PAUSE_MS);
+        runs.forEach((run) => void this.executeRun(run));
+        await this.condition.waitUntil(isIdle, MAX_ISOLATION_PAUSE_MS);
+      } else {
+        runs.forEach((run) => void this.executeRun(run));
+      }
+      await this.condition.waitUntil(() => this.countFreeSlots() > 0);
+      await this.condition.waitUntil(() => this.countFreeSlots() === this.concurrency, LINGER_MS);
+    }
+    await this.condition.waitUntil(isIdle);
+    this.finished = true;
+    this.condition.notifyAll();
+  }
+
+  private countFreeSlots(): number {
+    return this.concurrency - Math.max(this.handlingCount, this.runCount - MAX_PENDING_COMMITS);
+  }
+
+  private async receiveDeliveries(slotCount: number): Promise<Delivery[]> {
+    const maxRunLength = Math.min(this.maxRunLength, Math.floor(MAX_RECEIVE_COUNT / slotCount));
+    const runLength = Math.max(1, Math.min(maxRunLength, Math.round(1 / this.messageCost)));
+    const body = JSON.stringify({
+      max_messages: slotCount * runLength,
+      max_messages_per_key: runLength,
+      wait_ms: RECEIVE_WAIT_MS,
+      lease_ms: this.leaseMs,
+    });
+    const attempt = () =>
+      this.transport.sendRequest<{ deliveries: Delivery[] }>("POST", this.receivePath, body);
+    const { signal } = this.stopper;
+    try {
+      const retry = { timeoutMs: REQUEST_TIMEOUT_MS, signal, hasEffect: false };
+      return (await retryRequest(attempt, retry)).deliveries;
+    } catch (error) {
+      if (!signal.aborted) {
+        this.runOptions.reporter.reportError(error, null);
+      }
+      await waitForAbort(signal, ERROR_DELAY_MS);
+      return [];
+    }
+  }
+
+  private createRuns(deliveries: Delivery[]): Run[] {
+    const groups: Delivery[][] = [];
+    deliveries.forEach((delivery, index) => {
+      if (delivery.key === null || delivery.key !== deliveries[index - 1]?.key) {
+        groups.push([]);
+      }
+      groups.at(-1)!.push(delivery);
+    });
+    return groups.map((group) => {
+      const lease = this.renewer.addLease(group[0]!.lease, group[0]!.lease_ms);
+      return new Run(group, lease, this.runOptions, this.transport, this.batcher);
+    });
+  }
+
+  private async executeRun(run: Run): Promise<void> {
+    this.runCount++;
+    this.handlingCount++;
+    const cost = await run.callHandlers(this.stopper.signal);
+    if (cost !== null) {
+      this.messageCost += COST_SMOOTHING_FACTOR * (cost - this.messageCost);
+    }
+    this.handlingCount--;
+    this.condition.notifyAll();
+    await run.endLease();
+    this.renewer.removeLease(run.lease);
+    this.runCount--;
+    this.condition.notifyAll();
+  }
+}

@@ -1,0 +1,72 @@
+// Executes the commands of the conformance suite; ClientProcess.java describes them.
+
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client, TillerError } from "tiller-client";
+
+let client;
+let producer;
+let outcomes;
+
+function getErrorCode(error) {
+  if (!(error instanceof TillerError)) {
+    throw error;
+  }
+  return error.code;
+}
+
+async function handleMessage({ key, body, headers, attempt }, transaction, outputQueue) {
+  const count = Number(transaction.state ?? 0) + 1;
+  if (key !== null) {
+    transaction.setState(String(count));
+  }
+  if ("delete_state" in headers) {
+    transaction.deleteState();
+  }
+  transaction.send(headers.output_queue ?? outputQueue, key, body, { headers: { count: String(count), attempt: String(attempt) } });
+  if (attempt === 1) {
+    if ("sleep_ms" in headers) {
+      await sleep(Number(headers.sleep_ms));
+    }
+    if ("throw" in headers) {
+      throw new Error(headers.throw);
+    }
+    if ("nack" in headers) {
+      transaction.nack(0);
+    }
+  }
+}
+
+const commands = {
+  connect({ urls, send_timeout_ms }) {
+    client = new Client(urls, { sendTimeoutMs: send_timeout_ms });
+    producer = client.openProducer();
+    outcomes = [];
+  },
+  async open({ name, previous_epoch }) {
+    producer = await client.openNamedProducer(name, previous_epoch);
+    return [producer.epoch, producer.initialSequence];
+  },
+  send({ messages }) {
+    for (const { queue, key, body, headers } of messages) {
+      const saved = producer.send(queue, key, Buffer.from(body, "base64"), { headers });
+      outcomes.push(saved.then(() => "SAVED", getErrorCode));
+    }
+  },
+  async flush() {
+    await producer.flush();
+    return Promise.all(outcomes.splice(0));
+  },
+  work({ queue, output_queue }) {
+    const handler = (message, transaction) => handleMessage(message, transaction, output_queue);
+    client.startWorker(queue, handler, { concurrency: 8 });
+  },
+  close: ({ timeout_ms }) => client.close(timeout_ms),
+};
+
+for await (const line of createInterface({ input: process.stdin })) {
+  const [name, parameters] = JSON.parse(line);
+  const result = await commands[name](parameters)?.catch((error) => [getErrorCode(error)]);
+  console.log(JSON.stringify(result ?? []));
+}
+process.exit();
