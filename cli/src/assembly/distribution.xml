@@ -22,6 +22,10 @@
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
         <include>workloads/**</include>
+        <include>client/python/pyproject.toml</include>
+        <include>client/python/src/tiller/*.*</include>
+        <include>client/typescript/*.json</include>
+        <include>client/typescript/src/**</include>
         <include>examples/README.md</include>
         <include>examples/python/*.py</include>
         <include>examples/sql/**</include>

@@ -20,7 +20,9 @@ class Driver:
 
     def send(self, messages):
         for message in messages:
-            self.futures.append(self.producer.send(**message | {"body": b64decode(message["body"])}))
+            self.futures.append(
+                self.producer.send(**message | {"body": b64decode(message["body"])})
+            )
 
     def flush(self):
         self.producer.flush()

@@ -23,7 +23,9 @@ async function handleMessage({ key, body, headers, attempt }, transaction, outpu
   if ("delete_state" in headers) {
     transaction.deleteState();
   }
-  transaction.send(headers.output_queue ?? outputQueue, key, body, { headers: { count: String(count), attempt: String(attempt) } });
+  transaction.send(headers.output_queue ?? outputQueue, key, body, {
+    headers: { count: String(count), attempt: String(attempt) },
+  });
   if (attempt === 1) {
     if ("sleep_ms" in headers) {
       await sleep(Number(headers.sleep_ms));

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.sun.net.httpserver.HttpServer;
 import dev.tiller.client.Producer;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.MessageAdmin;
@@ -18,8 +17,6 @@ import dev.tiller.junit.TillerExtension;
 import dev.tiller.verifier.cluster.ChildProcess;
 import dev.tiller.verifier.cluster.Ports;
 import java.io.File;
-import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -39,36 +36,6 @@ class PythonWorkerTest {
         Stream.of(System.getenv("PATH").split(File.pathSeparator))
             .anyMatch(path -> new File(path, "python3").canExecute()),
         "python3 is not on PATH");
-  }
-
-  /** A shard answers so to a worker that was paused for longer than it remembers leases. */
-  @Test
-  void abandonsALeaseWhoseOutcomeStaysUnknown(@TempDir Path directory) throws IOException {
-    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
-    server.createContext(
-        "/",
-        exchange -> {
-          exchange.sendResponseHeaders(503, -1);
-          exchange.close();
-        });
-    server.start();
-    String script =
-        """
-        import sys, worker
-        worker.RETRY_DELAY_S = 0
-        delivery = dict(lease="old", message_id="1", key="key", state=None, body="a")
-        worker.process_delivery(sys.argv[1], delivery, "output")
-        """;
-    try (ChildProcess worker =
-        ChildProcess.start(
-            List.of("python3", "-Bc", script, "http://127.0.0.1:" + server.getAddress().getPort()),
-            Map.of("no_proxy", "*", "PYTHONPATH", "python"),
-            directory.resolve("worker.log"))) {
-      await().atMost(Duration.ofSeconds(30)).until(() -> !worker.isAlive());
-      assertThat(worker.getExitCode()).hasValue(0);
-    } finally {
-      server.stop(0);
-    }
   }
 
   @Test
@@ -93,7 +60,10 @@ class PythonWorkerTest {
                 probes,
                 token -> new CompletableFuture<>());
         ChildProcess worker =
-            ChildProcess.start(command, Map.of("no_proxy", "*"), directory.resolve("worker.log"))) {
+            ChildProcess.start(
+                command,
+                Map.of("PYTHONPATH", "../client/python/src"),
+                directory.resolve("worker.log"))) {
       MessageAdmin messages = admin.getMessageAdmin();
       await()
           .atMost(Duration.ofSeconds(30))
@@ -104,7 +74,7 @@ class PythonWorkerTest {
                     .containsExactly("1: a", "2: b", "3: ü");
                 assertThat(messages.getQueueStats("output").join().storedTotal()).isEqualTo(4);
                 assertThat(messages.describeKey("input", "binary").join().lastError())
-                    .contains("KeyError");
+                    .contains("UnicodeDecodeError");
               });
     }
   }

@@ -56,6 +56,7 @@ class ConformanceTest {
   void pipelineHasExactResultsWhenABrokerAndAWorkerAreKilled() {
     int keyCount = 10;
     int roundCount = 60;
+    CyclicBarrier pipelinesRunning = new CyclicBarrier(Language.values().length);
     CyclicBarrier brokerKill =
         new CyclicBarrier(Language.values().length, () -> cluster.getBroker(0).getProcess().kill());
     List<String> expected = IntStream.rangeClosed(1, roundCount).mapToObj(String::valueOf).toList();
@@ -89,6 +90,7 @@ class ConformanceTest {
               TestQueue.waitUntil(() -> dispatch.readStats().leased() == 1);
               driver.startSends(inputs.subList(0, third));
               TestQueue.waitUntil(() -> results.readStats().storedTotal() > 0);
+              pipelinesRunning.await(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
               driver.startSends(inputs.subList(third, 2 * third));
               brokerKill.await(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
             }
@@ -216,10 +218,11 @@ class ConformanceTest {
           driver.startSends(List.of(output.createInput("pending", "saved")));
           driver.closeClient(TIMEOUT);
 
+          assertThat(driver.flushSends()).containsExactly("SAVED");
           assertThat(output.peekHeaders("k", "attempt")).containsExactly("1");
           assertThat(output.peekBodies("pending")).containsExactly("saved");
           assertThat(driver.sendMessages(input.createInput("k", "late")))
-              .containsExactly("SAVED", "UNAVAILABLE");
+              .containsExactly("UNAVAILABLE");
         });
   }
 
@@ -270,6 +273,21 @@ class ConformanceTest {
           assertThat(proxy.getRequests())
               .map(request -> request.path().replaceAll(".*/", ""))
               .endsWith("close", "producers", "send");
+        });
+  }
+
+  @Test
+  void leaseWhoseCommitTimesOutIsLeftToExpire() {
+    runThroughProxy(
+        Duration.ofMillis(100),
+        (driver, proxy, output) -> {
+          TestQueue input =
+              createQueue(QueueOptions.DEFAULT.withLeaseDuration(Duration.ofMillis(500)));
+          observer.openProducer().send(input.name, "k", new byte[0]).join();
+          proxy.setActions("/commits", FaultyProxy.Action.REFUSE);
+          driver.startWorker(input.name, output.name);
+
+          input.waitForError("k", "expired");
         });
   }
 
