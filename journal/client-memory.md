@@ -48,6 +48,11 @@ The pools divide memory only. Nothing divides a loop's time among connections, w
 
 ## What failed
 
+- Connections were counted on their own loops, and HTTPS connections only after the TLS handshake. At a load average of 100 a loop lagged, and the
+  acceptor ran out of descriptors. Each listener now counts its sockets from accept to close, and pauses (`AcceptLimiter`).
+- The budgets were sized one by one, and their maxima summed to 110% of the heap, of which 4.5 points counted accepted sends twice. Smaller
+  pools for reads, subscriptions and HTTP, and three write buffers instead of four below 2 GiB, make it under 94%. That is a sum of
+  limits, not a measurement, and it omits the fixed heap of each connection.
 - Size classes do not separate equals. 120 connections that repeated 64 KiB metrics reads settled at 430 KiB each, the class of one state read,
   and each retook its memory as it released it. A state read waited 89 s. Now a connection gets a second read only while the pool is under half
   full, and otherwise waits for its retry timer: the slowest round was 252 ms.

@@ -40,7 +40,7 @@ public record BrokerSettings(
           8,
           128L << 20,
           Runtime.getRuntime().maxMemory() / 16,
-          Runtime.getRuntime().maxMemory() / 100 * 45,
+          HeapBudgets.getDefaultQueueBytes(Runtime.getRuntime().maxMemory()),
           false,
           QueueServiceSettings.DEFAULT,
           ControlSettings.DEFAULT,

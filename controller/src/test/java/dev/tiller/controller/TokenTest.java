@@ -7,11 +7,14 @@ import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.CreateToken;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.GetToken;
+import dev.tiller.protocol.wire.ListTokens;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.RevokeToken;
 import dev.tiller.protocol.wire.TokenGrant;
+import dev.tiller.protocol.wire.TokenList;
 import dev.tiller.shard.Principal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -106,6 +109,30 @@ class TokenTest {
 
     assertThat(principals).hasSize(1);
     assertThat(refusalCodes).containsExactly(FailureCode.UNAVAILABLE);
+  }
+
+  @Test
+  void pageOfTheLargestTokensIsBounded() {
+    TokenGrant grant = SEND_TO_BILLING.toBuilder().setQueuePrefix("p".repeat(200)).build();
+    for (int index = 0; index < 400; index++) {
+      String name = "%0200d".formatted(index);
+      cluster.executeRequest(
+          ControllerRequest.newBuilder()
+              .setCreateToken(
+                  CreateToken.newBuilder()
+                      .setName(name)
+                      .setSecretHash(TokenSecrets.hashSecret(name))
+                      .addAllGrants(Collections.nCopies(32, grant))));
+    }
+
+    TokenList page =
+        cluster
+            .executeRequest(
+                ControllerRequest.newBuilder().setListTokens(ListTokens.getDefaultInstance()))
+            .getTokenList();
+
+    assertThat(page.getSerializedSize()).isLessThan(2 << 20);
+    assertThat(page.getHasMore()).isTrue();
   }
 
   @Test

@@ -9,12 +9,12 @@ import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.http.ClientCache;
 import dev.tiller.gateway.http.ClusterGuard;
 import dev.tiller.gateway.http.LimitedConnection;
+import dev.tiller.gateway.http.LimitedTransport;
 import dev.tiller.gateway.http.OriginGuard;
 import dev.tiller.gateway.http.Problems;
 import dev.tiller.gateway.http.TokenVerifier;
 import dev.tiller.transport.Addresses;
 import dev.tiller.transport.ClientLimits;
-import dev.tiller.transport.ConnectionSlots;
 import dev.tiller.transport.MemoryPool;
 import dev.tiller.transport.netty.TlsContexts;
 import io.vertx.core.DeploymentOptions;
@@ -47,7 +47,6 @@ public final class Gateway implements AutoCloseable {
 
   private static final ClientLimits LIMITS = ClientLimits.forThisProcess();
 
-  private final ConnectionSlots slots = new ConnectionSlots(LIMITS.maxHttpConnectionCount());
   private final MemoryPool outputPool = new MemoryPool(LIMITS.outputBytes() / 2);
   private final Vertx vertx;
   private final ClientCache clients;
@@ -66,10 +65,14 @@ public final class Gateway implements AutoCloseable {
             configuration.brokerAddress(),
             tls == null ? TlsContexts.DISABLED : TlsContexts.forClient(tls.caFile()));
     vertx =
-        Vertx.vertx(
-            new VertxOptions()
-                .setEventLoopPoolSize(THREAD_COUNT)
-                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+        Vertx.builder()
+            .withTransport(new LimitedTransport(LIMITS.maxHttpConnectionCount()))
+            .with(
+                new VertxOptions()
+                    .setEventLoopPoolSize(THREAD_COUNT)
+                    .setFileSystemOptions(
+                        new FileSystemOptions().setClassPathResolvingEnabled(false)))
+            .build();
     Router router =
         createRouter(
             vertx,
@@ -106,7 +109,7 @@ public final class Gateway implements AutoCloseable {
     HttpServer server = vertx.createHttpServer(createOptions(configuration));
     servers.add(server);
     return server
-        .connectionHandler(connection -> LimitedConnection.install(connection, slots, outputPool))
+        .connectionHandler(connection -> LimitedConnection.install(connection, outputPool))
         .requestHandler(router)
         .invalidRequestHandler(Problems::refuseMalformedRequest)
         .listen(SocketAddress.inetSocketAddress(Addresses.resolve(configuration.listenAddress())));
@@ -121,7 +124,8 @@ public final class Gateway implements AutoCloseable {
     Router router = Router.router(vertx);
     router.route().handler(new OriginGuard(loopback && verifier == null));
     router.route().handler(new ClusterGuard(probes.clusterId()));
-    ApiRouter api = new ApiRouter(router, clients, verifier, new MemoryPool(LIMITS.requestBytes()));
+    ApiRouter api =
+        new ApiRouter(router, clients, verifier, new MemoryPool(LIMITS.httpRequestBytes()));
     MessageApi.addRoutes(api);
     ProducerApi.addRoutes(api);
     AdminApi.addRoutes(api);

@@ -24,13 +24,6 @@ public record ReplicationSettings(
     Scrub scrub) {
   private static final int MIB = 1 << 20;
 
-  /**
-   * Messages in flight that exceed the buffers are written to the store, which slows the broker
-   * further. The upper limit bounds the duration of one checkpoint.
-   */
-  private static final long BUFFER_BYTES =
-      Math.min(256L * MIB, Math.max(64L * MIB, Runtime.getRuntime().maxMemory() / 16));
-
   /** Production values, for a heap of at least 1 GiB. */
   public static final ReplicationSettings DEFAULTS =
       new ReplicationSettings(
@@ -39,7 +32,7 @@ public record ReplicationSettings(
           4 * MIB,
           16L * MIB,
           MIB,
-          new Checkpoints(BUFFER_BYTES, 4 * BUFFER_BYTES, 1024L * MIB, 30_000),
+          Checkpoints.forHeap(Runtime.getRuntime().maxMemory()),
           new Disk(5_000, 3072L * MIB, 8192L * MIB),
           new Snapshots(MIB, 128L * MIB, 4, 8),
           new Scrub(4L * MIB, 600_000));
@@ -66,6 +59,18 @@ public record ReplicationSettings(
       requireAtLeast("maxBufferBytes", maxBufferBytes, 2 * bufferBytes);
       requireAtLeast("walBytes", walBytes, 1);
       requireAtLeast("intervalMs", intervalMs, 1);
+    }
+
+    /**
+     * Returns the defaults for a heap. Messages in flight that exceed the buffers are written to
+     * the store, which slows the broker further. The upper limit bounds the duration of one
+     * checkpoint.
+     */
+    public static Checkpoints forHeap(long heapBytes) {
+      long bufferBytes = Math.min(256L * MIB, Math.max(64L * MIB, heapBytes / 16));
+      // The pools for requests have minimum sizes, so they take a larger part of a small heap.
+      int bufferCount = heapBytes < 2048L * MIB ? 3 : 4;
+      return new Checkpoints(bufferBytes, bufferCount * bufferBytes, 1024L * MIB, 30_000);
     }
   }
 

@@ -6,21 +6,24 @@ import java.lang.management.ManagementFactory;
 /**
  * The parts of a broker's memory and file descriptors that clients may use.
  *
- * @param requestBytes the heap for requests, from their first byte until they are answered; the
- *     HTTP gateway has as much again
+ * @param requestBytes the heap for requests, from their first byte until they are answered
+ * @param httpRequestBytes the same for the HTTP gateway
  * @param readBytes the heap for the results of reads
  * @param outputBytes the direct memory for responses that sockets have not accepted; the HTTP
  *     gateway has half as much again
  * @param maxHandshakeCount the connections that have not yet authenticated
  * @param maxConnectionCount the authenticated connections of clients
+ * @param maxGatewayConnectionCount the connections from the HTTP gateway to brokers
  */
 public record ClientLimits(
     long requestBytes,
+    long httpRequestBytes,
     long readBytes,
     long outputBytes,
     int maxHandshakeCount,
     int maxConnectionCount,
-    int maxHttpConnectionCount) {
+    int maxHttpConnectionCount,
+    int maxGatewayConnectionCount) {
   /** The heap that one frame or HTTP request may need. An idle broker always has this much. */
   public static final int MAX_RESERVATION_BYTES = 64 << 20;
 
@@ -51,10 +54,12 @@ public record ClientLimits(
     long descriptorCount = Math.max(MIN_CLIENT_DESCRIPTORS, descriptorLimit - reservedCount);
     return new ClientLimits(
         heapBytes / 8,
-        heapBytes / 16,
+        Math.max(2L * MAX_RESERVATION_BYTES, heapBytes / 16),
+        heapBytes / 32,
         heapBytes / 4,
         (int) Math.min(descriptorCount / 8, MAX_HANDSHAKE_COUNT),
         (int) Math.min(descriptorCount / 8 * 5, heapBytes / HEAP_BYTES_PER_CONNECTION),
-        (int) Math.min(descriptorCount / 4, heapBytes / HEAP_BYTES_PER_HTTP_CONNECTION));
+        (int) Math.min(descriptorCount / 8, heapBytes / HEAP_BYTES_PER_HTTP_CONNECTION),
+        (int) Math.min(descriptorCount / 8, heapBytes / HEAP_BYTES_PER_HTTP_CONNECTION));
   }
 }

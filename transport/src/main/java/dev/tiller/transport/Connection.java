@@ -36,6 +36,9 @@ public interface Connection {
    */
   default void moveToLoop(EventLoop targetLoop) {}
 
+  /** Stops counting an accepted connection against its listener's limit, if there is one. */
+  default void exemptFromAcceptLimit() {}
+
   /** Closes after the frames already written. The handler's {@code onClosed} runs later. */
   void close();
 }

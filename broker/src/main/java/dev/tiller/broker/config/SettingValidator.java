@@ -2,8 +2,9 @@ package dev.tiller.broker.config;
 
 import com.google.common.primitives.Doubles;
 import dev.tiller.broker.BrokerSettings;
+import dev.tiller.broker.HeapBudgets;
 import dev.tiller.storage.file.LocalFileSystem;
-import java.util.List;
+import dev.tiller.transport.ClientLimits;
 import java.util.Map;
 import java.util.Objects;
 
@@ -12,12 +13,8 @@ import java.util.Objects;
  * settings records check the relations that must also hold in the simulator.
  */
 public final class SettingValidator {
-  private static final List<String> HEAP_BUDGET_NAMES =
-      List.of(
-          "queue-memory-bytes",
-          "max-pending-send-bytes",
-          "max-pending-commit-bytes",
-          "replication.checkpoints.max-buffer-bytes");
+  private static final String QUEUE_MEMORY = "queue-memory-bytes";
+  private static final String MAX_BUFFERS = "replication.checkpoints.max-buffer-bytes";
 
   private final Map<String, Object> values;
 
@@ -83,13 +80,14 @@ public final class SettingValidator {
     long defaultBytes = new SettingValidator(BrokerSettings.DEFAULT).sumHeapBudgets();
     if (sumHeapBudgets() > Math.max(heapBytes, defaultBytes)) {
       throw new IllegalArgumentException(
-          "the sum of the settings %s is %d, but the heap has %d bytes; lower them, or raise -Xmx in TILLER_JAVA_OPTS"
-              .formatted(String.join(", ", HEAP_BUDGET_NAMES), sumHeapBudgets(), heapBytes));
+          "the settings %s and %s need %d bytes with the pools for clients, but the heap has %d; lower them, or raise -Xmx in TILLER_JAVA_OPTS"
+              .formatted(QUEUE_MEMORY, MAX_BUFFERS, sumHeapBudgets(), heapBytes));
     }
   }
 
   private long sumHeapBudgets() {
-    return HEAP_BUDGET_NAMES.stream().mapToLong(this::getValue).sum();
+    return HeapBudgets.sumMaxima(
+        getValue(QUEUE_MEMORY), getValue(MAX_BUFFERS), ClientLimits.forThisProcess());
   }
 
   private long getValue(String name) {

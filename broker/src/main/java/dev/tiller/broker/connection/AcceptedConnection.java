@@ -93,6 +93,7 @@ public final class AcceptedConnection implements ConnectionHandler {
       return;
     }
     if (!fromClient) {
+      connection.exemptFromAcceptLimit();
       releaseSlots();
     }
     helloTimer.cancel();

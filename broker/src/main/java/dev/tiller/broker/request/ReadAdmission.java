@@ -65,8 +65,7 @@ final class ReadAdmission {
   private static int getResponseBytes(ControllerRequest request) {
     return switch (request.getBodyCase()) {
       case LIST_QUEUES -> REPORT_BYTES + getListBytes(request.getListQueues().getPageSize());
-      case GET_CLUSTER_STATUS -> PAGE_BYTES;
-      case LIST_TOKENS -> LIST_BYTES;
+      case GET_CLUSTER_STATUS, LIST_TOKENS -> PAGE_BYTES;
       default -> 0;
     };
   }

@@ -50,12 +50,14 @@ public final class BrokerServer implements AutoCloseable {
         new NettyTransport("loop", settings.loopCount(), configuration.tls(), this::onFatalError);
     controlTransport = new NettyTransport("control", 1, configuration.tls(), this::onFatalError);
     ProcessMetrics.registerMeters(registry, transport.getCounters());
+    ClientLimits limits = ClientLimits.forThisProcess();
+    transport.setMaxAcceptedCount(limits.maxHandshakeCount() + limits.maxConnectionCount());
     BrokerEnvironment environment =
         new BrokerEnvironment(
             transport.getLoops(),
             controlTransport.getLoops().get(0),
             transport,
-            ClientLimits.forThisProcess(),
+            limits,
             pools.createPool("checkpoint", 1),
             pools.createPool("read", settings.readThreadCount()),
             new DiskStorage(directory, settings, pools, registry, this::onFatalError),

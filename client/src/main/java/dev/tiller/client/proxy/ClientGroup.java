@@ -5,6 +5,8 @@ import dev.tiller.client.internal.ClientEnvironment;
 import dev.tiller.client.internal.ClientSettings;
 import dev.tiller.client.internal.DefaultClient;
 import dev.tiller.client.internal.ResponseRetention;
+import dev.tiller.transport.LimitedNetwork;
+import dev.tiller.transport.Network;
 import dev.tiller.transport.netty.NettyTransport;
 import dev.tiller.transport.netty.TlsContexts;
 import java.security.SecureRandom;
@@ -23,13 +25,19 @@ public final class ClientGroup implements AutoCloseable {
 
   private final ClientSettings settings;
   private final NettyTransport transport;
+  private final Network network;
   private final SecureRandom seeds = new SecureRandom();
 
-  /** Starts the thread of clients that first connect to {@code brokerAddress}. */
-  public ClientGroup(String threadName, String brokerAddress, TlsContexts tls) {
+  /**
+   * Starts the thread of clients that first connect to {@code brokerAddress}, and have up to {@code
+   * maxConnectionCount} connections together.
+   */
+  public ClientGroup(
+      String threadName, String brokerAddress, TlsContexts tls, int maxConnectionCount) {
     settings = ClientSettings.createDefault(List.of(brokerAddress));
     transport =
         new NettyTransport(threadName, 1, tls, error -> LOGGER.error("Client task failed", error));
+    network = new LimitedNetwork(transport, maxConnectionCount);
   }
 
   /** Creates a client with connections of its own. Closing it leaves the thread running. */
@@ -37,7 +45,7 @@ public final class ClientGroup implements AutoCloseable {
     ClientEnvironment environment =
         new ClientEnvironment(
             transport.getLoops().get(0),
-            transport,
+            network,
             new SplittableRandom(seeds.nextLong()),
             Runnable::run,
             transport::isLoopThread,

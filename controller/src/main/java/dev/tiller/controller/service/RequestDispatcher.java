@@ -128,7 +128,7 @@ final class RequestDispatcher {
       case CREATE_TOKEN -> tokens.createToken(request.getCreateToken());
       case GET_TOKEN -> response.setToken(tokens.getToken(request.getGetToken().getName()));
       case REVOKE_TOKEN -> tokens.revokeToken(request.getRevokeToken());
-      case LIST_TOKENS -> response.setTokenList(tokens.listTokens());
+      case LIST_TOKENS -> response.setTokenList(tokens.listTokens(request.getListTokens()));
       default -> throw RequestChecks.createUnknownRequestRefusal();
     }
   }

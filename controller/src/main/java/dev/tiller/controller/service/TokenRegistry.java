@@ -9,16 +9,21 @@ import dev.tiller.protocol.TokenSecrets;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.CreateToken;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.ListTokens;
 import dev.tiller.protocol.wire.RevokeToken;
 import dev.tiller.protocol.wire.TokenEntry;
 import dev.tiller.protocol.wire.TokenGrant;
 import dev.tiller.protocol.wire.TokenList;
 import dev.tiller.transport.EventLoop;
+import java.util.Iterator;
 
 /** Creates, revokes and lists access tokens. Owned by the shard's loop. */
 final class TokenRegistry {
   private static final int MAX_TOKEN_COUNT = 10_000;
   private static final int MAX_GRANTS_PER_TOKEN = 32;
+
+  /** A page of the largest tokens is under 2 MiB. */
+  private static final int MAX_TOKENS_PER_PAGE = 256;
 
   private final MetadataStore store;
   private final ClusterMetadata metadata;
@@ -82,10 +87,14 @@ final class TokenRegistry {
     }
   }
 
-  TokenList listTokens() {
-    return TokenList.newBuilder()
-        .addAllTokens(metadata.getTokens().values().stream().map(TokenRecord::getEntry).toList())
-        .build();
+  TokenList listTokens(ListTokens request) {
+    Iterator<TokenRecord> tokens =
+        metadata.getTokens().tailMap(request.getAfterName(), false).values().iterator();
+    TokenList.Builder page = TokenList.newBuilder();
+    while (tokens.hasNext() && page.getTokensCount() < MAX_TOKENS_PER_PAGE) {
+      page.addTokens(tokens.next().getEntry());
+    }
+    return page.setHasMore(tokens.hasNext()).build();
   }
 
   private static void checkRequest(CreateToken request) {

@@ -2,6 +2,7 @@ package dev.tiller.gateway.http;
 
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.proxy.ClientGroup;
+import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.netty.TlsContexts;
 import java.time.Duration;
 import java.util.Iterator;
@@ -33,7 +34,12 @@ public final class ClientCache implements AutoCloseable {
   private final Map<String, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
 
   public ClientCache(String brokerAddress, TlsContexts tls) {
-    clients = new ClientGroup("gateway-client", brokerAddress, tls);
+    clients =
+        new ClientGroup(
+            "gateway-client",
+            brokerAddress,
+            tls,
+            ClientLimits.forThisProcess().maxGatewayConnectionCount());
   }
 
   /** Returns the client of {@code token}, which the caller must release. */

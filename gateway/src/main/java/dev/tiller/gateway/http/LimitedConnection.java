@@ -20,7 +20,6 @@ import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Subjects an HTTP connection to the limits on connections, pipelined requests and unsent output.
@@ -30,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class LimitedConnection extends ChannelDuplexHandler {
   private static final AttributeKey<LimitedConnection> KEY =
       AttributeKey.valueOf(LimitedConnection.class, "instance");
+  private static final AttributeKey<ConnectionSlots.Slot> SLOT_KEY =
+      AttributeKey.valueOf(LimitedConnection.class, "slot");
   private static final int MAX_UNANSWERED_REQUESTS = 32;
   private static final int MAX_HEADER_COUNT = 100;
 
@@ -40,11 +41,12 @@ public final class LimitedConnection extends ChannelDuplexHandler {
   private final Channel channel;
   private final OutputLimiter output;
   private final HeaderCounter headerCounter;
-  private ConnectionSlots.@Nullable Slot slot;
+  private final ConnectionSlots.Slot slot;
   private int unansweredCount;
 
   private LimitedConnection(Channel channel, MemoryPool outputPool) {
     this.channel = channel;
+    slot = channel.attr(SLOT_KEY).get();
     output = OutputLimiter.install(channel, outputPool);
     // Up to twice the limit, the request is decoded and gets a refusal.
     headerCounter =
@@ -52,9 +54,8 @@ public final class LimitedConnection extends ChannelDuplexHandler {
             2 * MAX_HEADER_COUNT, () -> output.closeChannel("it has too many headers"));
   }
 
-  /** Limits a new connection, or closes it if there is no slot. */
-  public static void install(
-      HttpConnection accepted, ConnectionSlots slots, MemoryPool outputPool) {
+  /** Limits a new connection that a {@link LimitedTransport} has accepted. */
+  public static void install(HttpConnection accepted, MemoryPool outputPool) {
     // The public API has no measure of unsent bytes, and cannot close without sending them.
     ChannelHandlerContext vertxContext = ((ConnectionBase) accepted).channelHandlerContext();
     Channel channel = vertxContext.channel();
@@ -64,7 +65,6 @@ public final class LimitedConnection extends ChannelDuplexHandler {
     channel.pipeline().addBefore(vertxContext.name(), null, connection);
     String decoderName = channel.pipeline().context(HttpRequestDecoder.class).name();
     channel.pipeline().addBefore(decoderName, null, connection.headerCounter);
-    connection.acquireSlot(slots);
   }
 
   static LimitedConnection of(HttpConnection connection) {
@@ -76,16 +76,12 @@ public final class LimitedConnection extends ChannelDuplexHandler {
   }
 
   void recordActivity() {
-    if (slot != null) {
-      slot.recordActivity(getMonotonicMs());
-    }
+    slot.recordActivity(getMonotonicMs());
   }
 
   /** Keeps the connection until the next {@link #recordActivity}. */
   void markBusy() {
-    if (slot != null) {
-      slot.markBusy();
-    }
+    slot.markBusy();
   }
 
   @Override
@@ -121,17 +117,17 @@ public final class LimitedConnection extends ChannelDuplexHandler {
     }
   }
 
-  private void acquireSlot(ConnectionSlots slots) {
-    Runnable refusal =
-        () -> output.closeChannel("the limit is " + slots.getMaxCount() + " HTTP connections");
+  /** Gives an accepted socket a slot. Its eviction bypasses TLS, which would wait for the peer. */
+  static boolean tryAcquireSlot(Channel channel, ConnectionSlots slots) {
+    Runnable close = () -> channel.unsafe().close(channel.voidPromise());
     ConnectionSlots.Slot acquired =
-        slots.tryAcquire(getMonotonicMs(), evicted -> channel.eventLoop().execute(refusal));
+        slots.tryAcquire(getMonotonicMs(), evicted -> channel.eventLoop().execute(close));
     if (acquired == null) {
-      refusal.run();
-    } else {
-      slot = acquired;
-      channel.closeFuture().addListener(unused -> acquired.release());
+      return false;
     }
+    channel.attr(SLOT_KEY).set(acquired);
+    channel.closeFuture().addListener(unused -> acquired.release());
+    return true;
   }
 
   private static long getMonotonicMs() {

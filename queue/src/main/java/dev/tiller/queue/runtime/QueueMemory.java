@@ -27,14 +27,30 @@ public record QueueMemory(
   /** Twice the size of the largest subscription. */
   private static final long MIN_SUBSCRIPTION_BYTES = 64 << 20;
 
+  /**
+   * Returns the heap that the uses of {@code totalBytes} can take beyond the frames of requests,
+   * which already include the accepted sends.
+   */
+  public static long getMaxHeapBytes(long totalBytes) {
+    return totalBytes - getSendBytes(totalBytes) + getSubscriptionBytes(totalBytes);
+  }
+
+  private static long getSendBytes(long totalBytes) {
+    return totalBytes * 10 / 100;
+  }
+
+  private static long getSubscriptionBytes(long totalBytes) {
+    return Math.max(MIN_SUBSCRIPTION_BYTES, totalBytes / 8);
+  }
+
   /** Divides {@code totalBytes} among the uses, and returns one instance for each loop. */
   public static List<QueueMemory> createForLoops(long totalBytes, int loopCount) {
     MemoryBudget pinned = new MemoryBudget(totalBytes * 44 / 100);
     MemoryBudget cachedKeys = new MemoryBudget(totalBytes * 14 / 100);
-    MemoryBudget sends = new MemoryBudget(totalBytes * 10 / 100);
+    MemoryBudget sends = new MemoryBudget(getSendBytes(totalBytes));
     MemoryBudget deliveries = new MemoryBudget(totalBytes * 10 / 100);
     MemoryBudget sessions = new MemoryBudget(totalBytes * 4 / 100);
-    MemoryPool subscriptions = new MemoryPool(Math.max(MIN_SUBSCRIPTION_BYTES, totalBytes / 5));
+    MemoryPool subscriptions = new MemoryPool(getSubscriptionBytes(totalBytes));
     long cacheBytes = totalBytes * 18 / 100 / loopCount;
     return Stream.generate(() -> new StateCache(cacheBytes))
         .limit(loopCount)

@@ -12,6 +12,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -123,10 +124,16 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   }
 
   @Override
+  public void exemptFromAcceptLimit() {
+    if (channel != null) {
+      AcceptLimiter.releaseChannel(channel);
+    }
+  }
+
+  @Override
   public void close() {
     if (!closed && channel != null) {
-      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
-      loop.schedule(CLOSE_TIMEOUT_MS, channel::close);
+      closeChannel(channel);
     }
     reportClosed("closed by this side");
   }
@@ -175,6 +182,17 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
 
   void reportFailure(Throwable cause) {
     reportClosed(Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+  }
+
+  private void closeChannel(Channel openChannel) {
+    SslHandler tls = openChannel.pipeline().get(SslHandler.class);
+    if (tls != null && openChannel.parent() != null && !tls.handshakeFuture().isDone()) {
+      // A silent peer would keep its descriptor until the timeout, and delay new connections.
+      openChannel.pipeline().context(tls).close();
+    } else {
+      openChannel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+      loop.schedule(CLOSE_TIMEOUT_MS, openChannel::close);
+    }
   }
 
   private void onOverload(String reason) {

@@ -45,6 +45,8 @@ public final class NettyTransport implements Network, AutoCloseable {
   /** Name lookups block, so they stay off the loops. */
   private final ExecutorService resolver;
 
+  private int maxAcceptedCount = Integer.MAX_VALUE;
+
   /**
    * Starts {@code loopCount} loops.
    *
@@ -64,6 +66,11 @@ public final class NettyTransport implements Network, AutoCloseable {
 
   public List<EventLoop> getLoops() {
     return List.copyOf(loops);
+  }
+
+  /** Sets the connection limit of each later listener's {@link AcceptLimiter}. */
+  public void setMaxAcceptedCount(int maxAcceptedCount) {
+    this.maxAcceptedCount = maxAcceptedCount;
   }
 
   public TrafficCounters getCounters() {
@@ -109,6 +116,7 @@ public final class NettyTransport implements Network, AutoCloseable {
         new ServerBootstrap()
             .group(group)
             .channel(NioServerSocketChannel.class)
+            .handler(new AcceptLimiter(maxAcceptedCount))
             .childHandler(createInitializer(channel -> acceptChannel(channel, acceptor)))
             .bind(Addresses.resolve(address))
             .awaitUninterruptibly();

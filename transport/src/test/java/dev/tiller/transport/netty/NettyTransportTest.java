@@ -5,17 +5,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
+import dev.tiller.transport.Addresses;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
 import dev.tiller.transport.EventLoop;
+import dev.tiller.transport.LimitedNetwork;
+import dev.tiller.transport.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.channels.SocketChannel;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -75,6 +82,78 @@ class NettyTransportTest {
     assertThat(server.events.take()).isEqualTo((long) frame.getSerializedSize());
     assertThat(server.events.take()).isEqualTo(CLOSED);
     assertThat(client.events.take()).isEqualTo(CLOSED);
+  }
+
+  @Test
+  void acceptsNoMoreWhileAStalledLoopHoldsTheLimitOfSockets() throws Exception {
+    int socketCount = 5 * AcceptLimiter.MAX_EXCESS_COUNT;
+    Semaphore admissions = new Semaphore(0);
+    transport.setMaxAcceptedCount(0);
+    transport.listen(
+        address,
+        transport.getLoops(),
+        connection -> {
+          admissions.release();
+          connection.getLoop().execute(connection::close);
+          return server;
+        });
+    // The first loop has the listener, and every second socket goes to each loop.
+    CompletableFuture<Void> stall = new CompletableFuture<>();
+    transport.getLoops().get(1).execute(stall::join);
+
+    try {
+      for (int count = 0; count < socketCount; count++) {
+        SocketChannel.open(Addresses.resolve(address)).close();
+      }
+      assertThat(
+              admissions.tryAcquire(2 * AcceptLimiter.MAX_EXCESS_COUNT, 300, TimeUnit.MILLISECONDS))
+          .isFalse();
+    } finally {
+      stall.complete(null);
+    }
+
+    assertThat(admissions.tryAcquire(socketCount, 30, TimeUnit.SECONDS)).isTrue();
+  }
+
+  @Test
+  void exemptConnectionsDoNotCountAgainstTheAcceptLimit() throws InterruptedException {
+    transport.setMaxAcceptedCount(0);
+    transport.listen(
+        address,
+        transport.getLoops(),
+        connection -> {
+          connection.getLoop().execute(connection::exemptFromAcceptLimit);
+          return server;
+        });
+    BytesValue frame = createFrame(1);
+
+    for (int count = 0; count < 2 * AcceptLimiter.MAX_EXCESS_COUNT; count++) {
+      sendFrames(List.of(frame));
+      assertThat(server.events.take()).isEqualTo(frame.toByteString());
+    }
+  }
+
+  @Test
+  void limitedNetworkReplacesAnIdleConnectionButNotAnActiveOne() throws InterruptedException {
+    transport.listen(address, transport.getLoops(), connection -> server);
+    Network network = new LimitedNetwork(transport, 1);
+    EventLoop loop = transport.getLoops().get(0);
+    RecordingHandler idle = new RecordingHandler();
+    RecordingHandler refused = new RecordingHandler();
+    BytesValue frame = createFrame(1);
+
+    loop.execute(
+        () -> {
+          network.connect(loop, address, idle);
+          network.connect(loop, address, client).send(frame);
+          network.connect(loop, address, refused).send(createFrame(2));
+        });
+
+    assertThat(idle.events.take()).isEqualTo(CLOSED);
+    assertThat(refused.events.take()).isEqualTo(CLOSED);
+    assertThat(List.of(server.events.take(), server.events.take()))
+        .containsExactlyInAnyOrder(CLOSED, frame.toByteString());
+    assertThat(client.events).isEmpty();
   }
 
   @Test

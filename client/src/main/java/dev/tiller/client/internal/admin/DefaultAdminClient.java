@@ -49,6 +49,7 @@ import dev.tiller.protocol.wire.SplitShard;
 import dev.tiller.protocol.wire.TransferLeader;
 import dev.tiller.protocol.wire.VouchForDisk;
 import dev.tiller.protocol.wire.WaitReport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -293,9 +294,25 @@ public final class DefaultAdminClient implements AdminClient {
 
   @Override
   public CompletableFuture<List<TokenInfo>> listTokens() {
-    return readController(
-        ControllerRequest.newBuilder().setListTokens(ListTokens.getDefaultInstance()),
-        ControlConversions::toTokenInfos);
+    return Operation.start(context, operation -> readTokenPage(operation, new ArrayList<>()));
+  }
+
+  private static void readTokenPage(Operation<List<TokenInfo>> operation, List<TokenInfo> tokens) {
+    String afterName = tokens.isEmpty() ? "" : tokens.get(tokens.size() - 1).name();
+    operation.restartTimeout();
+    callController(
+        operation,
+        ControllerRequest.newBuilder()
+            .setListTokens(ListTokens.newBuilder().setAfterName(afterName)),
+        operation.afterRead(
+            response -> {
+              tokens.addAll(ControlConversions.toTokenInfos(response.getController()));
+              if (response.getController().getTokenList().getHasMore()) {
+                readTokenPage(operation, tokens);
+              } else {
+                operation.complete(List.copyOf(tokens));
+              }
+            }));
   }
 
   private CompletableFuture<QueueInfo> writeQueue(
