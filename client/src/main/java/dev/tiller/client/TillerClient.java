@@ -46,11 +46,10 @@ public interface TillerClient extends GracefulCloseable {
   Producer openProducer();
 
   /**
-   * Opens an anonymous producer that stores a message only if it has stored all earlier ones. Once
-   * it gives up a send, later ones fail with {@link ErrorCode#SESSION_EXPIRED}. All its messages
-   * pass through one shard.
+   * Looks up a queue as a send does, and caches the result. The future fails with {@link
+   * ErrorCode#QUEUE_NOT_FOUND} if the queue is missing. A cached queue may have been deleted since.
    */
-  Producer openSequentialProducer();
+  CompletableFuture<Void> resolveQueue(String queue);
 
   /**
    * Opens a named producer without a previous epoch. A name that is new or was deleted starts at

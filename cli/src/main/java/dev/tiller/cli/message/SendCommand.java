@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -103,13 +104,14 @@ public final class SendCommand extends ClientCommand {
   @Override
   protected void runCommand(TillerClient client) throws IOException {
     checkArguments();
+    QueueLookups lookups = new QueueLookups(client);
     if (jsonLinesFile != null && InputFiles.isRereadable(jsonLinesFile)) {
-      validateLines(jsonLinesFile);
+      validateLines(jsonLinesFile, lookups);
     }
     Producer producer = openProducer(client);
     try {
       if (jsonLinesFile != null) {
-        sendLines(producer, jsonLinesFile);
+        sendLines(producer, jsonLinesFile, lookups);
       } else {
         submitMessage(producer, createMessage(), 0);
       }
@@ -117,6 +119,9 @@ public final class SendCommand extends ClientCommand {
       producer.flush().join();
       if (jsonLinesFile != null || totals.getCounts().saved() > 0) {
         printResult(totals.getCounts(), totals.getCounts().formatSentence());
+      }
+      if (jsonLinesFile != null && totals.getFirstFailure() != null) {
+        printNotice(totals.describeLines());
       }
     }
     if (totals.getFirstFailure() != null) {
@@ -139,7 +144,7 @@ public final class SendCommand extends ClientCommand {
 
   private Producer openProducer(TillerClient client) {
     if (producerName == null) {
-      return client.openSequentialProducer();
+      return client.openProducer();
     }
     NamedProducer producer = client.openProducer(producerName, previousEpoch);
     if (firstSequence != null && previousEpoch == 0) {
@@ -159,29 +164,43 @@ public final class SendCommand extends ClientCommand {
   }
 
   /** Reads the whole file first, so that an invalid line does not leave it partly sent. */
-  private void validateLines(Path file) throws IOException {
+  private void validateLines(Path file, QueueLookups lookups) throws IOException {
     try (MessageReader reader = openReader(file)) {
-      for (Message message = reader.readMessage();
+      for (Message message = readValidMessage(reader);
           message != null;
-          message = reader.readMessage()) {
-        try {
-          message.checkLimits();
-        } catch (TillerException refusal) {
-          throw reader.createError(refusal.getDetail());
-        }
+          message = readValidMessage(reader)) {
+        lookups.prefetchQueue(message.queue());
         reportProgress(() -> "Lines checked: " + reader.getLineNumber());
       }
     }
   }
 
-  private void sendLines(Producer producer, Path file) throws IOException {
+  private void sendLines(Producer producer, Path file, QueueLookups lookups) throws IOException {
     try (MessageReader reader = openReader(file)) {
-      Message message = reader.readMessage();
+      Message message = readValidMessage(reader);
       while (message != null && totals.getFirstFailure() == null) {
+        // A named producer stops by itself, and its line may be a duplicate for a deleted queue.
+        Throwable failure = producerName == null ? lookups.awaitFailure(message.queue()) : null;
+        if (failure != null) {
+          totals.trackSend(CompletableFuture.failedFuture(failure), reader.getLineNumber());
+          return;
+        }
         submitMessage(producer, message, reader.getLineNumber());
         reportProgress(() -> totals.getCounts().formatSentence());
-        message = reader.readMessage();
+        message = readValidMessage(reader);
       }
+    }
+  }
+
+  private static @Nullable Message readValidMessage(MessageReader reader) throws IOException {
+    Message message = reader.readMessage();
+    try {
+      if (message != null) {
+        message.checkLimits();
+      }
+      return message;
+    } catch (TillerException refusal) {
+      throw reader.createError(refusal.getDetail());
     }
   }
 

@@ -3,6 +3,8 @@ package dev.tiller.cli.message;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.SendReceipt;
 import dev.tiller.client.TillerException;
+import java.util.BitSet;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -23,14 +25,16 @@ final class SendTotals {
 
   private long savedCount;
   private long duplicateCount;
-  private long refusedCount;
-  private long unknownCount;
+  private final BitSet refusedLines = new BitSet();
+  private final BitSet unknownLines = new BitSet();
+  private volatile int lastLineNumber;
   private int firstFailedLineNumber = Integer.MAX_VALUE;
   private volatile @Nullable String firstFailure;
 
   /** Counts a send when it ends. {@code lineNumber} is its line in the input, or 0. */
   @SuppressWarnings("FutureReturnValueIgnored") // The callback handles both outcomes.
   void trackSend(CompletableFuture<SendReceipt> send, int lineNumber) {
+    lastLineNumber = lineNumber;
     send.whenComplete(
         (receipt, failure) -> {
           if (failure == null) {
@@ -46,7 +50,25 @@ final class SendTotals {
   }
 
   synchronized Counts getCounts() {
-    return new Counts(savedCount, duplicateCount, refusedCount, unknownCount);
+    return new Counts(
+        savedCount, duplicateCount, refusedLines.cardinality(), unknownLines.cardinality());
+  }
+
+  /** Returns the outcome of every line. Call it once all sends have ended. */
+  synchronized String describeLines() {
+    return "Refused lines: %s. Lines with unknown outcome: %s. All others up to line %d were saved, and no later line was sent."
+        .formatted(formatRanges(refusedLines), formatRanges(unknownLines), lastLineNumber);
+  }
+
+  private static String formatRanges(BitSet lines) {
+    StringJoiner ranges = new StringJoiner(",").setEmptyValue("none");
+    int first = lines.nextSetBit(0);
+    while (first >= 0) {
+      int last = lines.nextClearBit(first) - 1;
+      ranges.add(first == last ? Integer.toString(first) : first + "-" + last);
+      first = lines.nextSetBit(last + 1);
+    }
+    return ranges.toString();
   }
 
   private synchronized void recordReceipt(SendReceipt receipt) {
@@ -59,9 +81,9 @@ final class SendTotals {
   private synchronized void recordFailure(Throwable failure, int lineNumber) {
     if (failure instanceof TillerException refusal
         && refusal.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
-      refusedCount++;
+      refusedLines.set(lineNumber);
     } else {
-      unknownCount++;
+      unknownLines.set(lineNumber);
     }
     // A later line can fail first, for example in the client while its predecessor is in flight.
     if (lineNumber < firstFailedLineNumber) {

@@ -12,8 +12,8 @@ import dev.tiller.client.internal.producer.AbstractProducer;
 import dev.tiller.client.internal.producer.AnonymousProducer;
 import dev.tiller.client.internal.producer.DefaultNamedProducer;
 import dev.tiller.client.internal.producer.SendBuffer;
-import dev.tiller.client.internal.producer.SequentialProducer;
 import dev.tiller.client.internal.worker.DefaultWorkerBuilder;
+import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.waits.WaitLog;
 import dev.tiller.protocol.wire.OpenSession;
 import java.util.Collection;
@@ -54,8 +54,14 @@ public final class DefaultClient extends ClosingResource implements TillerClient
   }
 
   @Override
-  public Producer openSequentialProducer() {
-    return registerProducer(new SequentialProducer(context, sendBuffer));
+  public CompletableFuture<Void> resolveQueue(String queue) {
+    return Operation.catchRefusal(
+        () -> {
+          Errors.throwIfRefused(Validation.checkName("queue", queue));
+          return Operation.start(
+              context,
+              operation -> operation.resolveQueue(queue, queueId -> operation.complete(null)));
+        });
   }
 
   private Producer registerProducer(AbstractProducer producer) {
