@@ -29,12 +29,10 @@ enum Language {
         yield builder;
       }
       case TYPESCRIPT -> {
-        boolean isInstalled = Files.exists(Path.of(TYPESCRIPT_DIRECTORY, "node_modules"));
-        if (isInstalled) {
-          ChildProcess.runUtility("npm", "--prefix", TYPESCRIPT_DIRECTORY, "run", "prepare");
-        } else {
+        if (Files.notExists(Path.of(TYPESCRIPT_DIRECTORY, "node_modules"))) {
           ChildProcess.runUtility("npm", "--prefix", TYPESCRIPT_DIRECTORY, "ci", "--no-audit");
         }
+        ChildProcess.runUtility("npm", "--prefix", TYPESCRIPT_DIRECTORY, "run", "build");
         yield new ProcessBuilder("node", TYPESCRIPT_DIRECTORY + "/test/conformance-driver.js");
       }
     };
