@@ -21,7 +21,7 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has under 5 GiB of free disk space, or will have none within an hour."
+          summary: "{{ $labels.instance }} has under 12 GiB of free disk space, or will have none within an hour."
 
       - alert: TillerDiskDamaged
         expr: >-
@@ -73,6 +73,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Workers commit under 80% of what is stored. See `tiller queue list --counts`.
+
+      # This rule needs a job that scrapes /v1/queue-metrics.
+      - alert: TillerQueueBackedUp
+        expr: max by (job, queue) (tiller_queue_oldest_age_seconds) > 900
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Queue {{ $labels.queue }} has a message that is over 15 minutes old. See `tiller queue show {{ $labels.queue }}`."
 
       - alert: TillerKeysParked
         expr: sum by (job) (tiller_keys_parked_current) > 0

@@ -4,6 +4,7 @@ import dev.tiller.gateway.api.AdminApi;
 import dev.tiller.gateway.api.ClusterApi;
 import dev.tiller.gateway.api.MessageApi;
 import dev.tiller.gateway.api.ProducerApi;
+import dev.tiller.gateway.api.RankingApi;
 import dev.tiller.gateway.api.RepairApi;
 import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.http.ClientCache;
@@ -129,6 +130,7 @@ public final class Gateway implements AutoCloseable {
     MessageApi.addRoutes(api);
     ProducerApi.addRoutes(api);
     AdminApi.addRoutes(api);
+    RankingApi.addRoutes(api);
     RepairApi.addRoutes(api);
     ClusterApi.addRoutes(api);
     router.get("/healthz").handler(context -> sendText(context, 200, "ok\n"));

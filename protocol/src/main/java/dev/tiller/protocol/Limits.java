@@ -42,4 +42,7 @@ public final class Limits {
   public static final int MAX_ERROR_LENGTH = 1024;
 
   private Limits() {}
+
+  /** The queues of one ranking. */
+  public static final int MAX_RANKED_QUEUES = 1000;
 }

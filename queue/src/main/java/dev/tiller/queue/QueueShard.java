@@ -14,6 +14,7 @@ import dev.tiller.queue.admin.KeyInspector;
 import dev.tiller.queue.admin.KeyResolver;
 import dev.tiller.queue.admin.MessagePeeker;
 import dev.tiller.queue.admin.QueuePurger;
+import dev.tiller.queue.admin.QueueRanker;
 import dev.tiller.queue.admin.QueueStatistics;
 import dev.tiller.queue.admin.RedriveHandler;
 import dev.tiller.queue.admin.RedriveMover;
@@ -111,6 +112,7 @@ final class QueueShard implements KeyListener {
         new AdminHandler(
             runtime,
             new QueueStatistics(runtime, keys, outbox, subscriptions),
+            new QueueRanker(runtime, keys),
             new MessagePeeker(runtime, keys, holds),
             new KeyInspector(runtime, metadata, keys, outbox, holds, writer.getDelayedMessages()),
             new KeyResolver(runtime, keys, editor),

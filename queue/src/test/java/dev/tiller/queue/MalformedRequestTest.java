@@ -102,6 +102,7 @@ class MalformedRequestTest {
       case LONG -> number;
       case BOOLEAN -> random.nextBoolean();
       case STRING -> text;
+      case ENUM -> field.getEnumType().findValueByNumberCreatingIfUnknown((int) number);
       case BYTE_STRING -> ByteString.copyFromUtf8(text);
       default -> {
         Message.Builder child = parent.newBuilderForField(field);

@@ -23,6 +23,11 @@ public interface Call {
   /** Returns who made the request. */
   Principal getPrincipal();
 
+  /** Returns the IP address from which the request came, or the empty string if there is none. */
+  default String getRemoteHost() {
+    return "";
+  }
+
   /**
    * Sends a response, filling in the request ID. Unless it is partial, it ends the call, after
    * which responses are ignored. Every call must end, including one with request ID 0.

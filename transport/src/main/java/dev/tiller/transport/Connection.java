@@ -13,6 +13,11 @@ public interface Connection {
   /** Returns the loop that owns this connection. */
   EventLoop getLoop();
 
+  /** Returns the peer's IP address, or the empty string if there is none. */
+  default String getRemoteHost() {
+    return "";
+  }
+
   /** Writes one frame, or buffers it while connecting. Does nothing on a closed connection. */
   void send(MessageLite frame);
 

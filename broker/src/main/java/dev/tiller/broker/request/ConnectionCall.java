@@ -66,6 +66,11 @@ final class ConnectionCall implements Call {
   }
 
   @Override
+  public String getRemoteHost() {
+    return connection.getRemoteHost();
+  }
+
+  @Override
   public boolean isBackPressured() {
     return connection.isBackPressured();
   }

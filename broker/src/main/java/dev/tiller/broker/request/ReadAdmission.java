@@ -57,6 +57,10 @@ final class ReadAdmission {
   }
 
   private static int getResponseBytes(ShardAdminRequest request) {
+    if (request.hasRankQueues()) {
+      // Each end of the shard's range may add a part of a queue.
+      return getListBytes(request.getRankQueues().getMaxCount()) + getListBytes(2);
+    }
     return request.hasGetQueueStats()
         ? getListBytes(request.getGetQueueStats().getQueueIdsCount())
         : PAGE_BYTES;

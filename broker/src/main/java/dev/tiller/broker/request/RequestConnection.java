@@ -29,6 +29,7 @@ final class RequestConnection implements FrameReceiver {
   private final Connection connection;
   private final BrokerLoop loop;
   private final Principal principal;
+  private final String remoteHost;
   private final RequestDispatcher dispatcher;
   private final FrameBatcher<Response> batcher;
 
@@ -54,6 +55,7 @@ final class RequestConnection implements FrameReceiver {
     this.connection = connection;
     this.loop = loop;
     this.principal = principal;
+    remoteHost = connection.getRemoteHost();
     this.dispatcher = dispatcher;
     requestMemory = resources.requests().openAccount();
     oneWayMemory = resources.requests().openAccount();
@@ -90,6 +92,10 @@ final class RequestConnection implements FrameReceiver {
 
   ReadAdmission getReads() {
     return reads;
+  }
+
+  String getRemoteHost() {
+    return remoteHost;
   }
 
   Principal getPrincipal() {

@@ -44,6 +44,7 @@ public final class BrokerServer implements AutoCloseable {
   public BrokerServer(
       Configuration configuration, MeterRegistry registry, Consumer<Throwable> haltAction) {
     this.haltAction = haltAction;
+    registry.config().meterFilter(new MetricHelp());
     BrokerSettings settings = configuration.settings();
     directory = DataDirectory.open(configuration.dataDirectory());
     transport =

@@ -11,6 +11,7 @@ import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueInfo;
 import dev.tiller.client.admin.QueueStats;
 import dev.tiller.client.admin.StoredMessage;
+import dev.tiller.client.admin.WorkerInfo;
 import dev.tiller.gateway.json.JsonOutput;
 import java.util.ArrayList;
 import java.util.List;
@@ -166,6 +167,30 @@ final class InspectionCommands {
                   info.holderWorkerId(),
                   Durations.formatRounded(info.leaseAge()))
               .strip();
+    }
+  }
+
+  @Command(
+      name = "workers",
+      description = "List a queue's workers by host and principal.",
+      footer = "  tiller queue workers dispatch")
+  static final class WorkersCommand extends SingleQueueCommand {
+    @Override
+    protected void runCommand(TillerClient client) {
+      List<WorkerInfo> workers =
+          client.getAdminClient().getMessageAdmin().listWorkers(queue).join();
+      Table table = new Table().addRow("HOST", "PRINCIPAL", "MODE", "WORKERS", "LAST RECEIVE");
+      for (WorkerInfo worker : workers) {
+        table.addRow(
+            worker.host(),
+            worker.principal(),
+            worker.polling() ? "polling" : "subscribed",
+            worker.count(),
+            worker.sinceLastReceive().isZero()
+                ? "now"
+                : Durations.formatRounded(worker.sinceLastReceive()) + " ago");
+      }
+      printResult(Map.of("workers", workers), table);
     }
   }
 }

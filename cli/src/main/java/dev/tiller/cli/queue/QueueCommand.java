@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       InspectionCommands.ShowCommand.class,
       InspectionCommands.PeekCommand.class,
       InspectionCommands.KeysCommand.class,
+      InspectionCommands.WorkersCommand.class,
       RepairCommands.RetryCommand.class,
       RepairCommands.DiscardCommand.class,
       RepairCommands.RedriveCommand.class,

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.awaitility.core.ThrowingRunnable;
@@ -58,8 +59,38 @@ final class Browser implements AutoCloseable {
     driver.get(url);
   }
 
+  void goBack() {
+    driver.navigate().back();
+  }
+
+  void reloadPage() {
+    driver.navigate().refresh();
+  }
+
+  /** Emulates a screen, since Chromium's window cannot be as narrow as a phone. */
+  void setViewportWidth(int widthPx) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", widthPx, "height", 2200, "deviceScaleFactor", 1, "mobile", false));
+  }
+
+  void restoreViewport() {
+    driver.executeCdpCommand("Emulation.clearDeviceMetricsOverride", Map.of());
+  }
+
+  List<Integer> measureWidths(String selector) {
+    return driver.findElements(By.cssSelector(selector)).stream()
+        .map(element -> element.getRect().width)
+        .toList();
+  }
+
+  void waitForAbsence(String text) {
+    retryAction(() -> assertThat(readText()).doesNotContain(text));
+  }
+
   void clickElement(String label) {
-    retryAction(() -> driver.findElement(By.xpath("(//a|//button)[.='" + label + "']")).click());
+    retryAction(
+        () -> driver.findElement(By.xpath("(//a|//button|//option)[.='" + label + "']")).click());
   }
 
   void typeText(String inputLabel, String text) {
@@ -71,6 +102,7 @@ final class Browser implements AutoCloseable {
   }
 
   Alert getDialog() {
+    retryAction(() -> driver.switchTo().alert());
     return driver.switchTo().alert();
   }
 
@@ -120,6 +152,8 @@ final class Browser implements AutoCloseable {
 
   private static void retryAction(ThrowingRunnable action) {
     await()
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofMillis(30))
         .atMost(Duration.ofSeconds(30))
         .ignoreExceptionsInstanceOf(WebDriverException.class)
         .untilAsserted(action);

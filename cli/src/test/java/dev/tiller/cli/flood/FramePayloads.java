@@ -17,6 +17,7 @@ import dev.tiller.protocol.wire.LeaseHandle;
 import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.OpenSession;
 import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.RankQueues;
 import dev.tiller.protocol.wire.ReadState;
 import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Request;
@@ -190,6 +191,14 @@ final class FramePayloads {
       addFrame(createRequest("shard_admin.peek_messages", queue), REQUESTS_PER_FRAME);
     }
     addFrame(createRequest("shard_admin.list_keys", FloodData.LARGE_KEYS), REQUESTS_PER_FRAME);
+    addFrame(createRequest("shard_admin.list_workers", FloodData.SINK), REQUESTS_PER_FRAME);
+    Request.Builder ranking = createRequest("shard_admin.rank_queues", FloodData.SINK);
+    ranking
+        .getShardAdminBuilder()
+        .getRankQueuesBuilder()
+        .setOrder(RankQueues.Order.AGE)
+        .setMaxCount(Limits.MAX_RANKED_QUEUES);
+    addFrame(ranking, REQUESTS_PER_FRAME);
     Request.Builder request = createRequest("shard_admin.get_queue_stats", FloodData.SINK);
     for (int queueId = 0; queueId < 100_000; queueId++) {
       request.getShardAdminBuilder().getGetQueueStatsBuilder().addQueueIds(queueId % 20);

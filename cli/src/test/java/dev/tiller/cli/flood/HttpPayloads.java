@@ -29,6 +29,10 @@ final class HttpPayloads {
       GET /v1/cluster/metrics
       PUT /v1/queues/{queue}
       GET /v1/queues/{queue}
+      GET /v1/queue-ranking?sort=age&limit=1000
+      GET /v1/queue-metrics?limit=1000
+      GET /v1/queues/{queue}/workers
+      POST /v1/queues/{queue}/retry
       POST /v1/queues/{queue}/purge
       POST /v1/queues/{queue}/redrive
       GET /v1/queues/{queue}/keys/{key}

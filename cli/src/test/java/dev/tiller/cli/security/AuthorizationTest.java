@@ -17,7 +17,10 @@ import dev.tiller.client.admin.ClusterOptions;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueInfo;
 import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.client.admin.QueueOrder;
 import dev.tiller.client.admin.QueueQuery;
+import dev.tiller.client.admin.RankedQueue;
+import dev.tiller.client.admin.RankingQuery;
 import dev.tiller.client.admin.TokenGrant;
 import java.time.Duration;
 import java.util.List;
@@ -156,6 +159,15 @@ class AuthorizationTest {
       AdminClient admin = client.getAdminClient();
       assertDenied(admin.getQueue(otherQueue));
       assertDenied(admin.getMessageAdmin().getQueueStats(otherQueue));
+      assertDenied(admin.getMessageAdmin().listWorkers(otherQueue));
+      root.openProducer().send(otherQueue, "key", new byte[1]).join();
+      assertThat(
+              admin
+                  .getMessageAdmin()
+                  .rankQueues(new RankingQuery(QueueOrder.RATE, RankingQuery.MAX_COUNT))
+                  .join())
+          .extracting(RankedQueue::name)
+          .containsExactly(queue);
       assertDenied(admin.updateQueue(queue, QueueOptions.DEFAULT.withDeadLetterQueue(otherQueue)));
       assertDenied(admin.getMessageAdmin().redriveMessages(queue, otherQueue, 1, count -> {}));
       assertThat(admin.listQueues(new QueueQuery("", "", "", 100)).join().queues())

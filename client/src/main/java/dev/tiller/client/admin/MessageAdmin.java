@@ -24,6 +24,34 @@ public interface MessageAdmin {
   CompletableFuture<Optional<QueueStats>> findQueueStats(String queue);
 
   /**
+   * Returns the deepest, oldest, busiest or parked queues on which the token has a right, the
+   * highest value first. It asks all shards at once, and fails if one is unavailable.
+   */
+  CompletableFuture<List<RankedQueue>> rankQueues(RankingQuery query);
+
+  /**
+   * Lists a queue's workers in order of host and principal, in at most {@link #MAX_RESULT_COUNT}
+   * entries.
+   */
+  CompletableFuture<List<WorkerInfo>> listWorkers(String queue);
+
+  /**
+   * Does {@link #peekMessages} page by page.
+   *
+   * @param cursor {@link Page#nextCursor} of the previous page, or null for the first page
+   */
+  CompletableFuture<Page<StoredMessage>> peekMessagePage(
+      String queue, @Nullable String key, @Nullable String cursor, int maxCount);
+
+  /**
+   * Does {@link #listKeys} page by page.
+   *
+   * @param cursor {@link Page#nextCursor} of the previous page, or null for the first page
+   */
+  CompletableFuture<Page<KeyInfo>> listKeyPage(
+      String queue, boolean stuckOnly, @Nullable String cursor, int maxCount);
+
+  /**
    * Reads messages without leasing them, key by key. Delayed messages are left out.
    *
    * @param key restricts the result to one key, unless it is null

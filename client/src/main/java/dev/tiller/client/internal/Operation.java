@@ -114,6 +114,15 @@ public final class Operation<T> implements Resource {
         (failure, earlierOutcomeUnknown) -> Errors.toReadException(failure));
   }
 
+  /**
+   * Like {@link #afterRead}, for a step that keeps no {@code bytes} field and bounds what else it
+   * keeps.
+   */
+  public RetryingRequest.Callback afterTransientRead(Consumer<Response> nextStep) {
+    return createCallback(
+        nextStep, (failure, earlierOutcomeUnknown) -> Errors.toReadException(failure));
+  }
+
   /** Returns the callback of a request that has an effect. A failure ends the operation. */
   public RetryingRequest.Callback afterWrite(Consumer<Response> nextStep) {
     mayHaveEffect = true;

@@ -1,10 +1,13 @@
 package dev.tiller.client.proxy;
 
+import dev.tiller.client.Delivery;
+import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.internal.ClientEnvironment;
 import dev.tiller.client.internal.ClientSettings;
 import dev.tiller.client.internal.DefaultClient;
 import dev.tiller.client.internal.ResponseRetention;
+import dev.tiller.client.internal.lowlevel.DefaultLowLevelClient;
 import dev.tiller.transport.LimitedNetwork;
 import dev.tiller.transport.Network;
 import dev.tiller.transport.netty.NettyTransport;
@@ -12,6 +15,7 @@ import dev.tiller.transport.netty.TlsContexts;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,6 +60,13 @@ public final class ClientGroup implements AutoCloseable {
   /** Charges {@code budget} for the operations that {@code starter} starts on this thread. */
   public static <T> T startWithBudget(ResponseBudget budget, Supplier<T> starter) {
     return ResponseRetention.startWithBudget(budget, starter);
+  }
+
+  /** Receives with a client of a group, for a worker that is then listed with {@code host}. */
+  public static CompletableFuture<List<Delivery>> receiveForHost(
+      TillerClient client, String host, String queue, ReceiveOptions options) {
+    return ((DefaultLowLevelClient) client.getLowLevelClient())
+        .receiveForHost(host, queue, options);
   }
 
   /** Stops the thread, and with it every client. */

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueInfo;
 import dev.tiller.client.admin.QueuePage;
 import dev.tiller.client.admin.QueueQuery;
@@ -15,12 +16,15 @@ import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.json.JsonOutput;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The routes that administer and inspect queues. */
 public final class AdminApi {
   private static final int DEFAULT_LIMIT = 100;
+  private static final long WORKER_BYTES = 384;
 
   private AdminApi() {}
 
@@ -30,8 +34,11 @@ public final class AdminApi {
     api.addRoute(PUT, "/v1/queues/:queue", AdminApi::putQueue);
     api.addRoute(GET, "/v1/queues/:queue", AdminApi::describeQueue);
     api.addRoute(DELETE, "/v1/queues/:queue", AdminApi::deleteQueue);
-    api.addRoute(GET, "/v1/queues/:queue/messages", AdminApi::peekMessages, "key", "limit");
-    api.addRoute(GET, "/v1/queues/:queue/keys", AdminApi::listKeys, "stuck", "limit");
+    api.addRoute(
+        GET, "/v1/queues/:queue/messages", AdminApi::peekMessages, "key", "after", "limit");
+    api.addRoute(
+        GET, "/v1/queues/:queue/keys", AdminApi::listKeys, "stuck", "key", "after", "limit");
+    api.addRoute(GET, "/v1/queues/:queue/workers", AdminApi::listWorkers);
     api.addRoute(
         GET,
         "/v1/queues/:queue/keys/:key",
@@ -104,30 +111,54 @@ public final class AdminApi {
         .cancelOnDisconnect(
             request
                 .getMessageAdmin()
-                .peekMessages(
+                .peekMessagePage(
                     getQueue(request),
                     request.findQueryParameter("key"),
+                    request.findQueryParameter("after"),
                     request.getIntParameter("limit", DEFAULT_LIMIT)))
         .thenApply(
-            messages ->
+            page ->
                 formatList(
-                    request, "messages", messages.stream().map(JsonOutput::toJson).toList()));
+                    request,
+                    "messages",
+                    page.items().stream().map(JsonOutput::toJson).toList(),
+                    page.nextCursor()));
   }
 
+  /** The {@code key} parameter also reaches the keys "." and "..", which a path cannot hold. */
   private static CompletableFuture<?> listKeys(ApiRequest request) {
+    String key = request.findQueryParameter("key");
+    if (key != null) {
+      return request
+          .getMessageAdmin()
+          .describeKey(getQueue(request), key)
+          .thenApply(info -> formatList(request, "keys", List.of(info), null));
+    }
     return request
         .cancelOnDisconnect(
             request
                 .getMessageAdmin()
-                .listKeys(
+                .listKeyPage(
                     getQueue(request),
                     request.getBooleanParameter("stuck"),
+                    request.findQueryParameter("after"),
                     request.getIntParameter("limit", DEFAULT_LIMIT)))
-        .thenApply(keys -> formatList(request, "keys", keys));
+        .thenApply(page -> formatList(request, "keys", page.items(), page.nextCursor()));
   }
 
-  private static ObjectNode formatList(ApiRequest request, String name, List<?> items) {
-    return JsonOutput.createObject().putPOJO(name, items).put("truncated", request.isReplyFull());
+  private static CompletableFuture<?> listWorkers(ApiRequest request) {
+    request.reserveBytes(MessageAdmin.MAX_RESULT_COUNT * WORKER_BYTES);
+    return request
+        .cancelOnDisconnect(request.getMessageAdmin().listWorkers(getQueue(request)))
+        .thenApply(workers -> Map.of("workers", workers));
+  }
+
+  private static ObjectNode formatList(
+      ApiRequest request, String name, List<?> items, @Nullable String nextCursor) {
+    return JsonOutput.createObject()
+        .putPOJO(name, items)
+        .put("truncated", nextCursor != null && request.isReplyFull())
+        .put("next_after", nextCursor);
   }
 
   private static String getQueue(ApiRequest request) {

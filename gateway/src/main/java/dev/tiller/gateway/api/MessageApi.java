@@ -7,6 +7,7 @@ import dev.tiller.client.CommitReceipt;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.LowLevelClient;
 import dev.tiller.client.SendReceipt;
+import dev.tiller.client.proxy.ClientGroup;
 import dev.tiller.gateway.http.ApiRequest;
 import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.http.Problem;
@@ -49,9 +50,11 @@ public final class MessageApi {
 
   private static CompletableFuture<?> receiveMessages(ApiRequest request) throws IOException {
     CompletableFuture<List<Delivery>> receive =
-        getOperations(request)
-            .receive(
-                request.getPathParameter("queue"), request.parseBody(RequestBodies::parseReceive));
+        ClientGroup.receiveForHost(
+            request.getClient(),
+            request.getRemoteHost(),
+            request.getPathParameter("queue"),
+            request.parseBody(RequestBodies::parseReceive));
     // Otherwise the long poll of a dead worker would lease the next message to nobody.
     return request
         .cancelOnDisconnect(receive)

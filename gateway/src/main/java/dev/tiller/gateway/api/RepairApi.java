@@ -5,6 +5,9 @@ import static io.vertx.core.http.HttpMethod.POST;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.admin.KeyInfo;
+import dev.tiller.client.admin.MessageAdmin;
+import dev.tiller.client.admin.Page;
 import dev.tiller.client.admin.RedriveOptions;
 import dev.tiller.client.admin.RedriveResult;
 import dev.tiller.gateway.http.ApiRequest;
@@ -14,6 +17,8 @@ import dev.tiller.gateway.http.Problem;
 import dev.tiller.gateway.json.JsonOutput;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +39,8 @@ public final class RepairApi {
   private static final RedriveOptions REDRIVE_DEFAULTS =
       RedriveOptions.DEFAULT.withMaxCount(10_000).withTimeout(Duration.ofMillis(BULK_TIMEOUT_MS));
 
+  private static final int RETRY_PAGE_SIZE = 1000;
+
   private RepairApi() {}
 
   public static void addRoutes(ApiRouter api) {
@@ -45,8 +52,50 @@ public final class RepairApi {
         POST,
         "/v1/heads/:head/discard",
         request -> request.getMessageAdmin().discardHead(request.getPathParameter("head")));
+    api.addRoute(POST, "/v1/queues/:queue/retry", RepairApi::retryParkedKeys, "after");
     api.addRoute(POST, "/v1/queues/:queue/purge", RepairApi::purgeQueue);
     api.addRoute(POST, "/v1/queues/:queue/redrive", RepairApi::redriveMessages);
+  }
+
+  /** The cursor makes a series of requests end, even if the keys are parked again meanwhile. */
+  private static CompletableFuture<?> retryParkedKeys(ApiRequest request) throws IOException {
+    request.requireEmptyBody();
+    MessageAdmin admin = request.getMessageAdmin();
+    return request
+        .cancelOnDisconnect(
+            admin.listKeyPage(
+                request.getPathParameter("queue"),
+                true,
+                request.findQueryParameter("after"),
+                RETRY_PAGE_SIZE))
+        .thenCompose(page -> retryPage(admin, page));
+  }
+
+  private static CompletableFuture<ObjectNode> retryPage(MessageAdmin admin, Page<KeyInfo> page) {
+    List<CompletableFuture<Boolean>> retries =
+        page.items().stream()
+            .filter(key -> key.status() == KeyInfo.Status.PARKED)
+            .map(key -> tryRetryHead(admin, key))
+            .toList();
+    return FutureLists.collectResults(retries)
+        .thenApply(
+            results ->
+                JsonOutput.createObject()
+                    .put("key_count", Collections.frequency(results, true))
+                    .put("next_after", page.nextCursor()));
+  }
+
+  /** The result is false if the key has changed since it was listed. */
+  private static CompletableFuture<Boolean> tryRetryHead(MessageAdmin admin, KeyInfo key) {
+    return admin
+        .retryHead(key.headReference())
+        .thenApply(unused -> true)
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof TillerException cause
+                        && cause.getCode() == ErrorCode.CONFLICT
+                    ? CompletableFuture.completedFuture(false)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   private static CompletableFuture<?> purgeQueue(ApiRequest request) throws IOException {

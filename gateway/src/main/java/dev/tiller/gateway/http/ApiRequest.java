@@ -9,7 +9,10 @@ import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.gateway.json.JsonInput;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One API request, with the client that acts for its caller. */
@@ -63,6 +66,24 @@ public final class ApiRequest {
   public @Nullable Long findLongParameter(String name) {
     String value = findMatchingParameter(name, "[0-9]{1,18}", "an integer");
     return value == null ? null : Long.valueOf(value);
+  }
+
+  /** Returns a query parameter that must be the lower-case name of an enum constant. */
+  public <E extends Enum<E>> E getEnumParameter(String name, E defaultValue) {
+    Class<E> type = defaultValue.getDeclaringClass();
+    List<String> names =
+        Stream.of(type.getEnumConstants())
+            .map(constant -> constant.name().toLowerCase(Locale.ROOT))
+            .toList();
+    String value =
+        findMatchingParameter(
+            name, "(?i)" + String.join("|", names), "one of " + String.join(", ", names));
+    return value == null ? defaultValue : Enum.valueOf(type, value.toUpperCase(Locale.ROOT));
+  }
+
+  /** Returns the caller's IP address. */
+  public String getRemoteHost() {
+    return context.request().remoteAddress().hostAddress();
   }
 
   /** Returns a query parameter that must be {@code true} or, by default, {@code false}. */

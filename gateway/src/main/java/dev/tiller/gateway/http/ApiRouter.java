@@ -130,7 +130,12 @@ public final class ApiRouter {
   }
 
   private static void sendReply(RoutingContext context, @Nullable Object reply) {
-    if (!context.response().closed()) {
+    if (context.response().closed()) {
+      return;
+    }
+    if (reply instanceof TextReply text) {
+      context.response().putHeader("Content-Type", text.contentType()).end(text.text());
+    } else {
       ReplyBody body = new ReplyBody();
       JsonOutput.writeValue(body, reply == null ? JsonOutput.createObject() : reply);
       body.endResponse(context.response().putHeader("Content-Type", "application/json"));

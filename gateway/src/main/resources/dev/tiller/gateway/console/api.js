@@ -7,14 +7,16 @@ const REQUEST_TIMEOUT_MS = 12_000;
 
 export const getToken = () => sessionStorage.getItem(TOKEN_STORAGE_KEY);
 export const setToken = (token) => sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
+export const isWellFormedToken = (token) => /^[!-~]+$/.test(token ?? "");
 export const formatQueuePath = (queue) => `queues/${encodeURIComponent(queue)}`;
 
 /** Returns the reply, or throws an Error that has the problem's `code`. */
-export async function callApi(method, path, query = {}) {
+export async function callApi(method, path, query = {}, body = undefined) {
   const token = getToken();
   const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {
     method,
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    headers: isWellFormedToken(token) ? { Authorization: `Bearer ${token}` } : {},
+    body: JSON.stringify(body),
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   }).catch((cause) => {
     throw new Error(`No answer from the broker at ${location.host}: ${cause.message}`);

@@ -1,9 +1,15 @@
 import { callApi } from "./api.js";
 import { TimeChart } from "./chart.js";
-import { createElement, createFigures, createNote, createSection, createStatus, createTable } from "./dom.js";
+import { createElement, createFigures, createLink, createNote, createSection, createStatus, createTable } from "./dom.js";
 import { formatDuration, formatEnum, formatNumber, formatSize } from "./format.js";
 import { LiveView } from "./live-view.js";
+import { createQueueTable } from "./queue-table.js";
 import { RateTracker, estimateQuantileMs } from "./rates.js";
+
+const RANKED_QUEUE_COUNT = 5;
+
+/** A ranking asks every shard. */
+const RANKING_INTERVAL_MS = 10_000;
 
 /** From worst to best. */
 const SEVERITY_BY_HEALTH = {
@@ -43,8 +49,20 @@ export function createClusterPage() {
     createElement("div", { className: "charts" },
       createSection("Messages per second", rateChart.element),
       createSection("Commit latency (ms)", latencyChart.element)),
+    createElement("div", { className: "rankings" },
+      createRanking("Parked keys", "parked", "No key is parked.", ["Parked keys", "Ready"]),
+      createRanking("Deepest queues", "depth", "No queue has a ready message.", ["Ready", "Workers"]),
+      createRanking("Oldest messages", "age", "No queue has a message that is due.", ["Oldest message", "Workers"])),
     statusView.element,
   ];
+}
+
+function createRanking(title, sort, emptyText, headings) {
+  const view = new LiveView(async () => {
+    const { queues } = await callApi("GET", "queue-ranking", { sort, limit: RANKED_QUEUE_COUNT });
+    return [createQueueTable(queues, emptyText, headings)];
+  }, { intervalMs: RANKING_INTERVAL_MS });
+  return createSection(title, view.element, createLink("Show all", { page: "queues", sort }));
 }
 
 function renderStatus(cluster) {

@@ -29,6 +29,7 @@ export function updateChildren(parent, nodes) {
 export const createNote = (text) => createElement("p", { className: "muted" }, text);
 export const createAlert = (text = "") => createElement("p", { className: "error", role: "alert" }, text);
 export const createStatus = (text, severity) => createElement("span", { className: `status ${severity}` }, text);
+export const createToolbar = (...children) => createElement("div", { className: "toolbar" }, ...children);
 export const createLink = (text, route) => createElement("a", { href: `#${new URLSearchParams(route)}` }, text);
 
 export function createSection(title, ...children) {
@@ -46,9 +47,17 @@ export function createTable(items, emptyText, columns) {
   if (items.length === 0) {
     return createNote(emptyText);
   }
-  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
-  const rows = items.map((item) => createRow("td", Object.values(columns).map((renderCell) => renderCell(item))));
+  const headings = Object.keys(columns).map((heading) => createElement("th", {}, heading));
+  const rows = items.map((item) => createElement("tr", {},
+    ...Object.entries(columns).map(([heading, renderCell]) => createCell(heading, renderCell(item)))));
   return createElement("table", { className: "data" },
-    createElement("thead", {}, createRow("th", Object.keys(columns))),
+    createElement("thead", {}, createElement("tr", {}, ...headings)),
     createElement("tbody", {}, ...rows));
+}
+
+/** A narrow screen shows `heading` beside the content. */
+function createCell(heading, content) {
+  const cell = createElement("td", {}, content);
+  cell.dataset.heading = heading;
+  return cell;
 }

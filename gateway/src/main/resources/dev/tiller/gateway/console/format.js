@@ -1,10 +1,28 @@
 const DURATION_UNITS = { d: 86_400_000, h: 3_600_000, min: 60_000, s: 1000, ms: 1 };
 const SIZE_UNITS = { TiB: 2 ** 40, GiB: 2 ** 30, MiB: 2 ** 20, KiB: 2 ** 10, B: 1 };
+const SHORT_ESCAPES = { "\n": "\n", "\r": "\\r", "\t": "\\t", "\\": "\\\\" };
 
 export const formatNumber = (value) => value.toLocaleString("en", { maximumFractionDigits: 1 });
 export const formatDuration = (milliseconds) => formatQuantity(milliseconds, DURATION_UNITS);
 export const formatSize = (byteCount) => formatQuantity(byteCount, SIZE_UNITS);
 export const formatEnum = (name) => name[0] + name.slice(1).toLowerCase().replaceAll("_", " ");
+
+/** Escapes control and invisible characters, other than line feeds, and so also backslashes. */
+export function escapeText(text) {
+  return text.replace(/[\\\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, escapeCharacter);
+}
+
+/** Shows each byte of a body that is not UTF-8 as an ASCII character or an escape. */
+export function formatBody(message) {
+  return "body" in message
+    ? escapeText(message.body)
+    : atob(message.body_base64).replace(/\\|[^ -~]/g, escapeCharacter);
+}
+
+function escapeCharacter(character) {
+  const hex = character.codePointAt(0).toString(16).padStart(2, "0");
+  return SHORT_ESCAPES[character] ?? (hex.length === 2 ? `\\x${hex}` : `\\u{${hex}}`);
+}
 
 function formatQuantity(value, factorByUnit) {
   const [unit, factor] = Object.entries(factorByUnit).find(([, factor]) => factor <= Math.max(value, 1));

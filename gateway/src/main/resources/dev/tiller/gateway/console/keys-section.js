@@ -1,44 +1,55 @@
 // Answers "why is this key stuck?" and offers the repairs.
 
 import { callApi, formatQueuePath } from "./api.js";
-import { createAlert, createElement, createLink, createNote, createSection, createStatus, createTable } from "./dom.js";
-import { formatDuration, formatEnum, formatNumber } from "./format.js";
+import { createAlert, createElement, createLink, createSection, createStatus, createTable, createToolbar } from "./dom.js";
+import { escapeText, formatDuration, formatEnum, formatNumber } from "./format.js";
 import { LiveView } from "./live-view.js";
+import { Pager, getPageState, setPageState } from "./pager.js";
 
 const KEY_LIMIT = 50;
 const SEVERITY_BY_REPAIRABLE_STATUS = { PARKED: "error", BACKOFF: "warning" };
 
-/** Shows `selectedKey`, or a list of keys if it is empty. */
-export function createKeysSection(queue, selectedKey) {
+/** Shows `selectedKey`, or a list of keys if it is empty. `repairs` has a "change" event after each repair. */
+export function createKeysSection(queue, selectedKey, repairs) {
   const path = `${formatQueuePath(queue)}/keys`;
   const repairAlert = createAlert();
   const keyInput = createElement("input", { type: "search", value: selectedKey, placeholder: "Exact key", ariaLabel: "Key" });
-  const stuckCheckbox = createElement("input", { type: "checkbox", checked: true, onchange: () => view.reloadContent() });
+  const pager = new Pager("keys", () => view.reloadContent());
+  const stuckCheckbox = createElement("input", {
+    type: "checkbox",
+    checked: getPageState("stuckOnly") ?? true,
+    onchange() {
+      setPageState("stuckOnly", stuckCheckbox.checked);
+      pager.showFirstPage();
+    },
+  });
 
   const view = new LiveView(async () => {
-    const keys = selectedKey
-      ? [await callApi("GET", `${path}/${encodeURIComponent(selectedKey)}`)]
-      : (await callApi("GET", path, { stuck: stuckCheckbox.checked, limit: KEY_LIMIT })).keys;
+    const after = pager.getCursor();
+    const stuck = stuckCheckbox.checked;
+    const page = await callApi("GET", path, selectedKey ? { key: selectedKey } : { stuck, after, limit: KEY_LIMIT });
+    const emptyText = stuck ? "No key is parked or failing." : "No key has a message that is due.";
     return [
-      createTable(keys, stuckCheckbox.checked ? "No key is parked or failing." : "No key has a message that is due.", {
-        "Key": ({ key }) => (key === null ? "(unkeyed)" : createLink(key, { page: "queue", queue, key })),
+      createTable(page.keys, after ? "No more keys." : emptyText, {
+        "Key": ({ key }) => (key === null ? "(unkeyed)" : createLink(escapeText(key), { page: "queue", queue, key })),
         "Status": ({ status }) => createStatus(formatEnum(status), SEVERITY_BY_REPAIRABLE_STATUS[status] ?? ""),
         "Reason": explainStatus,
         "Messages": (key) => formatNumber(key.message_count),
         "Age": (key) => formatDuration(key.head_age_ms),
         "Failed attempts": (key) => key.failed_attempts,
-        "Last error": (key) => createElement("pre", {}, key.last_error),
+        "Last error": (key) => createElement("pre", {}, escapeText(key.last_error)),
         "Actions": (key) => (key.status in SEVERITY_BY_REPAIRABLE_STATUS ? renderActions(key, repairHead) : ""),
       }),
-      createNote(keys.length === KEY_LIMIT ? `Only the first ${KEY_LIMIT} keys are shown.` : ""),
+      pager.renderControls(page),
     ];
   });
+  repairs.addEventListener("change", () => view.reloadContent());
 
   async function repairHead(key, action, question) {
     if (confirm(question)) {
       repairAlert.textContent = await callApi("POST", `heads/${key.head_reference}/${action}`)
         .then(() => "", (error) => error.message);
-      view.reloadContent();
+      repairs.dispatchEvent(new Event("change"));
     }
   }
 
@@ -59,10 +70,10 @@ export function createKeysSection(queue, selectedKey) {
 }
 
 function renderActions(key, repairHead) {
-  const subject = `message ${key.head_message_id}${key.key === null ? "" : ` of key "${key.key}"`}`;
+  const subject = `message ${key.head_message_id}${key.key === null ? "" : ` of key "${escapeText(key.key)}"`}`;
   const retryHead = () => repairHead(key, "retry", `Deliver ${subject} again now?`);
   const discardHead = () => repairHead(key, "discard", `Permanently delete ${subject}?`);
-  return createElement("div", { className: "toolbar" },
+  return createToolbar(
     createElement("button", { onclick: retryHead }, "Retry"),
     createElement("button", { onclick: discardHead, className: "error" }, "Discard"));
 }

@@ -1,27 +1,27 @@
 import { createAlert, createElement, createNote, updateChildren } from "./dom.js";
 
 const REFRESH_INTERVAL_MS = 2000;
-const MAX_CONTENT_AGE_MS = 5000;
+const LOAD_TIMEOUT_MS = 3000;
 
 /**
  * Shows the nodes that `loadNodes` returns, and reloads them until the element leaves the page.
  * When a load fails or is overdue, the nodes of `renderUnavailable` replace the content, which may
- * no longer be true. A view that is not periodic shows the time of its content instead.
+ * no longer be true.
  */
 export class LiveView {
   #alert = createAlert();
   #content = createElement("div", {});
   #loadNodes;
-  #periodic;
+  #intervalMs;
   #renderUnavailable;
   #generation = 0;
   #timer;
-  #expiryTimeMs = Date.now() + MAX_CONTENT_AGE_MS;
+  #expiryTimeMs = Date.now() + REFRESH_INTERVAL_MS + LOAD_TIMEOUT_MS;
   element = createElement("div", {}, this.#alert, this.#content);
 
-  constructor(loadNodes, { periodic = true, renderUnavailable = () => [] } = {}) {
+  constructor(loadNodes, { intervalMs = REFRESH_INTERVAL_MS, renderUnavailable = () => [] } = {}) {
     this.#loadNodes = loadNodes;
-    this.#periodic = periodic;
+    this.#intervalMs = intervalMs;
     this.#renderUnavailable = renderUnavailable;
     this.reloadContent();
   }
@@ -29,7 +29,7 @@ export class LiveView {
   /** Reloads now. The reply to an earlier load is ignored. */
   async reloadContent() {
     clearTimeout(this.#timer);
-    if (this.#periodic && !this.#alert.textContent) {
+    if (!this.#alert.textContent) {
       // The expiry is a wall-clock time, since timers stop while the computer is suspended.
       this.#timer = setTimeout(() => this.#showFailure("No answer from the cluster. Still waiting."),
         this.#expiryTimeMs - Date.now());
@@ -45,19 +45,13 @@ export class LiveView {
     } else {
       this.#showFailure(result.reason.message);
     }
-    if (this.#periodic) {
-      this.#timer = setTimeout(() => this.element.isConnected && this.reloadContent(), REFRESH_INTERVAL_MS);
-    }
+    this.#timer = setTimeout(() => this.element.isConnected && this.reloadContent(), this.#intervalMs);
   }
 
   #showNodes(nodes) {
     this.#alert.textContent = "";
-    this.#expiryTimeMs = Date.now() + MAX_CONTENT_AGE_MS;
-    if (this.#periodic) {
-      updateChildren(this.#content, nodes);
-    } else {
-      this.#content.replaceChildren(...nodes, createNote(`As of ${new Date().toLocaleTimeString("en-GB")}.`));
-    }
+    this.#expiryTimeMs = Date.now() + this.#intervalMs + LOAD_TIMEOUT_MS;
+    updateChildren(this.#content, nodes);
   }
 
   #showFailure(message) {

@@ -1,6 +1,6 @@
 // Shows the page that the URL fragment names, or the token form.
 
-import { getToken, setToken } from "./api.js";
+import { getToken, isWellFormedToken, setToken } from "./api.js";
 import { createClusterPage } from "./cluster-page.js";
 import { createAlert, createElement, createNote, createSection } from "./dom.js";
 import { createQueuePage } from "./queue-page.js";
@@ -23,14 +23,22 @@ function showTokenForm() {
     return;
   }
   const input = createElement("input", { id: "token", type: "password", required: true, ariaLabel: "Access token" });
+  const alert = createAlert(getToken() ? "The token is unknown or revoked." : "");
   function onsubmit(event) {
     event.preventDefault();
-    setToken(input.value.trim());
-    showPage();
+    // Chat programs and documents add quotes and invisible characters, which no token has.
+    const token = input.value.replace(/\p{Cf}|\p{Quotation_Mark}/gu, "").trim();
+    if (isWellFormedToken(token)) {
+      setToken(token);
+      showPage();
+    } else {
+      alert.textContent = "A token has only ASCII characters and no spaces. Copy it again.";
+      input.value = "";
+    }
   }
   main.replaceChildren(createSection("Sign in",
     createNote("This cluster requires an access token. It is kept until you close this tab."),
-    createAlert(getToken() ? "The token is unknown or revoked." : ""),
+    alert,
     createElement("form", { className: "toolbar", onsubmit }, input, createElement("button", {}, "Sign in"))));
   input.focus();
 }

@@ -1,74 +1,77 @@
 import { callApi, formatQueuePath } from "./api.js";
-import { createElement, createLink, createNote, createStatus, createTable } from "./dom.js";
-import { formatDuration, formatNumber } from "./format.js";
+import { createElement, createNote, createToolbar } from "./dom.js";
+import { formatNumber } from "./format.js";
 import { LiveView } from "./live-view.js";
+import { Pager } from "./pager.js";
+import { createQueueTable } from "./queue-table.js";
 
 const PAGE_SIZE = 20;
+const MAX_RANKED_COUNT = 1000;
 const SEARCH_DEBOUNCE_MS = 120;
+const REFRESH_INTERVAL_MS = 10_000;
 
-const COUNT_COLUMNS = {
-  "Ready": (counts) => formatNumber(counts.ready),
-  "Leased": (counts) => formatNumber(counts.leased),
-  "Parked keys": (counts) => (counts.parked_keys ? createStatus(formatNumber(counts.parked_keys), "error") : "0"),
-  "Oldest message": (counts) => formatDuration(counts.oldest_age_ms),
-  "Workers": (counts) => formatNumber(counts.workers),
+/** A shard that is down must not delay the other queues for longer. */
+const COUNTS_TIMEOUT_MS = 1500;
+
+const LABEL_BY_SORT = {
+  name: "All, by name",
+  parked: "With parked keys, most first",
+  depth: "With ready messages, deepest first",
+  age: "With messages, oldest first",
+  rate: "Used, busiest first",
 };
 
-/** The controller searches and pages, so the browser's work does not depend on the queue count. */
+/** The cluster searches, sorts and pages, so the browser's work does not depend on the queue count. */
 export function createQueuesPage(route) {
   let search = route.get("search") ?? "";
-  let pageCursors = [""];
-  let matchCount = 0;
+  let sort = Object.hasOwn(LABEL_BY_SORT, route.get("sort")) ? route.get("sort") : "name";
   let debounceTimer;
 
-  function showPage(cursors) {
-    pageCursors = cursors;
-    view.reloadContent();
-  }
-
+  const pager = new Pager("queues", () => view.reloadContent());
   const view = new LiveView(async () => {
-    const page = await callApi("GET", "queues", { search, after: pageCursors.at(-1), limit: PAGE_SIZE });
-    matchCount = page.match_count ?? matchCount;
-    const createButton = (label, disabled, cursors) =>
-      createElement("button", { disabled, onclick: () => showPage(cursors) }, label);
-    return [
-      renderQueues(page.queues),
-      createElement("div", { className: "toolbar" },
-        createButton("Previous", pageCursors.length === 1, pageCursors.slice(0, -1)),
-        createButton("Next", !page.next_after, [...pageCursors, page.next_after]),
-        createButton("Refresh", false, pageCursors),
-        createNote(`Matches: ${formatNumber(matchCount)}`)),
-    ];
-  }, { periodic: false });
+    const page = await (sort === "name" ? loadByName(search, pager.getCursor()) : loadRanking(search, sort, pager.getCursor()));
+    return [createQueueTable(page.queues, "No queue matches."), pager.renderControls(page), createNote(page.note)];
+  }, { intervalMs: REFRESH_INTERVAL_MS });
+
+  function applyFilters() {
+    search = searchInput.value.trim();
+    sort = sortSelect.value;
+    history.replaceState(null, "", `#${new URLSearchParams({ page: "queues", search, sort })}`);
+    clearTimeout(debounceTimer);
+    debounceTimer = setTimeout(() => pager.showFirstPage(), SEARCH_DEBOUNCE_MS);
+  }
 
   const searchInput = createElement("input", {
     type: "search",
     value: search,
     placeholder: "Search by any part of the name",
     ariaLabel: "Search queues",
-    oninput() {
-      search = searchInput.value.trim();
-      history.replaceState(null, "", `#${new URLSearchParams({ page: "queues", search })}`);
-      clearTimeout(debounceTimer);
-      debounceTimer = setTimeout(() => showPage([""]), SEARCH_DEBOUNCE_MS);
-    },
+    oninput: applyFilters,
   });
+  const sortSelect = createElement("select", { ariaLabel: "Sort and filter", onchange: applyFilters },
+    ...Object.entries(LABEL_BY_SORT).map(([value, label]) => createElement("option", { value, selected: value === sort }, label)));
   return [
     createElement("h1", {}, "Queues"),
-    createElement("section", {}, createElement("div", { className: "toolbar" }, searchInput), view.element),
+    createElement("section", {}, createToolbar(searchInput, sortSelect), view.element),
   ];
 }
 
-/** Shows the names at once and each queue's counts when they arrive, since its shard may be down. */
-function renderQueues(queues) {
-  const rows = queues.map(({ name }) => ({ name, counts: callApi("GET", formatQueuePath(name)) }));
-  const columns = { Name: ({ name }) => createLink(name, { page: "queue", queue: name }) };
-  for (const [heading, renderCount] of Object.entries(COUNT_COLUMNS)) {
-    columns[heading] = ({ counts }) => {
-      const cell = createElement("span", {}, "…");
-      counts.then(renderCount, () => createStatus("unavailable", "warning")).then((node) => cell.replaceChildren(node));
-      return cell;
-    };
-  }
-  return createTable(rows, "No queue matches.", columns);
+async function loadByName(search, after) {
+  const page = await callApi("GET", "queues", { search, after, limit: PAGE_SIZE });
+  const matchCount = page.match_count ?? (await callApi("GET", "queues", { search, limit: 1 })).match_count;
+  const timeout = new Promise((resolve) => setTimeout(resolve, COUNTS_TIMEOUT_MS));
+  const queues = await Promise.all(page.queues.map(async (queue) =>
+    await Promise.any([callApi("GET", formatQueuePath(queue.name)), timeout]) ?? queue));
+  return { queues, next_after: page.next_after, note: `Matches: ${formatNumber(matchCount)}` };
+}
+
+/** The cursor of a ranking is the index of the page's first queue. */
+async function loadRanking(search, sort, cursor) {
+  const endIndex = Number(cursor) + PAGE_SIZE;
+  const { queues } = await callApi("GET", "queue-ranking", { search, sort, limit: Math.min(endIndex + 1, MAX_RANKED_COUNT) });
+  return {
+    queues: queues.slice(Number(cursor), endIndex),
+    next_after: queues.length > endIndex ? String(endIndex) : null,
+    note: queues.length === MAX_RANKED_COUNT ? "A sorted list ends here. Search to see other queues." : "",
+  };
 }

@@ -21,6 +21,7 @@ public final class AdminHandler {
 
   private final ShardRuntime runtime;
   private final QueueStatistics statistics;
+  private final QueueRanker ranker;
   private final MessagePeeker peeker;
   private final KeyInspector inspector;
   private final KeyResolver resolver;
@@ -32,6 +33,7 @@ public final class AdminHandler {
   public AdminHandler(
       ShardRuntime runtime,
       QueueStatistics statistics,
+      QueueRanker ranker,
       MessagePeeker peeker,
       KeyInspector inspector,
       KeyResolver resolver,
@@ -40,6 +42,7 @@ public final class AdminHandler {
       ProducerAdmin producers) {
     this.runtime = runtime;
     this.statistics = statistics;
+    this.ranker = ranker;
     this.peeker = peeker;
     this.inspector = inspector;
     this.resolver = resolver;
@@ -59,6 +62,8 @@ public final class AdminHandler {
     AdminCall call = new AdminCall(runtime, originalCall);
     switch (request.getBodyCase()) {
       case GET_QUEUE_STATS -> statistics.reportStatistics(call, request.getGetQueueStats());
+      case RANK_QUEUES -> ranker.rankQueues(call, request.getRankQueues());
+      case LIST_WORKERS -> statistics.listWorkers(call);
       case PEEK_MESSAGES -> peeker.peekMessages(call, request.getPeekMessages());
       case LIST_KEYS -> inspector.listKeys(call, request.getListKeys());
       case DESCRIBE_KEY -> inspector.describeKey(call, request.getDescribeKey());
@@ -94,6 +99,9 @@ public final class AdminHandler {
               request.getGetQueueStats().getQueueIdsCount(),
               0,
               MAX_QUEUES_PER_REQUEST);
+      case RANK_QUEUES ->
+          Validation.checkRange(
+              "max_count", request.getRankQueues().getMaxCount(), 1, Limits.MAX_RANKED_QUEUES);
       case PEEK_MESSAGES -> checkKeySize("key", request.getPeekMessages().getKey(), 0, maxBytes);
       case DESCRIBE_KEY -> checkKeySize("key", request.getDescribeKey().getKey(), 1, maxBytes);
       case RESOLVE_KEY -> checkKeySize("key", request.getResolveKey().getKey(), 1, maxBytes);
@@ -101,15 +109,16 @@ public final class AdminHandler {
           Validation.checkName("producer", request.getDescribeProducer().getName());
       case DELETE_PRODUCER ->
           Validation.checkName("producer", request.getDeleteProducer().getName());
-      case LIST_KEYS, PURGE_QUEUE, REDRIVE_MESSAGES, LIST_PRODUCERS, BODY_NOT_SET -> null;
+      case LIST_KEYS, LIST_WORKERS, PURGE_QUEUE, REDRIVE_MESSAGES, LIST_PRODUCERS, BODY_NOT_SET ->
+          null;
     };
   }
 
   private @Nullable Failure checkRight(Principal principal, ShardAdminRequest request) {
     int queueId = RouteKeys.getQueueId(request.getCursor().getRouteKey());
     return switch (request.getBodyCase()) {
-      case GET_QUEUE_STATS, BODY_NOT_SET -> null;
-      case PEEK_MESSAGES, LIST_KEYS, DESCRIBE_KEY, RESOLVE_KEY, PURGE_QUEUE ->
+      case GET_QUEUE_STATS, RANK_QUEUES, BODY_NOT_SET -> null;
+      case PEEK_MESSAGES, LIST_KEYS, LIST_WORKERS, DESCRIBE_KEY, RESOLVE_KEY, PURGE_QUEUE ->
           runtime.checkAccess(principal, Principal.Right.ADMIN, queueId);
       case REDRIVE_MESSAGES -> runtime.checkAccess(principal, Principal.Right.CONSUME, queueId);
       case LIST_PRODUCERS, DESCRIBE_PRODUCER, DELETE_PRODUCER ->

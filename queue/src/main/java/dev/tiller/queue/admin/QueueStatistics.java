@@ -25,6 +25,8 @@ import java.util.Map;
 
 /** Reports this shard's part of the statistics of queues. */
 public final class QueueStatistics {
+  private static final int MAX_WORKER_GROUPS = 10_000;
+
   private final ShardRuntime runtime;
   private final KeyTable keys;
   private final Outbox outbox;
@@ -66,6 +68,15 @@ public final class QueueStatistics {
       call.response.getNextCursorBuilder().setRouteKey(nextRouteKey);
     }
     operation.start(() -> reportQueues(call, reportedQueues));
+  }
+
+  void listWorkers(AdminCall call) {
+    subscriptions
+        .streamWorkers(call.getQueueId())
+        .limit(MAX_WORKER_GROUPS)
+        .forEach(call.response::addWorkers);
+    call.setNextCursor(null, RouteKeys.getQueueEnd(call.getQueueId()));
+    call.respond();
   }
 
   private void reportQueues(AdminCall call, List<QueueState> queues) {

@@ -2,6 +2,7 @@ package dev.tiller.queue.delivery;
 
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.protocol.wire.WorkerGroup;
 import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.shard.Call;
@@ -17,6 +18,8 @@ final class Subscription {
   final Call call;
   final long workerId;
   final int sequence;
+  final String host;
+  final boolean polling;
   final int leaseMs;
   final ByteLimit byteLimit;
   final SubscriptionMemory.Reservation reservation;
@@ -27,6 +30,7 @@ final class Subscription {
   final ReferenceLinkedOpenHashSet<Attachment> waitingAttachments =
       new ReferenceLinkedOpenHashSet<>(1);
 
+  PollingWorkers.@Nullable Poller poller;
   int credit;
   int maxRunLength;
 
@@ -61,6 +65,8 @@ final class Subscription {
     byteLimit = new ByteLimit(Integer.toUnsignedLong(request.getMaxBytes()));
     workerId = request.getWorkerId();
     sequence = request.getSequence();
+    host = request.getProxiedHost().isEmpty() ? call.getRemoteHost() : request.getProxiedHost();
+    polling = request.getPolling();
     leaseMs = request.getLeaseMs();
     confirmsIsolation = request.getConfirmsIsolation();
     credit = request.getCredit();
@@ -95,5 +101,18 @@ final class Subscription {
       }
     }
     return null;
+  }
+
+  boolean hasQueue(int queueId) {
+    return attachments.stream()
+        .anyMatch(attachment -> attachment.subscribers.queue.queueId == queueId);
+  }
+
+  WorkerGroup describeWorker() {
+    return WorkerGroup.newBuilder()
+        .setHost(host)
+        .setPrincipal(call.getPrincipal().getName())
+        .setPolling(polling)
+        .build();
   }
 }

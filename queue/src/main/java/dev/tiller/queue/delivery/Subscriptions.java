@@ -9,6 +9,7 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.protocol.wire.UpdateSubscription;
+import dev.tiller.protocol.wire.WorkerGroup;
 import dev.tiller.queue.lease.LeaseTable;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.Lease;
@@ -21,17 +22,23 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, changes and ends the subscriptions of workers. */
 public final class Subscriptions {
+  private static final int MAX_HOST_LENGTH = 64;
+
   private final ShardRuntime runtime;
   private final QueueTable queues;
   private final LeaseTable leases;
   private final DeliveryResponder responder;
   private final Dispatcher dispatcher;
   private final SubscriptionMemory memory;
+  private final PollingWorkers pollingWorkers;
   private final Long2ObjectMap<Subscription> subscriptionsByWorker = new Long2ObjectOpenHashMap<>();
   private final Int2ObjectMap<QueueSubscribers> subscribersByQueue = new Int2ObjectOpenHashMap<>();
 
@@ -42,6 +49,7 @@ public final class Subscriptions {
     queues = keys.getQueues();
     memory = new SubscriptionMemory(runtime.subscriptionPool);
     runtime.addStopAction(memory::releaseAll);
+    pollingWorkers = new PollingWorkers(runtime, leases);
     responder = new DeliveryResponder(runtime, leases);
     dispatcher = new Dispatcher(runtime, keys, leases, loader, responder, this::failSubscription);
   }
@@ -66,6 +74,11 @@ public final class Subscriptions {
     Subscription subscription = new Subscription(call, reservation);
     call.releaseRequest();
     subscriptionsByWorker.put(subscription.workerId, subscription);
+    if (subscription.polling) {
+      subscription.poller =
+          pollingWorkers.startReceive(
+              request.getQueueIds(0), subscription.host, call.getPrincipal().getName());
+    }
     request.getQueueIdsList().stream()
         .distinct()
         .filter(runtime::overlapsQueue)
@@ -113,10 +126,25 @@ public final class Subscriptions {
     dispatcher.dispatchKeys();
   }
 
-  /** Returns the number of workers that are subscribed to a queue. */
+  /** Returns the number of workers of a queue, including those between two receives. */
   public int countWorkers(int queueId) {
     QueueSubscribers subscribers = subscribersByQueue.get(queueId);
-    return subscribers == null ? 0 : subscribers.subscriptionCount;
+    return (subscribers == null ? 0 : subscribers.subscriptionCount)
+        + (int) pollingWorkers.streamAbsentWorkers(queueId).count();
+  }
+
+  /** Describes the workers that {@link #countWorkers} counts. */
+  public Stream<WorkerGroup> streamWorkers(int queueId) {
+    Map<WorkerGroup, Integer> counts = new LinkedHashMap<>();
+    for (Subscription subscription : subscriptionsByWorker.values()) {
+      if (subscription.hasQueue(queueId)) {
+        counts.merge(subscription.describeWorker(), 1, Integer::sum);
+      }
+    }
+    return Stream.concat(
+        counts.entrySet().stream()
+            .map(entry -> entry.getKey().toBuilder().setWorkerCount(entry.getValue()).build()),
+        pollingWorkers.streamAbsentWorkers(queueId));
   }
 
   /** Ends the subscriptions that include a deleted queue. */
@@ -163,6 +191,11 @@ public final class Subscriptions {
     if (failure == null) {
       int maxRunLength = request.getMaxRunLength();
       failure = Validation.checkRange("max_run_length", maxRunLength, 0, Limits.MAX_RUN_LENGTH);
+    }
+    if (failure == null) {
+      failure =
+          Validation.checkRange(
+              "proxied_host length", request.getProxiedHost().length(), 0, MAX_HOST_LENGTH);
     }
     for (int index = 0; failure == null && index < queueCount; index++) {
       failure = runtime.checkAccess(principal, Principal.Right.CONSUME, request.getQueueIds(index));
@@ -223,6 +256,9 @@ public final class Subscriptions {
     subscription.closed = true;
     memory.release(subscription.reservation);
     subscriptionsByWorker.remove(subscription.workerId);
+    if (subscription.poller != null) {
+      pollingWorkers.endReceive(subscription.poller, subscription.workerId);
+    }
     for (Attachment attachment : subscription.attachments) {
       QueueSubscribers subscribers = attachment.subscribers;
       subscribers.availableAttachments.remove(attachment);

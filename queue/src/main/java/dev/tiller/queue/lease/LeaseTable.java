@@ -138,6 +138,11 @@ public final class LeaseTable {
         .toList();
   }
 
+  /** Returns whether a worker holds a lease. */
+  public boolean hasLeases(long workerId) {
+    return leasesByWorker.containsKey(workerId);
+  }
+
   /** Makes a grant that never reached its worker ready again, if it is still live. */
   public void revokeLostGrant(long workerId, long firstToken) {
     Long2ObjectMap<KeyEntry> leases = leasesByWorker.get(workerId);

@@ -91,6 +91,9 @@ public final class KeyEditor {
             + message.getHeadersCount() * DecodedSize.HEADER_BYTES;
     entry.maxMessageBytes = Math.max(entry.maxMessageBytes, sizeBytes);
     QueueRow.Builder counts = editCounts(entry);
+    if (counts.getMessageCount() == 0 || header.getStoredAtMs() < counts.getMinStoredAtMs()) {
+      counts.setMinStoredAtMs(header.getStoredAtMs());
+    }
     counts.setMessageCount(counts.getMessageCount() + 1);
     counts.setStoredTotal(counts.getStoredTotal() + 1);
     runtime.metrics.storedMessages.increment();

@@ -31,7 +31,7 @@ public final class OldestMessageFinder {
   /** Applies separately to the keys in memory and to the others. */
   private static final int MAX_KEY_READS = 64;
 
-  /** Clients visit the shards of a queue in turn, so each shard takes its share of this time. */
+  /** Bounds the work for one queue: each of its shards takes its share of this time. */
   private static final long TIMEOUT_MS = 2000;
 
   private final ShardRuntime runtime;
@@ -57,7 +57,7 @@ public final class OldestMessageFinder {
   public void findOldestTime(QueueState queue, LongConsumer callback) {
     Search search = new Search(queue, callback);
     if (search.spilledKeyTimes == null && search.residentBounds.isEmpty()) {
-      callback.accept(search.oldestMs);
+      search.reportResult();
       return;
     }
     searches.add(search);
@@ -72,7 +72,7 @@ public final class OldestMessageFinder {
       if (!searches.isEmpty()) {
         timer.scheduleWithin(0);
       }
-      search.callback.accept(search.oldestMs);
+      search.reportResult();
     }
   }
 
@@ -108,6 +108,8 @@ public final class OldestMessageFinder {
 
   /** One call of {@link #findOldestTime}. */
   private final class Search {
+    private final QueueState queue;
+    private final long startedAtMs = runtime.loop.getWallClockMs();
     private final LongConsumer callback;
     private final @Nullable SpilledKeyTimes spilledKeyTimes;
     private final long deadlineMs;
@@ -119,8 +121,10 @@ public final class OldestMessageFinder {
     private long oldestMs = QueueState.NEVER;
     private int scanCount;
     private int keyReadCount;
+    private int residentReadCount;
 
     Search(QueueState queue, LongConsumer callback) {
+      this.queue = queue;
       this.callback = callback;
       spilledKeyTimes = queue.spilledKeyTimes;
       deadlineMs =
@@ -143,10 +147,23 @@ public final class OldestMessageFinder {
       if (residentBound != null
           && residentBound.storedAtMs() < oldestMs
           && (!timedOut || oldestMs == QueueState.NEVER)) {
+        residentReadCount++;
         readHeadTime(requireNonNull(residentBound.key()), this::onHeadTimeRead);
         return true;
       }
       return spilledKeyTimes != null && startSegmentRead(spilledKeyTimes, timedOut);
+    }
+
+    /**
+     * A search that reached no limit also raises the queue's bound, which its next write stores.
+     */
+    void reportResult() {
+      if (runtime.loop.getMonotonicMs() < deadlineMs
+          && scanCount < MAX_SCANS
+          && Math.max(keyReadCount, residentReadCount) < MAX_KEY_READS) {
+        queue.counts.setMinStoredAtMs(Math.min(oldestMs, startedAtMs));
+      }
+      callback.accept(oldestMs);
     }
 
     /** Even a search that timed out while it waited makes the reads that a small queue needs. */

@@ -21,6 +21,8 @@ public final class QueueState {
   /** The queue's route keys within this shard. */
   public final KeyRange range;
 
+  public final QueueRate rate = new QueueRate();
+
   /** In the order in which they became ready. */
   final ArrayDeque<KeyEntry> readyKeys = new ArrayDeque<>(1);
 

@@ -36,6 +36,11 @@ public final class QueueTable {
     return queue != null ? queue : loadQueue(queueId);
   }
 
+  /** Returns the queues whose counts are in memory. */
+  public List<QueueState> listLoadedQueues() {
+    return queues.values().stream().filter(QueueState::isLoaded).toList();
+  }
+
   /** Returns a queue, and makes {@code operation} wait for its counts. */
   public QueueState acquireQueue(int queueId, Operation operation) {
     QueueState queue = getQueue(queueId);
@@ -113,6 +118,7 @@ public final class QueueTable {
     if (value != null) {
       queue.counts.mergeFrom(RowCodec.parseRow(QueueRow.parser(), value));
     }
+    queue.rate.startWindow(runtime.loop.getMonotonicMs(), queue.counts);
     List<Operation> waiters = requireNonNull(queue.loadWaiters);
     queue.loadWaiters = null;
     loadListener.accept(queue);

@@ -5,10 +5,14 @@ import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.KeyInfo;
 import dev.tiller.client.admin.MessageAdmin;
+import dev.tiller.client.admin.Page;
 import dev.tiller.client.admin.QueueStats;
+import dev.tiller.client.admin.RankedQueue;
+import dev.tiller.client.admin.RankingQuery;
 import dev.tiller.client.admin.RedriveOptions;
 import dev.tiller.client.admin.RedriveResult;
 import dev.tiller.client.admin.StoredMessage;
+import dev.tiller.client.admin.WorkerInfo;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.Operation;
@@ -16,7 +20,6 @@ import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.DescribeKey;
-import dev.tiller.protocol.wire.GetQueueStats;
 import dev.tiller.protocol.wire.KeyDescription;
 import dev.tiller.protocol.wire.ListKeys;
 import dev.tiller.protocol.wire.PeekMessages;
@@ -28,6 +31,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
@@ -38,21 +43,46 @@ import org.jspecify.annotations.Nullable;
 /** Maps the inspection and repair of queues to requests to their shards. */
 final class DefaultMessageAdmin implements MessageAdmin {
   private final ClientContext context;
+  private final QueueReports reports;
 
   DefaultMessageAdmin(ClientContext context) {
     this.context = context;
+    reports = new QueueReports(context);
   }
 
   @Override
   public CompletableFuture<QueueStats> getQueueStats(String queue) {
-    return readQueue(
-        queue,
-        queueId ->
-            createQueueRequest(queueId, ByteString.EMPTY)
-                .setGetQueueStats(GetQueueStats.newBuilder().addQueueIds(queueId)),
-        ShardAdminResponse::getQueueStatsList,
-        Integer.MAX_VALUE,
-        parts -> ShardConversions.sumStats(parts.toList()));
+    return startOnQueue(queue, reports::readStats);
+  }
+
+  @Override
+  public CompletableFuture<List<WorkerInfo>> listWorkers(String queue) {
+    return startOnQueue(queue, reports::listWorkers);
+  }
+
+  @Override
+  public CompletableFuture<List<RankedQueue>> rankQueues(RankingQuery query) {
+    return Operation.catchRefusal(
+        () -> {
+          Errors.throwIfRefused(
+              Validation.checkRange("max_count", query.maxCount(), 1, RankingQuery.MAX_COUNT));
+          return Operation.<List<String>>start(
+                  context, operation -> reports.rankNames(operation, query))
+              .thenCompose(this::readRankedQueues)
+              .thenApply(queues -> QueueReports.sortQueues(queues, query.order()));
+        });
+  }
+
+  private CompletableFuture<Stream<RankedQueue>> readRankedQueues(List<String> names) {
+    List<CompletableFuture<Optional<RankedQueue>>> reads =
+        names.stream()
+            .map(
+                name ->
+                    findQueueStats(name)
+                        .thenApply(result -> result.map(stats -> new RankedQueue(name, stats))))
+            .toList();
+    return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))
+        .thenApply(unused -> reads.stream().flatMap(read -> read.join().stream()));
   }
 
   @Override
@@ -70,38 +100,55 @@ final class DefaultMessageAdmin implements MessageAdmin {
   @Override
   public CompletableFuture<List<StoredMessage>> peekMessages(
       String queue, @Nullable String key, int maxCount) {
+    return extractItems(peekMessagePage(queue, key, null, maxCount));
+  }
+
+  @Override
+  public CompletableFuture<Page<StoredMessage>> peekMessagePage(
+      String queue, @Nullable String key, @Nullable String cursor, int maxCount) {
     return Operation.catchRefusal(
         () -> {
           ByteString encodedKey = key == null ? ByteString.EMPTY : StagedMessage.encodeKey(key);
-          PeekMessages.Builder peek =
-              PeekMessages.newBuilder().setKey(encodedKey).setMaxCount(checkCount(maxCount));
-          return readQueue(
+          PeekMessages.Builder peek = PeekMessages.newBuilder().setKey(encodedKey);
+          return readPage(
               queue,
-              queueId -> createQueueRequest(queueId, encodedKey).setPeekMessages(peek),
-              ShardAdminResponse::getMessagesList,
-              maxCount,
-              messages -> messages.map(ShardConversions::toStoredMessage).toList());
+              (queueId, count) ->
+                  createQueueRequest(queueId, encodedKey).setPeekMessages(peek.setMaxCount(count)),
+              page -> page.getMessagesList().stream().map(ShardConversions::toStoredMessage),
+              cursor,
+              checkCount(maxCount));
         });
   }
 
   @Override
   public CompletableFuture<List<KeyInfo>> listKeys(String queue, boolean stuckOnly, int maxCount) {
-    return findKeys(queue, stuckOnly, key -> true, maxCount, maxCount);
+    return extractItems(listKeyPage(queue, stuckOnly, null, maxCount));
+  }
+
+  @Override
+  public CompletableFuture<Page<KeyInfo>> listKeyPage(
+      String queue, boolean stuckOnly, @Nullable String cursor, int maxCount) {
+    ListKeys.Builder list = ListKeys.newBuilder().setStuckOnly(stuckOnly);
+    return Operation.catchRefusal(
+        () ->
+            readPage(
+                queue,
+                (queueId, count) ->
+                    createQueueRequest(queueId, ByteString.EMPTY)
+                        .setListKeys(list.setMaxCount(count)),
+                page -> page.getKeysList().stream().map(ShardConversions::toKeyInfo),
+                cursor,
+                checkCount(maxCount)));
   }
 
   @Override
   public CompletableFuture<List<KeyInfo>> findStuckKeys(
       String queue, Predicate<KeyInfo> filter, int maxCount) {
-    return findKeys(queue, true, filter, maxCount, MAX_RESULT_COUNT);
-  }
-
-  private CompletableFuture<List<KeyInfo>> findKeys(
-      String queue, boolean stuckOnly, Predicate<KeyInfo> filter, int maxCount, int maxPageCount) {
     return Operation.catchRefusal(
         () -> {
           checkCount(maxCount);
           ListKeys.Builder list =
-              ListKeys.newBuilder().setStuckOnly(stuckOnly).setMaxCount(maxPageCount);
+              ListKeys.newBuilder().setStuckOnly(true).setMaxCount(MAX_RESULT_COUNT);
           return readQueue(
               queue,
               queueId -> createQueueRequest(queueId, ByteString.EMPTY).setListKeys(list),
@@ -188,6 +235,40 @@ final class DefaultMessageAdmin implements MessageAdmin {
           return Operation.start(
               context, operation -> ShardAdminCalls.writeShard(operation, request));
         });
+  }
+
+  private <T> CompletableFuture<T> startOnQueue(
+      String queue, BiConsumer<Operation<T>, Integer> firstStep) {
+    return Operation.start(
+        context,
+        operation ->
+            operation.resolveQueue(queue, queueId -> firstStep.accept(operation, queueId)));
+  }
+
+  /** {@code requestFactory} takes the queue's ID and the number of items. */
+  private <T> CompletableFuture<Page<T>> readPage(
+      String queue,
+      BiFunction<Integer, Integer, ShardAdminRequest.Builder> requestFactory,
+      Function<ShardAdminResponse, Stream<T>> itemGetter,
+      @Nullable String cursor,
+      int maxCount) {
+    return startOnQueue(
+        queue,
+        (operation, queueId) ->
+            new PageReader<>(
+                    operation, count -> requestFactory.apply(queueId, count), itemGetter, maxCount)
+                .readPage(cursor));
+  }
+
+  /** Unlike {@code thenApply}, it does not wrap a failure, and passes a cancellation on. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The callbacks only link the two futures.
+  private static <T> CompletableFuture<List<T>> extractItems(CompletableFuture<Page<T>> read) {
+    CompletableFuture<List<T>> items = new CompletableFuture<>();
+    read.handle(
+        (page, failure) ->
+            failure == null ? items.complete(page.items()) : items.completeExceptionally(failure));
+    items.whenComplete((result, failure) -> read.cancel(false));
+    return items;
   }
 
   private <T, R> CompletableFuture<R> readQueue(

@@ -61,16 +61,19 @@ final class ShardConversions {
   }
 
   static QueueStats sumStats(List<ShardQueueStats> parts) {
+    long leasedCount = sumCounts(parts, ShardQueueStats::getLeasedCount);
     return new QueueStats(
         sumCounts(parts, ShardQueueStats::getReadyCount),
-        sumCounts(parts, ShardQueueStats::getLeasedCount),
+        leasedCount,
         sumCounts(parts, ShardQueueStats::getDelayedCount),
         sumCounts(parts, ShardQueueStats::getParkedKeyCount),
         sumCounts(parts, ShardQueueStats::getStoredTotal),
         sumCounts(parts, ShardQueueStats::getCommittedTotal),
         sumCounts(parts, ShardQueueStats::getFailedAttemptTotal),
         Duration.ofMillis(findMaximum(parts, ShardQueueStats::getOldestAgeMs)),
-        (int) findMaximum(parts, ShardQueueStats::getWorkerCount),
+        // A new leader knows a polling worker's leases before it sees the worker.
+        (int)
+            Math.max(Long.signum(leasedCount), findMaximum(parts, ShardQueueStats::getWorkerCount)),
         Duration.ofMillis(findMaximum(parts, ShardQueueStats::getOutboxLagMs)));
   }
 

@@ -164,6 +164,12 @@ public final class DefaultLowLevelClient implements LowLevelClient {
 
   @Override
   public CompletableFuture<List<Delivery>> receive(String queue, ReceiveOptions options) {
+    return receiveForHost("", queue, options);
+  }
+
+  /** Receives for a worker at {@code proxiedHost}, or for this process if that is empty. */
+  public CompletableFuture<List<Delivery>> receiveForHost(
+      String proxiedHost, String queue, ReceiveOptions options) {
     return Operation.catchRefusal(
         () -> {
           Errors.throwIfRefused(Validation.checkName("queue", queue));
@@ -178,7 +184,8 @@ public final class DefaultLowLevelClient implements LowLevelClient {
           return Operation.start(
               context,
               operation ->
-                  new ReceiveOperation(context, operation, queue, options).startCollecting());
+                  new ReceiveOperation(context, operation, queue, options)
+                      .startCollecting(proxiedHost));
         });
   }
 

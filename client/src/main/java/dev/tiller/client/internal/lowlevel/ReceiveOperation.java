@@ -84,7 +84,8 @@ final class ReceiveOperation implements SubscriptionListener {
     subscriptions.setMaxBytesPerShard(Limits.MAX_RECEIVE_BYTES);
   }
 
-  void startCollecting() {
+  void startCollecting(String proxiedHost) {
+    subscriptions.markPolling(proxiedHost);
     operation.setClosingListener(this::stopCollecting);
     startTimer(waitMs, this::onWaitElapsed);
     startTimer(waitMs + context.getSettings().requestTimeoutMs(), this::onTimeout);

@@ -46,6 +46,8 @@ public final class SubscriptionSet {
   private int subscribeSequence;
   private int runLength = 1;
   private int maxBytesPerShard;
+  private boolean polling;
+  private String proxiedHost = "";
   private int shardCount;
   private int routingFailureCount;
   private @Nullable Failure lastFailure;
@@ -119,6 +121,14 @@ public final class SubscriptionSet {
     this.runLength = runLength;
   }
 
+  /**
+   * Sets {@code Subscribe.polling} and {@code Subscribe.proxied_host} of each later subscription.
+   */
+  public void markPolling(String proxiedHost) {
+    polling = true;
+    this.proxiedHost = proxiedHost;
+  }
+
   /** Limits what each later subscription is granted. See {@code Subscribe.max_bytes}. */
   public void setMaxBytesPerShard(int maxBytesPerShard) {
     this.maxBytesPerShard = maxBytesPerShard;
@@ -166,6 +176,8 @@ public final class SubscriptionSet {
         .setConfirmsIsolation(listener.confirmsIsolation())
         .setMaxRunLength(runLength)
         .setMaxBytes(maxBytesPerShard)
+        .setPolling(polling)
+        .setProxiedHost(proxiedHost)
         .setEndKey(shard.getEndKey())
         .setReconnecting(afterFailure || everAssigned);
   }

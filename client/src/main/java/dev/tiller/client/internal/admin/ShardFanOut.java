@@ -1,0 +1,84 @@
+package dev.tiller.client.internal.admin;
+
+import dev.tiller.client.internal.Operation;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.routing.RoutingTable;
+import dev.tiller.protocol.routing.ShardLocation;
+import dev.tiller.protocol.wire.AdminCursor;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.ShardAdminRequest;
+import dev.tiller.protocol.wire.ShardAdminResponse;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/** Sends one read to all shards of a range in parallel. Owned by the loop. */
+final class ShardFanOut {
+  private static final int MAX_CONCURRENT_CALLS = 256;
+
+  private record Range(long startKey, long endKey) {}
+
+  private final RoutingTable table;
+  private final Operation<?> operation;
+  private final ShardAdminRequest request;
+  private final Consumer<ShardAdminResponse> visitor;
+  private final Runnable onFinished;
+  private final ArrayDeque<Range> waitingRanges = new ArrayDeque<>();
+  private int callCount;
+
+  /** {@code visitor} must meet the conditions of {@link Operation#afterTransientRead}. */
+  ShardFanOut(
+      RoutingTable table,
+      Operation<?> operation,
+      ShardAdminRequest.Builder request,
+      Consumer<ShardAdminResponse> visitor,
+      Runnable onFinished) {
+    this.table = table;
+    this.operation = operation;
+    this.request = request.build();
+    this.visitor = visitor;
+    this.onFinished = onFinished;
+  }
+
+  void visitQueue(int queueId) {
+    visitRange(RouteKeys.getQueueStart(queueId), RouteKeys.getQueueEnd(queueId));
+  }
+
+  /**
+   * Shards never merge, so no two of the ranges into which even a stale table divides share a
+   * shard.
+   */
+  void visitRange(long startKey, long endKey) {
+    long routeKey = startKey;
+    while (routeKey < endKey) {
+      ShardLocation shard = table.findShard(routeKey);
+      long nextKey = shard == null ? endKey : Math.min(endKey, shard.getEndKey());
+      waitingRanges.add(new Range(routeKey, nextKey));
+      routeKey = nextKey;
+    }
+    if (callCount == 0 && waitingRanges.isEmpty()) {
+      onFinished.run();
+    }
+    while (callCount < MAX_CONCURRENT_CALLS && !waitingRanges.isEmpty()) {
+      callShard(waitingRanges.remove());
+    }
+  }
+
+  private void callShard(Range range) {
+    callCount++;
+    ShardAdminRequest.Builder shardRequest =
+        request.toBuilder().setCursor(AdminCursor.newBuilder().setRouteKey(range.startKey()));
+    operation.callKey(
+        range.startKey(),
+        Request.newBuilder().setShardAdmin(shardRequest),
+        operation.afterTransientRead(response -> onResponse(range, response.getShardAdmin())));
+  }
+
+  /** The cursor is within the range if the table has missed a split. */
+  private void onResponse(Range range, ShardAdminResponse response) {
+    callCount--;
+    visitor.accept(response);
+    visitRange(
+        response.hasNextCursor() ? response.getNextCursor().getRouteKey() : range.endKey(),
+        range.endKey());
+  }
+}

@@ -1,0 +1,63 @@
+package dev.tiller.gateway.api;
+
+import dev.tiller.client.admin.QueueStats;
+import dev.tiller.gateway.http.TextReply;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** Writes the counts of queues in the text format of Prometheus. */
+final class QueueExposition {
+  private record Family(String name, String help, Function<QueueStats, Number> valueGetter) {}
+
+  private static final List<Family> FAMILIES =
+      List.of(
+          new Family(
+              "tiller_queue_ready_messages",
+              "Messages that are due and not leased, including those of parked keys",
+              QueueStats::ready),
+          new Family(
+              "tiller_queue_leased_messages", "Messages that workers hold", QueueStats::leased),
+          new Family(
+              "tiller_queue_delayed_messages",
+              "Messages that are not yet due",
+              QueueStats::delayed),
+          new Family(
+              "tiller_queue_parked_keys",
+              "Keys whose first message used all its attempts",
+              QueueStats::parkedKeys),
+          new Family(
+              "tiller_queue_oldest_age_seconds",
+              "The age of the oldest message that is due",
+              stats -> stats.oldestAge().toMillis() / 1e3),
+          new Family("tiller_queue_workers", "Subscribed and polling workers", QueueStats::workers),
+          new Family(
+              "tiller_queue_stored_total",
+              "Messages stored since the queue was created",
+              QueueStats::storedTotal),
+          new Family(
+              "tiller_queue_committed_total",
+              "Messages committed since the queue was created",
+              QueueStats::committedTotal),
+          new Family(
+              "tiller_queue_failed_attempts_total",
+              "Nacks and expired leases since the queue was created",
+              QueueStats::failedAttemptTotal));
+
+  private QueueExposition() {}
+
+  /** A valid queue name has no character that a label must escape. */
+  static TextReply formatQueues(Map<String, QueueStats> statsByName) {
+    StringBuilder text = new StringBuilder();
+    for (Family family : FAMILIES) {
+      String name = family.name();
+      text.append("# HELP " + name + " " + family.help() + "\n");
+      text.append("# TYPE " + name + (name.endsWith("_total") ? " counter\n" : " gauge\n"));
+      statsByName.forEach(
+          (queue, stats) ->
+              text.append(
+                  name + "{queue=\"" + queue + "\"} " + family.valueGetter().apply(stats) + "\n"));
+    }
+    return new TextReply("text/plain; version=0.0.4; charset=utf-8", text.toString());
+  }
+}
