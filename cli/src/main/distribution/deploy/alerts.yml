@@ -72,7 +72,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: Workers commit under 80% of what is stored. See `tiller queue list --counts`.
+          summary: Workers commit under 80% of what is stored. See `tiller queue list --sort depth`.
 
       # This rule needs a job that scrapes /v1/queue-metrics.
       - alert: TillerQueueBackedUp
