@@ -142,6 +142,21 @@ final class HttpOperations implements LowLevelClient {
   }
 
   @Override
+  public CompletableFuture<Void> deadLetter(String lease, String error) {
+    return postFinalNack(lease, error, "dead_letter");
+  }
+
+  @Override
+  public CompletableFuture<Void> park(String lease, String error) {
+    return postFinalNack(lease, error, "park");
+  }
+
+  private CompletableFuture<Void> postFinalNack(String lease, String error, String action) {
+    ObjectNode body = HttpJson.createObject().put("error", error).put("action", action);
+    return postRequest("leases/" + lease + "/nack", body).thenAccept(reply -> {});
+  }
+
+  @Override
   public CompletableFuture<Optional<byte[]>> readState(String queue, String key) {
     return sendRequest("queues/" + queue + "/keys/" + key + "/state", HttpRequest.newBuilder())
         .thenApply(reply -> Optional.ofNullable(HttpJson.decodeBytes(reply, "state")));

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ public final class ClientBuilder {
   private final List<String> bootstrapAddresses;
   private String token = "";
   private boolean tls;
+  private Interceptor interceptor = Interceptor.NONE;
   private @Nullable Path tlsCaFile;
   private long requestTimeoutMs = ClientSettings.DEFAULT_REQUEST_TIMEOUT_MS;
   private long sendTimeoutMs = ClientSettings.DEFAULT_SEND_TIMEOUT_MS;
@@ -69,6 +71,14 @@ public final class ClientBuilder {
     return this;
   }
 
+  /**
+   * Sets the interceptor of all producers and workers, such as a {@link TraceContextInterceptor}.
+   */
+  public ClientBuilder interceptor(Interceptor interceptor) {
+    this.interceptor = Objects.requireNonNull(interceptor, "interceptor");
+    return this;
+  }
+
   /** Sets the memory for the unresolved sends of all producers. The default is 32 MiB. */
   public ClientBuilder sendBufferBytes(long byteCount) {
     sendBufferBytes = Arguments.checkRange("sendBufferBytes", byteCount, 1, Integer.MAX_VALUE);
@@ -77,7 +87,7 @@ public final class ClientBuilder {
 
   /**
    * Sets how long a send waits for space in the buffer. The default is 60 s, and zero never blocks.
-   * On the client's I/O thread a send never blocks.
+   * In a callback a send never blocks.
    */
   public ClientBuilder maxSendBlockTime(Duration blockTime) {
     maxSendBlockMs = Arguments.toCheckedMs("maxSendBlockTime", blockTime, 0, Integer.MAX_VALUE);
@@ -101,6 +111,6 @@ public final class ClientBuilder {
             RouterSettings.DEFAULT,
             ClientSettings.Tuning.DEFAULT);
     TlsContexts tlsContexts = tls ? TlsContexts.forClient(tlsCaFile) : TlsContexts.DISABLED;
-    return new DefaultClient(ClientEnvironment.startThreads(tlsContexts), settings);
+    return new DefaultClient(ClientEnvironment.startThreads(tlsContexts), settings, interceptor);
   }
 }

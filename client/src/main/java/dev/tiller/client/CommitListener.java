@@ -2,7 +2,7 @@ package dev.tiller.client;
 
 import org.jspecify.annotations.Nullable;
 
-/** Receives the outcome of commits, on the client's I/O thread. It must not block. */
+/** Receives the outcome of commits, on the client's callback thread. */
 @FunctionalInterface
 public interface CommitListener {
   /**

@@ -101,6 +101,12 @@ public interface LowLevelClient {
    */
   CompletableFuture<Void> nack(String lease, @Nullable Duration delay, String error);
 
+  /** Ends a lease as {@link Transaction#deadLetter} does. */
+  CompletableFuture<Void> deadLetter(String lease, String error);
+
+  /** Ends a lease as {@link Transaction#park} does. */
+  CompletableFuture<Void> park(String lease, String error);
+
   /** Reads a key's state. The read is linearizable. */
   CompletableFuture<Optional<byte[]>> readState(String queue, String key);
 }

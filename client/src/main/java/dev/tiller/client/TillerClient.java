@@ -66,7 +66,7 @@ public interface TillerClient extends GracefulCloseable {
    * @throws TillerException if the name could not be opened. {@link ErrorCode#SESSION_EXPIRED}
    *     means that it was deleted since {@code previousEpoch}; see {@link
    *     LowLevelClient#resetProducer}.
-   * @throws IllegalStateException if called on the client's I/O thread
+   * @throws IllegalStateException if called on the client's callback thread
    */
   NamedProducer openProducer(String name, long previousEpoch);
 

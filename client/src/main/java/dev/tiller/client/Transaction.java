@@ -40,6 +40,22 @@ public interface Transaction {
    */
   void nack(Duration delay);
 
+  /**
+   * Discards the effects and moves the message to the queue's dead-letter queue without further
+   * attempts. If there is no such queue, the key is parked until there is one.
+   *
+   * @param reason a description for operators
+   */
+  void deadLetter(String reason);
+
+  /**
+   * Discards the effects and stops the key's deliveries until an operator retries or discards the
+   * message, even if the queue has a dead-letter queue.
+   *
+   * @param reason a description for operators
+   */
+  void park(String reason);
+
   /** Discards the effects and lets the lease expire, as if the worker had crashed. */
   void abandon();
 

@@ -34,7 +34,7 @@ public interface WorkerBuilder {
 
   /**
    * Sets where handlers run. By default a {@link Handler} runs on the client's thread pool, and an
-   * {@link AsyncHandler} on the client's I/O thread.
+   * {@link AsyncHandler} on the client's callback thread.
    */
   WorkerBuilder executor(Executor executor);
 
@@ -43,10 +43,13 @@ public interface WorkerBuilder {
 
   /**
    * Sets a listener for what handlers throw and for failed subscriptions and commits, which arrive
-   * as {@link TillerException}s. It runs on the I/O thread. The default logs a warning. The worker
-   * continues after every error.
+   * as {@link TillerException}s. It runs on the callback thread. The default logs a warning. The
+   * worker continues after every error.
    */
   WorkerBuilder onError(Consumer<Throwable> listener);
+
+  /** Replaces the listener of {@link #onError} by one that also receives the message concerned. */
+  WorkerBuilder onFailure(FailureListener listener);
 
   /** Starts a worker with a handler that may block, and returns at once. */
   Worker start(Handler handler);

@@ -134,9 +134,24 @@ public final class LeaseCommand {
     @Option(names = "--error", paramLabel = "TEXT", description = "The cause, for operators.")
     private String error = "";
 
+    @Option(names = "--dead-letter", description = "Move the message to the dead-letter queue now.")
+    private boolean deadLetter;
+
+    @Option(names = "--park", description = "Park the key now.")
+    private boolean park;
+
     @Override
     protected void runCommand(TillerClient client) {
-      client.getLowLevelClient().nack(lease, delay, error).join();
+      if ((deadLetter && park) || (delay != null && (deadLetter || park))) {
+        throw createUsageError("--delay, --dead-letter and --park are mutually exclusive");
+      }
+      if (deadLetter) {
+        client.getLowLevelClient().deadLetter(lease, error).join();
+      } else if (park) {
+        client.getLowLevelClient().park(lease, error).join();
+      } else {
+        client.getLowLevelClient().nack(lease, delay, error).join();
+      }
       printResult(Map.of(), "Nacked.");
     }
   }

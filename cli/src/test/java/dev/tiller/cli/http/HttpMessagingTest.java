@@ -208,4 +208,19 @@ class HttpMessagingTest extends HttpFixture {
 
     assertJson(readState("k"), "{'state':'100'}");
   }
+
+  @Test
+  void nackCanDeadLetterAtOnce() {
+    http.put(queuePath + "-dead", "").expectSuccess();
+    http.put(queuePath, "{'dead_letter_queue':'" + queue + "-dead'}").expectSuccess();
+    sendMessage("'key':'k','body':'a'");
+    JsonNode delivery = receiveMessage();
+
+    postLease(delivery, "nack", "{'action':'park','delay_ms':1}")
+        .expectProblem(400, "INVALID_REQUEST");
+    postLease(delivery, "nack", "{'action':'dead_letter','error':'malformed'}").expectSuccess();
+
+    assertThat(receiveMessages(queuePath + "-dead", "{'wait_ms':20000}").toString())
+        .contains("malformed");
+  }
 }

@@ -1,5 +1,6 @@
 package dev.tiller.client.internal;
 
+import dev.tiller.client.Interceptor;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.producer.RetryBudget;
 import dev.tiller.client.internal.worker.HandlerIsolation;
@@ -25,6 +26,7 @@ import java.util.random.RandomGenerator;
 public final class ClientContext {
   private final ClientEnvironment environment;
   private final ClientSettings settings;
+  private final Interceptor interceptor;
   private final WaitLog waitLog = new WaitLog();
   private final WaitSampler waits;
   private final ShardRouter router;
@@ -35,9 +37,10 @@ public final class ClientContext {
   private final StampedLock stopLock = new StampedLock();
   private boolean stopped;
 
-  ClientContext(ClientEnvironment environment, ClientSettings settings) {
+  ClientContext(ClientEnvironment environment, ClientSettings settings, Interceptor interceptor) {
     this.environment = environment;
     this.settings = settings;
+    this.interceptor = interceptor;
     Hello hello = ProtocolVersion.createHello(settings.token()).build();
     ConnectionPool pool =
         new ConnectionPool(
@@ -63,6 +66,24 @@ public final class ClientContext {
 
   public Executor getHandlerExecutor() {
     return environment.handlerExecutor();
+  }
+
+  public Executor getCallbackExecutor() {
+    return environment.callbackExecutor();
+  }
+
+  /** Runs the application's code, or completes a future that it holds. Call it on the loop. */
+  public void executeCallback(Runnable callback) {
+    environment.callbackExecutor().execute(callback);
+  }
+
+  /** Creates a future for the application, to be completed through {@link #executeCallback}. */
+  public <T> CompletableFuture<T> createFuture() {
+    return new ClientFuture<>(environment.callbackExecutor());
+  }
+
+  public Interceptor getInterceptor() {
+    return interceptor;
   }
 
   public ClientSettings getSettings() {
@@ -102,6 +123,11 @@ public final class ClientContext {
     return waitLog;
   }
 
+  /** Returns whether the calling thread can wait for an operation without a deadlock. */
+  public boolean mayBlock() {
+    return !isLoopThread() && !environment.callbackExecutor().isCallbackThread();
+  }
+
   public boolean isLoopThread() {
     return environment.isLoopThread().getAsBoolean();
   }
@@ -129,11 +155,14 @@ public final class ClientContext {
     environment.loop().execute(environment.shutdown());
   }
 
-  /** Throws if the caller is the loop's thread, where waiting for the loop would deadlock. */
+  /** Throws unless {@link #mayBlock}. */
   public void checkMayBlock(String method) {
-    if (isLoopThread()) {
+    if (!mayBlock()) {
       throw new IllegalStateException(
-          method + " blocks and cannot run on the client's I/O thread; use " + method + "Async");
+          method
+              + " blocks and cannot run on the client's callback or I/O thread; use "
+              + method
+              + "Async");
     }
   }
 

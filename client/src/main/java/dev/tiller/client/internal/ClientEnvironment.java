@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param random used only on {@code loop}
  * @param handlerExecutor the default executor of handlers that may block
+ * @param callbackExecutor completes futures, and runs listeners and asynchronous handlers
  * @param isLoopThread whether the calling thread is the one of {@code loop}, which must not block
  * @param shutdown releases the threads; it runs on {@code loop} as the last step of closing
  */
@@ -26,25 +27,43 @@ public record ClientEnvironment(
     Network network,
     RandomGenerator random,
     Executor handlerExecutor,
+    CallbackExecutor callbackExecutor,
     BooleanSupplier isLoopThread,
     Runnable shutdown) {
   private static final Logger LOGGER = LoggerFactory.getLogger(TillerClient.class);
 
-  /** Starts an I/O thread, and a pool that grows to the number of handlers that run at once. */
+  /** Creates an environment whose callbacks never block, and so run on the loop. */
+  public ClientEnvironment(
+      EventLoop loop,
+      Network network,
+      RandomGenerator random,
+      Executor handlerExecutor,
+      BooleanSupplier isLoopThread,
+      Runnable shutdown) {
+    this(loop, network, random, handlerExecutor, Runnable::run, isLoopThread, shutdown);
+  }
+
+  /**
+   * Starts an I/O thread, a callback thread, and a pool that grows to the number of handlers that
+   * run at once.
+   */
   public static ClientEnvironment startThreads(TlsContexts tls) {
     NettyTransport transport =
         new NettyTransport(
             "tiller-client", 1, tls, error -> LOGGER.error("Client task failed", error));
     HandlerPool handlerPool = new HandlerPool();
+    CallbackThread callbackThread = new CallbackThread(transport.getLoops().get(0));
     return new ClientEnvironment(
         transport.getLoops().get(0),
         transport,
         new SplittableRandom(new SecureRandom().nextLong()),
         handlerPool,
+        callbackThread,
         transport::isLoopThread,
         () -> {
           // Interrupts the handlers that outlasted the close timeout.
           handlerPool.shutDown();
+          callbackThread.shutDown();
           transport.close();
         });
   }

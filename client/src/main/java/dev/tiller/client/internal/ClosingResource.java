@@ -14,20 +14,22 @@ public abstract class ClosingResource implements Resource, GracefulCloseable {
   private static final long MAX_CLOSE_TIMEOUT_MS = TimeUnit.DAYS.toMillis(365);
 
   protected final ClientContext context;
-  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private final CompletableFuture<Void> closeResult;
   private final List<EventLoop.Timer> abortTimers = new ArrayList<>(1);
+  private boolean closed;
 
   protected ClosingResource(ClientContext context) {
     this.context = context;
+    closeResult = context.createFuture();
   }
 
   @Override
   public final CompletableFuture<Void> closeAsync(Duration timeout) {
     long timeoutMs = Math.min(TimeUnit.MILLISECONDS.convert(timeout), MAX_CLOSE_TIMEOUT_MS);
     if (!context.tryExecute(() -> closeOnLoop(Math.max(0, timeoutMs)))) {
-      closed.complete(null);
+      closeResult.complete(null);
     }
-    return closed.copy();
+    return closeResult.copy();
   }
 
   @Override
@@ -37,13 +39,14 @@ public abstract class ClosingResource implements Resource, GracefulCloseable {
   }
 
   protected final boolean isClosed() {
-    return closed.isDone();
+    return closed;
   }
 
   /** Completes the close. Call it on the loop when no work is pending. */
   protected final void markClosed() {
     abortTimers.forEach(EventLoop.Timer::cancel);
-    closed.complete(null);
+    closed = true;
+    context.executeCallback(() -> closeResult.complete(null));
     context.getResources().unregister(this);
   }
 

@@ -1,5 +1,6 @@
 package dev.tiller.client.internal;
 
+import dev.tiller.client.Interceptor;
 import dev.tiller.client.LowLevelClient;
 import dev.tiller.client.NamedProducer;
 import dev.tiller.client.Producer;
@@ -31,7 +32,13 @@ public final class DefaultClient extends ClosingResource implements TillerClient
 
   /** Creates a client and starts to connect. */
   public DefaultClient(ClientEnvironment environment, ClientSettings settings) {
-    super(new ClientContext(environment, settings));
+    this(environment, settings, Interceptor.NONE);
+  }
+
+  /** Creates a client whose messages pass through {@code interceptor}. */
+  public DefaultClient(
+      ClientEnvironment environment, ClientSettings settings, Interceptor interceptor) {
+    super(new ClientContext(environment, settings, interceptor));
     sendBuffer = new SendBuffer(context);
     lowLevelClient = new DefaultLowLevelClient(context);
     adminClient = new DefaultAdminClient(context);

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +26,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Operation<T> implements Resource {
   private final ClientContext context;
-  private final CompletableFuture<T> future = new CompletableFuture<>();
+  private final CompletableFuture<T> future;
   private final ResponseRetention retention = ResponseRetention.getCurrent();
   private long deadlineMs;
   private boolean mayHaveEffect;
+  private boolean ended;
+  private @Nullable String queue;
   private Runnable closingListener = () -> {};
 
   /** Names the missing destination, which the shard knows only by its ID. */
@@ -41,6 +44,7 @@ public final class Operation<T> implements Resource {
 
   private Operation(ClientContext context) {
     this.context = context;
+    future = context.createFuture();
   }
 
   /** Runs {@code firstStep} on the loop. */
@@ -94,16 +98,47 @@ public final class Operation<T> implements Resource {
     return future.handleAsync((result, failure) -> null, context::tryExecute);
   }
 
-  /** Ends the operation. Returns false if it had ended or was cancelled. */
-  public boolean complete(@Nullable T result) {
-    boolean accepted = future.complete(result);
-    context.getResources().unregister(this);
-    return accepted;
+  /** Ends the operation. */
+  public void complete(@Nullable T result) {
+    complete(result, () -> {});
+  }
+
+  /**
+   * Ends the operation, and runs {@code onDiscarded} on the loop if it had ended or was cancelled.
+   */
+  public void complete(@Nullable T result, Runnable onDiscarded) {
+    endOperation(
+        () -> {
+          if (!future.complete(result)) {
+            context.tryExecute(onDiscarded);
+          }
+        });
+  }
+
+  /**
+   * Calls a listener of the application. If that throws, the operation fails with its exception.
+   */
+  public void reportProgress(LongConsumer listener, long count) {
+    context.executeCallback(
+        () -> {
+          try {
+            listener.accept(count);
+          } catch (RuntimeException exception) {
+            future.completeExceptionally(exception);
+            throw exception;
+          }
+        });
   }
 
   /** Ends the operation with a failure. */
   public void fail(TillerException failure) {
-    future.completeExceptionally(failure);
+    TillerException reported = queue == null ? failure : failure.withSubject(queue, null, null);
+    endOperation(() -> future.completeExceptionally(reported));
+  }
+
+  private void endOperation(Runnable completion) {
+    ended = true;
+    context.executeCallback(completion);
     context.getResources().unregister(this);
   }
 
@@ -145,6 +180,7 @@ public final class Operation<T> implements Resource {
    * time if a shard refuses the ID, which may have come from a stale broker.
    */
   public void resolveQueue(String name, IntConsumer nextStep) {
+    queue = name;
     resolutionStep = () -> resolveQueue(name, nextStep);
     lookUpName(name)
         .whenFinished(
@@ -249,16 +285,14 @@ public final class Operation<T> implements Resource {
 
   /** Runs a step, since an operation that was aborted as not applied must not start a request. */
   public void runUnlessFinished(Runnable step) {
-    if (future.isDone()) {
+    if (ended || future.isDone()) {
       context.getResources().unregister(this);
       return;
     }
     try {
       step.run();
     } catch (RuntimeException exception) {
-      // Steps call the application's progress listeners, whose failure must not leave it waiting.
-      future.completeExceptionally(exception);
-      context.getResources().unregister(this);
+      endOperation(() -> future.completeExceptionally(exception));
       throw exception;
     }
   }

@@ -58,6 +58,12 @@ public record StagedMessage(String queue, OutgoingMessage content) {
     return content.getSerializedSize() + ENVELOPE_BYTES;
   }
 
+  /** Returns a copy of {@code failure} that names this message's queue and key. */
+  public TillerException describeFailure(TillerException failure) {
+    return failure.withSubject(
+        queue, content.getKey().isEmpty() ? null : content.getKey().toStringUtf8(), null);
+  }
+
   /** Returns the message with its route key. */
   public OutgoingMessage toOutgoingMessage(int queueId, RandomGenerator random) {
     long routeKey =

@@ -100,8 +100,12 @@ public final class MessageApi {
 
   private static CompletableFuture<?> nackLease(ApiRequest request) throws IOException {
     RequestBodies.Nack nack = request.parseBody(RequestBodies::parseNack);
-    return getOperations(request)
-        .nack(request.getPathParameter("lease"), nack.delay(), nack.error());
+    String lease = request.getPathParameter("lease");
+    return switch (nack.action()) {
+      case RETRY -> getOperations(request).nack(lease, nack.delay(), nack.error());
+      case DEAD_LETTER -> getOperations(request).deadLetter(lease, nack.error());
+      case PARK -> getOperations(request).park(lease, nack.error());
+    };
   }
 
   private static CompletableFuture<?> readState(ApiRequest request) {

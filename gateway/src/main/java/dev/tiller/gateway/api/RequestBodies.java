@@ -19,7 +19,13 @@ final class RequestBodies {
 
   record Commit(String lease, int messageCount, StateChange stateChange, List<Message> outputs) {}
 
-  record Nack(@Nullable Duration delay, String error) {}
+  enum NackAction {
+    RETRY,
+    DEAD_LETTER,
+    PARK
+  }
+
+  record Nack(NackAction action, @Nullable Duration delay, String error) {}
 
   private static final long MAX_WAIT_MS = 60_000;
 
@@ -145,16 +151,30 @@ final class RequestBodies {
   static Nack parseNack(JsonInput input) throws IOException {
     Duration delay = null;
     String error = "";
+    NackAction action = NackAction.RETRY;
     for (String field = input.readNonNullFieldName();
         field != null;
         field = input.readNonNullFieldName()) {
       switch (field) {
         case "delay_ms" -> delay = input.readMilliseconds();
+        case "action" -> action = parseNackAction(input);
         case "error" -> error = input.readText();
-        default -> throw input.createUnknownFieldError("delay_ms, error");
+        default -> throw input.createUnknownFieldError("action, delay_ms, error");
       }
     }
-    return new Nack(delay, error);
+    if (delay != null && action != NackAction.RETRY) {
+      throw input.createError("\"delay_ms\" requires the action \"retry\"");
+    }
+    return new Nack(action, delay, error);
+  }
+
+  private static NackAction parseNackAction(JsonInput input) throws IOException {
+    return switch (input.readText()) {
+      case "retry" -> NackAction.RETRY;
+      case "dead_letter" -> NackAction.DEAD_LETTER;
+      case "park" -> NackAction.PARK;
+      default -> throw input.createError("\"action\" must be retry, dead_letter or park");
+    };
   }
 
   static RedriveOptions parseRedrive(JsonInput input, RedriveOptions defaults) throws IOException {

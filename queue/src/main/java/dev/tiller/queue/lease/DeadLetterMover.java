@@ -62,6 +62,9 @@ public final class DeadLetterMover {
 
   /** Takes over a parked key if its queue has a dead-letter queue. */
   public void onKeyParked(KeyEntry entry) {
+    if (entry.isAwaitingOperator()) {
+      return;
+    }
     if (findSourceQueue(entry.queue) != null) {
       keys.suspendKey(entry);
       waitingKeys.add(entry);

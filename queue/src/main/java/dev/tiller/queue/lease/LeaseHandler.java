@@ -104,6 +104,7 @@ public final class LeaseHandler {
       String error = nack.getError();
       leases.failAttempt(
           entry,
+          nack.getAction(),
           error.substring(0, Math.min(error.length(), Limits.MAX_ERROR_LENGTH)),
           nack.hasDelayMs()
               ? OptionalLong.of(Integer.toUnsignedLong(nack.getDelayMs()))

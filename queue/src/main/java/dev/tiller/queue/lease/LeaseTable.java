@@ -9,6 +9,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.LeaseHandle;
+import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.QueueSettings;
 import dev.tiller.queue.enqueue.GrowthLimiter;
@@ -162,7 +163,7 @@ public final class LeaseTable {
         revokeLease(entry);
       } else {
         // The lease's duration has already spaced the attempts, so there is no backoff.
-        failAttempt(entry, IsolatedAttempts.EXPIRY_ERROR, OptionalLong.of(0));
+        failAttempt(entry, Nack.Action.RETRY, IsolatedAttempts.EXPIRY_ERROR, OptionalLong.of(0));
       }
     }
   }
@@ -232,15 +233,17 @@ public final class LeaseTable {
   }
 
   /** Ends a lease, then parks the key or retries after {@code delayMs} or the queue's backoff. */
-  void failAttempt(KeyEntry entry, String error, OptionalLong delayMs) {
+  void failAttempt(KeyEntry entry, Nack.Action action, String error, OptionalLong delayMs) {
     revokeLease(entry);
     // The errors of a backlog's keys can be much larger than its messages.
     editor.recordFailure(
         entry, runtime.store.isDiskReserveLow() ? "not recorded: the disk is full" : error);
     QueueSettings settings = getSettings(entry);
     int attemptCount = entry.getFailedAttempts();
-    if (settings.getMaxAttempts() > 0 && attemptCount >= settings.getMaxAttempts()) {
-      editor.parkKey(entry);
+    if (action == Nack.Action.DEAD_LETTER
+        || action == Nack.Action.PARK
+        || (settings.getMaxAttempts() > 0 && attemptCount >= settings.getMaxAttempts())) {
+      editor.parkKey(entry, action == Nack.Action.PARK);
       return;
     }
     long backoffMs =

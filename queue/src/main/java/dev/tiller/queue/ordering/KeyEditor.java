@@ -164,7 +164,8 @@ public final class KeyEditor {
   }
 
   /** Keeps the key out of delivery until its first message is retried or removed. */
-  public void parkKey(KeyEntry entry) {
+  public void parkKey(KeyEntry entry, boolean awaitingOperator) {
+    entry.awaitingOperator = awaitingOperator;
     entry.parked = true;
     QueueRow.Builder counts = editCounts(entry);
     counts.setParkedKeyCount(counts.getParkedKeyCount() + 1);
@@ -172,12 +173,13 @@ public final class KeyEditor {
     metadata.addParkedKeys(1);
     QueueDescriptor queue = runtime.catalog.findQueue(entry.queue.queueId);
     if (queue != null
-        && !runtime.catalog.hasDeadLetterQueue(queue)
+        && (awaitingOperator || !runtime.catalog.hasDeadLetterQueue(queue))
         && counts.getParkedKeyCount() <= 1) {
       runtime.store.afterCommit(
           () ->
               LOG.warn(
-                  "Queue {} has a parked key: a message used all its attempts", queue.getName()));
+                  "Queue {} has a parked key: a message will not be attempted again",
+                  queue.getName()));
     }
   }
 
@@ -189,6 +191,7 @@ public final class KeyEditor {
       metadata.addParkedKeys(-1);
     }
     entry.parked = false;
+    entry.awaitingOperator = false;
     entry.failedAttempts = 0;
     entry.retryAtMs = 0;
     entry.setLastError("");

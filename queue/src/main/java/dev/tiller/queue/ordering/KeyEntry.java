@@ -31,6 +31,7 @@ public final class KeyEntry {
   String lastError = "";
   long retryAtMs;
   boolean parked;
+  boolean awaitingOperator;
   boolean hasBodyRows;
   boolean hasStuckKeyRow;
 
@@ -113,6 +114,11 @@ public final class KeyEntry {
     return hasBodyRows;
   }
 
+  /** Returns whether a worker parked the key, which exempts it from dead-lettering. */
+  public boolean isAwaitingOperator() {
+    return awaitingOperator;
+  }
+
   public boolean isParked() {
     return parked;
   }
@@ -167,6 +173,7 @@ public final class KeyEntry {
     setLastError(row.getLastError());
     retryAtMs = row.getRetryAtMs();
     parked = row.getParked();
+    awaitingOperator = row.getAwaitingOperator();
     hasBodyRows = row.getHasBodyRows();
     hasStuckKeyRow = row.getHasStuckKeyRow();
   }
@@ -184,6 +191,7 @@ public final class KeyEntry {
             .setRetryAtMs(retryAtMs)
             .setHasBodyRows(hasBodyRows)
             .setHasStuckKeyRow(hasStuckKeyRow)
+            .setAwaitingOperator(awaitingOperator)
             .setParked(parked);
     if (lease != null) {
       row.setLease(lease.toRow());

@@ -8,8 +8,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
- * One {@link TillerClient} with the data that its I/O thread owns, so that no commit takes a lock.
- * Other threads may read that data once the client's workers are closed.
+ * One {@link TillerClient} with the data that its callback thread owns, so that no commit takes a
+ * lock. Other threads may read that data once the client's workers are closed.
  *
  * @param createdKeys the addresses of the keys whose first state this client committed
  * @param handlerTimer ends the handlers' waits

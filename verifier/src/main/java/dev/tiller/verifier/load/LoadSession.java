@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One producer session. The generator's thread calls it and is never blocked; results arrive on the
- * client's I/O thread.
+ * client's callback thread.
  */
 final class LoadSession {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);

@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
-/** The handler of one worker. It runs on its client's I/O thread. */
+/** The handler of one worker. It runs on its client's callback thread. */
 final class StageHandler implements AsyncHandler {
   private static final CompletableFuture<?> COMPLETED = CompletableFuture.completedFuture(true);
 

@@ -13,7 +13,7 @@ import org.HdrHistogram.Histogram;
 
 /**
  * Collects the {@link Measurements} of one client. Any thread may count events and record sends.
- * The other methods belong to the client's I/O thread while its workers run.
+ * The other methods belong to the client's callback thread while its workers run.
  */
 public final class Recorder implements StallTracker.Listener {
   /** The latency target, against which each second of a run is counted. */

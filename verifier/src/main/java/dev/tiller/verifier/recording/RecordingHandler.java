@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 
-/** One worker's handler, which records each delivery and commit. It runs on the I/O thread. */
+/** One worker's handler, which records each delivery and commit. It runs on the callback thread. */
 final class RecordingHandler implements AsyncHandler {
   private final ProcessContext context;
   private final int stageIndex;

@@ -216,7 +216,7 @@ final class DefaultMessageAdmin implements MessageAdmin {
             .setPurgeQueue(PurgeQueue.getDefaultInstance()),
         operation::afterWrite,
         page -> {
-          progressListener.accept(purgedCount.addAndGet(page.getPurgedCount()));
+          operation.reportProgress(progressListener, purgedCount.addAndGet(page.getPurgedCount()));
           return true;
         },
         () -> operation.complete(purgedCount.get()));

@@ -109,7 +109,7 @@ final class Redrive {
     }
     if (progress.getMovedCount() > 0) {
       movedCount += progress.getMovedCount();
-      progressListener.accept(movedCount);
+      operation.reportProgress(progressListener, movedCount);
     }
     if (response.hasNextCursor()) {
       startStep(response.getNextCursor());

@@ -253,6 +253,21 @@ public final class DefaultLowLevelClient implements LowLevelClient {
         });
   }
 
+  @Override
+  public CompletableFuture<Void> deadLetter(String lease, String error) {
+    return sendFinalNack(lease, error, Nack.Action.DEAD_LETTER);
+  }
+
+  @Override
+  public CompletableFuture<Void> park(String lease, String error) {
+    return sendFinalNack(lease, error, Nack.Action.PARK);
+  }
+
+  private CompletableFuture<Void> sendFinalNack(String lease, String error, Nack.Action action) {
+    return Operation.catchRefusal(
+        () -> sendNack(LeaseReference.decodeText(lease).createNack(error).setAction(action)));
+  }
+
   private CompletableFuture<Void> sendNack(Nack.Builder nack) {
     return Operation.start(
         context,

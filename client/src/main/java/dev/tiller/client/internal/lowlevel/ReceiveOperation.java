@@ -214,9 +214,7 @@ final class ReceiveOperation implements SubscriptionListener {
         deliveries.add(new GrantedMessage(queue, grant, index));
       }
     }
-    if (!operation.complete(List.copyOf(deliveries))) {
-      grants.values().forEach(this::returnGrant);
-    }
+    operation.complete(List.copyOf(deliveries), () -> grants.values().forEach(this::returnGrant));
   }
 
   /** If a grant must be processed alone, returns all others to their shards. */

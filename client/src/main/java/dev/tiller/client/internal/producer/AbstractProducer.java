@@ -61,27 +61,33 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
   final CompletableFuture<SendReceipt> submitSend(Message message, long sequence) {
     PendingSend send;
     try {
-      StagedMessage staged = StagedMessage.copyOf(message);
+      StagedMessage staged = StagedMessage.copyOf(interceptMessage(message));
       send =
           new PendingSend(
-              staged, sequence, buffer.allocateBytes(staged.getEncodedBytes(), reserveQuota));
+              staged,
+              sequence,
+              buffer.allocateBytes(staged.getEncodedBytes(), reserveQuota),
+              context.createFuture());
     } catch (TillerException refusal) {
       if (sequence == PendingSend.NO_SEQUENCE) {
         context.tryExecute(() -> tracker.recordRefusedCall(refusal));
       }
-      return CompletableFuture.failedFuture(refusal);
+      return CompletableFuture.failedFuture(
+          refusal.withSubject(message.queue(), message.key(), null));
     }
     if (!context.tryExecute(() -> acceptSend(send))) {
       send.allocation.releaseBytes();
-      return CompletableFuture.failedFuture(Errors.createClosed("producer"));
+      return CompletableFuture.failedFuture(
+          send.staged.describeFailure(Errors.createClosed("producer")));
     }
     return send.future;
   }
 
   @Override
   public final CompletableFuture<Void> flush() {
-    CompletableFuture<Void> flushed = new CompletableFuture<>();
-    if (!context.tryExecute(() -> tracker.addFlushListener(() -> flushed.complete(null)))) {
+    CompletableFuture<Void> flushed = context.createFuture();
+    Runnable listener = () -> context.executeCallback(() -> flushed.complete(null));
+    if (!context.tryExecute(() -> tracker.addFlushListener(listener))) {
       flushed.complete(null);
     }
     return flushed;
@@ -104,6 +110,20 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
     unroutedSends.clear();
     getSessions().forEach(SendSession::close);
     markClosed();
+  }
+
+  /** A failure becomes a refusal, so that a producer that stops at failed sends stops here too. */
+  private Message interceptMessage(Message message) {
+    try {
+      return Objects.requireNonNull(
+          context.getInterceptor().onSend(message), "onSend returned null");
+    } catch (RuntimeException exception) {
+      TillerException refusal =
+          new TillerException(
+              ErrorCode.INVALID_REQUEST, "the interceptor failed with " + exception);
+      refusal.initCause(exception);
+      throw refusal;
+    }
   }
 
   private void acceptSend(PendingSend send) {

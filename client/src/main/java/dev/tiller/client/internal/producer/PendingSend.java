@@ -20,7 +20,7 @@ final class PendingSend {
   /** The value of {@link #suppliedSequence} if the session assigns the sequence. */
   static final long NO_SEQUENCE = 0;
 
-  final CompletableFuture<SendReceipt> future = new CompletableFuture<>();
+  final CompletableFuture<SendReceipt> future;
   final StagedMessage staged;
   final long suppliedSequence;
   final SendBuffer.Allocation allocation;
@@ -51,7 +51,12 @@ final class PendingSend {
    */
   boolean isolated;
 
-  PendingSend(StagedMessage staged, long suppliedSequence, SendBuffer.Allocation allocation) {
+  PendingSend(
+      StagedMessage staged,
+      long suppliedSequence,
+      SendBuffer.Allocation allocation,
+      CompletableFuture<SendReceipt> future) {
+    this.future = future;
     this.staged = staged;
     this.suppliedSequence = suppliedSequence;
     this.allocation = allocation;

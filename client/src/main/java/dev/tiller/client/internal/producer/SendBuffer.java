@@ -56,8 +56,8 @@ public final class SendBuffer {
   }
 
   /**
-   * Allocates space, waiting for it except on the loop's thread. A message larger than the shared
-   * part takes all of that part.
+   * Allocates space, waiting for it except in a callback. A message larger than the shared part
+   * takes all of that part.
    *
    * @throws TillerException if there is no space
    */
@@ -69,7 +69,7 @@ public final class SendBuffer {
       }
       reserveQuota.release(byteCount);
     }
-    long blockMs = context.isLoopThread() ? 0 : context.getSettings().maxSendBlockMs();
+    long blockMs = context.mayBlock() ? context.getSettings().maxSendBlockMs() : 0;
     try {
       if (freeSharedBytes.tryAcquire(byteCount, blockMs, TimeUnit.MILLISECONDS)) {
         return new Allocation(byteCount, freeSharedBytes, null);

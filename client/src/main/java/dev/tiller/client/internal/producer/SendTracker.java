@@ -66,19 +66,27 @@ final class SendTracker {
     runFlushListeners();
   }
 
-  /** Resolves a stored send. */
+  /**
+   * Resolves a stored send. It keeps its buffer space until its callback runs, which bounds the
+   * waiting callbacks.
+   */
   void resolveSaved(PendingSend send, SendReceipt receipt) {
-    send.allocation.releaseBytes();
     if (markReported(send)) {
-      send.future.complete(receipt);
+      context.executeCallback(
+          () -> {
+            send.allocation.releaseBytes();
+            send.future.complete(receipt);
+          });
       runFlushListeners();
+    } else {
+      send.allocation.releaseBytes();
     }
   }
 
   /** Resolves a send that will not be attempted again. */
   void resolveFailed(PendingSend send, TillerException failure) {
     // The future's callbacks may need the space for their own sends.
-    send.allocation.releaseBytes();
+    context.executeCallback(send.allocation::releaseBytes);
     stopSuccessors(send, failure);
     reportFailure(send, failure);
   }
@@ -192,7 +200,8 @@ final class SendTracker {
   private void reportFailure(PendingSend send, TillerException failure) {
     if (markReported(send)) {
       send.reportedFailure = failure;
-      send.future.completeExceptionally(failure);
+      context.executeCallback(
+          () -> send.future.completeExceptionally(send.staged.describeFailure(failure)));
       runFlushListeners();
     }
   }

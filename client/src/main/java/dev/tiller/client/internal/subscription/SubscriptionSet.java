@@ -62,6 +62,7 @@ public final class SubscriptionSet {
   private boolean allocationScheduled;
   private boolean recallScheduled;
   private boolean cancelled;
+  private boolean paused;
 
   /**
    * Creates a set without subscriptions.
@@ -91,6 +92,21 @@ public final class SubscriptionSet {
       context.getRouter().removeRangeListener(rangeListener);
       subscriptionsByShardId.values().forEach(subscription -> subscription.setQueueIds(List.of()));
     }
+  }
+
+  /** Ends all subscriptions as {@link #cancelAll} does, or starts them again. */
+  public void setPaused(boolean newPaused) {
+    paused = newPaused;
+    if (paused) {
+      subscriptionsByShardId.values().forEach(subscription -> subscription.setQueueIds(List.of()));
+    } else {
+      assignQueuesToShards();
+    }
+  }
+
+  /** Returns the number of subscribed queues that are known to exist. */
+  public int getQueueCount() {
+    return queueIdsByName.size();
   }
 
   public boolean hasOutstandingCredit() {
@@ -217,7 +233,11 @@ public final class SubscriptionSet {
     if (failure.getCode() == FailureCode.QUEUE_NOT_FOUND) {
       queueIds.forEach(queueId -> resolveQueue(getQueueName(queueId), true));
     } else if (!Failures.isRetriable(failure.getCode())) {
-      listener.onError(Errors.toReadException(failure));
+      TillerException error = Errors.toReadException(failure);
+      listener.onError(
+          queueIds.size() == 1
+              ? error.withSubject(getQueueName(queueIds.get(0)), null, null)
+              : error);
     }
   }
 
@@ -256,7 +276,7 @@ public final class SubscriptionSet {
       context
           .getLoop()
           .schedule(context.getTuning().errorRetryMs(), () -> resolveQueue(name, false));
-      listener.onError(failure);
+      listener.onError(failure.withSubject(name, null, null));
     }
     if (resolvingNames.isEmpty()) {
       assignQueuesToShards();
@@ -279,7 +299,7 @@ public final class SubscriptionSet {
   }
 
   private void assignQueuesToShards() {
-    if (cancelled) {
+    if (cancelled || paused) {
       return;
     }
     Map<Integer, List<Integer>> queueIdsByShardId = groupQueuesByShard();

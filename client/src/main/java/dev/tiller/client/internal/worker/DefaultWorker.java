@@ -2,6 +2,7 @@ package dev.tiller.client.internal.worker;
 
 import dev.tiller.client.TillerException;
 import dev.tiller.client.Worker;
+import dev.tiller.client.WorkerStatus;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.ClosingResource;
 import dev.tiller.client.internal.Errors;
@@ -11,9 +12,12 @@ import dev.tiller.client.internal.subscription.SubscriptionSet;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.LeaseHandle;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -40,13 +44,16 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   /** The origins of slots that stay occupied because too many commits are pending or waiting. */
   private final Queue<CreditAccount> withheldSlots = new ArrayDeque<>(1);
 
+  private final List<CompletableFuture<Void>> pendingPauses = new ArrayList<>(0);
   private int pendingCommitCount;
+  private boolean paused;
   private boolean closing;
 
   DefaultWorker(ClientContext context, WorkerSettings settings) {
     super(context);
     this.settings = settings;
-    listeners = new WorkerListeners(settings);
+    listeners =
+        new WorkerListeners(context, settings, () -> releaseWithheldSlots(withheldSlots.size()));
     commitWindow =
         new CommitWindow(
             context.getLoop(),
@@ -73,16 +80,43 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
     if (context.getResources().tryRegister(this)) {
       subscriptions.subscribeQueues(settings.queues());
     } else {
-      listeners.reportError(Errors.createClosed("client"));
+      listeners.reportError(null, Errors.createClosed("client"));
       abortWork();
     }
+  }
+
+  @Override
+  public WorkerStatus getStatus() {
+    CompletableFuture<WorkerStatus> status = new CompletableFuture<>();
+    return !context.isLoopThread() && context.tryExecute(() -> status.complete(createStatus()))
+        ? status.join()
+        : createStatus();
+  }
+
+  @Override
+  public CompletableFuture<Void> pause() {
+    CompletableFuture<Void> drained = context.createFuture();
+    if (!context.tryExecute(() -> pauseDeliveries(drained))) {
+      drained.complete(null);
+    }
+    return drained;
+  }
+
+  @Override
+  public void resume() {
+    context.tryExecute(
+        () -> {
+          paused = false;
+          subscriptions.setPaused(false);
+          completePauses();
+        });
   }
 
   @Override
   public void onGrant(String queue, Grant grant, CreditAccount origin) {
     LeasedRun run = new LeasedRun(context, this, queue, grant, origin);
     runs.add(run);
-    if (closing) {
+    if (closing || paused) {
       run.stopHandlers();
     } else {
       run.requestStart();
@@ -96,12 +130,12 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
 
   @Override
   public void onError(TillerException error) {
-    listeners.reportError(error);
+    listeners.reportError(null, error);
   }
 
   @Override
   public void onSubscriptionResponse() {
-    closeIfDrained();
+    checkDrained();
   }
 
   @Override
@@ -114,7 +148,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
     closing = true;
     subscriptions.cancelAll();
     runs.forEach(LeasedRun::stopHandlers);
-    closeIfDrained();
+    checkDrained();
   }
 
   @Override
@@ -124,6 +158,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
     commitWindow.discardWaitingCommits();
     runs.forEach(LeasedRun::abortRun);
     runs.clear();
+    completePauses();
     markClosed();
   }
 
@@ -142,11 +177,11 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
     pendingCommitCount--;
     // While commits are pending, slots return gradually, so that few outputs wait in memory.
     releaseWithheldSlots(pendingCommitCount == 0 ? withheldSlots.size() : RELEASED_SLOTS_PER_RUN);
-    closeIfDrained();
+    checkDrained();
   }
 
   private void releaseWithheldSlots(int maxCount) {
-    if (commitWindow.hasWaitingCommits()) {
+    if (isBackPressured()) {
       return;
     }
     int excessCommitCount = Math.max(0, pendingCommitCount - settings.maxPendingCommits());
@@ -162,7 +197,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
     for (LeasedRun run = endedExecutions.poll(); run != null; run = endedExecutions.poll()) {
       RunExecution execution = run.getExecution();
       runLengthEstimator.recordRun(execution.getSucceededCount(), execution.getElapsedNanos());
-      if (++pendingCommitCount > settings.maxPendingCommits() || commitWindow.hasWaitingCommits()) {
+      if (++pendingCommitCount > settings.maxPendingCommits() || isBackPressured()) {
         withheldSlots.add(run.getOrigin());
       } else {
         subscriptions.releaseSlot(run.getOrigin());
@@ -173,9 +208,49 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
     subscriptions.allocateCredit();
   }
 
-  private void closeIfDrained() {
-    if (closing && runs.isEmpty() && !subscriptions.hasOutstandingCredit()) {
-      markClosed();
+  private boolean isBackPressured() {
+    return commitWindow.hasWaitingCommits() || listeners.isBacklogged();
+  }
+
+  private WorkerStatus createStatus() {
+    return isClosed()
+        ? listeners.createStatus(WorkerStatus.State.CLOSED, 0, 0)
+        : listeners.createStatus(
+            getOpenState(), runs.size() - pendingCommitCount, pendingCommitCount);
+  }
+
+  private WorkerStatus.State getOpenState() {
+    if (closing) {
+      return WorkerStatus.State.CLOSING;
+    }
+    if (paused) {
+      return WorkerStatus.State.PAUSED;
+    }
+    return subscriptions.isAnswered() && subscriptions.getQueueCount() == settings.queues().size()
+        ? WorkerStatus.State.RUNNING
+        : WorkerStatus.State.CONNECTING;
+  }
+
+  private void pauseDeliveries(CompletableFuture<Void> drained) {
+    paused = true;
+    pendingPauses.add(drained);
+    subscriptions.setPaused(true);
+    runs.forEach(LeasedRun::stopHandlers);
+    checkDrained();
+  }
+
+  private void completePauses() {
+    pendingPauses.forEach(drained -> context.executeCallback(() -> drained.complete(null)));
+    pendingPauses.clear();
+  }
+
+  /** Completes a pause or a close once no message is held and none can arrive. */
+  private void checkDrained() {
+    if ((closing || paused) && runs.isEmpty() && !subscriptions.hasOutstandingCredit()) {
+      completePauses();
+      if (closing) {
+        markClosed();
+      }
     }
   }
 }

@@ -2,7 +2,10 @@ package dev.tiller.client.internal.worker;
 
 import dev.tiller.client.AsyncHandler;
 import dev.tiller.client.CommitListener;
+import dev.tiller.client.FailureListener;
 import dev.tiller.client.Handler;
+import dev.tiller.client.Interceptor;
+import dev.tiller.client.ReceivedMessage;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.Worker;
 import dev.tiller.client.WorkerBuilder;
@@ -33,8 +36,8 @@ public final class DefaultWorkerBuilder implements WorkerBuilder {
   private int maxRunLength = 256;
   private int maxPendingCommits = 4096;
   private @Nullable Executor executor;
-  private CommitListener commitListener = (message, failure) -> {};
-  private Consumer<Throwable> errorListener = DefaultWorkerBuilder::logError;
+  private @Nullable CommitListener commitListener;
+  private FailureListener failureListener = DefaultWorkerBuilder::logError;
 
   /** Creates a builder with the default settings. */
   public DefaultWorkerBuilder(ClientContext context, Collection<String> queues) {
@@ -92,7 +95,13 @@ public final class DefaultWorkerBuilder implements WorkerBuilder {
 
   @Override
   public WorkerBuilder onError(Consumer<Throwable> listener) {
-    errorListener = Objects.requireNonNull(listener, "listener");
+    Objects.requireNonNull(listener, "listener");
+    return onFailure((message, error) -> listener.accept(error));
+  }
+
+  @Override
+  public WorkerBuilder onFailure(FailureListener listener) {
+    failureListener = Objects.requireNonNull(listener, "listener");
     return this;
   }
 
@@ -109,7 +118,7 @@ public final class DefaultWorkerBuilder implements WorkerBuilder {
 
   @Override
   public Worker startAsync(AsyncHandler handler) {
-    return startWorker(Objects.requireNonNull(handler, "handler"), Runnable::run);
+    return startWorker(Objects.requireNonNull(handler, "handler"), context.getCallbackExecutor());
   }
 
   private Worker startWorker(AsyncHandler handler, Executor defaultExecutor) {
@@ -123,19 +132,31 @@ public final class DefaultWorkerBuilder implements WorkerBuilder {
                 autoRenew,
                 maxRunLength,
                 maxPendingCommits,
-                handler,
+                interceptHandler(handler),
+                context.getInterceptor(),
                 executor != null ? executor : defaultExecutor,
                 commitListener,
-                errorListener));
+                failureListener));
     context.tryExecute(worker::startSubscriptions);
     return worker;
   }
 
-  private static void logError(Throwable error) {
-    if (error instanceof TillerException) {
+  @SuppressWarnings("try") // The scope is only closed.
+  private AsyncHandler interceptHandler(AsyncHandler handler) {
+    Interceptor interceptor = context.getInterceptor();
+    return (message, transaction) -> {
+      try (AutoCloseable scope = interceptor.onHandle(message)) {
+        return handler.handle(message, transaction);
+      }
+    };
+  }
+
+  private static void logError(@Nullable ReceivedMessage message, Throwable error) {
+    if (message == null
+        || (error instanceof TillerException failure && failure.getMessageId() != null)) {
       LOGGER.warn("Worker operation failed: {}", error.getMessage());
     } else {
-      LOGGER.warn("Handler failed; its message will be delivered again", error);
+      LOGGER.warn("Handler failed for {}", message, error);
     }
   }
 }

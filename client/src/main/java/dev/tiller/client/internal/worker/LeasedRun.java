@@ -1,7 +1,6 @@
 package dev.tiller.client.internal.worker;
 
 import dev.tiller.client.ErrorCode;
-import dev.tiller.client.ReceivedMessage;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.lease.LeaseReference;
@@ -13,15 +12,12 @@ import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.transport.EventLoop;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Takes one grant from delivery to its end: handlers, renewal, commits, and a nack for the messages
  * that were not committed. Owned by the loop.
  */
 final class LeasedRun {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LeasedRun.class);
 
   /** A run that takes this many times the target commits what is finished and returns the rest. */
   private static final int OVERRUN_FACTOR = 4;
@@ -137,16 +133,10 @@ final class LeasedRun {
     }
     StagedTransaction unsuccessful = execution.getUnsuccessfulTransaction();
     Throwable error = unsuccessful != null ? unsuccessful.getError() : execution.getRejection();
-    if (unsuccessful != null && error != null) {
-      ReceivedMessage message = unsuccessful.getMessage();
-      LOGGER.info(
-          "Attempt {} of message {} in queue {} failed",
-          message.attempt(),
-          message.messageId(),
-          message.queue());
-    }
     if (error != null) {
-      worker.getListeners().reportError(error);
+      worker
+          .getListeners()
+          .reportError(unsuccessful == null ? null : unsuccessful.getMessage(), error);
     }
     advanceRun();
   }
@@ -238,6 +228,9 @@ final class LeasedRun {
     return switch (unsuccessful.getDecision()) {
       case NACK ->
           lease.createNack("nacked by the handler").setDelayMs(unsuccessful.getNackDelayMs());
+      case DEAD_LETTER ->
+          lease.createNack(unsuccessful.getReason()).setAction(Nack.Action.DEAD_LETTER);
+      case PARK -> lease.createNack(unsuccessful.getReason()).setAction(Nack.Action.PARK);
       case FAIL -> lease.createNack(String.valueOf(unsuccessful.getError()));
       case ABANDON -> null;
       case COMMIT -> throw new IllegalStateException("a transaction that commits was unsuccessful");

@@ -232,7 +232,7 @@ final class RunCommitter {
       isolating = true;
     } else {
       failure = cause;
-      listeners.reportError(cause);
+      listeners.reportCommitError(execution.getTransaction(committedCount).getMessage(), cause);
       reportOutcomes(endIndex, cause);
     }
   }

@@ -109,7 +109,10 @@ final class RunExecution implements Runnable {
   private boolean callHandler() {
     StagedTransaction transaction =
         new StagedTransaction(
-            new GrantedMessage(queue, grant, succeededCount), grant.getLease().getUnkeyed(), state);
+            new GrantedMessage(queue, grant, succeededCount),
+            grant.getLease().getUnkeyed(),
+            state,
+            settings.interceptor());
     CompletionStage<?> stage;
     try {
       stage = settings.handler().handle(transaction.getMessage(), transaction);

@@ -3,6 +3,7 @@ package dev.tiller.client.internal.worker;
 import com.google.protobuf.ByteString;
 import dev.tiller.client.CommitListener;
 import dev.tiller.client.ErrorCode;
+import dev.tiller.client.Interceptor;
 import dev.tiller.client.Message;
 import dev.tiller.client.ReceivedMessage;
 import dev.tiller.client.TillerException;
@@ -13,6 +14,7 @@ import dev.tiller.protocol.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,23 +30,32 @@ final class StagedTransaction implements Transaction {
   enum Decision {
     COMMIT,
     NACK,
+    DEAD_LETTER,
+    PARK,
     ABANDON,
     FAIL
   }
 
   private final ReceivedMessage message;
   private final boolean unkeyed;
+  private final Interceptor interceptor;
   private final List<StagedMessage> outputs = new ArrayList<>(0);
   private @Nullable ByteString state;
   private boolean stateChanged;
   private int outputBytes;
   private Decision decision = Decision.COMMIT;
   private int nackDelayMs;
+  private String reason = "";
   private @Nullable Throwable error;
   private @Nullable CommitListener listener;
   private boolean sealed;
 
-  StagedTransaction(ReceivedMessage message, boolean unkeyed, @Nullable ByteString state) {
+  StagedTransaction(
+      ReceivedMessage message,
+      boolean unkeyed,
+      @Nullable ByteString state,
+      Interceptor interceptor) {
+    this.interceptor = interceptor;
     this.message = message;
     this.unkeyed = unkeyed;
     this.state = state;
@@ -76,7 +87,7 @@ final class StagedTransaction implements Transaction {
   @Override
   public void send(Message output) {
     checkNotSealed();
-    StagedMessage staged = StagedMessage.copyOf(output);
+    StagedMessage staged = StagedMessage.copyOf(interceptor.onOutput(message, output));
     checkLimit("output count", outputs.size() + 1, Limits.MAX_OUTPUTS_PER_COMMIT);
     checkLimit("output size in bytes", outputBytes + staged.getEncodedBytes(), MAX_OUTPUT_BYTES);
     outputs.add(staged);
@@ -88,6 +99,20 @@ final class StagedTransaction implements Transaction {
     checkNotSealed();
     nackDelayMs = (int) Errors.toCheckedMs("delay_ms", delay, Integer.MAX_VALUE);
     decision = Decision.NACK;
+  }
+
+  @Override
+  public void deadLetter(String newReason) {
+    checkNotSealed();
+    reason = Objects.requireNonNull(newReason, "reason");
+    decision = Decision.DEAD_LETTER;
+  }
+
+  @Override
+  public void park(String newReason) {
+    checkNotSealed();
+    reason = Objects.requireNonNull(newReason, "reason");
+    decision = Decision.PARK;
   }
 
   @Override
@@ -133,6 +158,10 @@ final class StagedTransaction implements Transaction {
 
   int getOutputBytes() {
     return outputBytes;
+  }
+
+  String getReason() {
+    return reason;
   }
 
   int getNackDelayMs() {

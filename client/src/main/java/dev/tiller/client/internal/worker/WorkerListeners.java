@@ -1,44 +1,92 @@
 package dev.tiller.client.internal.worker;
 
 import dev.tiller.client.CommitListener;
+import dev.tiller.client.ReceivedMessage;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.Worker;
+import dev.tiller.client.WorkerStatus;
+import dev.tiller.client.internal.ClientContext;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Calls the application's listeners, so that nothing they throw reaches the loop. */
+/** Counts a worker's outcomes and passes them to the application's listeners. Owned by the loop. */
 final class WorkerListeners {
   private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
 
-  private final WorkerSettings settings;
+  /** Each waiting call retains its message, so a worker takes no more messages above this count. */
+  private static final int MAX_WAITING_CALLS = 16_384;
 
-  WorkerListeners(WorkerSettings settings) {
+  private final ClientContext context;
+  private final WorkerSettings settings;
+  private final Runnable backlogEndListener;
+  private final AtomicInteger waitingCallCount = new AtomicInteger();
+  private long committedCount;
+  private long errorCount;
+  private @Nullable Throwable lastError;
+
+  WorkerListeners(ClientContext context, WorkerSettings settings, Runnable backlogEndListener) {
+    this.context = context;
     this.settings = settings;
+    this.backlogEndListener = backlogEndListener;
+  }
+
+  boolean isBacklogged() {
+    return waitingCallCount.get() > MAX_WAITING_CALLS;
+  }
+
+  WorkerStatus createStatus(WorkerStatus.State state, int activeKeyCount, int pendingCommitCount) {
+    return new WorkerStatus(
+        state, activeKeyCount, pendingCommitCount, committedCount, errorCount, lastError);
   }
 
   void reportOutcome(StagedTransaction transaction, @Nullable TillerException failure) {
-    CommitListener transactionListener = transaction.getListener();
-    if (transactionListener != null) {
-      callListener(transactionListener, transaction, failure);
+    if (failure == null) {
+      committedCount++;
     }
-    callListener(settings.commitListener(), transaction, failure);
+    callCommitListener(transaction.getListener(), transaction.getMessage(), failure);
+    callCommitListener(settings.commitListener(), transaction.getMessage(), failure);
   }
 
-  void reportError(Throwable error) {
-    try {
-      settings.errorListener().accept(error);
-    } catch (Throwable listenerError) {
-      LOGGER.warn("Error listener failed", listenerError);
+  void reportCommitError(ReceivedMessage message, TillerException failure) {
+    reportError(message, describeFailure(message, failure));
+  }
+
+  void reportError(@Nullable ReceivedMessage message, Throwable error) {
+    errorCount++;
+    lastError = error;
+    callListener(() -> settings.failureListener().onFailure(message, error));
+  }
+
+  private void callCommitListener(
+      @Nullable CommitListener listener,
+      ReceivedMessage message,
+      @Nullable TillerException failure) {
+    if (listener != null) {
+      callListener(
+          () ->
+              listener.onOutcome(
+                  message, failure == null ? null : describeFailure(message, failure)));
     }
   }
 
-  private static void callListener(
-      CommitListener listener, StagedTransaction transaction, @Nullable TillerException failure) {
-    try {
-      listener.onOutcome(transaction.getMessage(), failure);
-    } catch (Throwable listenerError) {
-      LOGGER.warn("Commit listener failed", listenerError);
-    }
+  private void callListener(Runnable call) {
+    waitingCallCount.incrementAndGet();
+    context.executeCallback(
+        () -> {
+          try {
+            call.run();
+          } catch (Throwable listenerError) {
+            LOGGER.warn("A listener of the worker of {} failed", settings.queues(), listenerError);
+          }
+          if (waitingCallCount.decrementAndGet() == MAX_WAITING_CALLS) {
+            context.tryExecute(backlogEndListener);
+          }
+        });
+  }
+
+  private static TillerException describeFailure(ReceivedMessage message, TillerException failure) {
+    return failure.withSubject(message.queue(), message.key(), message.messageId());
   }
 }

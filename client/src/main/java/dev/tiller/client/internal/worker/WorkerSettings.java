@@ -2,9 +2,11 @@ package dev.tiller.client.internal.worker;
 
 import dev.tiller.client.AsyncHandler;
 import dev.tiller.client.CommitListener;
+import dev.tiller.client.FailureListener;
+import dev.tiller.client.Interceptor;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The values of a {@link dev.tiller.client.WorkerBuilder}. A {@code leaseMs} of 0 is unset. */
 record WorkerSettings(
@@ -15,6 +17,7 @@ record WorkerSettings(
     int maxRunLength,
     int maxPendingCommits,
     AsyncHandler handler,
+    Interceptor interceptor,
     Executor executor,
-    CommitListener commitListener,
-    Consumer<Throwable> errorListener) {}
+    @Nullable CommitListener commitListener,
+    FailureListener failureListener) {}
