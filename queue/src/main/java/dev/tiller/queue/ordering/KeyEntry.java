@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import dev.tiller.queue.rows.KeyRow;
 import dev.tiller.queue.runtime.MemoryBudget;
 import dev.tiller.queue.runtime.Operation;
-import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.shard.RowKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyEntry {
   /** The heap size of an entry with its lease and index nodes, without the key's bytes. */
-  private static final int BASE_BYTES = 350;
+  static final int BASE_BYTES = 350;
 
   public final RowKey rowKey;
   public final QueueState queue;
@@ -160,8 +159,7 @@ public final class KeyEntry {
     chargeMemory(account);
   }
 
-  void applyRow(ByteString value) {
-    KeyRow row = RowCodec.parseRow(KeyRow.parser(), value);
+  void applyRow(KeyRow row) {
     rowExists = true;
     unkeyed = row.getUnkeyed();
     headSequence = row.getHeadSequence();

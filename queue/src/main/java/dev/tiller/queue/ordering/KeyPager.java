@@ -1,9 +1,12 @@
 package dev.tiller.queue.ordering;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tiller.queue.rows.KeyRow;
 import dev.tiller.queue.runtime.CoalescingTimer;
+import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
-import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
@@ -11,23 +14,35 @@ import dev.tiller.shard.ScanResult;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the keys that are not in memory by scanning each queue's key rows in cycles, a page at a
- * time and only as fast as the queue is consumed. A cycle during which no key was spilled proves
- * that the queue is fully resident, which ends the scanning.
+ * Decides which ready keys are in memory, and finds the others by scanning each queue's key rows in
+ * cycles, a page at a time. A cycle loads only the keys that the queue's {@link AgeCutoff} admits.
+ * One that leaves no key outside memory proves that the queue is fully resident, which ends the
+ * scanning.
  */
 final class KeyPager {
   private static final int MAX_CONCURRENT_SCANS = 16;
 
+  /**
+   * A key of a page that is not in the ready list.
+   *
+   * @param row null if the key is in memory
+   * @param waiting false if the key is leased, parked or has a backoff, and so is loaded at any age
+   */
+  private record ScannedKey(
+      RowKey rowKey, @Nullable KeyRow row, boolean waiting, long storedAtMs) {}
+
   private final ShardRuntime runtime;
   private final ShardMetadata metadata;
-  private final BiConsumer<QueueState, Row> rowHandler;
+  private final KeyTable keys;
   private final KeyListener listener;
   private final CoalescingTimer cycleTimer;
   private final ArrayDeque<QueueState> waitingQueues = new ArrayDeque<>();
@@ -38,24 +53,45 @@ final class KeyPager {
   /** For each scan in flight, the keys evicted meanwhile: the page may have stale rows of them. */
   private final Int2ObjectMap<Set<RowKey>> evictedKeysByQueue = new Int2ObjectOpenHashMap<>();
 
-  KeyPager(
-      ShardRuntime runtime,
-      ShardMetadata metadata,
-      BiConsumer<QueueState, Row> rowHandler,
-      KeyListener listener) {
+  KeyPager(ShardRuntime runtime, ShardMetadata metadata, KeyTable keys, KeyListener listener) {
     this.runtime = runtime;
     this.metadata = metadata;
-    this.rowHandler = rowHandler;
+    this.keys = keys;
     this.listener = listener;
     cycleTimer = runtime.createTimer(this::resumeDeferredQueues);
   }
 
-  /** Returns how many ready keys one queue may keep in memory now. */
-  int getReadyKeyLimit() {
-    if (!runtime.cachedKeyMemory.isHalfExhausted()) {
-      return runtime.sizes.maxReadyKeys();
+  /**
+   * Starts to page a queue whose counts have been read. It continues the previous leader's cycle,
+   * so frequent elections cannot starve the end of the range.
+   */
+  void startPaging(QueueState queue) {
+    long routeKey = queue.counts.getScanRouteKey();
+    if (routeKey > queue.range.start() && routeKey < queue.range.end()) {
+      queue.scanCursor = RowKey.of(Tables.KEY, routeKey);
+      queue.spilledInCycle = true;
     }
-    return runtime.cachedKeyMemory.isExhausted() ? 1 : runtime.sizes.pageRows();
+    requestPageIfNeeded(queue);
+  }
+
+  /** Returns whether a ready key may join the ready list now. If not, a scan will find it. */
+  boolean admitReadyKey(KeyEntry entry) {
+    QueueState queue = entry.queue;
+    int limit;
+    if (!queue.ageCutoff.isActive()) {
+      limit = getReadyKeyLimit();
+    } else if (queue.ageCutoff.admitsKey(entry.headStoredAtMs, runtime.loop.getWallClockMs())) {
+      limit = getOldKeyLimit();
+    } else {
+      // Workers are about to outrun the scans, so this key delays no older one.
+      limit = getMinKeysPerPage();
+    }
+    if (queue.readyKeys.size() < limit) {
+      return true;
+    }
+    queue.ageCutoff.recordWaitingKey(entry.headStoredAtMs);
+    requestCycle(queue, 0);
+    return false;
   }
 
   boolean hasDeferredQueues() {
@@ -79,22 +115,21 @@ final class KeyPager {
   }
 
   /** Makes a cycle start at the shard clock time {@code startMs}, or after the current one. */
-  void requestCycle(QueueState queue, long startMs) {
+  private void requestCycle(QueueState queue, long startMs) {
     queue.nextCycleMs = Math.min(queue.nextCycleMs, startMs);
     requestPageIfNeeded(queue);
   }
 
   /**
-   * Reads a page if few keys are ready. It also does so after every two pages' worth of grants, so
-   * that resident keys cannot starve the others.
+   * Reads a page if few keys are ready. It also does so after two grants for each key of the last
+   * page, so that resident keys cannot starve the others.
    */
   void requestPageIfNeeded(QueueState queue) {
     if (queue.pageRequested
         || (queue.scanCursor == null && queue.nextCycleMs == QueueState.NEVER)) {
       return;
     }
-    int pageRows = getPageRows();
-    if (queue.readyKeys.size() >= pageRows && queue.polledSincePage < 2 * pageRows) {
+    if (queue.grantsUntilPage > 0 && queue.readyKeys.size() >= getReadAheadKeyCount(queue)) {
       return;
     }
     if (queue.scanCursor == null && queue.nextCycleMs > metadata.getClockMs()) {
@@ -105,6 +140,43 @@ final class KeyPager {
     queue.pageRequested = true;
     waitingQueues.add(queue);
     startScans();
+  }
+
+  /** Returns how many ready keys one queue may keep in memory now. */
+  private int getReadyKeyLimit() {
+    if (!runtime.cachedKeyMemory.isHalfExhausted()) {
+      return runtime.sizes.maxReadyKeys();
+    }
+    return runtime.cachedKeyMemory.isExhausted() ? 1 : runtime.sizes.pageRows();
+  }
+
+  /**
+   * Returns the limit for keys that an active cutoff admits. It exceeds a page, so that a key with
+   * many old messages gets more than one run per cycle.
+   */
+  private int getOldKeyLimit() {
+    return runtime.cachedKeyMemory.isExhausted()
+        ? 1
+        : Math.min(runtime.sizes.maxReadyKeys(), Math.max(getReadyKeyLimit(), getScanRows()));
+  }
+
+  /**
+   * Returns the length of the ready list below which pages are read. A backlog that fits is loaded
+   * whole, which spares sends their reads. So are the last keys that no cutoff protects.
+   */
+  private int getReadAheadKeyCount(QueueState queue) {
+    boolean fitsInMemory =
+        queue.getDepth() <= runtime.sizes.maxReadyKeys()
+            && runtime.cachedKeyMemory.fitsInHalf(queue.getDepth() * KeyEntry.BASE_BYTES);
+    return fitsInMemory || !queue.ageCutoff.isActive() ? getReadyKeyLimit() : getPageRows();
+  }
+
+  private int getScanRows() {
+    return AgeCutoff.CYCLES_PER_BACKLOG * getPageRows();
+  }
+
+  private int getMinKeysPerPage() {
+    return Math.max(1, getPageRows() / 2);
   }
 
   private int getPageRows() {
@@ -124,31 +196,83 @@ final class KeyPager {
         queue.scanCursor = RowKey.of(Tables.KEY, queue.range.start());
         queue.nextCycleMs = QueueState.NEVER;
         queue.spilledInCycle = false;
+        queue.ageCutoff.startCycle();
       }
-      queue.polledSincePage = 0;
       evictedKeysByQueue.put(queue.queueId, new HashSet<>());
-      TableScan.scanPage(
-          runtime, queue.scanCursor, queue.range.end(), getPageRows(), page -> onPage(queue, page));
+      runtime.store.scan(
+          queue.scanCursor,
+          RowKey.of(Tables.KEY, queue.range.end()),
+          getScanRows(),
+          runtime.sizes.pageBytes(),
+          page -> onPage(queue, page));
     }
   }
 
   private void onPage(QueueState queue, ScanResult page) {
-    Set<RowKey> evictedKeys = evictedKeysByQueue.remove(queue.queueId);
-    for (Row row : page.rows()) {
-      if (!evictedKeys.contains(row.key())) {
-        rowHandler.accept(queue, row);
-      }
-    }
+    List<ScannedKey> scannedKeys = parseKeys(page, evictedKeysByQueue.remove(queue.queueId));
+    RowKey firstExcessKey = loadOldestKeys(queue, scannedKeys);
     queue.pageRequested = false;
-    queue.scanCursor = page.nextKey();
+    RowKey nextKey = firstExcessKey != null ? firstExcessKey : page.nextKey();
+    // A new leader repeats this page, whose keys may not have been granted by then. The next change
+    // of the counts stores the position.
+    queue.counts.setScanRouteKey(nextKey == null ? 0 : requireNonNull(queue.scanCursor).routeKey());
+    queue.scanCursor = nextKey;
     if (queue.scanCursor == null) {
       if (!queue.spilledInCycle) {
         queue.spilledKeyTimes = null;
       }
+      queue.ageCutoff.finishCycle();
       queue.calibrateDepth();
     }
     requestPageIfNeeded(queue);
     startScans();
     listener.onQueueChanged(queue);
+  }
+
+  private List<ScannedKey> parseKeys(ScanResult page, Set<RowKey> evictedKeys) {
+    List<ScannedKey> scannedKeys = new ArrayList<>(page.rows().size());
+    for (Row row : page.rows()) {
+      KeyEntry entry = keys.findKey(row.key());
+      if (entry == null && !evictedKeys.contains(row.key())) {
+        KeyRow key = RowCodec.parseRow(KeyRow.parser(), row.value());
+        boolean waiting = !key.hasLease() && !key.getParked() && key.getRetryAtMs() == 0;
+        scannedKeys.add(new ScannedKey(row.key(), key, waiting, key.getHeadStoredAtMs()));
+      } else if (entry != null && entry.isReady() && !entry.inReadyList) {
+        scannedKeys.add(new ScannedKey(row.key(), null, true, entry.headStoredAtMs));
+      }
+    }
+    return scannedKeys;
+  }
+
+  /** Loads the admitted keys by age, and returns the first one that did not fit, or null. */
+  private @Nullable RowKey loadOldestKeys(QueueState queue, List<ScannedKey> scannedKeys) {
+    long nowMs = runtime.loop.getWallClockMs();
+    queue.ageCutoff.updateCutoff(
+        scannedKeys.stream()
+            .filter(ScannedKey::waiting)
+            .mapToLong(ScannedKey::storedAtMs)
+            .sorted()
+            .toArray(),
+        getMinKeysPerPage(),
+        nowMs);
+    int limit = getOldKeyLimit();
+    List<ScannedKey> admittedKeys = new ArrayList<>();
+    RowKey firstExcessKey = null;
+    for (ScannedKey key : scannedKeys) {
+      if (key.waiting && !queue.ageCutoff.admitsKey(key.storedAtMs, nowMs)) {
+        queue.ageCutoff.recordSkippedKey(key.storedAtMs);
+        queue.spilledInCycle = true;
+        queue.nextCycleMs = 0;
+      } else if (admittedKeys.size() < limit) {
+        admittedKeys.add(key);
+      } else {
+        firstExcessKey = key.rowKey;
+        break;
+      }
+    }
+    queue.grantsUntilPage = 2 * Math.max(getPageRows(), admittedKeys.size());
+    admittedKeys.sort(Comparator.comparingLong(ScannedKey::storedAtMs));
+    admittedKeys.forEach(key -> keys.addScannedKey(queue, key.rowKey, key.row));
+    return firstExcessKey;
   }
 }

@@ -5,12 +5,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.queue.rows.KeyRow;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
-import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,8 +37,8 @@ public final class KeyTable {
     this.runtime = runtime;
     this.metadata = metadata;
     this.listener = listener;
-    pager = new KeyPager(runtime, metadata, this::onRowScanned, listener);
-    queues = new QueueTable(runtime, pager::requestPageIfNeeded);
+    pager = new KeyPager(runtime, metadata, this, listener);
+    queues = new QueueTable(runtime, pager::startPaging);
     timers = new KeyTimers(runtime, metadata, this::onTimerDue);
   }
 
@@ -105,7 +105,7 @@ public final class KeyTable {
     checkState(entry.isReady(), "a key in the ready list is not ready");
     entry.inReadyList = false;
     suspendKey(entry);
-    queue.polledSincePage++;
+    queue.grantsUntilPage--;
     pager.requestPageIfNeeded(queue);
     return entry;
   }
@@ -156,10 +156,8 @@ public final class KeyTable {
     }
     timers.setTimer(entry, entry.lease != null ? entry.lease.deadlineMs : entry.retryAtMs);
     if (entry.isReady() && !entry.inReadyList) {
-      if (entry.queue.readyKeys.size() < pager.getReadyKeyLimit()) {
+      if (pager.admitReadyKey(entry)) {
         addReadyKey(entry);
-      } else {
-        pager.requestCycle(entry.queue, 0);
       }
     } else if (entry.parked && !entry.suspended) {
       listener.onKeyParked(entry);
@@ -186,6 +184,26 @@ public final class KeyTable {
     }
     dirtyEntries = new ArrayList<>();
     queues.writeDirtyRows();
+  }
+
+  /** Adds a key to the ready list if it is ready. {@code row} is null if the key is in memory. */
+  void addScannedKey(QueueState queue, RowKey rowKey, @Nullable KeyRow row) {
+    KeyEntry entry = entries.get(rowKey);
+    if (entry == null && row != null) {
+      entry = addEntry(rowKey, queue);
+      applyRow(entry, row);
+    }
+    if (entry != null && entry.loadWaiters == null) {
+      if (entry.isReady() && !entry.inReadyList) {
+        addReadyKey(entry);
+      }
+      reindexKey(entry);
+    }
+  }
+
+  /** Returns a key that is in memory, or null. It has no messages until it is loaded. */
+  @Nullable KeyEntry findKey(RowKey rowKey) {
+    return entries.get(rowKey);
   }
 
   /** Returns a key that is in memory and loaded, or null. */
@@ -282,28 +300,14 @@ public final class KeyTable {
     List<Operation> waiters = requireNonNull(entry.loadWaiters);
     entry.loadWaiters = null;
     if (value != null) {
-      applyRow(entry, value);
+      applyRow(entry, RowCodec.parseRow(KeyRow.parser(), value));
       reindexKey(entry);
     }
     waiters.forEach(Operation::resolveDependency);
   }
 
-  private void onRowScanned(QueueState queue, Row row) {
-    KeyEntry entry = entries.get(row.key());
-    if (entry == null) {
-      entry = addEntry(row.key(), queue);
-      applyRow(entry, row.value());
-    }
-    if (entry.loadWaiters == null) {
-      if (entry.isReady() && !entry.inReadyList) {
-        addReadyKey(entry);
-      }
-      reindexKey(entry);
-    }
-  }
-
-  private void applyRow(KeyEntry entry, ByteString value) {
-    entry.applyRow(value);
+  private void applyRow(KeyEntry entry, KeyRow row) {
+    entry.applyRow(row);
     if (entry.isStuck() && !entry.hasStuckKeyRow) {
       markDirty(entry);
     }

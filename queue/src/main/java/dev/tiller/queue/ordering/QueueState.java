@@ -26,6 +26,7 @@ public final class QueueState {
   /** In the order in which they became ready. */
   final ArrayDeque<KeyEntry> readyKeys = new ArrayDeque<>(1);
 
+  final AgeCutoff ageCutoff = new AgeCutoff();
   final QueueRow.Builder counts = QueueRow.newBuilder();
 
   /** Non-null until the counts have been read. */
@@ -50,7 +51,9 @@ public final class QueueState {
 
   boolean pageRequested;
   boolean spilledInCycle;
-  int polledSincePage;
+
+  /** The grants after which a page is read even if many keys are ready. */
+  long grantsUntilPage;
 
   QueueState(int queueId, KeyRange range) {
     this.queueId = queueId;

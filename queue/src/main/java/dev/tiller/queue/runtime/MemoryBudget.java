@@ -61,6 +61,11 @@ public final class MemoryBudget {
       return usedBytes > 0 && getTotalBytes() >= limitBytes / 2;
     }
 
+    /** Returns whether {@code byteCount} more bytes would leave half the limit unused. */
+    public boolean fitsInHalf(long byteCount) {
+      return getTotalBytes() + byteCount < limitBytes / 2;
+    }
+
     void close() {
       releaseBytes(usedBytes);
     }
