@@ -53,10 +53,11 @@ class BacklogOrderTest {
     drainAndCheckWaits();
   }
 
-  @Test
-  void keyWithATenthOfTheMessagesKeepsUp() {
+  @ParameterizedTest
+  @ValueSource(ints = {100, 10_000})
+  void keyWithATenthOfTheMessagesKeepsUp(int maxReadyKeys) {
     messageFactory = index -> createTimedMessage(index % 10 == 0 ? "hot" : "k" + index);
-    loadBacklog(100, MEMORY_BYTES);
+    loadBacklog(maxReadyKeys, MEMORY_BYTES);
 
     runSteps(4 * BACKLOG_STEPS);
 

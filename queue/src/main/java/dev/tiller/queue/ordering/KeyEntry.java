@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyEntry {
   /** The heap size of an entry with its lease and index nodes, without the key's bytes. */
-  static final int BASE_BYTES = 350;
+  static final int BASE_BYTES = 358;
 
   public final RowKey rowKey;
   public final QueueState queue;
@@ -46,6 +46,9 @@ public final class KeyEntry {
   boolean rowExists;
   int pinCount;
   boolean inReadyList;
+
+  /** The time by which the {@link ReadyList} orders the key. */
+  long readyRankMs;
 
   /** Excluded from delivery and eviction while it is being granted, blocked or dead-lettered. */
   boolean suspended;

@@ -270,7 +270,7 @@ final class KeyPager {
         break;
       }
     }
-    queue.grantsUntilPage = 2 * Math.max(getPageRows(), admittedKeys.size());
+    queue.grantsUntilPage = 2L * Math.max(getPageRows(), admittedKeys.size());
     admittedKeys.sort(Comparator.comparingLong(ScannedKey::storedAtMs));
     admittedKeys.forEach(key -> keys.addScannedKey(queue, key.rowKey, key.row));
     return firstExcessKey;

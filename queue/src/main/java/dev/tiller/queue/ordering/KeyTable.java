@@ -99,9 +99,9 @@ public final class KeyTable {
     reindexKey(entry);
   }
 
-  /** Suspends and returns the key of {@code queue} that has been ready longest. One must exist. */
+  /** Suspends and returns the first ready key of {@code queue}. One must exist. */
   public KeyEntry takeReadyKey(QueueState queue) {
-    KeyEntry entry = queue.readyKeys.remove();
+    KeyEntry entry = queue.readyKeys.removeFirst();
     checkState(entry.isReady(), "a key in the ready list is not ready");
     entry.inReadyList = false;
     suspendKey(entry);
@@ -125,7 +125,7 @@ public final class KeyTable {
   /** Releases keys of one queue whose messages may have been deleted while they were ready. */
   public void releasePurgedKeys(List<KeyEntry> purgedEntries) {
     if (purgedEntries.stream().anyMatch(entry -> entry.inReadyList)) {
-      purgedEntries.get(0).queue.readyKeys.removeIf(entry -> entry.messageCount == 0);
+      purgedEntries.get(0).queue.readyKeys.removeEmptyKeys();
     }
     for (KeyEntry entry : purgedEntries) {
       entry.inReadyList &= entry.messageCount > 0;
@@ -276,7 +276,7 @@ public final class KeyTable {
 
   private void addReadyKey(KeyEntry entry) {
     entry.inReadyList = true;
-    entry.queue.readyKeys.add(entry);
+    entry.queue.readyKeys.addKey(entry);
     if (entry.queue.readyKeys.size() == 1) {
       listener.onQueueChanged(entry.queue);
     }

@@ -7,7 +7,6 @@ import dev.tiller.queue.rows.QueueRowOrBuilder;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +22,7 @@ public final class QueueState {
 
   public final QueueRate rate = new QueueRate();
 
-  /** In the order in which they became ready. */
-  final ArrayDeque<KeyEntry> readyKeys = new ArrayDeque<>(1);
-
+  final ReadyList readyKeys = new ReadyList();
   final AgeCutoff ageCutoff = new AgeCutoff();
   final QueueRow.Builder counts = QueueRow.newBuilder();
 
