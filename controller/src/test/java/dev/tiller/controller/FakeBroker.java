@@ -178,7 +178,7 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
             : List.of(),
         List.of(),
         leading ? shard.countOperations(cluster.loop.getMonotonicMs(), cluster.random) : 0,
-        0,
+        shard.waitingSendCount,
         shard.storedBytes);
   }
 

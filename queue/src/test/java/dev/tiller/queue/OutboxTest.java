@@ -267,6 +267,15 @@ class OutboxTest {
   }
 
   @Test
+  void splitWaitsForASlowDestination() {
+    billingShard.transferInterceptor =
+        call -> cluster.loop.schedule(800, () -> billingShard.service.onCall(call));
+    commitOutputs("k", createMessage(BILLING, "b", "x"));
+
+    assertThat(cluster.splitShard(getRouteKey(DISPATCH, "k"))).isTrue();
+  }
+
+  @Test
   void bothHalvesOfASplitSourceTransferEachOutputOnce() {
     commitOutputs("x", createMessage(BILLING, "b", "parent"));
     cluster.splitShard(Math.max(getRouteKey(DISPATCH, "x"), getRouteKey(DISPATCH, "y")));

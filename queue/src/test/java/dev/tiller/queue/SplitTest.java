@@ -7,12 +7,15 @@ import static dev.tiller.queue.TestCluster.getRouteKey;
 import static dev.tiller.queue.TestWorker.createCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.protocol.wire.Subscribe;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class SplitTest {
@@ -57,6 +60,24 @@ class SplitTest {
 
     assertThat(getFailureCode(cluster.submitRequest(0, Request.newBuilder().setSubscribe(request))))
         .isEqualTo(FailureCode.WRONG_SHARD);
+  }
+
+  @Test
+  void splitIntoManyPartsDividesTheLoadEvenlyAndKeepsEveryMessage() {
+    List<String> keys = IntStream.range(0, 200).mapToObj(index -> "k" + index).toList();
+    keys.forEach(key -> cluster.sendMessages(DISPATCH, key, key));
+    long[] routeKeys =
+        keys.stream().mapToLong(key -> getRouteKey(DISPATCH, key)).sorted().toArray();
+
+    List<Long> splitKeys = cluster.getShard(DISPATCH).service.chooseSplitKeys(5);
+    assertThat(splitKeys)
+        .containsExactly(routeKeys[40], routeKeys[80], routeKeys[120], routeKeys[160]);
+    assertThat(cluster.splitShard(Longs.toArray(splitKeys))).isTrue();
+
+    assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getReadyCount)).isEqualTo(200);
+    assertThat(cluster.subscribeWorker(DISPATCH, 1).drainMessages())
+        .hasSameElementsAs(keys)
+        .hasSameSizeAs(keys);
   }
 
   @Test

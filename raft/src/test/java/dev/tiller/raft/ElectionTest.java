@@ -104,6 +104,22 @@ class ElectionTest {
   }
 
   @Test
+  void transferOutlastsAnElectionTimeoutWhileItsTargetCatchesUp() {
+    long timeoutMs = (long) TICK_MS * cluster.settings.electionTicks();
+    for (long flushMs : new long[] {timeoutMs * 3 / 4, timeoutMs * 3 / 2}) {
+      cluster.diskDelayMs = () -> flushMs;
+      cluster.getReplica(1).proposeEntry("flushed after " + flushMs + " ms");
+      cluster.advanceTime(5);
+    }
+    cluster.diskDelayMs = () -> 2;
+
+    assertThat(cluster.getNode(1).transferLeadership(3)).isTrue();
+    cluster.advanceTime(2 * timeoutMs);
+
+    assertThat(cluster.waitForLeader().id).isEqualTo(3);
+  }
+
+  @Test
   void transferToAnUnreachableVoterTimesOut() {
     cluster.partitionNetwork(3);
     assertThat(cluster.getNode(1).transferLeadership(3)).isTrue();

@@ -48,6 +48,19 @@ class FailoverTest {
   }
 
   @Test
+  void transferWaitsForAFollowerThatIsSomeTicksBehind() {
+    cluster.getBroker(3).flushThread.pause();
+    cluster.incrementCounters(1);
+    cluster.advanceMs(300);
+
+    assertThat(cluster.await(leader.getManager().transferLeadership(SHARD_ID, 3))).isTrue();
+    cluster.getBroker(3).flushThread.resume();
+    cluster.waitUntil(() -> leader.findService(SHARD_ID) == null);
+
+    assertThat(cluster.awaitLeader(SHARD_ID).id).isEqualTo(3);
+  }
+
+  @Test
   void transferToALaggingFollowerIsRefused() {
     cluster.getBroker(3).flushThread.pause();
     cluster.incrementCounters(1);

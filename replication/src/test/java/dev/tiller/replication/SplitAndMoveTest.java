@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 class SplitAndMoveTest {
   private static final int CHILD_ID = 2;
   private static final SplitPoint AT_KEY_10 = new SplitPoint.AtKeys(10);
+  private static final SplitPoint INTO_FOUR_PARTS = new SplitPoint.AtKeys(List.of(3L, 4L, 10L));
 
   private final TestCluster cluster = new TestCluster(1, 6, 3);
   private final TestBroker leader = cluster.awaitLeader(SHARD_ID);
@@ -42,12 +43,53 @@ class SplitAndMoveTest {
   }
 
   @Test
+  void oneEntryCreatesManyPartsThatSurviveARestart() {
+    cluster.incrementCounters(2);
+
+    assertThat(cluster.await(startSplit(INTO_FOUR_PARTS))).isEqualTo(SplitResult.APPLIED);
+    cluster.incrementCounters(1);
+    cluster.listBrokers().forEach(TestBroker::restart);
+
+    assertHoldsFourParts(follower);
+    assertThat(leader.getMetric("splits.applied")).isEqualTo(1);
+  }
+
+  @Test
+  void replicaThatMissedASplitIntoManyPartsRecordsEachChildAsSkipped() {
+    cluster.assertStoresConverge();
+    follower.crash();
+    cluster.await(startSplit(INTO_FOUR_PARTS));
+    cluster.incrementCounters(4);
+    cluster.awaitCheckpoints();
+
+    follower.start();
+
+    assertHoldsFourParts(follower);
+    assertThat(follower.getMetric("splits.skipped")).isEqualTo(3);
+  }
+
+  @Test
+  void splitWaitsBrieflyForAFollowerThatIsBehind() {
+    follower.flushThread.pause();
+    cluster.incrementCounters(1);
+    cluster.advanceMs(2L * SETTINGS.tickMs());
+
+    CompletableFuture<SplitResult> split = startSplit(AT_KEY_10);
+    cluster.advanceMs(SETTINGS.tickMs());
+    assertThat(split).isNotDone();
+
+    cluster.advanceMs(6L * SETTINGS.tickMs());
+    assertThat(split).isCompletedWithValue(SplitResult.APPLIED);
+  }
+
+  @Test
   void shardKeepsServingWhileItsReplicasCheckpointForASplit() {
     leader.checkpointThread.pause();
     CompletableFuture<SplitResult> split = startSplit(AT_KEY_10);
 
     cluster.incrementCounters(2);
     assertThat(leader.getMetric("splits.applied")).isZero();
+    assertThat(cluster.await(startSplit(AT_KEY_10))).isEqualTo(SplitResult.NOT_READY);
 
     leader.checkpointThread.resume();
     assertThat(cluster.await(split)).isEqualTo(SplitResult.APPLIED);
@@ -198,6 +240,17 @@ class SplitAndMoveTest {
         .getMembershipBuilder()
         .addAllVoters(status.membership().voterIds());
     return message;
+  }
+
+  private void assertHoldsFourParts(TestBroker broker) {
+    cluster.assertStoresConverge();
+    assertThat(broker.listReplicas())
+        .extracting(ReplicaStatus::range)
+        .containsExactly(
+            new KeyRange(0, 3),
+            new KeyRange(3, 4),
+            new KeyRange(4, 10),
+            new KeyRange(10, KEY_COUNT));
   }
 
   private void assertHoldsBothHalves(TestBroker broker) {

@@ -1,0 +1,98 @@
+package dev.tiller.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.shard.replica.SplitResult;
+import java.util.Comparator;
+import org.junit.jupiter.api.Test;
+
+class LoadSplitTest {
+  private static final int BROKER_COUNT = 12;
+  private static final int LOOP_COUNT = BROKER_COUNT * PlannerSettings.DEFAULT.shardsPerBroker();
+
+  private final FakeCluster cluster = FakeCluster.startCluster(BROKER_COUNT, 3);
+  private final int initialShardCount = cluster.shards.size();
+
+  @Test
+  void onlyBusyShardIsSplitOnceAndSpreadOverAllBrokersWithinTenSeconds() {
+    addBusyQueue(100_000);
+
+    assertThat(awaitNewShards()).isEqualTo(LOOP_COUNT - 1);
+    cluster.loop.advanceMs(5000);
+
+    assertThat(countNewShards()).isEqualTo(LOOP_COUNT - 1);
+    assertThat(cluster.computePeakRatio(FakeBroker::getLeaderLoad)).isLessThan(1.4);
+    assertThat(cluster.computePeakRatio(FakeBroker::getReplicaLoad)).isLessThan(1.4);
+  }
+
+  @Test
+  void partCountFollowsTheOfferedLoad() {
+    addEvenLoad(10_000);
+    // 30,000 operations/s are completed, and 120,000 more are offered.
+    addBusyQueue(20_000).waitingSendCount = 120_000;
+
+    assertThat(awaitNewShards()).isBetween(9, 11);
+  }
+
+  @Test
+  void backlogAtAnAverageShardCausesNoSplit() {
+    addEvenLoad(10_000);
+    addBusyQueue(1000).waitingSendCount = 120_000;
+    cluster.loop.advanceMs(20_000);
+
+    assertThat(countNewShards()).isZero();
+  }
+
+  @Test
+  void slowSplitIsNeitherAbandonedNorOvertakenByAMove() {
+    cluster.splitResult = SplitResult.NOT_READY;
+    addBusyQueue(100_000);
+    cluster.loop.advanceMs(15_000);
+    assertThat(cluster.countActions()).isEqualTo(1);
+
+    cluster.splitResult = SplitResult.APPLIED;
+    cluster.loop.advanceMs(1000);
+
+    assertThat(countNewShards()).isPositive();
+  }
+
+  @Test
+  void abortedSplitIsRetriedWithABackoffAndItsShardIsNotMoved() {
+    cluster.splitResult = SplitResult.ABORTED;
+    FakeShard shard = addBusyQueue(100_000);
+    cluster.loop.advanceMs(8000);
+    assertThat(cluster.countActions()).isEqualTo(2);
+    assertThat(shard.membershipIndex).isEqualTo(1);
+
+    cluster.splitResult = SplitResult.APPLIED;
+
+    assertThat(awaitNewShards()).isPositive();
+  }
+
+  private void addEvenLoad(double operationsPerShard) {
+    for (int index = 0; index < LOOP_COUNT; index++) {
+      cluster.putQueueLoad(cluster.createQueue("even-" + index), operationsPerShard, 100);
+    }
+    cluster.shards.values().forEach(cluster::updateLoad);
+    cluster.loop.advanceMs(10_000);
+  }
+
+  private FakeShard addBusyQueue(double operationsPerS) {
+    cluster.addQueueLoad(cluster.createQueue("busy"), operationsPerS, 3600);
+    return cluster.shards.values().stream()
+        .max(Comparator.comparingDouble(shard -> shard.operationsPerS))
+        .orElseThrow();
+  }
+
+  /** Returns the number of children of the first split in the next 5 s. */
+  private int awaitNewShards() {
+    for (int elapsedMs = 0; elapsedMs < 5000 && countNewShards() == 0; elapsedMs += 100) {
+      cluster.loop.advanceMs(100);
+    }
+    return countNewShards();
+  }
+
+  private int countNewShards() {
+    return cluster.shards.size() - initialShardCount;
+  }
+}
