@@ -277,6 +277,24 @@ class ProducerTest {
   }
 
   @Test
+  void movesUntransmittedSendsToTheNewShardInOrderAfterSplit() {
+    Call beforeSplit = sendAndTake("b", "1");
+    cluster.splitAtQueue(ScriptedCluster.QUEUE_B);
+    cluster.refuseCall(beforeSplit, FailureCode.NOT_LEADER);
+    cluster.skipBackoff();
+    cluster.refuseCall(cluster.takeCall(SEND), FailureCode.OVERLOADED);
+
+    Call moved = sendAndTake("b", "2");
+
+    assertThat(moved.getRequest().getShardId()).isEqualTo(3);
+    assertThat(getSend(moved).getMessagesList())
+        .extracting(message -> message.getBody().toStringUtf8())
+        .containsExactly("1", "2");
+    cluster.skipBackoff();
+    assertThat(cluster.takeCalls(SEND)).isEmpty();
+  }
+
+  @Test
   void invalidSendsFailWithoutConsumingSequences() {
     assertThat(cluster.getErrorCode(sendText("missing", "1"))).isEqualTo(ErrorCode.QUEUE_NOT_FOUND);
     assertThat(cluster.getErrorCode(sendText("no spaces", "1")))

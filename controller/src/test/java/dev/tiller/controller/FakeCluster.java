@@ -71,7 +71,7 @@ final class FakeCluster {
   InMemoryRowStore controllerStore;
   long frameCount;
   long frameBytes;
-  private final MeterRegistry meters = new SimpleMeterRegistry();
+  final MeterRegistry meters = new SimpleMeterRegistry();
   private final NavigableMap<Long, Double> operationsPerSByKey = new TreeMap<>();
   private final Deque<RecordingCall> controllerCalls = new ArrayDeque<>();
   private final int zoneCount;

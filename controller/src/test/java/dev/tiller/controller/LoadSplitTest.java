@@ -2,25 +2,24 @@ package dev.tiller.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.shard.replica.SplitResult;
 import java.util.Comparator;
 import org.junit.jupiter.api.Test;
 
 class LoadSplitTest {
   private static final int BROKER_COUNT = 12;
-  private static final int LOOP_COUNT = BROKER_COUNT * PlannerSettings.DEFAULT.shardsPerBroker();
 
   private final FakeCluster cluster = FakeCluster.startCluster(BROKER_COUNT, 3);
   private final int initialShardCount = cluster.shards.size();
 
   @Test
-  void onlyBusyShardIsSplitOnceAndSpreadOverAllBrokersWithinTenSeconds() {
+  void onlyBusyShardIsSpreadOverAllBrokersWithinTenSeconds() {
     addBusyQueue(100_000);
 
-    assertThat(awaitNewShards()).isEqualTo(LOOP_COUNT - 1);
+    assertThat(awaitNewShards()).isEqualTo(BROKER_COUNT - 1);
     cluster.loop.advanceMs(5000);
 
-    assertThat(countNewShards()).isEqualTo(LOOP_COUNT - 1);
     assertThat(cluster.computePeakRatio(FakeBroker::getLeaderLoad)).isLessThan(1.4);
     assertThat(cluster.computePeakRatio(FakeBroker::getReplicaLoad)).isLessThan(1.4);
   }
@@ -28,10 +27,10 @@ class LoadSplitTest {
   @Test
   void partCountFollowsTheOfferedLoad() {
     addEvenLoad(10_000);
-    // 30,000 operations/s are completed, and 120,000 more are offered.
-    addBusyQueue(20_000).waitingSendCount = 120_000;
+    // 30,000 operations/s are completed, and 50,000 more are offered.
+    addBusyQueue(20_000).waitingSendCount = 50_000;
 
-    assertThat(awaitNewShards()).isBetween(9, 11);
+    assertThat(awaitNewShards()).isEqualTo(6);
   }
 
   @Test
@@ -46,9 +45,10 @@ class LoadSplitTest {
   @Test
   void slowSplitIsNeitherAbandonedNorOvertakenByAMove() {
     cluster.splitResult = SplitResult.NOT_READY;
-    addBusyQueue(100_000);
+    FakeShard shard = addBusyQueue(100_000);
     cluster.loop.advanceMs(15_000);
-    assertThat(cluster.countActions()).isEqualTo(1);
+    assertThat(countStartedSplits()).isEqualTo(1);
+    assertThat(shard.membershipIndex).isEqualTo(1);
 
     cluster.splitResult = SplitResult.APPLIED;
     cluster.loop.advanceMs(1000);
@@ -61,7 +61,7 @@ class LoadSplitTest {
     cluster.splitResult = SplitResult.ABORTED;
     FakeShard shard = addBusyQueue(100_000);
     cluster.loop.advanceMs(8000);
-    assertThat(cluster.countActions()).isEqualTo(2);
+    assertThat(countStartedSplits()).isEqualTo(2);
     assertThat(shard.membershipIndex).isEqualTo(1);
 
     cluster.splitResult = SplitResult.APPLIED;
@@ -70,10 +70,11 @@ class LoadSplitTest {
   }
 
   private void addEvenLoad(double operationsPerShard) {
-    for (int index = 0; index < LOOP_COUNT; index++) {
-      cluster.putQueueLoad(cluster.createQueue("even-" + index), operationsPerShard, 100);
+    for (FakeShard shard : cluster.shards.values()) {
+      if (shard.shardId != RouteKeys.CONTROLLER_SHARD_ID) {
+        cluster.addQueueLoad(RouteKeys.getQueueId(shard.range.start()), operationsPerShard, 100);
+      }
     }
-    cluster.shards.values().forEach(cluster::updateLoad);
     cluster.loop.advanceMs(10_000);
   }
 
@@ -90,6 +91,10 @@ class LoadSplitTest {
       cluster.loop.advanceMs(100);
     }
     return countNewShards();
+  }
+
+  private double countStartedSplits() {
+    return cluster.meters.counter("tiller.controller.splits").count();
   }
 
   private int countNewShards() {

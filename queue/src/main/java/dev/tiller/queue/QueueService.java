@@ -97,7 +97,7 @@ public final class QueueService implements ShardService {
 
   @Override
   public long getWaitingSendCount() {
-    return producerBacklog.getWaitingCount();
+    return producerBacklog.getWaitingCount() + sendScheduler.getWaitingMessageCount();
   }
 
   @Override

@@ -268,9 +268,9 @@ class OutboxTest {
 
   @Test
   void splitWaitsForASlowDestination() {
-    billingShard.transferInterceptor =
-        call -> cluster.loop.schedule(800, () -> billingShard.service.onCall(call));
+    billingShard.store.setCommitsPaused(true);
     commitOutputs("k", createMessage(BILLING, "b", "x"));
+    cluster.loop.schedule(600, billingShard::resumeCommits);
 
     assertThat(cluster.splitShard(getRouteKey(DISPATCH, "k"))).isTrue();
   }

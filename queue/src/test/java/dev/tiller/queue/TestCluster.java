@@ -56,7 +56,8 @@ final class TestCluster {
   static final int TRACKING = 30;
 
   static final QueueServiceSettings.Timing TIMING =
-      new QueueServiceSettings.Timing(500, 500, 60_000, 120_000, 250);
+      new QueueServiceSettings.Timing(
+          500, 500, 60_000, 120_000, QueueServiceSettings.DEFAULT.timing().splitTimeoutMs());
 
   static final QueueServiceSettings.Staging STAGING =
       new QueueServiceSettings.Staging(200, 0, 2000, 500);

@@ -71,6 +71,7 @@ final class LeaderSession implements RowStore {
   private long sealedBytes;
   private long proposedBytes;
   private @Nullable SplitRequest splitRequest;
+  private boolean isStartingSplit;
   private boolean isSealScheduled;
   private boolean isSealing;
   private boolean isWritable = true;
@@ -279,6 +280,7 @@ final class LeaderSession implements RowStore {
   void startSplit(Split split, CompletableFuture<SplitResult> result) {
     long catchUpMs = (long) SPLIT_CATCH_UP_TICKS * host.settings.tickMs();
     splitRequest = new SplitRequest(split, loop.eventLoop.getMonotonicMs() + catchUpMs, result);
+    isStartingSplit = true;
     service.prepareSplit(
         split.splitKeys(),
         isPrepared -> {
@@ -289,6 +291,7 @@ final class LeaderSession implements RowStore {
             failSplit();
           }
         });
+    isStartingSplit = false;
   }
 
   /** Returns the action that reports the success of {@code appliedSplit}, if requested here. */
@@ -343,7 +346,7 @@ final class LeaderSession implements RowStore {
     SplitRequest request = splitRequest;
     splitRequest = null;
     if (request != null) {
-      request.result().complete(SplitResult.ABORTED);
+      request.result().complete(isStartingSplit ? SplitResult.NOT_READY : SplitResult.ABORTED);
     }
   }
 

@@ -23,7 +23,7 @@ public interface ShardService {
     return 0;
   }
 
-  /** Returns about how many messages wait in producers because this shard is too slow. */
+  /** Returns about how many messages wait for admission, here or in producers. */
   default long getWaitingSendCount() {
     return 0;
   }

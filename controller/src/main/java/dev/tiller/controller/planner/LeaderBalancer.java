@@ -95,7 +95,10 @@ final class LeaderBalancer {
   private List<Transfer> listTransfers(ProjectedBroker source) {
     List<Transfer> transfers = new ArrayList<>();
     for (ProjectedShard shard : metric.selectShiftableShards(source, source.listLedShards())) {
-      shard.listTransferTargets().forEach(target -> transfers.add(new Transfer(shard, target)));
+      // A transfer would delay the split.
+      if (!shard.needsSplit || !shard.isFullyReplicated()) {
+        shard.listTransferTargets().forEach(target -> transfers.add(new Transfer(shard, target)));
+      }
     }
     return transfers;
   }

@@ -14,7 +14,7 @@ import java.util.List;
  * @param newPart it is a small part of a recent split by load, and has had no action since
  * @param operationsPerS its sustained load when the cluster is at its recent peak
  * @param currentOperationsPerS its load in about the last second
- * @param offeredOperationsPerS that load plus the load that waits in producers
+ * @param offeredOperationsPerS that load plus the load that waits for admission
  */
 public record ShardView(
     ShardRecord record,

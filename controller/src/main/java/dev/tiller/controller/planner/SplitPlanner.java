@@ -19,8 +19,14 @@ final class SplitPlanner {
    */
   private static final int MAX_LOAD_SPLIT_FACTOR = 12;
 
-  /** A shard is overloaded if it is offered this multiple of what it completes. */
-  private static final double OVERLOAD_FACTOR = 1.125;
+  /** This many parts can leave their broker at once. They split again where they arrive. */
+  private static final int MAX_LOAD_PART_COUNT = 12;
+
+  /** A shard has a backlog if it is offered this multiple of what it completes. */
+  private static final double BACKLOG_FACTOR = 1.125;
+
+  /** Without a backlog, a current load below this multiple of the maximum may be a burst. */
+  private static final double BURST_FACTOR = 2;
 
   private final Projection projection;
   private final PlannerSettings settings;
@@ -28,10 +34,15 @@ final class SplitPlanner {
   /** The number of shards that keeps every event loop of the cluster busy. */
   private final int loopCount;
 
+  private final double maxLoad;
+  private final double maxOfferedLoad;
+
   SplitPlanner(Projection projection) {
     this.projection = projection;
     settings = projection.getSettings();
     loopCount = projection.getEligibleBrokers().size() * settings.shardsPerBroker();
+    maxLoad = computeMaxLoad(ShardView::operationsPerS);
+    maxOfferedLoad = Math.max(maxLoad, computeMaxLoad(ShardView::offeredOperationsPerS));
   }
 
   void planSplitsBySize() {
@@ -46,24 +57,18 @@ final class SplitPlanner {
   }
 
   void planSplitsByLoad() {
-    double noisePerLoop = projection.getLoadNoise() / Math.sqrt(settings.shardsPerBroker());
-    double maxSustainedLoad = computeMaxLoad(ShardView::operationsPerS);
-    double maxCurrentLoad = computeMaxLoad(ShardView::currentOperationsPerS);
-    double maxOfferedLoad = computeMaxLoad(ShardView::offeredOperationsPerS);
     for (ProjectedShard shard : projection.getShards()) {
-      ShardView view = shard.view;
-      // A backlog alone proves nothing: in a saturated cluster, it collects at the slowest shard.
-      boolean overloaded =
-          view.offeredOperationsPerS() > OVERLOAD_FACTOR * view.currentOperationsPerS()
-              && view.currentOperationsPerS() > maxCurrentLoad;
-      if ((!overloaded && view.operationsPerS() <= maxSustainedLoad + noisePerLoop)
-          || !isSplittableByLoad(shard)) {
-        continue;
-      }
-      shard.needsSplit = true;
-      long imbalanceMs = projection.trackImbalance(Imbalance.Kind.SHARD_LOAD, shard.getId());
-      if (imbalanceMs >= settings.loadWindowMs() && isAvailable(shard)) {
-        planSplitByLoad(shard, view.offeredOperationsPerS() / maxOfferedLoad);
+      if (isTooBusy(shard.view) && isSplittableByLoad(shard)) {
+        shard.needsSplit = true;
+        long imbalanceMs = projection.trackImbalance(Imbalance.Kind.SHARD_LOAD, shard.getId());
+        if (imbalanceMs >= settings.loadWindowMs() && shard.isStable()) {
+          planSplitByLoad(
+              shard,
+              "it is offered %d operations/s and completes %d"
+                  .formatted(
+                      Math.round(shard.view.offeredOperationsPerS()),
+                      Math.round(shard.view.currentOperationsPerS())));
+        }
       }
     }
   }
@@ -71,22 +76,35 @@ final class SplitPlanner {
   /** Splits the busiest of {@code shards} that can be split, if there is one. */
   void planSplitOfBusiest(List<ProjectedShard> shards, String reason) {
     shards.stream()
-        .filter(shard -> isSplittableByLoad(shard) && isAvailable(shard))
+        .filter(shard -> isSplittableByLoad(shard) && shard.isStable())
         .max(Comparator.comparingDouble(shard -> shard.view.operationsPerS()))
-        .ifPresent(shard -> projection.planSplit(shard, new SplitPoint.ByLoad(2), reason));
+        .ifPresent(shard -> planSplitByLoad(shard, reason));
+  }
+
+  /** A backlog alone proves nothing: in a saturated cluster, it collects at the slowest shard. */
+  private boolean isOverloaded(ShardView view) {
+    return view.currentOperationsPerS() > maxLoad
+        && view.offeredOperationsPerS() > BACKLOG_FACTOR * view.currentOperationsPerS();
+  }
+
+  private boolean isTooBusy(ShardView view) {
+    double noisePerLoop = projection.getLoadNoise() / Math.sqrt(settings.shardsPerBroker());
+    return view.operationsPerS() > maxLoad + noisePerLoop
+        || view.currentOperationsPerS() > BURST_FACTOR * maxLoad
+        || isOverloaded(view);
   }
 
   /** Plans parts that each have about an event loop's share of the offered load. */
-  private void planSplitByLoad(ProjectedShard shard, double multipleOfMaxLoad) {
-    long neededCount = Math.round(MAX_SHARE_OF_LOOP * multipleOfMaxLoad);
-    int maxPartCount = Math.min(SplitPoint.MAX_PART_COUNT, getSpareShardCount() + 1);
+  private void planSplitByLoad(ProjectedShard shard, String reason) {
+    ShardView view = shard.view;
+    double multipleOfMax =
+        isOverloaded(view)
+            ? view.offeredOperationsPerS() / maxOfferedLoad
+            : view.currentOperationsPerS() / maxLoad;
+    long partCount = Math.max(2, Math.round(MAX_SHARE_OF_LOOP * multipleOfMax));
+    int maxPartCount = Math.min(MAX_LOAD_PART_COUNT, getSpareShardCount() + 1);
     projection.planSplit(
-        shard,
-        new SplitPoint.ByLoad((int) Math.max(2, Math.min(neededCount, maxPartCount))),
-        "it is offered %d operations/s and completes %d"
-            .formatted(
-                Math.round(shard.view.offeredOperationsPerS()),
-                Math.round(shard.view.currentOperationsPerS())));
+        shard, new SplitPoint.ByLoad((int) Math.min(partCount, maxPartCount)), reason);
   }
 
   /** Returns the load, by one measure, above which a shard is too large for one event loop. */
@@ -100,18 +118,15 @@ final class SplitPlanner {
     return MAX_LOAD_SPLIT_FACTOR * loopCount + 1 - projection.getMaxShardCount();
   }
 
+  /** Followers may lag, because overload can be the cause, but their brokers must be running. */
   private boolean isSplittableByLoad(ProjectedShard shard) {
     return shard.view.currentOperationsPerS() >= settings.minSplitOperationsPerS()
         && getSpareShardCount() > 0
-        && isSplittable(shard);
+        && isSplittable(shard)
+        && shard.areVotersRunning();
   }
 
   private static boolean isSplittable(ProjectedShard shard) {
     return !shard.isController() && shard.view.splittable();
-  }
-
-  /** Followers may lag, because overload can be the cause, but their brokers must be running. */
-  private static boolean isAvailable(ProjectedShard shard) {
-    return shard.isStable() && shard.areVotersRunning();
   }
 }

@@ -165,9 +165,15 @@ final class ClusterObserver {
     return estimator.getSustainedLoad(shardId);
   }
 
-  /** Replaces the sustained load of a shard whose range changed by an estimate. */
-  void resetLoad(int shardId, double operationsPerS) {
-    estimator.resetLoad(shardId, operationsPerS);
+  /**
+   * Gives the parts of a split equal shares of their current rates and of {@code sustainedLoad}.
+   */
+  void divideLoad(List<Integer> partIds, double sustainedLoad) {
+    double currentRate = partIds.stream().mapToDouble(this::getOperationsPerS).sum();
+    for (int partId : partIds) {
+      getLoad(partId).resetToEstimate(currentRate / partIds.size());
+      estimator.resetLoad(partId, sustainedLoad / partIds.size());
+    }
   }
 
   /** Adds the current rates to the sustained loads. Call it once per planning round. */
@@ -255,14 +261,9 @@ final class ClusterObserver {
     parent.setAwaitingBootstrap(false).getRouteBuilder().setEndKey(childRoute.getStartKey());
     putShard(parent);
     putShard(copyMembers(childReport, child));
-    // SplitTracker replaces the sustained load, unless it no longer follows the split.
+    // SplitTracker replaces this estimate, unless it no longer follows the split.
     int parentId = parent.getRoute().getShardId();
-    double halfLoad = getSustainedLoad(parentId) / 2;
-    double halfRate = getOperationsPerS(parentId) / 2;
-    for (int partId : List.of(parentId, childRoute.getShardId())) {
-      getLoad(partId).resetToEstimate(halfRate);
-      resetLoad(partId, halfLoad);
-    }
+    divideLoad(List.of(parentId, childRoute.getShardId()), getSustainedLoad(parentId));
     return child.build();
   }
 

@@ -130,6 +130,7 @@ final class PlanningLoop {
     if (leaderReport == null || pending.hasSplit() || pending.hasTransferLeadershipTo()) {
       state = ShardView.State.BLOCKED;
     } else if (operations.isBusy(shard)
+        || operations.getSplits().isAwaitingRetry(shardId)
         || observer.getUnchangedMs(shardId) < settings.planner().loadWindowMs()) {
       state = ShardView.State.CHANGING;
     }

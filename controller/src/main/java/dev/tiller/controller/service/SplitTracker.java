@@ -140,6 +140,12 @@ final class SplitTracker {
     return backoff != null && loop.getMonotonicMs() < backoff.endMs();
   }
 
+  /** Returns whether a failed split will be repeated so soon that balancing should wait for it. */
+  boolean isAwaitingRetry(int shardId) {
+    Backoff backoff = backoffs.get(shardId);
+    return backoff != null && backoff.windowCount() < MAX_BACKOFF_WINDOWS && isInBackoff(shardId);
+  }
+
   /** Returns the value of {@link dev.tiller.controller.planner.ShardView#newPart}. */
   boolean isNewPart(int shardId) {
     return loop.getMonotonicMs() < newPartEndsMs.getOrDefault(shardId, Long.MIN_VALUE);
@@ -156,8 +162,7 @@ final class SplitTracker {
       partIds.add(split.getFirstChildShardId() + offset);
     }
     partIds.removeIf(partId -> metadata.findShard(partId) == null);
-    partIds.forEach(
-        partId -> observer.resetLoad(partId, applied.operationsPerS() / partIds.size()));
+    observer.divideLoad(partIds, applied.operationsPerS());
     if (split.hasByLoadPartCount()
         && applied.operationsPerS() >= settings.minSplitOperationsPerS()
         && applied.storedBytes() / partIds.size() < MAX_NEW_PART_BYTES) {

@@ -58,6 +58,7 @@ public final class SendScheduler {
   private final Handler handler;
   private final Int2ObjectMap<Backlog> backlogsByQueue = new Int2ObjectOpenHashMap<>();
   private final Map<RowKey, WaitingSend> lastSendsBySession = new HashMap<>();
+  private long waitingMessageCount;
   private long usedReserveBytes;
   private long resumedAtMs = Long.MIN_VALUE;
 
@@ -98,6 +99,10 @@ public final class SendScheduler {
     runtime.flows.setPaused(paused);
   }
 
+  public long getWaitingMessageCount() {
+    return waitingMessageCount;
+  }
+
   /** Refuses every waiting send. */
   public void failWaitingSends(Failure failure) {
     for (Backlog backlog : List.copyOf(backlogsByQueue.values())) {
@@ -135,6 +140,7 @@ public final class SendScheduler {
         new WaitingSend(
             call, session, queueId, sizeBytes, finishTag, runtime.loop.getMonotonicMs());
     lastSendsBySession.put(session, send);
+    waitingMessageCount += call.getRequest().getSend().getMessagesCount();
     backlogsByQueue.computeIfAbsent(queueId, unused -> new Backlog()).sends.add(send);
     runtime.sendMemory.addBytes(sizeBytes);
     runtime.metrics.throttledSends.increment();
@@ -174,6 +180,7 @@ public final class SendScheduler {
       backlogsByQueue.remove(send.queueId());
     }
     lastSendsBySession.remove(send.session(), send);
+    waitingMessageCount -= send.call().getRequest().getSend().getMessagesCount();
     runtime.sendMemory.releaseBytes(send.sizeBytes());
     return send;
   }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param laggingFollowerIds on a leader: members that are silent, unverified or far behind
  * @param awaitedBrokers without a leader: the voters that keep the shard from forming a quorum
  * @param operationCount the sum over every service that this replica has run since it started
- * @param waitingSendCount on a leader: the messages that wait in producers for this shard
+ * @param waitingSendCount on a leader: the messages that wait for admission, here or in producers
  * @param approximateBytes the size of the rows, some seconds old
  */
 public record ReplicaStatus(

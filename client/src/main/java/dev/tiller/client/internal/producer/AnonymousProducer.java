@@ -2,18 +2,25 @@ package dev.tiller.client.internal.producer;
 
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.protocol.routing.ShardLocation;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A producer with one session on each shard that it sends to, so that nothing is forwarded. */
 public final class AnonymousProducer extends AbstractProducer {
   /** A session and the range of its shard when the session was created. */
-  private record Assignment(SendSession session, long startKey, long endKey) {}
+  private record Assignment(SendSession session, long startKey, long endKey) {
+    boolean containsKey(long routeKey) {
+      return startKey <= routeKey && routeKey < endKey;
+    }
+  }
 
   private static final int MIN_TRIM_SIZE = 1024;
 
@@ -36,7 +43,7 @@ public final class AnonymousProducer extends AbstractProducer {
       return null;
     }
     Assignment assignment = assignmentsByShardId.get(shard.getShardId());
-    return assignment != null ? assignment.session() : createSession(shard, send.ordinal);
+    return assignment != null ? assignment.session() : createSession(shard);
   }
 
   @Override
@@ -73,18 +80,31 @@ public final class AnonymousProducer extends AbstractProducer {
 
   /**
    * If the shard was split from one that has a session, earlier sends of the same keys may still be
-   * on their way through that session. The new one must not overtake them.
+   * on their way through that session. The new one must not overtake them. It takes over those that
+   * have not been transmitted, which the overloaded parent would otherwise have to forward.
    */
-  private SendSession createSession(ShardLocation shard, long firstOrdinal) {
+  private SendSession createSession(ShardLocation shard) {
     long startKey = shard.getStartKey();
     SendSession session = new SendSession(context, tracker, startKey);
-    for (Assignment earlier : assignmentsByShardId.values()) {
-      if (earlier.startKey() < startKey && startKey < earlier.endKey()) {
-        session.addBarrier(earlier.session(), firstOrdinal);
-      }
+    Assignment assignment = new Assignment(session, startKey, shard.getEndKey());
+    List<SendSession> predecessors =
+        assignmentsByShardId.values().stream()
+            .filter(earlier -> earlier.containsKey(startKey))
+            .map(Assignment::session)
+            .toList();
+    assignmentsByShardId.put(shard.getShardId(), assignment);
+    if (predecessors.stream().anyMatch(SendSession::hasReroutedSends)) {
+      predecessors.forEach(predecessor -> session.addBarrier(predecessor, send -> true));
+      return session;
     }
-    assignmentsByShardId.put(
-        shard.getShardId(), new Assignment(session, startKey, shard.getEndKey()));
+    Predicate<PendingSend> isInRange = send -> assignment.containsKey(send.message.getRouteKey());
+    List<PendingSend> takenSends = new ArrayList<>();
+    for (SendSession predecessor : predecessors) {
+      takenSends.addAll(predecessor.takeWaitingSends(isInRange));
+      session.addBarrier(predecessor, isInRange);
+    }
+    takenSends.sort(Comparator.comparingLong(send -> send.ordinal));
+    takenSends.forEach(session::enqueueSend);
     return session;
   }
 }

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,9 @@ final class SendSession {
   /** An attempt has failed, and the session is waiting for other responses or for its backoff. */
   private boolean recovering;
 
+  /** Sends may have changed their route keys, so those of one ordering key can have two. */
+  private boolean rerouted;
+
   private boolean transmitScheduled;
   private boolean closed;
 
@@ -85,12 +89,35 @@ final class SendSession {
     return lastFailure;
   }
 
-  /** Holds back this session's sends until {@code predecessor} has none below {@code ordinal}. */
-  void addBarrier(SendSession predecessor, long ordinal) {
+  /**
+   * Holds back this session's sends until those of {@code predecessor} that match {@code filter}
+   * now are resolved.
+   */
+  void addBarrier(SendSession predecessor, Predicate<PendingSend> filter) {
+    long ordinal =
+        predecessor
+            .streamSends()
+            .filter(filter)
+            .mapToLong(send -> send.ordinal + 1)
+            .max()
+            .orElse(0);
     if (predecessor.hasSendBelow(ordinal)) {
       barriers.add(new Barrier(predecessor, ordinal));
       predecessor.successors.add(this);
     }
+  }
+
+  boolean hasReroutedSends() {
+    return rerouted;
+  }
+
+  /** Removes and returns the matching sends that have no sequence, and so cannot be stored. */
+  List<PendingSend> takeWaitingSends(Predicate<PendingSend> filter) {
+    List<PendingSend> sends = waitingSends.stream().filter(filter).toList();
+    waitingSends.removeIf(filter);
+    // Its successors may have waited only for these.
+    scheduleTransmit();
+    return sends;
   }
 
   /** Returns the unresolved sends. */
@@ -266,6 +293,7 @@ final class SendSession {
         && !oldest.sends.stream().allMatch(send -> send.queueVerified)) {
       recovering = true;
       dissolveRefusedBatches();
+      rerouted = true;
       SendRerouter.rerouteSends(context, oldest, streamSends(), this::onSendsRerouted);
     } else {
       refuseOldestBatch(failure);
