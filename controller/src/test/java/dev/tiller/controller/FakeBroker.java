@@ -183,7 +183,8 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   }
 
   @Override
-  public CompletableFuture<Boolean> changeMembership(int shardId, List<Integer> targetVoterIds) {
+  public CompletableFuture<Boolean> changeMembership(
+      int shardId, List<Integer> targetVoterIds, int targetLeaderId) {
     return runAsLeader(
         shardId,
         shard -> {

@@ -17,7 +17,7 @@ class LoadSplitTest {
   void onlyBusyShardIsSpreadOverAllBrokersWithinTenSeconds() {
     addBusyQueue(100_000);
 
-    assertThat(awaitNewShards()).isEqualTo(BROKER_COUNT - 1);
+    assertThat(awaitNewShards()).isGreaterThan(BROKER_COUNT);
     cluster.loop.advanceMs(5000);
 
     assertThat(cluster.computePeakRatio(FakeBroker::getLeaderLoad)).isLessThan(1.4);
@@ -30,7 +30,7 @@ class LoadSplitTest {
     // 30,000 operations/s are completed, and 50,000 more are offered.
     addBusyQueue(20_000).waitingSendCount = 50_000;
 
-    assertThat(awaitNewShards()).isEqualTo(6);
+    assertThat(awaitNewShards()).isEqualTo(5);
   }
 
   @Test

@@ -25,7 +25,12 @@ final class MembershipDriver {
   private final long[] recentCommitIndexes = new long[LAG_TICKS + 1];
   private long tickCount;
   private List<Integer> targetVoterIds = List.of();
+  private int targetLeaderId;
   private long targetTerm;
+
+  /** The last term with an attempt to transfer leadership to {@link #targetLeaderId}. */
+  private long handoverTerm;
+
   private int successorId = RaftNode.NO_REPLICA;
   private long successorExpiryTick;
 
@@ -36,11 +41,12 @@ final class MembershipDriver {
   }
 
   /** Sets the target for the rest of the term; returns false unless this replica leads. */
-  boolean setTarget(List<Integer> voterIds) {
+  boolean setTarget(List<Integer> voterIds, int leaderId) {
     if (node.getRole() != Role.LEADER) {
       return false;
     }
     targetVoterIds = voterIds;
+    targetLeaderId = leaderId;
     targetTerm = node.getTerm();
     return true;
   }
@@ -152,20 +158,33 @@ final class MembershipDriver {
     for (int learnerId : listSurplus(membership.getLearnersList())) {
       node.removeMember(learnerId);
     }
-    for (int targetId : targetVoterIds) {
+    boolean isHandingOver =
+        targetLeaderId != brokerId
+            && targetVoterIds.contains(targetLeaderId)
+            && handoverTerm != targetTerm;
+    List<Integer> joiningIds =
+        targetVoterIds.stream()
+            .filter(
+                id ->
+                    !isHandingOver || id == targetLeaderId || Memberships.isMember(membership, id))
+            .toList();
+    for (int targetId : joiningIds) {
       if (Memberships.isLearner(membership, targetId)) {
         node.promoteLearner(targetId);
       } else {
         node.addLearner(targetId);
       }
     }
-    if (!membership.getVotersList().containsAll(targetVoterIds)
+    if (!membership.getVotersList().containsAll(joiningIds)
         || membership.getLearnersCount() > 0
         || membership.getIndex() > node.getCommitIndex()) {
       return;
     }
     List<Integer> surplusIds = listSurplus(membership.getVotersList());
-    if (surplusIds.isEmpty()) {
+    if (isHandingOver) {
+      handoverTerm = targetTerm;
+      transferLeadership(List.of(targetLeaderId));
+    } else if (surplusIds.isEmpty()) {
       targetVoterIds = List.of();
     } else if (surplusIds.equals(List.of(brokerId))) {
       transferLeadership(targetVoterIds);

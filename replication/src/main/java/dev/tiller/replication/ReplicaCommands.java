@@ -96,12 +96,14 @@ final class ReplicaCommands implements ReplicaManager {
   }
 
   @Override
-  public CompletableFuture<Boolean> changeMembership(int shardId, List<Integer> targetVoterIds) {
+  public CompletableFuture<Boolean> changeMembership(
+      int shardId, List<Integer> targetVoterIds, int targetLeaderId) {
     if (Memberships.ofVoters(targetVoterIds).getVotersCount() != targetVoterIds.size()) {
       throw new IllegalArgumentException("targetVoterIds " + targetVoterIds + " has duplicates");
     }
     List<Integer> voterIds = List.copyOf(targetVoterIds);
-    return runCommand(shardId, replica -> replica.membershipDriver.setTarget(voterIds));
+    return runCommand(
+        shardId, replica -> replica.membershipDriver.setTarget(voterIds, targetLeaderId));
   }
 
   @Override

@@ -141,7 +141,10 @@ class RandomFaultTest {
       Collections.shuffle(brokerIds, random);
       int shardId = status.shardId();
       switch (random.nextInt(12)) {
-        case 0 -> broker.getManager().changeMembership(shardId, brokerIds.subList(0, 3));
+        case 0 ->
+            broker
+                .getManager()
+                .changeMembership(shardId, brokerIds.subList(0, 3), random.nextInt(5));
         case 1 -> broker.getManager().transferLeadership(shardId, brokerIds.get(0));
         case 2 -> splitShard(broker, status);
         default -> {}

@@ -202,7 +202,7 @@ class SplitAndMoveTest {
     cluster.assertStoresConverge();
     cluster.waitUntil(
         () -> {
-          cluster.awaitLeader(SHARD_ID).getManager().changeMembership(SHARD_ID, targetIds);
+          cluster.awaitLeader(SHARD_ID).getManager().changeMembership(SHARD_ID, targetIds, 0);
           cluster.incrementCounters(1);
           return getMembers().voterIds().equals(targetIds) && getMembers().committed();
         });
@@ -215,6 +215,16 @@ class SplitAndMoveTest {
 
     cluster.assertStoresConverge();
     assertThat(follower.listReplicas()).isEmpty();
+  }
+
+  @Test
+  void targetLeaderOfAMoveTakesOverBeforeTheOtherReplicasAreCopied() {
+    leader.getManager().changeMembership(SHARD_ID, List.of(4, 5, 6), 6);
+    cluster.waitUntil(() -> leader.findService(SHARD_ID) == null);
+
+    assertThat(cluster.awaitLeader(SHARD_ID).id).isEqualTo(6);
+    assertThat(getMembers().voterIds()).containsExactly(1, 2, 3, 6);
+    assertThat(getMembers().learnerIds()).isEmpty();
   }
 
   private CompletableFuture<SplitResult> startSplit(SplitPoint point) {

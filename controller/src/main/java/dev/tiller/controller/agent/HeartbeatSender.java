@@ -188,7 +188,10 @@ final class HeartbeatSender {
     int shardId = command.getShardId();
     return switch (command.getBodyCase()) {
       case CHANGE_MEMBERSHIP ->
-          replicas.changeMembership(shardId, command.getChangeMembership().getTargetVoterIdsList());
+          replicas.changeMembership(
+              shardId,
+              command.getChangeMembership().getTargetVoterIdsList(),
+              command.getChangeMembership().getTargetLeaderId());
       case TRANSFER_LEADERSHIP_TO ->
           replicas.transferLeadership(shardId, command.getTransferLeadershipTo());
       case SPLIT -> splitShard(shardId, command.getSplit());

@@ -224,7 +224,12 @@ final class Projection {
       if (!shard.currentVoters.contains(voter)) {
         voter.moveCount++;
         voter.incomingBytes += shard.view.storedBytes();
-        getBroker(shard.getRoute().getLeaderId()).moveCount++;
+        // A new leader joins first, and then sends the other replicas.
+        ProjectedBroker sender =
+            shard.leader == null || shard.leader == voter
+                ? getBroker(shard.getRoute().getLeaderId())
+                : shard.leader;
+        sender.moveCount++;
       }
     }
   }

@@ -20,7 +20,7 @@ final class SplitPlanner {
   private static final int MAX_LOAD_SPLIT_FACTOR = 12;
 
   /** This many parts can leave their broker at once. They split again where they arrive. */
-  private static final int MAX_LOAD_PART_COUNT = 12;
+  private static final int MAX_LOAD_PART_COUNT = 32;
 
   /** A shard has a backlog if it is offered this multiple of what it completes. */
   private static final double BACKLOG_FACTOR = 1.125;

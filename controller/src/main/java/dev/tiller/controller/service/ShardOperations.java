@@ -133,7 +133,8 @@ final class ShardOperations {
           && areTargetsSaved(shard)) {
         ReplicaCommand.ChangeMembership.Builder change =
             ReplicaCommand.ChangeMembership.newBuilder()
-                .addAllTargetVoterIds(shard.getTargetVoterIdsList());
+                .addAllTargetVoterIds(shard.getTargetVoterIdsList())
+                .setTargetLeaderId(shard.getTargetLeaderId());
         commands.add(
             ReplicaCommand.newBuilder().setShardId(shardId).setChangeMembership(change).build());
       }
