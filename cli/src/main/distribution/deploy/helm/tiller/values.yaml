@@ -1,0 +1,37 @@
+# Required: an image built from deploy/Dockerfile, with its tag.
+image: ""
+
+# Drain and remove the last brokers before you lower this.
+brokerCount: 3
+
+security:
+  # A Secret with the files of security/broker and root.token, from `tiller security init`.
+  secretName: ""
+  # Runs without TLS and tokens instead.
+  insecure: false
+
+# Spreads the pods, and each shard's replicas, over the nodes' zones. Needs Kubernetes 1.35 or later.
+zones: true
+
+storage:
+  size: 200Gi
+  # Empty for the default class.
+  className: ""
+
+# The image gives half of the memory limit to the heap.
+resources:
+  requests:
+    cpu: "4"
+    memory: 8Gi
+  limits:
+    memory: 8Gi
+
+# The longest time that a terminating broker waits until it is safe to stop.
+stopTimeoutSeconds: 3600
+
+# Tuning settings by name. Quote the values, as in `store.cache-bytes: "512MiB"`.
+settings: {}
+
+nodeSelector: {}
+tolerations: []
+imagePullSecrets: []
