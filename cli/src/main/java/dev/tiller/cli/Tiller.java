@@ -5,6 +5,7 @@ import dev.tiller.cli.bench.DevCommand;
 import dev.tiller.cli.bench.ScenarioCommand;
 import dev.tiller.cli.bench.interfaces.BenchInterfacesCommand;
 import dev.tiller.cli.broker.BrokerCommand;
+import dev.tiller.cli.broker.EnvironmentVariables;
 import dev.tiller.cli.chaos.ChaosCommand;
 import dev.tiller.cli.cluster.ClusterCommand;
 import dev.tiller.cli.common.TerminalText;
@@ -68,6 +69,11 @@ public final class Tiller {
     // The JDK's 30 s and 10 s would delay a broker that returns with a new IP address.
     Security.setProperty("networkaddress.cache.ttl", DNS_CACHE_TTL_S);
     Security.setProperty("networkaddress.cache.negative.ttl", DNS_CACHE_TTL_S);
+    for (String variable : EnvironmentVariables.findUnknownVariables(System.getenv().keySet())) {
+      System.err.println(
+          "warning: ignoring the unknown environment variable "
+              + TerminalText.escapeText(variable));
+    }
     // Building the parsers of all commands would take a large part of a short command's time.
     List<Class<?>> named =
         SUBCOMMANDS.stream()

@@ -48,6 +48,21 @@ public final class SettingOverrides {
     return type.cast(result);
   }
 
+  /** Converts a size or duration with units to the unit in the setting's name. */
+  static String expandUnits(String name, String text) {
+    boolean isDuration = name.endsWith("-ms");
+    if (text.chars().noneMatch(Character::isLetter) || !(isDuration || name.contains("bytes"))) {
+      return text;
+    }
+    try {
+      return Long.toString(
+          isDuration ? Quantities.parseDurationMs(text) : Quantities.parseSizeBytes(text));
+    } catch (IllegalArgumentException exception) {
+      throw new IllegalArgumentException(
+          "setting " + name + ": " + exception.getMessage(), exception);
+    }
+  }
+
   private static Record mapValues(
       String prefix, Record settings, BiFunction<String, Object, Object> mapper) {
     RecordComponent[] components = settings.getClass().getRecordComponents();
@@ -80,13 +95,13 @@ public final class SettingOverrides {
         "setting %s is \"%s\" but must be a value like %s".formatted(name, text, defaultValue);
     try {
       if (defaultValue instanceof Integer) {
-        return Integer.valueOf(text);
+        return Integer.valueOf(expandUnits(name, text));
       }
       if (defaultValue instanceof Long) {
-        return Long.valueOf(text);
+        return Long.valueOf(expandUnits(name, text));
       }
       if (defaultValue instanceof Double) {
-        return Double.valueOf(text);
+        return Double.valueOf(expandUnits(name, text));
       }
     } catch (NumberFormatException exception) {
       throw new IllegalArgumentException(problem, exception);

@@ -38,7 +38,7 @@ public final class SettingValidator {
   }
 
   private static void checkRange(String name, String text, SettingRanges.Range range) {
-    Double value = Doubles.tryParse(text);
+    Double value = Doubles.tryParse(SettingOverrides.expandUnits(name, text));
     if (value != null && !(value >= (double) range.min() && value <= (double) range.max())) {
       throw new IllegalArgumentException(
           "setting %s is %s but must be from %s".formatted(name, text, range));

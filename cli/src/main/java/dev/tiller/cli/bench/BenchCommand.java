@@ -1,6 +1,7 @@
 package dev.tiller.cli.bench;
 
 import dev.tiller.cli.common.ClientSecurityOptions;
+import dev.tiller.cli.common.Seconds;
 import dev.tiller.client.ClientBuilder;
 import dev.tiller.client.TillerClient;
 import dev.tiller.verifier.Json;
@@ -92,10 +93,15 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--duration",
       paramLabel = "SECONDS",
+      converter = Seconds.class,
       description = "Overrides the file's measured time, for each rate.")
   private @Nullable Double durationSeconds;
 
-  @Option(names = "--warmup", paramLabel = "SECONDS", description = "Overrides the file's warm-up.")
+  @Option(
+      names = "--warmup",
+      paramLabel = "SECONDS",
+      converter = Seconds.class,
+      description = "Overrides the file's warm-up.")
   private @Nullable Double warmupSeconds;
 
   @Option(names = "--ramp", description = "Raise the rate gradually during the warm-up.")
@@ -104,6 +110,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--kill-broker-at",
       paramLabel = "SECONDS",
+      converter = Seconds.class,
       description = "Send SIGKILL to the busiest broker this long after the warm-up.")
   private @Nullable Double killAtSeconds;
 

@@ -22,8 +22,7 @@ final class ConfigurationSources {
       Set<String> knownNames, Map<String, String> flags, Map<String, String> environment) {
     Map<String, String> values = new TreeMap<>();
     for (String name : knownNames) {
-      String value =
-          environment.get("TILLER_" + name.replaceAll("[.-]", "_").toUpperCase(Locale.ROOT));
+      String value = environment.get(EnvironmentVariables.toVariableName(name));
       if (value != null) {
         values.put(name, value.strip());
       }

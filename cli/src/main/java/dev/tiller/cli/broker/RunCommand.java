@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -136,20 +137,32 @@ final class RunCommand implements Callable<Integer> {
     return 0;
   }
 
-  private Map<String, String> collectValues() {
+  /** Returns the names of the options and settings that a file or the environment can set. */
+  static Set<String> listConfigurationNames() {
     Set<String> names =
         new HashSet<>(SettingOverrides.listSettings(BrokerSettings.DEFAULT).keySet());
+    names.addAll(listTextOptions(CommandSpec.forAnnotatedObject(new RunCommand())).keySet());
+    return names;
+  }
+
+  private static Map<String, OptionSpec> listTextOptions(CommandSpec command) {
+    return command.options().stream()
+        .filter(option -> option.type() == String.class)
+        .collect(
+            Collectors.toMap(
+                option -> option.longestName().substring("--".length()), option -> option));
+  }
+
+  private Map<String, String> collectValues() {
     Map<String, String> flags = new HashMap<>(settings);
-    for (OptionSpec option : spec.options()) {
-      if (option.type() == String.class) {
-        String name = option.longestName().substring("--".length());
-        names.add(name);
-        String value = option.getValue();
-        if (value != null) {
-          flags.put(name, value);
-        }
-      }
-    }
-    return ConfigurationSources.mergeValues(names, flags, System.getenv());
+    listTextOptions(spec)
+        .forEach(
+            (name, option) -> {
+              String value = option.getValue();
+              if (value != null) {
+                flags.put(name, value);
+              }
+            });
+    return ConfigurationSources.mergeValues(listConfigurationNames(), flags, System.getenv());
   }
 }

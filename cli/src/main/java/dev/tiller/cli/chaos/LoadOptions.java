@@ -2,6 +2,7 @@ package dev.tiller.cli.chaos;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tiller.cli.common.Seconds;
 import dev.tiller.verifier.load.LoadPlan;
 import dev.tiller.verifier.recording.RecordingOptions;
 import dev.tiller.verifier.workload.Schedule;
@@ -31,10 +32,15 @@ final class LoadOptions {
   @Option(
       names = "--duration",
       paramLabel = "SECONDS",
+      converter = Seconds.class,
       description = "Overrides the file's measured time.")
   private @Nullable Double durationSeconds;
 
-  @Option(names = "--warmup", paramLabel = "SECONDS", description = "Overrides the file's warm-up.")
+  @Option(
+      names = "--warmup",
+      paramLabel = "SECONDS",
+      converter = Seconds.class,
+      description = "Overrides the file's warm-up.")
   private @Nullable Double warmupSeconds;
 
   @Option(

@@ -1,5 +1,6 @@
 package dev.tiller.cli.simulate;
 
+import dev.tiller.cli.common.Seconds;
 import dev.tiller.verifier.load.LoadPlan;
 import dev.tiller.verifier.workload.Schedule;
 import dev.tiller.verifier.workload.Workload;
@@ -22,12 +23,14 @@ final class FleetLoadOptions {
   @Option(
       names = "--duration",
       paramLabel = "SECONDS",
+      converter = Seconds.class,
       description = "The length of each step. Default: 30.")
   private double durationSeconds = 30;
 
   @Option(
       names = "--warmup",
       paramLabel = "SECONDS",
+      converter = Seconds.class,
       description = "The length of the warm-up. Default: 30.")
   private double warmupSeconds = 30;
 

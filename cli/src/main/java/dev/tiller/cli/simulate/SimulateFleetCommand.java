@@ -4,6 +4,7 @@ import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.AppenderBase;
+import dev.tiller.cli.common.Seconds;
 import dev.tiller.gateway.json.JsonOutput;
 import dev.tiller.simulator.fleet.FleetSimulation;
 import dev.tiller.simulator.fleet.FleetSpec;
@@ -48,6 +49,7 @@ public final class SimulateFleetCommand implements Callable<Integer> {
   @Option(
       names = "--pause-at",
       paramLabel = "SECONDS",
+      converter = Seconds.class,
       description = "The first pause, from the end of the warm-up. Default: 0.")
   private double pauseAtSeconds;
 
