@@ -46,8 +46,7 @@ class LeaseRenewer:
         return lease
 
     def remove_lease(self, lease: Lease) -> None:
-        with self._condition:
-            self._leases.discard(lease)
+        self._leases.discard(lease)
 
     def close(self) -> None:
         with self._condition:
@@ -65,7 +64,7 @@ class LeaseRenewer:
             while not self._closed:
                 now = time.monotonic()
                 self._wake_time = math.inf
-                for lease in self._leases:
+                for lease in self._leases.copy():
                     if lease.renewal_time <= now:
                         lease.renewal_time = math.inf
                         self._pool.submit_task(partial(self._renew_lease, lease))

@@ -15,13 +15,19 @@ T = TypeVar("T")
 
 
 def retry_request(
-    attempt: Callable[[], T], timeout: float, cancelled: Event, *, has_effect: bool = True
+    attempt: Callable[[], T],
+    timeout: float,
+    cancelled: Event,
+    *,
+    has_effect: bool = True,
+    has_started: bool = False,
 ) -> T:
     """Repeats `attempt` until it has a final answer, `timeout` elapses or `cancelled` is set.
 
     An attempt in progress is not interrupted, since that would make its outcome unknown.
+    If `has_started`, the first call of `attempt` returns the result of a request already sent.
     """
-    if cancelled.is_set():
+    if cancelled.is_set() and not has_started:
         raise TillerError("UNAVAILABLE", "the request was not sent because its sender is closed")
     deadline = time.monotonic() + timeout
     backoff = MIN_BACKOFF_S

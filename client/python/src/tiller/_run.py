@@ -4,6 +4,7 @@ import inspect
 import json
 import time
 from collections.abc import Callable
+from concurrent.futures import Future
 from dataclasses import dataclass
 from functools import partial
 from threading import Event
@@ -42,7 +43,7 @@ class RunOptions:
         try:
             if self.on_commit:
                 self.on_commit(message, error)
-        except Exception:
+        except BaseException:
             logger.exception("on_commit failed for a message of queue %r", self.queue)
 
     def report_error(self, error: BaseException, message: Message | None) -> None:
@@ -53,7 +54,7 @@ class RunOptions:
             return
         try:
             self.on_error(error, message)
-        except Exception:
+        except BaseException:
             logger.exception("on_error failed for queue %r", self.queue)
 
 
@@ -77,6 +78,7 @@ class Run:
         self._aborted = aborted
         self._handled: list[Effects] = []
         self._nack: JsonObject | None = None
+        self._started_commit: Future[None] | None = None
 
     def call_handlers(self, stopping: Event) -> float | None:
         """Handles messages until one fails. Returns the mean cost, or None if none succeeded."""
@@ -97,6 +99,13 @@ class Run:
                 output_cost += max(len(output) / TARGET_OUTPUT_BYTES, 1 / TARGET_OUTPUT_COUNT)
             cost = max(output_cost, (time.monotonic() - start_time) / TARGET_DURATION_S)
         return cost / len(self._handled) if self._handled else None
+
+    def start_commit(self) -> Future[None] | None:
+        """Starts the first attempt of `end_lease` without blocking, if every handler succeeded."""
+        count = len(self._handled)
+        if count == len(self._deliveries) and not self._aborted.is_set():
+            self._started_commit = self._batcher.submit_commit(self._encode_commit(0, count))
+        return self._started_commit
 
     def end_lease(self) -> None:
         """Commits the handled messages, and nacks a failed one or releases the rest."""
@@ -123,8 +132,12 @@ class Run:
         """Returns whether all were committed. Bisects a refused range to nack only the cause."""
         failure = None
         try:
-            attempt = partial(self._batcher.send_commit, self._encode_commit(start, end))
-            retry_request(attempt, self._options.commit_timeout, self._aborted)
+            retry_request(
+                partial(self._attempt_commit, start, end),
+                self._options.commit_timeout,
+                self._aborted,
+                has_started=self._started_commit is not None,
+            )
         except TillerError as error:
             failure = error
         if failure and failure.code in CONTENT_REFUSAL_CODES:
@@ -140,6 +153,10 @@ class Run:
             for effects in self._handled[end:]:
                 self._options.report_commit(effects.message, skipped)
         return failure is None
+
+    def _attempt_commit(self, start: int, end: int) -> None:
+        future, self._started_commit = self._started_commit, None
+        (future or self._batcher.submit_commit(self._encode_commit(start, end))).result()
 
     def _encode_commit(self, start: int, end: int) -> str:
         handled = self._handled[start:end]

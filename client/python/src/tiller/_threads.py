@@ -2,6 +2,7 @@
 
 import logging
 import threading
+from collections import deque
 from collections.abc import Callable
 from queue import SimpleQueue
 
@@ -15,7 +16,10 @@ def start_thread(name: str, target: Callable[[], None]) -> threading.Thread:
 
 
 class ThreadPool:
-    """Runs tasks on up to `max_thread_count` threads, which start on demand."""
+    """Runs tasks on up to `max_thread_count` threads, which start on demand.
+
+    The threads take no lock: a lock that is handed to a thread without the GIL forms a convoy.
+    """
 
     def __init__(self, name: str, max_thread_count: int) -> None:
         self._name = name
@@ -23,13 +27,14 @@ class ThreadPool:
         self._tasks: SimpleQueue[Callable[[], None] | None] = SimpleQueue()
         self._lock = threading.Lock()
         self._thread_count = 0
-        self._task_count = 0
+        self._idle_tokens: deque[None] = deque(maxlen=max_thread_count)
 
     def submit_task(self, task: Callable[[], None]) -> None:
         with self._lock:
             self._tasks.put(task)
-            self._task_count += 1
-            if self._thread_count < min(self._task_count, self._max_thread_count):
+            if self._idle_tokens:
+                self._idle_tokens.pop()
+            elif self._thread_count < self._max_thread_count:
                 self._thread_count += 1
                 start_thread(self._name, self._run_tasks)
 
@@ -44,6 +49,5 @@ class ThreadPool:
             except BaseException:
                 logger.exception("A task of the %s pool failed", self._name)
             del task  # An idle thread must not retain its last messages.
-            with self._lock:
-                self._task_count -= 1
+            self._idle_tokens.append(None)
         self._tasks.put(None)

@@ -2,8 +2,9 @@
 
 import json
 import random
-import selectors
+import select
 import ssl
+import sys
 import time
 from collections import deque
 from collections.abc import Sequence
@@ -152,9 +153,11 @@ class Transport:
 
 
 def _is_closed_by_peer(connection: HTTPConnection) -> bool:
-    with selectors.DefaultSelector() as selector:
-        selector.register(connection.sock, selectors.EVENT_READ)
-        return bool(selector.select(0))
+    if sys.platform == "win32":
+        return bool(select.select([connection.sock], [], [], 0)[0])
+    poller = select.poll()
+    poller.register(connection.sock, select.POLLIN)
+    return bool(poller.poll(0))
 
 
 def _parse_reply(url: str, status: int, content: bytes) -> JsonObject:

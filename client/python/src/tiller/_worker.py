@@ -4,8 +4,11 @@ import json
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import Future
+from contextlib import suppress
 from functools import partial
 from itertools import groupby
+from queue import Empty, SimpleQueue
 
 from ._closeable import Closeable
 from ._commits import CommitBatcher
@@ -51,7 +54,8 @@ class Worker(Closeable):
         self._batcher = CommitBatcher(transport)
         self._renewer = LeaseRenewer(transport)
         self._pool = ThreadPool("handler", concurrency + MAX_PENDING_COMMITS)
-        self._condition = threading.Condition()
+        # Other threads change the counts and the cost only through events for the receiver thread.
+        self._events: SimpleQueue[Callable[[], None]] = SimpleQueue()
         self._handling_count = 0
         self._run_count = 0
         self._message_cost = 1.0
@@ -96,8 +100,10 @@ class Worker(Closeable):
         return self._concurrency - max(self._handling_count, self._run_count - MAX_PENDING_COMMITS)
 
     def _wait_until(self, predicate: Callable[[], bool], timeout: float | None = None) -> None:
-        with self._condition:
-            self._condition.wait_for(predicate, timeout)
+        deadline = None if timeout is None else time.monotonic() + timeout
+        with suppress(Empty):
+            while not self._events.empty() or not predicate():
+                self._events.get(timeout=deadline and max(0, deadline - time.monotonic()))()
 
     def _receive_deliveries(self, slot_count: int) -> list[JsonObject]:
         max_run_length = min(self._max_run_length, MAX_RECEIVE_COUNT // slot_count)
@@ -126,30 +132,39 @@ class Worker(Closeable):
         return runs
 
     def _start_runs(self, runs: list[Run]) -> None:
-        with self._condition:
-            self._handling_count += len(runs)
-            self._run_count += len(runs)
+        self._handling_count += len(runs)
+        self._run_count += len(runs)
         for run in runs:
             self._pool.submit_task(partial(self._execute_run, run))
 
     def _execute_run(self, run: Run) -> None:
+        self._events.put(partial(self._on_handlers_ended, run.call_handlers(self._stopping)))
+        # A thread per pending commit would spend most of its time contending for the GIL.
+        if future := run.start_commit():
+            future.add_done_callback(partial(self._on_commit_attempted, run))
+        else:
+            self._end_run(run)
+
+    def _on_commit_attempted(self, run: Run, future: Future[None]) -> None:
+        if future.exception():
+            self._pool.submit_task(partial(self._end_run, run))
+        else:
+            self._end_run(run)
+
+    def _end_run(self, run: Run) -> None:
         try:
-            self._call_handlers(run)
             run.end_lease()
         finally:
             self._renewer.remove_lease(run.lease)
-            with self._condition:
-                self._run_count -= 1
-                self._condition.notify()
+            self._events.put(self._on_run_ended)
 
-    def _call_handlers(self, run: Run) -> None:
-        try:
-            if (cost := run.call_handlers(self._stopping)) is not None:
-                self._message_cost += COST_SMOOTHING_FACTOR * (cost - self._message_cost)
-        finally:
-            with self._condition:
-                self._handling_count -= 1
-                self._condition.notify()
+    def _on_handlers_ended(self, cost: float | None) -> None:
+        self._handling_count -= 1
+        if cost is not None:
+            self._message_cost += COST_SMOOTHING_FACTOR * (cost - self._message_cost)
+
+    def _on_run_ended(self) -> None:
+        self._run_count -= 1
 
     def _start_closing(self) -> None:
         self.stop()
