@@ -10,7 +10,7 @@ import tiller
 
 class Driver:
     def connect(self, urls, bootstrap, send_timeout_ms):
-        self.client = tiller.Client(urls, send_timeout=send_timeout_ms / 1000)
+        self.client = tiller.Client(urls, send_timeout=send_timeout_ms / 1000, trace_context=dict)
         self.producer = self.client.open_producer()
         self.futures = []
 
@@ -49,6 +49,10 @@ class Driver:
                     raise RuntimeError(message.headers["throw"])
                 if "nack" in message.headers:
                     transaction.nack(0)
+                if "dead_letter" in message.headers:
+                    transaction.dead_letter(message.headers["dead_letter"])
+                if "park" in message.headers:
+                    transaction.park(message.headers["park"])
 
         self.client.start_worker(queue, handle_message, concurrency=8)
 

@@ -6,6 +6,7 @@ import { decodeState } from "./messages.js";
 import { NamedProducer, Producer, type ProducerSettings } from "./producer.js";
 import { retryRequest } from "./retry.js";
 import { AnonymousSession, EpochSession, type OpenReply } from "./session.js";
+import type { TraceHeaders } from "./tracing.js";
 import type { Handler } from "./transaction.js";
 import { formatPath, REQUEST_TIMEOUT_MS, Transport } from "./transport.js";
 import { Worker, type WorkerOptions } from "./worker.js";
@@ -19,6 +20,8 @@ export interface ClientOptions {
   sendTimeoutMs?: number;
   /** The memory for the unsaved messages of each producer. The default is 256 MiB. */
   sendBufferBytes?: number;
+  /** Returns the caller's W3C trace headers, for its sends and outputs. */
+  traceContext?: () => TraceHeaders;
 }
 
 /** Settings or counts of a queue under their HTTP names, such as `lease_ms` and `ready`. */
@@ -40,6 +43,7 @@ export class Client extends Closeable {
     this.settings = {
       sendTimeoutMs: checkRange("sendTimeoutMs", sendTimeoutMs, 100, MAX_TIMEOUT_MS),
       sendBufferBytes: checkRange("sendBufferBytes", sendBufferBytes, 1, Number.MAX_SAFE_INTEGER),
+      traceContext: options.traceContext,
       onClosed: (producer) => this.producers.delete(producer),
     };
     this.transport = new Transport(typeof urls === "string" ? urls.split(",") : urls, token, tls);
@@ -77,9 +81,10 @@ export class Client extends Closeable {
     if (typeof handler !== "function") {
       throw new TypeError(`handler has the type ${typeof handler} but must be a function`);
     }
-    const { sendTimeoutMs } = this.settings;
-    const removeWorker = (worker: Worker) => this.workers.delete(worker);
-    const worker = new Worker(this.transport, queue, handler, options, sendTimeoutMs, removeWorker);
+    const worker = new Worker(this.transport, queue, handler, options, {
+      ...this.settings,
+      onClosed: (closedWorker) => this.workers.delete(closedWorker),
+    });
     this.workers.add(worker);
     return worker;
   }

@@ -4,5 +4,6 @@ export { Client, type ClientOptions, type QueueFields } from "./client.js";
 export { type ErrorCode, TillerError } from "./errors.js";
 export type { Content, Message, SendOptions } from "./messages.js";
 export type { NamedProducer, Producer } from "./producer.js";
+export type { TraceHeaders } from "./tracing.js";
 export type { Handler, Transaction } from "./transaction.js";
 export type { Worker, WorkerOptions } from "./worker.js";

@@ -10,6 +10,7 @@ import {
 } from "./errors.js";
 import { type Content, encodeMessage, type SendOptions } from "./messages.js";
 import type { EpochSession, Session } from "./session.js";
+import { addTraceContext, type TraceHeaders } from "./tracing.js";
 
 const MAX_BATCH_COUNT = 5000;
 const MAX_BATCH_BYTES = 4 << 20;
@@ -23,6 +24,7 @@ const CAPACITY_RATIO = 1 / 8;
 export interface ProducerSettings {
   sendTimeoutMs: number;
   sendBufferBytes: number;
+  traceContext?: () => TraceHeaders;
   onClosed(producer: Producer): void;
 }
 
@@ -63,6 +65,9 @@ export class Producer extends Closeable {
   send(queue: string, key: string | null, body: Content, options?: SendOptions): Promise<void> {
     return new Promise((resolve, reject) => {
       try {
+        if (this.settings.traceContext) {
+          options = addTraceContext(options, this.settings.traceContext());
+        }
         const encoded = encodeMessage(queue, key, body, options);
         const deadline = performance.now() + this.settings.sendTimeoutMs;
         this.enqueueSend({ queue, encoded, deadline, resolve, reject });

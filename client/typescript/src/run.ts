@@ -5,8 +5,10 @@ import type { Reporter } from "./listeners.js";
 import { decodeMessage, decodeState, type Delivery, encodeContent } from "./messages.js";
 import type { Lease } from "./renewer.js";
 import { type RetryOptions, retryRequest } from "./retry.js";
+import type { TraceHeaders } from "./tracing.js";
 import {
   createEffects,
+  createNack,
   type Effects,
   type Handler,
   type Nack,
@@ -19,7 +21,6 @@ const TARGET_DURATION_MS = 20;
 const TARGET_OUTPUT_BYTES = 512 << 10;
 const TARGET_OUTPUT_COUNT = 250;
 const MAX_COST = 4;
-const MAX_ERROR_LENGTH = 1024;
 
 /** What all runs of a worker share. */
 export interface RunOptions {
@@ -27,6 +28,7 @@ export interface RunOptions {
   handler: Handler;
   reporter: Reporter;
   commitRetry: RetryOptions;
+  traceContext?: () => TraceHeaders;
 }
 
 /** The messages of one key that are leased, handled and committed together. */
@@ -44,7 +46,7 @@ export class Run {
 
   /** Handles messages until one fails. Returns the mean cost, or null if none succeeded. */
   async callHandlers(stopping: AbortSignal): Promise<number | null> {
-    const { queue, handler, reporter } = this.options;
+    const { queue, handler, reporter, traceContext } = this.options;
     const startTime = performance.now();
     let state = decodeState(this.deliveries[0]!);
     let cost = 0;
@@ -55,12 +57,12 @@ export class Run {
       }
       const effects = createEffects(decodeMessage(queue, delivery), state);
       try {
-        const result = handler(effects.message, new Transaction(effects));
+        const result = handler(effects.message, new Transaction(effects, traceContext));
         if (result !== undefined) {
           await result;
         }
       } catch (error) {
-        effects.nack = createNack(error);
+        effects.nack = createNack(formatError(error));
         reporter.reportError(error, effects.message);
       }
       effects.finished = true;
@@ -101,7 +103,7 @@ export class Run {
         const middle = (start + end) >> 1;
         return (await this.commitRange(start, middle)) && this.commitRange(middle, end);
       }
-      await this.returnMessage(start, "nack", createNack(error));
+      await this.returnMessage(start, "nack", createNack(formatError(error)));
     }
     this.handled.slice(start, end).forEach(({ message }) => reporter.reportCommit(message, error));
     if (error) {
@@ -136,8 +138,6 @@ export class Run {
   }
 }
 
-function createNack(error: unknown): Nack {
-  const text = error instanceof Error ? String(error) : inspect(error);
-  // Encoding replaces unpaired surrogates, which a broker would refuse.
-  return { error: Buffer.from(text.slice(0, MAX_ERROR_LENGTH)).toString() };
+function formatError(error: unknown): string {
+  return error instanceof Error ? String(error) : inspect(error);
 }

@@ -7,6 +7,9 @@ import {
   roundDelay,
   type SendOptions,
 } from "./messages.js";
+import { addTraceContext, type TraceHeaders } from "./tracing.js";
+
+const MAX_ERROR_LENGTH = 1024;
 
 /** Returning or resolving commits the transaction. Throwing or rejecting nacks the message. */
 export type Handler = (message: Message, transaction: Transaction) => unknown;
@@ -14,6 +17,12 @@ export type Handler = (message: Message, transaction: Transaction) => unknown;
 export interface Nack {
   delay_ms?: number;
   error?: string;
+  action?: "dead_letter" | "park";
+}
+
+export function createNack(reason: string, action?: Nack["action"]): Nack {
+  // Encoding replaces unpaired surrogates, which a broker would refuse.
+  return { action, error: Buffer.from(reason.slice(0, MAX_ERROR_LENGTH)).toString() };
 }
 
 /** What the handler of `message` has staged. */
@@ -32,7 +41,10 @@ export function createEffects(message: Message, state: Buffer | null): Effects {
 
 /** Collects a handler's effects, which are committed with the ack when the handler returns. */
 export class Transaction {
-  constructor(private readonly effects: Effects) {}
+  constructor(
+    private readonly effects: Effects,
+    private readonly traceContext?: () => TraceHeaders,
+  ) {}
 
   /** A copy of the key's state with this transaction's change, or null if it is unset. */
   get state(): Buffer | null {
@@ -59,12 +71,25 @@ export class Transaction {
 
   /** Adds an output, which is stored if and only if the commit succeeds. */
   send(queue: string, key: string | null, body: Content, options?: SendOptions): void {
+    if (this.traceContext) {
+      options = addTraceContext(options, this.traceContext(), this.effects.message.headers);
+    }
     this.getOpenEffects().outputs.push(encodeMessage(queue, key, body, options));
   }
 
   /** Discards the effects, counts a failed attempt, and retries after `delayMs`. */
   nack(delayMs: number): void {
     this.getOpenEffects().nack = { delay_ms: roundDelay(delayMs) };
+  }
+
+  /** Discards the effects and moves the message to the dead-letter queue, or else parks it. */
+  deadLetter(reason: string): void {
+    this.getOpenEffects().nack = createNack(reason, "dead_letter");
+  }
+
+  /** Discards the effects and stops the key until an operator retries or discards its head. */
+  park(reason: string): void {
+    this.getOpenEffects().nack = createNack(reason, "park");
   }
 
   private getOpenEffects(): Effects {

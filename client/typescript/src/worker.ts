@@ -7,6 +7,7 @@ import type { Delivery } from "./messages.js";
 import { LeaseRenewer } from "./renewer.js";
 import { retryRequest, waitForAbort } from "./retry.js";
 import { Run, type RunOptions } from "./run.js";
+import type { TraceHeaders } from "./tracing.js";
 import type { Handler } from "./transaction.js";
 import { formatPath, REQUEST_TIMEOUT_MS, type Transport } from "./transport.js";
 
@@ -28,6 +29,12 @@ export interface WorkerOptions extends Listeners {
   leaseMs?: number;
   /** How many messages of one key may be leased and committed together. The default is 256. */
   maxRunLength?: number;
+}
+
+interface WorkerSettings {
+  sendTimeoutMs: number;
+  traceContext?: () => TraceHeaders;
+  onClosed(worker: Worker): void;
 }
 
 /** Calls a handler for the messages of one queue until it is closed. */
@@ -52,8 +59,7 @@ export class Worker extends Closeable {
     queue: string,
     handler: Handler,
     options: WorkerOptions,
-    commitTimeoutMs: number,
-    private readonly onClosed: (worker: Worker) => void,
+    private readonly settings: WorkerSettings,
   ) {
     super();
     this.receivePath = formatPath("queues", queue, "receive");
@@ -62,8 +68,14 @@ export class Worker extends Closeable {
     if (options.leaseMs !== undefined) {
       this.leaseMs = checkRange("leaseMs", options.leaseMs, 100, 12 * 3_600_000);
     }
-    const commitRetry = { timeoutMs: commitTimeoutMs, signal: this.aborter.signal };
-    this.runOptions = { queue, handler, reporter: new Reporter(queue, options), commitRetry };
+    const commitRetry = { timeoutMs: settings.sendTimeoutMs, signal: this.aborter.signal };
+    this.runOptions = {
+      queue,
+      handler,
+      reporter: new Reporter(queue, options),
+      commitRetry,
+      traceContext: settings.traceContext,
+    };
     this.batcher = new CommitBatcher(transport);
     this.renewer = new LeaseRenewer(transport, this.aborter.signal);
     void this.receiveUntilStopped();
@@ -73,7 +85,7 @@ export class Worker extends Closeable {
     this.stopper.abort();
     await this.condition.waitUntil(() => this.finished, timeoutMs);
     this.aborter.abort();
-    this.onClosed(this);
+    this.settings.onClosed(this);
   }
 
   private async receiveUntilStopped(): Promise<void> {

@@ -36,12 +36,18 @@ async function handleMessage({ key, body, headers, attempt }, transaction, outpu
     if ("nack" in headers) {
       transaction.nack(0);
     }
+    if ("dead_letter" in headers) {
+      transaction.deadLetter(headers.dead_letter);
+    }
+    if ("park" in headers) {
+      transaction.park(headers.park);
+    }
   }
 }
 
 const commands = {
   connect({ urls, send_timeout_ms }) {
-    client = new Client(urls, { sendTimeoutMs: send_timeout_ms });
+    client = new Client(urls, { sendTimeoutMs: send_timeout_ms, traceContext: () => ({}) });
     producer = client.openProducer();
     outcomes = [];
   },

@@ -14,10 +14,11 @@ from typing import Any
 from ._closeable import Closeable
 from ._errors import TillerError
 from ._messages import JsonObject, decode_content, to_milliseconds
-from ._producer import NamedProducer, Producer
+from ._producer import NamedProducer, Producer, ProducerSettings
 from ._retry import retry_request
 from ._run import CommitListener, ErrorListener, RunOptions
 from ._session import AnonymousSession, Session
+from ._tracing import TraceContext
 from ._transaction import Handler
 from ._transport import REQUEST_TIMEOUT_S, Transport, format_path
 from ._worker import MAX_RECEIVE_COUNT, Worker
@@ -32,6 +33,7 @@ class Client(Closeable):
         ssl_context: The TLS settings for https addresses, such as the trusted authority.
         send_timeout: For how many seconds a send or commit is retried.
         send_buffer_bytes: The memory for the unsaved messages of each producer.
+        trace_context: Returns the caller's W3C trace headers, for its sends and outputs.
     """
 
     def __init__(
@@ -42,15 +44,17 @@ class Client(Closeable):
         ssl_context: ssl.SSLContext | None = None,
         send_timeout: float = 60.0,
         send_buffer_bytes: int = 32 << 20,
+        trace_context: TraceContext | None = None,
     ) -> None:
         _check_range("send_timeout", send_timeout, 0.1, threading.TIMEOUT_MAX)
         _check_range("send_buffer_bytes", send_buffer_bytes, 1, math.inf)
         urls = urls.split(",") if isinstance(urls, str) else urls
         self._transport = Transport(urls, token, ssl_context)
-        self._send_timeout = send_timeout
-        self._buffer_bytes = send_buffer_bytes
         self._workers: set[Closeable] = set()
         self._producers: set[Closeable] = set()
+        self._settings = ProducerSettings(
+            send_timeout, send_buffer_bytes, trace_context, self._producers.discard
+        )
         self._closing = threading.Event()
         self._closed = threading.Event()
 
@@ -58,9 +62,7 @@ class Client(Closeable):
         """Returns an anonymous producer, which deduplicates its own retries."""
         self._require_open()
         session = AnonymousSession(self._transport)
-        producer = Producer(
-            session, self._send_timeout, self._buffer_bytes, self._producers.discard
-        )
+        producer = Producer(session, self._settings)
         self._producers.add(producer)
         return producer
 
@@ -73,9 +75,7 @@ class Client(Closeable):
         path = format_path("producers", name, "open")
         reply = self._call_api("POST", path, json.dumps({"previous_epoch": previous_epoch}))
         session = Session(self._transport, name, reply["epoch"], reply["next_sequence"])
-        producer = NamedProducer(
-            session, self._send_timeout, self._buffer_bytes, self._producers.discard
-        )
+        producer = NamedProducer(session, self._settings)
         self._producers.add(producer)
         return producer
 
@@ -108,7 +108,14 @@ class Client(Closeable):
         if lease_duration is not None:
             _check_range("lease_duration", lease_duration, 0.1, 12 * 3600)
             lease_ms = to_milliseconds(lease_duration)
-        options = RunOptions(queue, handler, on_commit, on_error, self._send_timeout)
+        options = RunOptions(
+            queue,
+            handler,
+            on_commit,
+            on_error,
+            self._settings.send_timeout,
+            self._settings.trace_context,
+        )
         worker = Worker(
             self._transport, options, concurrency, max_run_length, lease_ms, self._workers.discard
         )

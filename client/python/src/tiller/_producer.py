@@ -13,6 +13,7 @@ from ._errors import CONTENT_REFUSAL_CODES, QUEUE_REFUSAL_CODES, TillerError
 from ._messages import encode_message
 from ._session import AnonymousSession, Session
 from ._threads import logger, start_thread
+from ._tracing import TraceContext, add_trace_context
 
 MAX_BATCH_COUNT = 5000
 MAX_BATCH_BYTES = 4 << 20
@@ -20,6 +21,14 @@ MAX_BATCH_BYTES = 4 << 20
 MAX_DEADLINE_SPREAD_S = 1.0
 # The memory of a send's future and bookkeeping.
 SEND_OVERHEAD_BYTES = 1500
+
+
+@dataclass(frozen=True)
+class ProducerSettings:
+    send_timeout: float
+    buffer_bytes: int
+    trace_context: TraceContext | None
+    on_closed: Callable[[Closeable], None]
 
 
 @dataclass(slots=True)
@@ -33,17 +42,10 @@ class PendingSend:
 class Producer(Closeable):
     """Batches and retries sends. Each is stored once, in its key's call order. Thread-safe."""
 
-    def __init__(
-        self,
-        session: Session | AnonymousSession,
-        send_timeout: float,
-        buffer_bytes: int,
-        on_closed: Callable[[Closeable], None],
-    ) -> None:
+    def __init__(self, session: Session | AnonymousSession, settings: ProducerSettings) -> None:
         self._session = session
-        self._send_timeout = send_timeout
-        self._free_bytes = buffer_bytes
-        self._on_closed = on_closed
+        self._settings = settings
+        self._free_bytes = settings.buffer_bytes
         self._condition = threading.Condition()
         self._waiting: deque[PendingSend] = deque()
         self._batch: list[PendingSend] = []
@@ -69,6 +71,8 @@ class Producer(Closeable):
         future: Future[None] = Future()
         future.set_running_or_notify_cancel()
         try:
+            if self._settings.trace_context:
+                headers = add_trace_context(headers, self._settings.trace_context())
             self._enqueue_send(queue, encode_message(queue, key, body, headers, delay), future)
         except BaseException as error:
             self._on_send_failed(error, was_enqueued=False)
@@ -87,7 +91,7 @@ class Producer(Closeable):
             # A future's callback runs on the only thread that can free buffer space.
             if self._free_bytes <= 0 and threading.current_thread() is not self._thread:
                 self._condition.wait_for(
-                    lambda: self._free_bytes > 0 or self._refusal, self._send_timeout
+                    lambda: self._free_bytes > 0 or self._refusal, self._settings.send_timeout
                 )
             if self._refusal:
                 raise TillerError(self._refusal.code, self._refusal.detail)
@@ -96,7 +100,7 @@ class Producer(Closeable):
             self._free_bytes -= len(encoded) + SEND_OVERHEAD_BYTES
             if not self._waiting:
                 self._condition.notify_all()
-            deadline = time.monotonic() + self._send_timeout
+            deadline = time.monotonic() + self._settings.send_timeout
             self._waiting.append(PendingSend(queue, encoded, deadline, future))
             self._last_future = future
 
@@ -109,7 +113,7 @@ class Producer(Closeable):
                 self._condition.notify_all()
         if isinstance(self._session, AnonymousSession):
             self._session.close()
-        self._on_closed(self)
+        self._settings.on_closed(self)
 
     def _fill_batch(self) -> int:
         """Waits for sends, and returns their encoded size, or 0 if there will be no more."""
@@ -173,18 +177,12 @@ class Producer(Closeable):
 class NamedProducer(Producer):
     """A producer that can resume after a restart. It stores no message after a failed one."""
 
-    def __init__(
-        self,
-        session: Session,
-        send_timeout: float,
-        buffer_bytes: int,
-        on_closed: Callable[[Closeable], None],
-    ) -> None:
+    def __init__(self, session: Session, settings: ProducerSettings) -> None:
         self.epoch = session.epoch
         """Save it before the first send, and pass it as `previous_epoch` after a restart."""
         self.initial_sequence = session.next_sequence
         """The sequence of the first send, from 1. All lower sequences are stored."""
-        super().__init__(session, send_timeout, buffer_bytes, on_closed)
+        super().__init__(session, settings)
 
     def _on_send_failed(self, error: BaseException, *, was_enqueued: bool) -> None:
         if isinstance(error, TillerError) and error.code == "FENCED_EPOCH":

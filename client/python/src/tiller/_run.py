@@ -15,7 +15,8 @@ from ._messages import JsonObject, Message, decode_content, decode_message, enco
 from ._renewer import Lease
 from ._retry import retry_request
 from ._threads import logger
-from ._transaction import Effects, Handler, Transaction
+from ._tracing import TraceContext
+from ._transaction import Effects, Handler, Transaction, create_nack
 from ._transport import REQUEST_TIMEOUT_S, Transport, format_path
 
 # A run that reaches one of these targets has a cost of 1.
@@ -23,7 +24,6 @@ TARGET_DURATION_S = 0.02
 TARGET_OUTPUT_BYTES = 512 << 10
 TARGET_OUTPUT_COUNT = 250
 MAX_COST = 4
-MAX_ERROR_LENGTH = 1024
 
 CommitListener = Callable[[Message, TillerError | None], None]
 ErrorListener = Callable[[BaseException, Message | None], None]
@@ -38,6 +38,7 @@ class RunOptions:
     on_commit: CommitListener | None
     on_error: ErrorListener | None
     commit_timeout: float
+    trace_context: TraceContext | None
 
     def report_commit(self, message: Message, error: TillerError | None) -> None:
         try:
@@ -120,11 +121,11 @@ class Run:
     def _call_handler(self, effects: Effects) -> None:
         handler: Callable[[Message, Transaction], object] = self._options.handler
         try:
-            result = handler(effects.message, Transaction(effects))
+            result = handler(effects.message, Transaction(effects, self._options.trace_context))
             if result is not None and (inspect.isawaitable(result) or inspect.isgenerator(result)):
                 raise TypeError(f"the handler returned {result!r} instead of doing its work")
         except BaseException as error:
-            effects.nack = _create_nack(error)
+            effects.nack = create_nack(repr(error))
             self._options.report_error(error, effects.message)
         effects.finished = True
 
@@ -144,7 +145,7 @@ class Run:
             if end - start > 1:
                 middle = (start + end) // 2
                 return self._commit_range(start, middle) and self._commit_range(middle, end)
-            self._return_message(start, "nack", _create_nack(failure))
+            self._return_message(start, "nack", create_nack(str(failure)))
         for effects in self._handled[start:end]:
             self._options.report_commit(effects.message, failure)
         if failure:
@@ -177,7 +178,3 @@ class Run:
         except TillerError as error:
             if error.code != "LEASE_EXPIRED":
                 self._options.report_error(error, decode_message(self._options.queue, delivery))
-
-
-def _create_nack(error: BaseException) -> JsonObject:
-    return {"error": repr(error)[:MAX_ERROR_LENGTH]}

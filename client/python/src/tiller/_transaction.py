@@ -5,6 +5,14 @@ from dataclasses import dataclass, field
 
 from ._errors import TillerError
 from ._messages import JsonObject, Message, encode_message, to_milliseconds
+from ._tracing import TraceContext, add_trace_context
+
+MAX_ERROR_LENGTH = 1024
+
+
+def create_nack(reason: str, action: str = "retry") -> JsonObject:
+    # Encoding replaces unpaired surrogates, which a broker would refuse.
+    return {"action": action, "error": reason[:MAX_ERROR_LENGTH].encode(errors="replace").decode()}
 
 
 @dataclass(slots=True)
@@ -22,9 +30,10 @@ class Effects:
 class Transaction:
     """Collects a handler's effects, which are committed with the ack when the handler returns."""
 
-    __slots__ = ("_effects",)
+    __slots__ = ("_effects", "_trace_context")
 
-    def __init__(self, effects: Effects) -> None:
+    def __init__(self, effects: Effects, trace_context: TraceContext | None) -> None:
+        self._trace_context = trace_context
         self._effects = effects
 
     @property
@@ -56,11 +65,22 @@ class Transaction:
         delay: float = 0,
     ) -> None:
         """Adds an output, which is stored if and only if the commit succeeds."""
+        if self._trace_context:
+            input_headers = self._effects.message.headers
+            headers = add_trace_context(headers, self._trace_context(), input_headers)
         self._get_open_effects().outputs.append(encode_message(queue, key, body, headers, delay))
 
     def nack(self, delay: float) -> None:
         """Discards the effects, counts a failed attempt, and retries after `delay` seconds."""
         self._get_open_effects().nack = {"delay_ms": to_milliseconds(delay)}
+
+    def dead_letter(self, reason: str) -> None:
+        """Discards the effects and moves the message to the dead-letter queue, or else parks it."""
+        self._get_open_effects().nack = create_nack(reason, "dead_letter")
+
+    def park(self, reason: str) -> None:
+        """Discards the effects and stops the key until an operator retries or discards its head."""
+        self._get_open_effects().nack = create_nack(reason, "park")
 
     def _get_open_effects(self) -> Effects:
         if self._effects.finished:

@@ -46,7 +46,7 @@ final class ClientProcess implements AutoCloseable {
     return new ClientProcess(builder);
   }
 
-  /** Creates a client with an anonymous producer. */
+  /** Creates a client with trace propagation and an anonymous producer. */
   void connectClient(List<String> urls, String bootstrap, Duration sendTimeout) {
     executeCommand(
         "connect",
@@ -75,7 +75,8 @@ final class ClientProcess implements AutoCloseable {
   /**
    * Starts a worker that counts each key's messages in its state, and forwards each with the
    * headers {@code count} and {@code attempt}. It obeys the headers {@code output_queue} and {@code
-   * delete_state}, and on a first attempt {@code sleep_ms}, {@code throw} and {@code nack}.
+   * delete_state}, and on a first attempt {@code sleep_ms}, {@code throw}, {@code nack}, {@code
+   * dead_letter} and {@code park}.
    */
   void startWorker(String queue, String outputQueue) {
     executeCommand("work", Map.of("queue", queue, "output_queue", outputQueue));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.cli.SharedCluster;
+import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.StoredMessage;
@@ -199,6 +200,69 @@ class ConformanceTest {
           assertThat(output.peekBodies("k")).containsExactly("a", "b", "c", "d", "e");
           assertThat(output.peekHeaders("k", "count")).containsExactly("1", "2", "3", "4", "1");
           assertThat(output.peekHeaders("k", "attempt")).containsExactly("1", "2", "2", "1", "1");
+        });
+  }
+
+  @Test
+  void handlerDeadLettersOrParksOnItsFirstAttempt() {
+    runInAllLanguages(
+        driver -> {
+          TestQueue deadLetters = createQueue();
+          TestQueue input = createQueue(QueueOptions.DEFAULT.withDeadLetterQueue(deadLetters.name));
+          TestQueue output = createQueue();
+          driver.sendMessages(
+              input.createInput("k", "a", "dead_letter", "malformed"),
+              input.createInput("k", "b"),
+              input.createInput("k", "c", "park", "needs review"));
+          driver.startWorker(input.name, output.name);
+
+          input.waitForError("k", "needs review");
+          deadLetters.waitForStoredCount(1);
+          assertThat(input.readStats().parkedKeys()).isEqualTo(1);
+          assertThat(output.peekBodies("k")).containsExactly("b");
+        });
+  }
+
+  @Test
+  void lastAttemptAfterAnExpiryWaitsForRunningHandlers() {
+    runInAllLanguages(
+        driver -> {
+          TestQueue input = createQueue(QueueOptions.DEFAULT.withMaxAttempts(2));
+          TestQueue output = createQueue();
+          driver.sendMessages(input.createInput("expired", ""));
+          String lease =
+              observer
+                  .getLowLevelClient()
+                  .receive(input.name, ReceiveOptions.DEFAULT.withWaitTime(TIMEOUT))
+                  .join()
+                  .get(0)
+                  .lease();
+          driver.sendMessages(
+              input.createInput("slow", "", "sleep_ms", "1000"), input.createInput("fast", ""));
+          driver.startWorker(input.name, output.name);
+          TestQueue.waitUntil(() -> !output.peekBodies("fast").isEmpty());
+
+          observer.getLowLevelClient().renew(lease, Duration.ofMillis(100)).join();
+
+          TestQueue.waitUntil(() -> !output.peekBodies("expired").isEmpty());
+          assertThat(output.peekBodies("slow")).hasSize(1);
+        });
+  }
+
+  @Test
+  void outputInheritsAWellFormedTraceContext() {
+    String parent = "00-" + "a".repeat(32) + "-" + "b".repeat(16) + "-01";
+    runInAllLanguages(
+        driver -> {
+          TestQueue input = createQueue();
+          TestQueue output = createQueue();
+          driver.sendMessages(
+              input.createInput("k", "a", "traceparent", parent),
+              input.createInput("k", "b", "traceparent", parent + "-malformed"));
+          driver.startWorker(input.name, output.name);
+
+          output.waitForStoredCount(2);
+          assertThat(output.peekHeaders("k", "traceparent")).containsExactly(parent, null);
         });
   }
 

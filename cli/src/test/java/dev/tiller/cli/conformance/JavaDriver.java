@@ -10,6 +10,7 @@ import dev.tiller.client.Producer;
 import dev.tiller.client.ReceivedMessage;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.TraceContextInterceptor;
 import dev.tiller.client.Transaction;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -51,6 +52,7 @@ final class JavaDriver {
         client =
             TillerClient.builder(arguments.get("bootstrap").asText())
                 .sendTimeout(Duration.ofMillis(arguments.get("send_timeout_ms").asLong()))
+                .interceptor(new TraceContextInterceptor())
                 .build();
         producer = client.openProducer();
         outcomes.clear();
@@ -127,6 +129,12 @@ final class JavaDriver {
       }
       if (headers.containsKey("nack")) {
         transaction.nack(Duration.ZERO);
+      }
+      if (headers.containsKey("dead_letter")) {
+        transaction.deadLetter(headers.get("dead_letter"));
+      }
+      if (headers.containsKey("park")) {
+        transaction.park(headers.get("park"));
       }
     }
   }
