@@ -92,7 +92,7 @@ groups:
         expr: sum by (job) (increase(tiller_messages_dead_lettered_total[15m])) > 0
         labels: {severity: info}
         annotations:
-          summary: Messages were moved to a dead-letter queue.
+          summary: Messages were moved to a dead-letter queue. See `tiller queue list --sort dead_letters`.
 
       - alert: TillerLeasesExpiring
         expr: >-

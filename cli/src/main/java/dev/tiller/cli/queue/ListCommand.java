@@ -5,13 +5,16 @@ import com.google.common.collect.Maps;
 import dev.tiller.cli.common.ClientCommand;
 import dev.tiller.cli.common.Durations;
 import dev.tiller.cli.common.Table;
+import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueInfo;
 import dev.tiller.client.admin.QueueOrder;
 import dev.tiller.client.admin.QueuePage;
 import dev.tiller.client.admin.QueueQuery;
+import dev.tiller.client.admin.QueueRanking;
 import dev.tiller.client.admin.QueueStats;
 import dev.tiller.client.admin.RankedQueue;
 import dev.tiller.client.admin.RankingQuery;
@@ -63,9 +66,9 @@ final class ListCommand extends ClientCommand {
 
   @Option(
       names = "--sort",
-      paramLabel = "depth|age|parked|rate",
+      paramLabel = "ORDER",
       description =
-          "List the queues with the most ready messages, the oldest message, the most parked keys or the most traffic.")
+          "List the highest queues by depth (ready messages), age (of the oldest message), parked (keys), rate or dead_letters.")
   private @Nullable QueueOrder order;
 
   @Option(names = "--parked", description = "The same as --sort parked --max 1000.")
@@ -100,8 +103,14 @@ final class ListCommand extends ClientCommand {
             namePrefix,
             nameContains,
             Objects.requireNonNullElse(maxCount, defaultCount));
-    List<RankedQueue> queues = admin.getMessageAdmin().rankQueues(query).join();
+    QueueRanking ranking = admin.getMessageAdmin().rankQueues(query).join();
+    List<RankedQueue> queues = ranking.queues();
     printCounts(queues, admin::getQueue);
+    if (!ranking.complete()) {
+      throw new TillerException(
+          ErrorCode.UNAVAILABLE,
+          "the queues of a shard that did not answer are missing; see 'tiller cluster status'");
+    }
     if (queues.size() == query.maxCount()) {
       printNotice(
           "Only the first "

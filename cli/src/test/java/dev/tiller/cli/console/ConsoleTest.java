@@ -2,6 +2,7 @@ package dev.tiller.cli.console;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tiller.cli.SharedCluster;
 import dev.tiller.cli.http.HttpCaller;
@@ -158,7 +159,10 @@ class ConsoleTest {
         .join();
     failMessages(queue, 3);
 
-    openPage("page=queue&queue=" + queue);
+    await().until(() -> readStats("console-dead").ready() == 3);
+    openPage("page=queues&search=console-&sort=dead_letters");
+    browser.waitForText("console-dead 3");
+    assertThat(browser.countElements("tbody tr")).isEqualTo(1);
     browser.clickElement("console-dead");
     browser.waitForPattern("Ready\\s+3");
     browser.clickElement("Redrive dead letters");
@@ -169,8 +173,10 @@ class ConsoleTest {
     assertThat(browser.getDialog().getText()).contains("console-dead", "It has 3.");
     browser.getDialog().accept();
     browser.waitForText("Messages moved: 3.");
-
     browser.goBack();
+    browser.waitForText("No queue matches.");
+
+    openPage("page=queue&queue=" + queue);
     browser.waitForPattern("(?s)^console-billing.*Ready\\s+3");
     browser.clickElement("Purge");
     browser.getDialog().accept();

@@ -92,6 +92,7 @@ class HttpAdministrationTest extends HttpFixture {
 
   @Test
   void exportsEveryMetricThatTheAlertsAndTheManualName() throws IOException {
+    sendMessage("'body':'a'");
     String text =
         Files.readString(Path.of("src/main/distribution/deploy/alerts.yml"))
             + Files.readString(Path.of("../docs/operations.md"));
@@ -101,11 +102,11 @@ class HttpAdministrationTest extends HttpFixture {
             .results()
             .map(match -> match.group())
             .toList();
-    String metrics = http.get("/metrics").body();
+    String metrics = http.get("/metrics").body() + http.get("/v1/queue-metrics").body();
     assertThat(names)
         .isNotEmpty()
         .isSubsetOf(metrics.lines().map(line -> line.replaceFirst("[ {].*", "")).toList());
-    assertThat(metrics).doesNotContain(queue);
+    assertThat(http.get("/metrics").body()).doesNotContain(queue);
   }
 
   private void recreateQueue() {

@@ -165,7 +165,8 @@ class AuthorizationTest {
               admin
                   .getMessageAdmin()
                   .rankQueues(new RankingQuery(QueueOrder.RATE, RankingQuery.MAX_COUNT))
-                  .join())
+                  .join()
+                  .queues())
           .extracting(RankedQueue::name)
           .containsExactly(queue);
       assertDenied(admin.updateQueue(queue, QueueOptions.DEFAULT.withDeadLetterQueue(otherQueue)));

@@ -24,10 +24,10 @@ public interface MessageAdmin {
   CompletableFuture<Optional<QueueStats>> findQueueStats(String queue);
 
   /**
-   * Returns the deepest, oldest, busiest or parked queues on which the token has a right, the
-   * highest value first. It asks all shards at once, and fails if one is unavailable.
+   * Returns the queues with the highest values, of those on which the token has a right. It asks
+   * all shards at once, and leaves out those that do not answer within half the request timeout.
    */
-  CompletableFuture<List<RankedQueue>> rankQueues(RankingQuery query);
+  CompletableFuture<QueueRanking> rankQueues(RankingQuery query);
 
   /**
    * Lists a queue's workers in order of host and principal, in at most {@link #MAX_RESULT_COUNT}

@@ -9,5 +9,7 @@ public enum QueueOrder {
   /** {@link QueueStats#parkedKeys}. Queues without parked keys are left out. */
   PARKED,
   /** The recent rate of stores, commits and failed attempts. Unused queues are left out. */
-  RATE
+  RATE,
+  /** Like {@link #DEPTH}, among the queues that have received a dead letter. */
+  DEAD_LETTERS
 }

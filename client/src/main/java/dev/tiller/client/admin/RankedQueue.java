@@ -1,4 +1,4 @@
 package dev.tiller.client.admin;
 
-/** A result of {@link MessageAdmin#rankQueues}. */
+/** A queue of a {@link QueueRanking}. */
 public record RankedQueue(String name, QueueStats stats) {}

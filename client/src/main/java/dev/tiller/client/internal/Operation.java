@@ -75,6 +75,11 @@ public final class Operation<T> implements Resource {
     deadlineMs = context.getMonotonicMs() + context.getSettings().requestTimeoutMs();
   }
 
+  /** Halves the time until the deadline, for a call that consists of two operations. */
+  public void halveTimeout() {
+    deadlineMs -= getRemainingMs() / 2;
+  }
+
   /** Returns the time until the deadline. */
   public long getRemainingMs() {
     return Math.max(1, deadlineMs - context.getMonotonicMs());

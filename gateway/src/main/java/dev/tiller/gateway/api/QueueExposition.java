@@ -47,17 +47,26 @@ final class QueueExposition {
   private QueueExposition() {}
 
   /** A valid queue name has no character that a label must escape. */
-  static TextReply formatQueues(Map<String, QueueStats> statsByName) {
+  static TextReply formatQueues(Map<String, QueueStats> statsByName, boolean complete) {
     StringBuilder text = new StringBuilder();
+    text.append(
+        formatHeader(
+            "tiller_queue_metrics_complete",
+            "0 if the queues of an unavailable shard are missing, otherwise 1"));
+    text.append("tiller_queue_metrics_complete " + (complete ? 1 : 0) + "\n");
     for (Family family : FAMILIES) {
       String name = family.name();
-      text.append("# HELP " + name + " " + family.help() + "\n");
-      text.append("# TYPE " + name + (name.endsWith("_total") ? " counter\n" : " gauge\n"));
+      text.append(formatHeader(name, family.help()));
       statsByName.forEach(
           (queue, stats) ->
               text.append(
                   name + "{queue=\"" + queue + "\"} " + family.valueGetter().apply(stats) + "\n"));
     }
     return new TextReply("text/plain; version=0.0.4; charset=utf-8", text.toString());
+  }
+
+  private static String formatHeader(String name, String help) {
+    return "# HELP %s %s\n# TYPE %s %s\n"
+        .formatted(name, help, name, name.endsWith("_total") ? "counter" : "gauge");
   }
 }

@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tiller.client.admin.QueueOrder;
+import dev.tiller.client.admin.QueueRanking;
 import dev.tiller.client.admin.QueueStats;
 import dev.tiller.client.admin.RankedQueue;
 import dev.tiller.client.admin.RankingQuery;
 import dev.tiller.gateway.http.ApiRequest;
 import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.json.JsonOutput;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +35,11 @@ public final class RankingApi {
   private static CompletableFuture<?> getRanking(ApiRequest request) {
     return rankQueues(request, request.getEnumParameter("sort", QueueOrder.DEPTH))
         .thenApply(
-            queues -> Map.of("queues", queues.stream().map(RankingApi::formatQueue).toList()));
+            ranking ->
+                JsonOutput.createObject()
+                    .putPOJO(
+                        "queues", ranking.queues().stream().map(RankingApi::formatQueue).toList())
+                    .put("complete", ranking.complete()));
   }
 
   private static ObjectNode formatQueue(RankedQueue queue) {
@@ -51,14 +55,14 @@ public final class RankingApi {
             rankings -> {
               Map<String, QueueStats> statsByName = new TreeMap<>();
               rankings.stream()
-                  .flatMap(List::stream)
+                  .flatMap(ranking -> ranking.queues().stream())
                   .forEach(queue -> statsByName.put(queue.name(), queue.stats()));
-              return QueueExposition.formatQueues(statsByName);
+              return QueueExposition.formatQueues(
+                  statsByName, rankings.stream().allMatch(QueueRanking::complete));
             });
   }
 
-  private static CompletableFuture<List<RankedQueue>> rankQueues(
-      ApiRequest request, QueueOrder order) {
+  private static CompletableFuture<QueueRanking> rankQueues(ApiRequest request, QueueOrder order) {
     int limit = request.getIntParameter("limit", DEFAULT_LIMIT);
     request.reserveBytes(Math.min(limit, RankingQuery.MAX_COUNT) * QUEUE_BYTES);
     return request

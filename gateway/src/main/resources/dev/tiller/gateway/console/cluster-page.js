@@ -1,9 +1,9 @@
 import { callApi } from "./api.js";
 import { TimeChart } from "./chart.js";
-import { createElement, createFigures, createLink, createNote, createSection, createStatus, createTable } from "./dom.js";
+import { createElement, createFigures, createLink, createNote, createSection, createStatus, createTable, updateChildren } from "./dom.js";
 import { formatDuration, formatEnum, formatNumber, formatSize } from "./format.js";
 import { LiveView } from "./live-view.js";
-import { createQueueTable } from "./queue-table.js";
+import { createQueueTable, createRankingAlert } from "./queue-table.js";
 import { RateTracker, estimateQuantileMs } from "./rates.js";
 
 const RANKED_QUEUE_COUNT = 5;
@@ -38,29 +38,39 @@ export function createClusterPage() {
       return [];
     },
   });
-  const statusView = new LiveView(async () => renderStatus(await callApi("GET", "cluster")), {
-    renderUnavailable: () => [createSection("Health",
-      createFigures({ "Status": createStatus("Unknown", "error") }),
-      createNote("If the controller or this broker is down, `tiller cluster status` shows each broker's own view."))],
+  const details = createElement("div", {});
+  const statusView = new LiveView(async () => {
+    const [health, ...tables] = renderStatus(await callApi("GET", "cluster"));
+    updateChildren(details, tables);
+    return [health];
+  }, {
+    renderUnavailable() {
+      details.replaceChildren();
+      return [createSection("Health",
+        createFigures({ "Status": createStatus("Unknown", "error") }),
+        createNote("If the controller or this broker is down, `tiller cluster status` shows each broker's own view."))];
+    },
   });
   return [
     createElement("h1", {}, "Cluster"),
+    statusView.element,
     metricsView.element,
-    createElement("div", { className: "charts" },
+    createElement("div", { className: "columns charts" },
       createSection("Messages per second", rateChart.element),
       createSection("Commit latency (ms)", latencyChart.element)),
-    createElement("div", { className: "rankings" },
+    createElement("div", { className: "columns" },
       createRanking("Parked keys", "parked", "No key is parked.", ["Parked keys", "Ready"]),
+      createRanking("Dead letters", "dead_letters", "No dead letter waits.", ["Ready", "Oldest message"]),
       createRanking("Deepest queues", "depth", "No queue has a ready message.", ["Ready", "Workers"]),
       createRanking("Oldest messages", "age", "No queue has a message that is due.", ["Oldest message", "Workers"])),
-    statusView.element,
+    details,
   ];
 }
 
 function createRanking(title, sort, emptyText, headings) {
   const view = new LiveView(async () => {
-    const { queues } = await callApi("GET", "queue-ranking", { sort, limit: RANKED_QUEUE_COUNT });
-    return [createQueueTable(queues, emptyText, headings)];
+    const ranking = await callApi("GET", "queue-ranking", { sort, limit: RANKED_QUEUE_COUNT });
+    return [createRankingAlert(ranking), createQueueTable(ranking.queues, emptyText, headings)];
   }, { intervalMs: RANKING_INTERVAL_MS });
   return createSection(title, view.element, createLink("Show all", { page: "queues", sort }));
 }

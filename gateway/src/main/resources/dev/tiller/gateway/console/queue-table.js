@@ -1,4 +1,4 @@
-import { createLink, createStatus, createTable } from "./dom.js";
+import { createAlert, createLink, createStatus, createTable } from "./dom.js";
 import { formatDuration, formatNumber } from "./format.js";
 
 export const COUNT_RENDERERS = {
@@ -10,6 +10,10 @@ export const COUNT_RENDERERS = {
 };
 
 export const createQueueLink = (name) => createLink(name, { page: "queue", queue: name });
+
+export function createRankingAlert({ complete = true }) {
+  return createAlert(complete ? "" : "A shard does not answer, so its queues are missing.");
+}
 
 /** A queue without counts is shown as unavailable. */
 export function createQueueTable(queues, emptyText, headings = Object.keys(COUNT_RENDERERS)) {

@@ -3,7 +3,7 @@ import { createElement, createNote, createToolbar } from "./dom.js";
 import { formatNumber } from "./format.js";
 import { LiveView } from "./live-view.js";
 import { Pager } from "./pager.js";
-import { createQueueTable } from "./queue-table.js";
+import { createQueueTable, createRankingAlert } from "./queue-table.js";
 
 const PAGE_SIZE = 20;
 const MAX_RANKED_COUNT = 1000;
@@ -16,6 +16,7 @@ const COUNTS_TIMEOUT_MS = 1500;
 const LABEL_BY_SORT = {
   name: "All, by name",
   parked: "With parked keys, most first",
+  dead_letters: "With dead letters, most first",
   depth: "With ready messages, deepest first",
   age: "With messages, oldest first",
   rate: "Used, busiest first",
@@ -30,7 +31,12 @@ export function createQueuesPage(route) {
   const pager = new Pager("queues", () => view.reloadContent());
   const view = new LiveView(async () => {
     const page = await (sort === "name" ? loadByName(search, pager.getCursor()) : loadRanking(search, sort, pager.getCursor()));
-    return [createQueueTable(page.queues, "No queue matches."), pager.renderControls(page), createNote(page.note)];
+    return [
+      createRankingAlert(page),
+      createQueueTable(page.queues, "No queue matches."),
+      pager.renderControls(page),
+      createNote(page.note),
+    ];
   }, { intervalMs: REFRESH_INTERVAL_MS });
 
   function applyFilters() {
@@ -68,8 +74,10 @@ async function loadByName(search, after) {
 /** The cursor of a ranking is the index of the page's first queue. */
 async function loadRanking(search, sort, cursor) {
   const endIndex = Number(cursor) + PAGE_SIZE;
-  const { queues } = await callApi("GET", "queue-ranking", { search, sort, limit: Math.min(endIndex + 1, MAX_RANKED_COUNT) });
+  const limit = Math.min(endIndex + 1, MAX_RANKED_COUNT);
+  const { queues, complete } = await callApi("GET", "queue-ranking", { search, sort, limit });
   return {
+    complete,
     queues: queues.slice(Number(cursor), endIndex),
     next_after: queues.length > endIndex ? String(endIndex) : null,
     note: queues.length === MAX_RANKED_COUNT ? "A sorted list ends here. Search to see other queues." : "",

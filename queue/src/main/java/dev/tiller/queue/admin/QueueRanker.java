@@ -29,7 +29,7 @@ public final class QueueRanker {
   private static final int MAX_CONCURRENT_RANKINGS = 16;
 
   /** The bounds that a ranking has raised are kept, so its retry continues the work. */
-  private static final long TIMEOUT_MS = 5000;
+  private static final long TIMEOUT_MS = 3000;
 
   private record Candidate(int queueId, QueueRank bound) {}
 
@@ -112,6 +112,7 @@ public final class QueueRanker {
         case DEPTH, UNRECOGNIZED -> summary.readyCount();
         case PARKED -> summary.parkedKeyCount();
         case RATE -> summary.activity();
+        case DEAD_LETTERS -> summary.hasDeadLetters() ? summary.readyCount() : 0;
         case AGE -> {
           if (partial) {
             yield Long.MAX_VALUE;

@@ -33,7 +33,8 @@ final class QueueSummaries {
       long readyCount,
       long parkedKeyCount,
       long minStoredAtMs,
-      long activity) {}
+      long activity,
+      boolean hasDeadLetters) {}
 
   private static final int PAGES_PER_SCAN = 8;
 
@@ -106,6 +107,7 @@ final class QueueSummaries {
         counts.getMessageCount() - counts.getLeasedCount(),
         counts.getParkedKeyCount(),
         counts.getMinStoredAtMs(),
-        dailyRate + Long.signum(counts.getStoredTotal()));
+        dailyRate + Long.signum(counts.getStoredTotal()),
+        counts.getHasDeadLetters());
   }
 }

@@ -94,6 +94,9 @@ public final class KeyEditor {
     if (counts.getMessageCount() == 0 || header.getStoredAtMs() < counts.getMinStoredAtMs()) {
       counts.setMinStoredAtMs(header.getStoredAtMs());
     }
+    if (!header.getSourceQueue().isEmpty()) {
+      counts.setHasDeadLetters(true);
+    }
     counts.setMessageCount(counts.getMessageCount() + 1);
     counts.setStoredTotal(counts.getStoredTotal() + 1);
     runtime.metrics.storedMessages.increment();

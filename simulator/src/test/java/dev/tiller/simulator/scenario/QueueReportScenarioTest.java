@@ -10,10 +10,12 @@ import dev.tiller.client.Message;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.StateChange;
 import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.Page;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.QueueOrder;
+import dev.tiller.client.admin.QueueRanking;
 import dev.tiller.client.admin.RankedQueue;
 import dev.tiller.client.admin.RankingQuery;
 import dev.tiller.client.admin.StoredMessage;
@@ -65,6 +67,31 @@ class QueueReportScenarioTest {
     assertThat(rankQueues(pipeline, new RankingQuery(QueueOrder.RATE, 1))).containsExactly(PARKING);
     pipeline.awaitResult(pipeline.getAdmin().deleteQueue(PARKING));
     assertThat(rankQueues(pipeline, new RankingQuery(QueueOrder.AGE, 1))).containsExactly(INPUT);
+  }
+
+  @ScenarioTest
+  void rankingLeavesOutOnlyTheQueuesOfAnUnavailableShardAndSaysSo(Pipeline pipeline) {
+    AdminClient admin = pipeline.getAdmin();
+    pipeline.saveOnManyKeys(12);
+    saveMessages(pipeline, OUTPUT, 1);
+    splitInput(pipeline);
+    pipeline.addBroker();
+    pipeline.addBroker();
+    pipeline.runForMs(5000);
+    ClusterStatus.Shard shard = pipeline.findShard(INPUT);
+    for (int brokerId = 1; brokerId <= 2; brokerId++) {
+      pipeline.awaitResult(
+          admin.moveReplica(shard.shardId(), brokerId, brokerId + Pipeline.BROKER_COUNT));
+      pipeline.runForMs(10_000);
+    }
+    pipeline.listBrokers().subList(3, 5).forEach(broker -> broker.getProcess().pauseForMs(600_000));
+
+    QueueRanking ranking =
+        pipeline.awaitResult(
+            admin.getMessageAdmin().rankQueues(new RankingQuery(QueueOrder.DEPTH, 9)));
+
+    assertThat(ranking.complete()).isFalse();
+    assertThat(ranking.queues()).extracting(RankedQueue::name).containsExactly(OUTPUT);
   }
 
   @ScenarioTest
@@ -125,8 +152,9 @@ class QueueReportScenarioTest {
   }
 
   private static List<String> rankQueues(Pipeline pipeline, RankingQuery query) {
-    return pipeline.awaitResult(pipeline.getAdmin().getMessageAdmin().rankQueues(query)).stream()
-        .map(RankedQueue::name)
-        .toList();
+    QueueRanking ranking =
+        pipeline.awaitResult(pipeline.getAdmin().getMessageAdmin().rankQueues(query));
+    assertThat(ranking.complete()).isTrue();
+    return ranking.queues().stream().map(RankedQueue::name).toList();
   }
 }

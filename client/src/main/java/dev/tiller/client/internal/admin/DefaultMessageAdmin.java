@@ -6,8 +6,8 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.KeyInfo;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.Page;
+import dev.tiller.client.admin.QueueRanking;
 import dev.tiller.client.admin.QueueStats;
-import dev.tiller.client.admin.RankedQueue;
 import dev.tiller.client.admin.RankingQuery;
 import dev.tiller.client.admin.RedriveOptions;
 import dev.tiller.client.admin.RedriveResult;
@@ -61,28 +61,8 @@ final class DefaultMessageAdmin implements MessageAdmin {
   }
 
   @Override
-  public CompletableFuture<List<RankedQueue>> rankQueues(RankingQuery query) {
-    return Operation.catchRefusal(
-        () -> {
-          Errors.throwIfRefused(
-              Validation.checkRange("max_count", query.maxCount(), 1, RankingQuery.MAX_COUNT));
-          return Operation.<List<String>>start(
-                  context, operation -> reports.rankNames(operation, query))
-              .thenCompose(this::readRankedQueues)
-              .thenApply(queues -> QueueReports.sortQueues(queues, query.order()));
-        });
-  }
-
-  private CompletableFuture<Stream<RankedQueue>> readRankedQueues(List<String> names) {
-    List<CompletableFuture<Optional<RankedQueue>>> reads =
-        names.stream()
-            .map(
-                name ->
-                    findQueueStats(name)
-                        .thenApply(result -> result.map(stats -> new RankedQueue(name, stats))))
-            .toList();
-    return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))
-        .thenApply(unused -> reads.stream().flatMap(read -> read.join().stream()));
+  public CompletableFuture<QueueRanking> rankQueues(RankingQuery query) {
+    return Operation.catchRefusal(() -> new RankingOperation(context, reports, query).rankQueues());
   }
 
   @Override

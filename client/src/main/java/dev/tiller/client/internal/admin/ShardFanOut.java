@@ -1,15 +1,20 @@
 package dev.tiller.client.internal.admin;
 
+import dev.tiller.client.TillerException;
+import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.Operation;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.routing.RetryingRequest;
 import dev.tiller.protocol.routing.RoutingTable;
 import dev.tiller.protocol.routing.ShardLocation;
 import dev.tiller.protocol.wire.AdminCursor;
 import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardAdminResponse;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Sends one read to all shards of a range in parallel. Owned by the loop. */
 final class ShardFanOut {
@@ -24,6 +29,8 @@ final class ShardFanOut {
   private final Runnable onFinished;
   private final ArrayDeque<Range> waitingRanges = new ArrayDeque<>();
   private int callCount;
+  private boolean answered;
+  private Predicate<TillerException> failureFilter = failure -> false;
 
   /** {@code visitor} must meet the conditions of {@link Operation#afterTransientRead}. */
   ShardFanOut(
@@ -37,6 +44,15 @@ final class ShardFanOut {
     this.request = request.build();
     this.visitor = visitor;
     this.onFinished = onFinished;
+  }
+
+  /**
+   * Continues past each shard whose failure {@code filter} accepts, provided that another has
+   * answered.
+   */
+  ShardFanOut skipFailures(Predicate<TillerException> filter) {
+    failureFilter = filter;
+    return this;
   }
 
   void visitQueue(int queueId) {
@@ -67,15 +83,25 @@ final class ShardFanOut {
     callCount++;
     ShardAdminRequest.Builder shardRequest =
         request.toBuilder().setCursor(AdminCursor.newBuilder().setRouteKey(range.startKey()));
+    RetryingRequest.Callback callback =
+        operation.afterTransientRead(response -> onResponse(range, response.getShardAdmin()));
     operation.callKey(
         range.startKey(),
         Request.newBuilder().setShardAdmin(shardRequest),
-        operation.afterTransientRead(response -> onResponse(range, response.getShardAdmin())));
+        (response, earlierOutcomeUnknown) -> {
+          boolean skipped =
+              response.hasFailure()
+                  && answered
+                  && failureFilter.test(Errors.toReadException(response.getFailure()));
+          callback.onOutcome(
+              skipped ? Response.getDefaultInstance() : response, earlierOutcomeUnknown);
+        });
   }
 
   /** The cursor is within the range if the table has missed a split. */
   private void onResponse(Range range, ShardAdminResponse response) {
     callCount--;
+    answered = true;
     visitor.accept(response);
     visitRange(
         response.hasNextCursor() ? response.getNextCursor().getRouteKey() : range.endKey(),

@@ -1,0 +1,138 @@
+package dev.tiller.client.internal.admin;
+
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.admin.QueueOrder;
+import dev.tiller.client.admin.QueueRanking;
+import dev.tiller.client.admin.QueueStats;
+import dev.tiller.client.admin.RankedQueue;
+import dev.tiller.client.admin.RankingQuery;
+import dev.tiller.client.internal.ClientContext;
+import dev.tiller.client.internal.Errors;
+import dev.tiller.client.internal.Operation;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.TopQueues;
+import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.QueueRank;
+import dev.tiller.protocol.wire.RankQueues;
+import dev.tiller.protocol.wire.ShardAdminRequest;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** One ranking: merges the candidates of all shards, and then reads the counts of the winners. */
+final class RankingOperation {
+  private final ClientContext context;
+  private final QueueReports reports;
+  private final RankingQuery query;
+  private final TopQueues topQueues;
+  private final Map<String, Long> partialValues = new HashMap<>();
+  private volatile boolean complete = true;
+
+  RankingOperation(ClientContext context, QueueReports reports, RankingQuery query) {
+    Errors.throwIfRefused(
+        Validation.checkRange("max_count", query.maxCount(), 1, RankingQuery.MAX_COUNT));
+    this.context = context;
+    this.reports = reports;
+    this.query = query;
+    topQueues = new TopQueues(query.maxCount());
+  }
+
+  CompletableFuture<QueueRanking> rankQueues() {
+    return Operation.start(context, this::selectQueues).thenCompose(this::readQueues);
+  }
+
+  private void selectQueues(Operation<List<QueueRank>> operation) {
+    operation.halveTimeout();
+    RankQueues.Builder request =
+        RankQueues.newBuilder()
+            .setOrder(RankQueues.Order.valueOf(query.order().name()))
+            .setMaxCount(query.maxCount())
+            .setNamePrefix(query.namePrefix())
+            .setNameContains(query.nameContains());
+    new ShardFanOut(
+            context.getRouter().getTable(),
+            operation,
+            ShardAdminRequest.newBuilder().setRankQueues(request),
+            response -> response.getQueueRanksList().forEach(this::addRank),
+            () -> operation.complete(mergeRanks()))
+        .skipFailures(this::recordIfUnavailable)
+        .visitRange(0, RouteKeys.END_KEY);
+  }
+
+  private void addRank(QueueRank rank) {
+    if (rank.getPartial()) {
+      partialValues.merge(
+          rank.getName(), rank.getValue(), query.order() == QueueOrder.AGE ? Long::max : Long::sum);
+    } else {
+      topQueues.addRank(rank);
+    }
+  }
+
+  private List<QueueRank> mergeRanks() {
+    partialValues.forEach(
+        (name, value) ->
+            topQueues.addRank(QueueRank.newBuilder().setName(name).setValue(value).build()));
+    return topQueues.listRanks();
+  }
+
+  private CompletableFuture<QueueRanking> readQueues(List<QueueRank> ranks) {
+    List<CompletableFuture<Optional<RankedQueue>>> reads =
+        ranks.stream().map(rank -> readQueue(rank.getName())).toList();
+    return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))
+        .thenApply(unused -> createRanking(reads.stream().flatMap(read -> read.join().stream())));
+  }
+
+  /** The result is empty if the queue has been deleted or is unavailable. */
+  private CompletableFuture<Optional<RankedQueue>> readQueue(String name) {
+    CompletableFuture<QueueStats> read =
+        Operation.start(
+            context,
+            operation -> {
+              operation.halveTimeout();
+              operation.resolveQueue(name, queueId -> reports.readStats(operation, queueId));
+            });
+    return read.thenApply(stats -> Optional.of(new RankedQueue(name, stats)))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof TillerException cause
+                        && (cause.getCode() == ErrorCode.QUEUE_NOT_FOUND
+                            || recordIfUnavailable(cause))
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  private boolean recordIfUnavailable(TillerException failure) {
+    if (failure.getCode() != ErrorCode.UNAVAILABLE && failure.getCode() != ErrorCode.OVERLOADED) {
+      return false;
+    }
+    complete = false;
+    return true;
+  }
+
+  private QueueRanking createRanking(Stream<RankedQueue> queues) {
+    return new QueueRanking(
+        queues
+            .filter(queue -> getValue(queue) > 0)
+            .sorted(Comparator.comparingLong(this::getValue).reversed())
+            .toList(),
+        complete);
+  }
+
+  /**
+   * Counts may have changed since the selection. Ages were read at different times, so they keep
+   * the selection's order.
+   */
+  private long getValue(RankedQueue queue) {
+    return switch (query.order()) {
+      case DEPTH, DEAD_LETTERS -> queue.stats().ready();
+      case AGE -> Long.signum(queue.stats().ready() + queue.stats().leased());
+      case PARKED -> queue.stats().parkedKeys();
+      case RATE -> 1;
+    };
+  }
+}
