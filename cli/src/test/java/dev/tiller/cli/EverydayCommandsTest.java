@@ -19,6 +19,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -62,6 +63,42 @@ class EverydayCommandsTest {
     assertThat(runFailing("queue delete catalog")).contains("--yes");
     runJson("queue delete catalog --yes");
     assertThat(runFailing("queue show catalog")).contains("QUEUE_NOT_FOUND");
+  }
+
+  @Test
+  void logsTheChangesOfAProtectedQueueButNoRefusal() throws IOException {
+    runJson("queue create ledger --deletion-protection");
+    assertThat(runFailing("queue delete ledger --yes")).contains("deletion_protection");
+    runJson("queue update ledger --no-deletion-protection");
+    runJson("queue purge ledger --yes");
+    runJson("queue delete ledger --yes");
+
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(cluster.getBroker(0).getLogFile())
+                    .content()
+                    .containsPattern("principal=\\S+ action=purge_queue queue=ledger")
+                    .contains("deletion_protection: false")
+                    .containsOnlyOnce("action=delete_queue name: \"ledger\""));
+  }
+
+  @Test
+  void exportsStatesUntilTheirTtlEnds() throws IOException {
+    runJson("queue create shipments");
+    runJson("send shipments order --key container");
+    runJson("lease commit --state booked " + runJson("receive shipments").get("lease").asText());
+
+    assertThat(runCommand("state list shipments").output()).contains("container", "booked");
+    assertThat(runCommand("state export shipments").output())
+        .isEqualToIgnoringNewLines("{\"key\":\"container\",\"state\":\"booked\"}");
+
+    runJson("queue update shipments --state-ttl 1s");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> runJson("state list shipments").get("states").isEmpty());
+    assertThat(runJson("queue update shipments --state-ttl 0s").get("state_ttl_ms").asLong())
+        .isZero();
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.shard.Principal;
 import dev.tiller.transport.Addresses;
+import java.util.Locale;
 
 /** Checks that the controller and the agents share. Each throws {@link RefusalException}. */
 public final class RequestChecks {
@@ -18,12 +19,13 @@ public final class RequestChecks {
 
   private RequestChecks() {}
 
-  /** Requires the admin right on the empty prefix. */
-  public static void requireClusterAdmin(Principal principal) {
-    if (!principal.hasRight(Principal.Right.ADMIN, "")) {
+  /** Requires a right on the empty prefix. */
+  public static void requireClusterRight(Principal principal, Principal.Right right) {
+    if (!principal.hasRight(right, "")) {
       throw new RefusalException(
           FailureCode.PERMISSION_DENIED,
-          "token \"" + principal.getName() + "\" lacks the admin right on the cluster");
+          "token \"%s\" lacks the %s right on the cluster"
+              .formatted(principal.getName(), right.name().toLowerCase(Locale.ROOT)));
     }
   }
 

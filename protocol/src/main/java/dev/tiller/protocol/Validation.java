@@ -6,6 +6,7 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Header;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.OutgoingMessageOrBuilder;
+import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.Send;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -135,5 +136,14 @@ public final class Validation {
   private static Failure createTooLarge(String quantity, long value, long limit) {
     return Failures.create(
         FailureCode.TOO_LARGE, "%s is %d but the limit is %d".formatted(quantity, value, limit));
+  }
+
+  /** Refuses the deletion or purge of a queue that has deletion protection. */
+  public static @Nullable Failure checkUnprotected(QueueDescriptor queue) {
+    return queue.getSettings().getDeletionProtection()
+        ? Failures.create(
+            FailureCode.CONFLICT,
+            "queue \"" + queue.getName() + "\" has deletion_protection; set it to false first")
+        : null;
   }
 }

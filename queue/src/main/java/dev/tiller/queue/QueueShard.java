@@ -18,12 +18,16 @@ import dev.tiller.queue.admin.QueueRanker;
 import dev.tiller.queue.admin.QueueStatistics;
 import dev.tiller.queue.admin.RedriveHandler;
 import dev.tiller.queue.admin.RedriveMover;
+import dev.tiller.queue.admin.StateLister;
 import dev.tiller.queue.delivery.RunLoader;
 import dev.tiller.queue.delivery.Subscriptions;
 import dev.tiller.queue.enqueue.GrowthLimiter;
 import dev.tiller.queue.enqueue.MessageWriter;
 import dev.tiller.queue.enqueue.SendAdmission;
 import dev.tiller.queue.enqueue.TransferReceiver;
+import dev.tiller.queue.expiry.KeyActivity;
+import dev.tiller.queue.expiry.StateSweepScheduler;
+import dev.tiller.queue.expiry.StateSweeper;
 import dev.tiller.queue.lease.CommitHandler;
 import dev.tiller.queue.lease.DeadLetterMover;
 import dev.tiller.queue.lease.LeaseHandler;
@@ -68,6 +72,7 @@ final class QueueShard implements KeyListener {
   private final LeaseHandler leaseHandler;
   private final CommitHandler commitHandler;
   private final StateReader stateReader;
+  private final StateSweepScheduler stateSweeps;
   private final DeadLetterMover deadLetterMover;
   private final Subscriptions subscriptions;
   private final AdminHandler adminHandler;
@@ -98,8 +103,14 @@ final class QueueShard implements KeyListener {
 
     leases = new LeaseTable(runtime, metadata, keys, editor, growth);
     leaseHandler = new LeaseHandler(runtime, keys, leases);
+    KeyActivity activity = new KeyActivity(runtime);
+    stateSweeps =
+        new StateSweepScheduler(
+            runtime,
+            new StateSweeper(
+                runtime, metadata, keys, states, writer.getDelayedMessages(), activity));
     commitHandler =
-        new CommitHandler(runtime, keys, states, leases, writer, outbox, stager, growth);
+        new CommitHandler(runtime, keys, states, activity, leases, writer, outbox, stager, growth);
     stateReader = new StateReader(runtime, outbox);
     deadLetterMover = new DeadLetterMover(runtime, keys, editor, writer, growth);
     RunLoader loader = new RunLoader(runtime, keys, states, outbox, holds);
@@ -115,6 +126,7 @@ final class QueueShard implements KeyListener {
             new QueueRanker(runtime, keys),
             new MessagePeeker(runtime, keys, holds),
             new KeyInspector(runtime, metadata, keys, outbox, holds, writer.getDelayedMessages()),
+            new StateLister(runtime, outbox),
             new KeyResolver(runtime, keys, editor),
             purger,
             new RedriveHandler(
@@ -242,6 +254,7 @@ final class QueueShard implements KeyListener {
     stagedBodies.onTick();
     deadLetterMover.onTick();
     cleaner.onTick();
+    stateSweeps.startDueSweep();
     tickTimer.scheduleWithin(runtime.timing.tickMs());
   }
 }

@@ -56,6 +56,7 @@ class AccessTest {
     cluster.sendMessages(DISPATCH, "k", "1");
     TestWorker worker = subscribeRestrictedWorker();
     rights.remove(Principal.Right.CONSUME);
+    rights.remove(Principal.Right.READ);
     cluster.sendMessages(DISPATCH, "other", "2");
 
     assertDenied(worker.getSubscription());
@@ -83,6 +84,7 @@ class AccessTest {
   @Test
   void transfersNeedABrokerAndAdministrationTheAdminRight() {
     rights.remove(Principal.Right.ADMIN);
+    rights.remove(Principal.Right.READ);
     Request.Builder request = Request.newBuilder();
     request
         .getShardAdminBuilder()

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A catalog that a test edits. */
@@ -55,6 +56,14 @@ public final class TestCatalog implements Catalog {
         .filter(queue -> queue.getName().equals(name))
         .findAny()
         .orElse(null);
+  }
+
+  @Override
+  public Set<Integer> findQueuesWithStateTtl(int firstId, int lastId) {
+    return queues.keySet().stream()
+        .filter(
+            id -> id >= firstId && id <= lastId && queues.get(id).getSettings().getStateTtlMs() > 0)
+        .collect(Collectors.toSet());
   }
 
   @Override

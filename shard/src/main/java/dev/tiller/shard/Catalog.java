@@ -3,6 +3,7 @@ package dev.tiller.shard;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.QueueDescriptor;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,11 @@ public interface Catalog {
   default boolean hasDeadLetterQueue(QueueDescriptor queue) {
     int targetId = queue.getSettings().getDeadLetterQueueId();
     return targetId != 0 && !isDeleted(targetId);
+  }
+
+  /** Returns the IDs from {@code firstId} to {@code lastId} of the queues with a state TTL. */
+  default Set<Integer> findQueuesWithStateTtl(int firstId, int lastId) {
+    return Set.of();
   }
 
   /** Returns a number that changes whenever a queue is deleted. */

@@ -4,6 +4,7 @@ package dev.tiller.shard;
 public interface Principal {
   /** What a token may allow for a queue prefix. */
   enum Right {
+    READ,
     SEND,
     CONSUME,
     ADMIN
@@ -22,6 +23,7 @@ public interface Principal {
   default boolean canSeeQueue(String queueName) {
     return hasRight(Right.SEND, queueName)
         || hasRight(Right.CONSUME, queueName)
+        || hasRight(Right.READ, queueName)
         || hasRight(Right.ADMIN, queueName);
   }
 

@@ -20,6 +20,11 @@ public record RowKey(int table, long routeKey, ByteString suffix) implements Com
     return new RowKey(table, routeKey, ByteString.EMPTY);
   }
 
+  /** Returns the corresponding key of another table. */
+  public RowKey withTable(int otherTable) {
+    return new RowKey(otherTable, routeKey, suffix);
+  }
+
   /** Returns the lowest key above this one, at which a scan continues. */
   public RowKey getSuccessor() {
     return new RowKey(table, routeKey, suffix.concat(ByteString.copyFrom(new byte[1])));

@@ -82,6 +82,13 @@ public abstract class ClientCommand implements Callable<Integer> {
     getCommandLine().getOut().println(JsonOutput.formatLine(value));
   }
 
+  /** Throws if standard output has failed, such as on a full disk or a closed pipe. */
+  protected final void checkOutput() throws IOException {
+    if (getCommandLine().getOut().checkError() || System.out.checkError()) {
+      throw new IOException("writing to standard output failed");
+    }
+  }
+
   protected final void printLine(String text) {
     getCommandLine().getOut().println(TerminalText.escapeText(text));
   }

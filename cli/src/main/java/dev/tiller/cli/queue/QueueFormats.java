@@ -28,6 +28,10 @@ final class QueueFormats {
                 + " to "
                 + Durations.formatExact(queue.maxRetryBackoff()))
         .addRow("Max depth:", queue.maxDepth() == 0 ? "unlimited" : Long.toString(queue.maxDepth()))
+        .addRow(
+            "State TTL:",
+            queue.stateTtl().isZero() ? "unlimited" : Durations.formatExact(queue.stateTtl()))
+        .addRow("Protected:", queue.deletionProtection() ? "from deletion and purges" : "no")
         .addRow("Shards:", queue.shardCount());
   }
 }

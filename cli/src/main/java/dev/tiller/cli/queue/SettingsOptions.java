@@ -60,6 +60,19 @@ final class SettingsOptions {
       description = "Split the queue in advance for this rate.")
   private @Nullable Integer expectedRate;
 
+  @Option(
+      names = "--state-ttl",
+      paramLabel = "DURATION",
+      converter = Durations.class,
+      description = "Delete an idle key's state this long after its last commit. 0s keeps it.")
+  private @Nullable Duration stateTtl;
+
+  @Option(
+      names = "--deletion-protection",
+      negatable = true,
+      description = "Refuse to delete or purge the queue.")
+  private @Nullable Boolean deletionProtection;
+
   QueueOptions toQueueOptions() {
     return new QueueOptions(
         leaseDuration,
@@ -69,6 +82,8 @@ final class SettingsOptions {
         maxHoldTime,
         maxDepth,
         deadLetterQueue,
-        expectedRate);
+        expectedRate,
+        stateTtl,
+        deletionProtection);
   }
 }

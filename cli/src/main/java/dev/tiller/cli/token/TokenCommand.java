@@ -45,6 +45,13 @@ public final class TokenCommand {
     private String name = "";
 
     @Option(
+        names = "--read",
+        paramLabel = "PREFIX",
+        description =
+            "Allow inspection only. On all queues, it also covers the cluster. Repeatable.")
+    private List<String> readPrefixes = new ArrayList<>();
+
+    @Option(
         names = "--send",
         paramLabel = "PREFIX",
         description = "Allow sends and outputs. Repeatable.")
@@ -66,13 +73,13 @@ public final class TokenCommand {
     @Override
     protected void runCommand(TillerClient client) {
       List<TokenGrant> grants =
-          Stream.of(sendPrefixes, consumePrefixes, adminPrefixes)
+          Stream.of(readPrefixes, sendPrefixes, consumePrefixes, adminPrefixes)
               .flatMap(List::stream)
               .distinct()
               .map(this::createGrant)
               .toList();
       if (grants.isEmpty()) {
-        throw createUsageError("Give at least one of --send, --consume and --admin");
+        throw createUsageError("Give at least one of --read, --send, --consume and --admin");
       }
       String secret = client.getAdminClient().createToken(name, grants).join();
       printResult(new Created(name, secret), secret);
@@ -84,7 +91,8 @@ public final class TokenCommand {
           prefix.replaceFirst("\\*$", ""),
           sendPrefixes.contains(prefix),
           consumePrefixes.contains(prefix),
-          adminPrefixes.contains(prefix));
+          adminPrefixes.contains(prefix),
+          readPrefixes.contains(prefix));
     }
   }
 
@@ -97,11 +105,12 @@ public final class TokenCommand {
     @Override
     protected void runCommand(TillerClient client) {
       List<TokenInfo> tokens = client.getAdminClient().listTokens().join();
-      Table table = new Table().addRow("NAME", "CREATED", "SEND", "CONSUME", "ADMIN");
+      Table table = new Table().addRow("NAME", "CREATED", "READ", "SEND", "CONSUME", "ADMIN");
       for (TokenInfo token : tokens) {
         table.addRow(
             token.name(),
             token.createdAt(),
+            formatPrefixes(token, TokenGrant::read),
             formatPrefixes(token, TokenGrant::send),
             formatPrefixes(token, TokenGrant::consume),
             formatPrefixes(token, TokenGrant::admin));

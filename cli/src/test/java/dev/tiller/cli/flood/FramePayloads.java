@@ -191,6 +191,7 @@ final class FramePayloads {
       addFrame(createRequest("shard_admin.peek_messages", queue), REQUESTS_PER_FRAME);
     }
     addFrame(createRequest("shard_admin.list_keys", FloodData.LARGE_KEYS), REQUESTS_PER_FRAME);
+    addFrame(createRequest("shard_admin.list_states", FloodData.LARGE_STATES), REQUESTS_PER_FRAME);
     addFrame(createRequest("shard_admin.list_workers", FloodData.SINK), REQUESTS_PER_FRAME);
     Request.Builder ranking = createRequest("shard_admin.rank_queues", FloodData.SINK);
     ranking

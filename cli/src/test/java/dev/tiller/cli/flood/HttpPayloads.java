@@ -122,6 +122,7 @@ final class HttpPayloads {
     addRequest("GET /v1/queues/{queue}/keys?limit=10000", "");
     parameters.put("queue", FloodData.LARGE_STATES);
     addRequest("GET /v1/queues/{queue}/keys/{key}/state", "");
+    addRequest("GET /v1/queues/{queue}/states?limit=10000", "");
   }
 
   private void addRequest(String route, String body) {

@@ -3,9 +3,11 @@ package dev.tiller.cli.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -113,5 +115,37 @@ class HttpAdministrationTest extends HttpFixture {
     HttpCaller other = HttpCaller.forBroker(cluster.getBroker(1));
     other.sendRequest("DELETE", queuePath, "").await().expectSuccess();
     other.put(queuePath, "").expectSuccess();
+  }
+
+  @Test
+  void deletionProtectionRefusesDeletionAndPurge() {
+    sendMessage("'body':'a'");
+    http.put(queuePath, "{'deletion_protection':true}").expectSuccess();
+    http.put(queuePath, "{'max_attempts':3}").expectSuccess();
+
+    http.sendRequest("DELETE", queuePath, "").await().expectProblem(409, "CONFLICT");
+    http.post(queuePath + "/purge", "").expectProblem(409, "CONFLICT");
+    assertThat(readQueueField("ready")).isEqualTo(1);
+
+    http.put(queuePath, "{'deletion_protection':false}").expectSuccess();
+    http.sendRequest("DELETE", queuePath, "").await().expectSuccess();
+  }
+
+  @Test
+  void listsStatesInPages() {
+    for (String key : List.of("a", "b", "c")) {
+      sendMessage("'body':'','key':'" + key + "'");
+      postLease(receiveMessage(), "commit", "{'state':'state-" + key + "'}").expectSuccess();
+    }
+
+    JsonNode first = http.get(queuePath + "/states?limit=2").expectSuccess();
+    JsonNode second =
+        http.get(queuePath + "/states?after=" + first.get("next_after").asText()).expectSuccess();
+
+    List<String> states = new ArrayList<>(first.findValuesAsText("state"));
+    assertThat(states).hasSize(2);
+    states.addAll(second.findValuesAsText("state"));
+    assertThat(states).containsExactlyInAnyOrder("state-a", "state-b", "state-c");
+    assertThat(second.get("next_after").isNull()).isTrue();
   }
 }

@@ -154,6 +154,34 @@ class AuthorizationTest {
   }
 
   @Test
+  void readRightInspectsButChangesNothing() {
+    try (TillerClient client =
+            secured.connectClient(new TokenGrant("", false, false, false, true));
+        TillerClient outsider =
+            secured.connectClient(
+                sendGrant, new TokenGrant(otherQueue, false, false, false, true))) {
+      AdminClient admin = client.getAdminClient();
+      MessageAdmin messages = admin.getMessageAdmin();
+      assertThat(admin.getClusterStatus(false).join().brokers()).isNotEmpty();
+      assertThat(messages.peekMessages(queue, null, 1).join()).hasSize(1);
+      assertThat(messages.listStates(queue, null, 1).join().items()).isEmpty();
+      assertThat(client.getLowLevelClient().readState(queue, "key").join()).isEmpty();
+
+      assertDenied(messages.discardHead(messages.describeKey(queue, "key").join().headReference()));
+      assertDenied(messages.purgeQueue(queue, count -> {}));
+      assertDenied(messages.redriveMessages(queue, otherQueue, 1, count -> {}));
+      assertDenied(admin.deleteQueue(queue));
+      assertDenied(admin.updateQueue(queue, QueueOptions.DEFAULT));
+      assertDenied(admin.drainBroker(1));
+      assertDenied(admin.listTokens());
+      assertDenied(client.openProducer().send(message));
+      assertDenied(client.getLowLevelClient().receive(queue, WAITING));
+      assertDenied(outsider.getAdminClient().getMessageAdmin().listStates(queue, null, 1));
+      assertDenied(outsider.getAdminClient().getClusterStatus(false));
+    }
+  }
+
+  @Test
   void adminRightCoversOnlyItsPrefix() {
     try (TillerClient client = secured.connectClient(new TokenGrant(queue, false, false, true))) {
       AdminClient admin = client.getAdminClient();

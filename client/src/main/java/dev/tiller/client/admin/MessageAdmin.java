@@ -52,6 +52,16 @@ public interface MessageAdmin {
       String queue, boolean stuckOnly, @Nullable String cursor, int maxCount);
 
   /**
+   * Reads one page of a queue's states, in no meaningful order. A key that has a state throughout
+   * the listing appears exactly once. Each state is current when it is read, but the listing is not
+   * a snapshot. A page also ends at about 4 MiB.
+   *
+   * @param cursor {@link Page#nextCursor} of the previous page, or null for the first page
+   */
+  CompletableFuture<Page<StoredState>> listStates(
+      String queue, @Nullable String cursor, int maxCount);
+
+  /**
    * Reads messages without leasing them, key by key. Delayed messages are left out.
    *
    * @param key restricts the result to one key, unless it is null

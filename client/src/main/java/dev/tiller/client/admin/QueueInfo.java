@@ -23,6 +23,8 @@ public record QueueInfo(
     long maxDepth,
     @Nullable String deadLetterQueue,
     int expectedRate,
+    Duration stateTtl,
+    boolean deletionProtection,
     Instant createdAt,
     int shardCount,
     boolean created) {}

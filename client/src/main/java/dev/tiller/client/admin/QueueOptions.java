@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param deadLetterQueue where messages go after {@code maxAttempts}; empty parks their keys
  *     instead
  * @param expectedRate the sends per second for which the queue is split in advance
+ * @param stateTtl how long a key without messages keeps its state after its last commit; zero is
+ *     unlimited
+ * @param deletionProtection whether deleting and purging the queue are refused
  */
 public record QueueOptions(
     @Nullable Duration leaseDuration,
@@ -26,10 +29,12 @@ public record QueueOptions(
     @Nullable Duration maxHoldTime,
     @Nullable Long maxDepth,
     @Nullable String deadLetterQueue,
-    @Nullable Integer expectedRate) {
+    @Nullable Integer expectedRate,
+    @Nullable Duration stateTtl,
+    @Nullable Boolean deletionProtection) {
   /** Sets nothing. */
   public static final QueueOptions DEFAULT =
-      new QueueOptions(null, null, null, null, null, null, null, null);
+      new QueueOptions(null, null, null, null, null, null, null, null, null, null);
 
   /** Returns a copy that sets {@code leaseDuration}. */
   public QueueOptions withLeaseDuration(Duration leaseDuration) {
@@ -41,7 +46,9 @@ public record QueueOptions(
         maxHoldTime,
         maxDepth,
         deadLetterQueue,
-        expectedRate);
+        expectedRate,
+        stateTtl,
+        deletionProtection);
   }
 
   /** Returns a copy that sets {@code maxAttempts}. */
@@ -54,7 +61,9 @@ public record QueueOptions(
         maxHoldTime,
         maxDepth,
         deadLetterQueue,
-        expectedRate);
+        expectedRate,
+        stateTtl,
+        deletionProtection);
   }
 
   /** Returns a copy that sets {@code retryBackoff}. */
@@ -67,7 +76,9 @@ public record QueueOptions(
         maxHoldTime,
         maxDepth,
         deadLetterQueue,
-        expectedRate);
+        expectedRate,
+        stateTtl,
+        deletionProtection);
   }
 
   /** Returns a copy that sets {@code maxRetryBackoff}. */
@@ -80,7 +91,9 @@ public record QueueOptions(
         maxHoldTime,
         maxDepth,
         deadLetterQueue,
-        expectedRate);
+        expectedRate,
+        stateTtl,
+        deletionProtection);
   }
 
   /** Returns a copy that sets {@code maxHoldTime}. */
@@ -93,7 +106,9 @@ public record QueueOptions(
         maxHoldTime,
         maxDepth,
         deadLetterQueue,
-        expectedRate);
+        expectedRate,
+        stateTtl,
+        deletionProtection);
   }
 
   /** Returns a copy that sets {@code maxDepth}. */
@@ -106,7 +121,9 @@ public record QueueOptions(
         maxHoldTime,
         maxDepth,
         deadLetterQueue,
-        expectedRate);
+        expectedRate,
+        stateTtl,
+        deletionProtection);
   }
 
   /** Returns a copy that sets {@code deadLetterQueue}. */
@@ -119,7 +136,9 @@ public record QueueOptions(
         maxHoldTime,
         maxDepth,
         deadLetterQueue,
-        expectedRate);
+        expectedRate,
+        stateTtl,
+        deletionProtection);
   }
 
   /** Returns a copy that sets {@code expectedRate}. */
@@ -132,6 +151,38 @@ public record QueueOptions(
         maxHoldTime,
         maxDepth,
         deadLetterQueue,
-        expectedRate);
+        expectedRate,
+        stateTtl,
+        deletionProtection);
+  }
+
+  /** Returns a copy that sets {@code stateTtl}. */
+  public QueueOptions withStateTtl(Duration stateTtl) {
+    return new QueueOptions(
+        leaseDuration,
+        maxAttempts,
+        retryBackoff,
+        maxRetryBackoff,
+        maxHoldTime,
+        maxDepth,
+        deadLetterQueue,
+        expectedRate,
+        stateTtl,
+        deletionProtection);
+  }
+
+  /** Returns a copy that sets {@code deletionProtection}. */
+  public QueueOptions withDeletionProtection(boolean deletionProtection) {
+    return new QueueOptions(
+        leaseDuration,
+        maxAttempts,
+        retryBackoff,
+        maxRetryBackoff,
+        maxHoldTime,
+        maxDepth,
+        deadLetterQueue,
+        expectedRate,
+        stateTtl,
+        deletionProtection);
   }
 }

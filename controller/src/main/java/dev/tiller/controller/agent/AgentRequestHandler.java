@@ -18,7 +18,9 @@ import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.protocol.wire.VouchForDisk;
 import dev.tiller.protocol.wire.VouchResult;
+import dev.tiller.shard.AuditLog;
 import dev.tiller.shard.Call;
+import dev.tiller.shard.Principal;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -103,10 +105,14 @@ final class AgentRequestHandler {
           call, RequestChecks.parseInternalRequest(call.getPrincipal(), request.getInternal()));
       return;
     }
-    RequestChecks.requireClusterAdmin(call.getPrincipal());
+    RequestChecks.requireClusterRight(
+        call.getPrincipal(),
+        request.hasDescribeBroker() ? Principal.Right.READ : Principal.Right.ADMIN);
     switch (request.getBodyCase()) {
-      case INIT_CLUSTER ->
-          new ClusterInitialization(context, call, request.getInitCluster()).start();
+      case INIT_CLUSTER -> {
+        AuditLog.recordChange(call.getPrincipal(), "init_cluster", request.getInitCluster());
+        new ClusterInitialization(context, call, request.getInitCluster()).start();
+      }
       case VOUCH_FOR_DISK -> vouchForDisk(call, request.getVouchForDisk());
       case DESCRIBE_BROKER -> localView.pollReplicas(reports -> describeBroker(call, reports));
       default -> throw RequestChecks.createUnknownRequestRefusal();
@@ -160,6 +166,7 @@ final class AgentRequestHandler {
       throw new RefusalException(
           FailureCode.CONFLICT, "the broker restarted after the request's incarnation was read");
     }
+    AuditLog.recordChange(call.getPrincipal(), "vouch_for_disk", request);
     Set<Integer> selectedIds = Set.copyOf(request.getShardIdsList());
     localView.pollReplicas(
         reports ->

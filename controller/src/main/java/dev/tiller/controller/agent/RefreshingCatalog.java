@@ -3,6 +3,7 @@ package dev.tiller.controller.agent;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.shard.Catalog;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,11 @@ record RefreshingCatalog(Catalog cache, MetadataSynchronizer synchronizer) imple
   @Override
   public void refreshQueues(Consumer<@Nullable Failure> callback) {
     synchronizer.scheduleRefresh(callback::accept);
+  }
+
+  @Override
+  public Set<Integer> findQueuesWithStateTtl(int firstId, int lastId) {
+    return cache.findQueuesWithStateTtl(firstId, lastId);
   }
 
   @Override

@@ -21,11 +21,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,7 @@ public final class ClusterMetadata implements Catalog {
   private final NavigableMap<String, QueueRecord> queuesByName = new ConcurrentSkipListMap<>();
   private final Map<ByteString, TokenRecord> tokensByHash = new ConcurrentHashMap<>();
   private final NavigableMap<String, TokenRecord> tokensByName = new TreeMap<>();
+  private final NavigableSet<Integer> stateTtlQueueIds = new ConcurrentSkipListSet<>();
   private final AtomicLong deletionCount = new AtomicLong();
   private volatile ClusterRecord cluster = ClusterRecord.getDefaultInstance();
   private volatile long version;
@@ -203,6 +206,11 @@ public final class ClusterMetadata implements Catalog {
   }
 
   @Override
+  public Set<Integer> findQueuesWithStateTtl(int firstId, int lastId) {
+    return Collections.unmodifiableSet(stateTtlQueueIds.subSet(firstId, true, lastId, true));
+  }
+
+  @Override
   public boolean isDeleted(int queueId) {
     return RouteKeys.toQueueNumber(queueId) <= cluster.getLastQueueNumber()
         && !queuesById.containsKey(queueId);
@@ -290,6 +298,11 @@ public final class ClusterMetadata implements Catalog {
       case QUEUE -> {
         QueueDescriptor queue = record.getQueue().getQueue();
         queuesById.put(queue.getQueueId(), queue);
+        if (queue.getSettings().getStateTtlMs() > 0) {
+          stateTtlQueueIds.add(queue.getQueueId());
+        } else {
+          stateTtlQueueIds.remove(queue.getQueueId());
+        }
         queuesByName.put(queue.getName(), record.getQueue());
       }
       case TOKEN -> {
@@ -310,6 +323,7 @@ public final class ClusterMetadata implements Catalog {
       case BROKER -> brokers.remove(record.getBroker().getBrokerId());
       case QUEUE -> {
         queuesById.remove(record.getQueue().getQueue().getQueueId());
+        stateTtlQueueIds.remove(record.getQueue().getQueue().getQueueId());
         queuesByName.remove(record.getQueue().getQueue().getName());
       }
       case TOKEN -> {

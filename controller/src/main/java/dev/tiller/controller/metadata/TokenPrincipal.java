@@ -52,6 +52,7 @@ public final class TokenPrincipal implements Principal {
 
   private static boolean includesRight(TokenGrant grant, Right right) {
     return grant.getAdmin()
+        || (right == Right.READ && grant.getRead())
         || (right == Right.SEND && grant.getSend())
         || (right == Right.CONSUME && grant.getConsume());
   }

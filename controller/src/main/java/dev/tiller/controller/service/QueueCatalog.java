@@ -30,12 +30,15 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 
 /** Creates, changes, deletes and lists queues. Owned by the shard's loop. */
 final class QueueCatalog {
   private static final int DEFAULT_PAGE_SIZE = 100;
   private static final int MAX_PAGE_SIZE = 10_000;
   private static final int MAX_EXPECTED_SENDS_PER_S = 100_000_000;
+  private static final long MIN_STATE_TTL_MS = 1000;
+  private static final long MAX_STATE_TTL_MS = TimeUnit.DAYS.toMillis(3650);
 
   private final MetadataStore store;
   private final ClusterMetadata metadata;
@@ -117,6 +120,7 @@ final class QueueCatalog {
       throw new RefusalException(
           FailureCode.CONFLICT, "the system queue \"" + name + "\" cannot be deleted");
     }
+    RefusalException.throwIfPresent(Validation.checkUnprotected(queue.getQueue()));
     NavigableSet<String> sources = deadLetterSources.get(queueId);
     if (sources != null) {
       String source =
@@ -235,6 +239,15 @@ final class QueueCatalog {
     if (changes.hasMaxDepth()) {
       merged.setMaxDepth(changes.getMaxDepth());
     }
+    if (changes.hasStateTtlMs()) {
+      merged.setStateTtlMs(changes.getStateTtlMs());
+    }
+    if (current.getStateTtlMs() == 0 && merged.getStateTtlMs() != 0) {
+      merged.setStateTtlGeneration(current.getStateTtlGeneration() + 1);
+    }
+    if (changes.hasDeletionProtection()) {
+      merged.setDeletionProtection(changes.getDeletionProtection());
+    }
     return merged;
   }
 
@@ -250,6 +263,11 @@ final class QueueCatalog {
     checkRange("max_hold_ms", merged.getMaxHoldMs(), merged.getLeaseMs(), Integer.MAX_VALUE);
     RefusalException.throwIfPresent(
         Validation.checkRange("max_depth", merged.getMaxDepth(), 0, Long.MAX_VALUE));
+    if (merged.getStateTtlMs() != 0) {
+      RefusalException.throwIfPresent(
+          Validation.checkRange(
+              "state_ttl_ms", merged.getStateTtlMs(), MIN_STATE_TTL_MS, MAX_STATE_TTL_MS));
+    }
   }
 
   private int resolveDeadLetterQueue(Principal principal, String sourceName, String name) {

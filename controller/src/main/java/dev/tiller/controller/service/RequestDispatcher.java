@@ -1,5 +1,7 @@
 package dev.tiller.controller.service;
 
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
 import dev.tiller.controller.ControlSettings;
 import dev.tiller.controller.RefusalException;
 import dev.tiller.controller.RequestChecks;
@@ -12,6 +14,7 @@ import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.ControllerResponse;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.shard.AuditLog;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
 import dev.tiller.shard.RowStore;
@@ -66,7 +69,13 @@ final class RequestDispatcher {
         rows.afterCommit(() -> call.fail(Failures.TOKEN_REVOKED));
         return;
       }
+      long previousVersion = metadata.getVersion();
       ControllerResponse.Builder response = executeRequest(call.getPrincipal(), request);
+      if (metadata.getVersion() != previousVersion
+          || request.hasSplitShard()
+          || request.hasTransferLeader()) {
+        logChange(call.getPrincipal(), request);
+      }
       Runnable respond = () -> call.respond(Response.newBuilder().setController(response));
       if (request.hasDeleteQueue() || request.hasRevokeToken()) {
         confirmVersion(metadata.getLastDeletionVersion(), call, respond);
@@ -80,6 +89,17 @@ final class RequestDispatcher {
     } catch (RefusalException refusal) {
       rows.afterCommit(() -> call.fail(refusal.getFailure()));
     }
+  }
+
+  private static void logChange(Principal principal, ControllerRequest request) {
+    FieldDescriptor body =
+        ControllerRequest.getDescriptor().findFieldByNumber(request.getBodyCase().getNumber());
+    AuditLog.recordChange(
+        principal,
+        body.getName(),
+        request.hasCreateToken()
+            ? request.getCreateToken().toBuilder().clearSecretHash()
+            : (Message) request.getField(body));
   }
 
   private void confirmVersion(long version, Call call, Runnable onConfirmed) {
@@ -107,7 +127,9 @@ final class RequestDispatcher {
       case LIST_QUEUES ->
           response.setQueuePage(queues.listQueues(principal, request.getListQueues()));
       default -> {
-        RequestChecks.requireClusterAdmin(principal);
+        RequestChecks.requireClusterRight(
+            principal,
+            request.hasGetClusterStatus() ? Principal.Right.READ : Principal.Right.ADMIN);
         executeClusterRequest(request, response);
       }
     }

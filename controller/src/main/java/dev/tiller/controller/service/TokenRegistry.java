@@ -112,7 +112,7 @@ final class TokenRegistry {
         RefusalException.throwIfPresent(
             Validation.checkName("prefix of a queue", grant.getQueuePrefix()));
       }
-      if (!grant.getSend() && !grant.getConsume() && !grant.getAdmin()) {
+      if (!grant.getRead() && !grant.getSend() && !grant.getConsume() && !grant.getAdmin()) {
         throw new RefusalException(
             FailureCode.INVALID_REQUEST,
             "the grant on prefix \"" + grant.getQueuePrefix() + "\" has no right");

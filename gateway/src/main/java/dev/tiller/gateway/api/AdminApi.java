@@ -38,6 +38,7 @@ public final class AdminApi {
         GET, "/v1/queues/:queue/messages", AdminApi::peekMessages, "key", "after", "limit");
     api.addRoute(
         GET, "/v1/queues/:queue/keys", AdminApi::listKeys, "stuck", "key", "after", "limit");
+    api.addRoute(GET, "/v1/queues/:queue/states", AdminApi::listStates, "after", "limit");
     api.addRoute(GET, "/v1/queues/:queue/workers", AdminApi::listWorkers);
     api.addRoute(
         GET,
@@ -144,6 +145,24 @@ public final class AdminApi {
                     request.findQueryParameter("after"),
                     request.getIntParameter("limit", DEFAULT_LIMIT)))
         .thenApply(page -> formatList(request, "keys", page.items(), page.nextCursor()));
+  }
+
+  private static CompletableFuture<?> listStates(ApiRequest request) {
+    return request
+        .cancelOnDisconnect(
+            request
+                .getMessageAdmin()
+                .listStates(
+                    getQueue(request),
+                    request.findQueryParameter("after"),
+                    request.getIntParameter("limit", DEFAULT_LIMIT)))
+        .thenApply(
+            page ->
+                formatList(
+                    request,
+                    "states",
+                    page.items().stream().map(JsonOutput::toJson).toList(),
+                    page.nextCursor()));
   }
 
   private static CompletableFuture<?> listWorkers(ApiRequest request) {

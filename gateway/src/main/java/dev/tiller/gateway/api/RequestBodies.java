@@ -205,13 +205,16 @@ final class RequestBodies {
             case "retry_backoff_ms" -> options.withRetryBackoff(input.readMilliseconds());
             case "max_retry_backoff_ms" -> options.withMaxRetryBackoff(input.readMilliseconds());
             case "max_hold_ms" -> options.withMaxHoldTime(input.readMilliseconds());
+            case "state_ttl_ms" -> options.withStateTtl(input.readMilliseconds());
+            case "deletion_protection" -> options.withDeletionProtection(input.readBoolean());
             case "max_depth" -> options.withMaxDepth(input.readLong());
             case "dead_letter_queue" -> options.withDeadLetterQueue(input.readText());
             case "expected_sends_per_s" -> options.withExpectedRate(input.readInt());
             default ->
                 throw input.createUnknownFieldError(
                     "lease_ms, max_attempts, retry_backoff_ms, max_retry_backoff_ms, max_hold_ms,"
-                        + " max_depth, dead_letter_queue, expected_sends_per_s");
+                        + " max_depth, dead_letter_queue, expected_sends_per_s, state_ttl_ms,"
+                        + " deletion_protection");
           };
     }
     return options;

@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.admin.QueueInfo;
 import dev.tiller.client.admin.StoredMessage;
+import dev.tiller.client.admin.StoredState;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -71,6 +72,8 @@ public final class JsonOutput {
         .put("max_depth", queue.maxDepth())
         .put("dead_letter_queue", queue.deadLetterQueue())
         .put("expected_sends_per_s", queue.expectedRate())
+        .put("state_ttl_ms", queue.stateTtl().toMillis())
+        .put("deletion_protection", queue.deletionProtection())
         .put("shard_count", queue.shardCount())
         .put("created_at", queue.createdAt().toString());
   }
@@ -90,6 +93,11 @@ public final class JsonOutput {
       object.put("isolated", true);
     }
     return putBytes(putBytes(object, "state", delivery.state()), "body", delivery.body());
+  }
+
+  /** Converts a key with its state. */
+  public static ObjectNode toJson(StoredState entry) {
+    return putBytes(createObject().put("key", entry.key()), "state", entry.state());
   }
 
   /** Converts a waiting message. */

@@ -60,6 +60,8 @@ function renderSettings(queue) {
     "Retry backoff": () => `${formatDuration(queue.retry_backoff_ms)} to ${formatDuration(queue.max_retry_backoff_ms)}`,
     "Maximum depth": () => (queue.max_depth ? formatNumber(queue.max_depth) : "unlimited"),
     "Dead-letter queue": () => (queue.dead_letter_queue ? createQueueLink(queue.dead_letter_queue) : "none"),
+    "State TTL": () => (queue.state_ttl_ms ? formatDuration(queue.state_ttl_ms) : "unlimited"),
+    "Deletion protection": () => (queue.deletion_protection ? "on" : "off"),
     "Shards": () => queue.shard_count,
   });
 }

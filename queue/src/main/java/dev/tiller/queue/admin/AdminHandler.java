@@ -7,6 +7,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.queue.producer.ProducerAdmin;
 import dev.tiller.queue.runtime.AdminCall;
@@ -24,6 +25,7 @@ public final class AdminHandler {
   private final QueueRanker ranker;
   private final MessagePeeker peeker;
   private final KeyInspector inspector;
+  private final StateLister stateLister;
   private final KeyResolver resolver;
   private final QueuePurger purger;
   private final RedriveHandler redriveHandler;
@@ -36,6 +38,7 @@ public final class AdminHandler {
       QueueRanker ranker,
       MessagePeeker peeker,
       KeyInspector inspector,
+      StateLister stateLister,
       KeyResolver resolver,
       QueuePurger purger,
       RedriveHandler redriveHandler,
@@ -45,6 +48,7 @@ public final class AdminHandler {
     this.ranker = ranker;
     this.peeker = peeker;
     this.inspector = inspector;
+    this.stateLister = stateLister;
     this.resolver = resolver;
     this.purger = purger;
     this.redriveHandler = redriveHandler;
@@ -66,6 +70,7 @@ public final class AdminHandler {
       case LIST_WORKERS -> statistics.listWorkers(call);
       case PEEK_MESSAGES -> peeker.peekMessages(call, request.getPeekMessages());
       case LIST_KEYS -> inspector.listKeys(call, request.getListKeys());
+      case LIST_STATES -> stateLister.listStates(call, request.getListStates());
       case DESCRIBE_KEY -> inspector.describeKey(call, request.getDescribeKey());
       case RESOLVE_KEY -> resolver.resolveKey(call, request.getResolveKey());
       case PURGE_QUEUE -> purger.purgeQueue(call);
@@ -109,7 +114,13 @@ public final class AdminHandler {
           Validation.checkName("producer", request.getDescribeProducer().getName());
       case DELETE_PRODUCER ->
           Validation.checkName("producer", request.getDeleteProducer().getName());
-      case LIST_KEYS, LIST_WORKERS, PURGE_QUEUE, REDRIVE_MESSAGES, LIST_PRODUCERS, BODY_NOT_SET ->
+      case LIST_KEYS,
+          LIST_WORKERS,
+          LIST_STATES,
+          PURGE_QUEUE,
+          REDRIVE_MESSAGES,
+          LIST_PRODUCERS,
+          BODY_NOT_SET ->
           null;
     };
   }
@@ -118,16 +129,29 @@ public final class AdminHandler {
     int queueId = RouteKeys.getQueueId(request.getCursor().getRouteKey());
     return switch (request.getBodyCase()) {
       case GET_QUEUE_STATS, RANK_QUEUES, BODY_NOT_SET -> null;
-      case PEEK_MESSAGES, LIST_KEYS, LIST_WORKERS, DESCRIBE_KEY, RESOLVE_KEY, PURGE_QUEUE ->
-          runtime.checkAccess(principal, Principal.Right.ADMIN, queueId);
+      case PEEK_MESSAGES, LIST_KEYS, LIST_WORKERS, DESCRIBE_KEY ->
+          runtime.checkAccess(principal, Principal.Right.READ, queueId);
+      case LIST_STATES -> runtime.checkStateAccess(principal, queueId);
+      case PURGE_QUEUE -> checkPurge(principal, queueId);
+      case RESOLVE_KEY -> runtime.checkAccess(principal, Principal.Right.ADMIN, queueId);
       case REDRIVE_MESSAGES -> runtime.checkAccess(principal, Principal.Right.CONSUME, queueId);
-      case LIST_PRODUCERS, DESCRIBE_PRODUCER, DELETE_PRODUCER ->
-          principal.hasRight(Principal.Right.ADMIN, "")
-              ? null
-              : Failures.create(
-                  FailureCode.PERMISSION_DENIED,
-                  "\"" + principal.getName() + "\" lacks the ADMIN right on the cluster");
+      case LIST_PRODUCERS, DESCRIBE_PRODUCER -> checkClusterRight(principal, Principal.Right.READ);
+      case DELETE_PRODUCER -> checkClusterRight(principal, Principal.Right.ADMIN);
     };
+  }
+
+  private @Nullable Failure checkPurge(Principal principal, int queueId) {
+    Failure failure = runtime.checkAccess(principal, Principal.Right.ADMIN, queueId);
+    QueueDescriptor queue = runtime.catalog.findQueue(queueId);
+    return failure != null || queue == null ? failure : Validation.checkUnprotected(queue);
+  }
+
+  private static @Nullable Failure checkClusterRight(Principal principal, Principal.Right right) {
+    return principal.hasRight(right, "")
+        ? null
+        : Failures.create(
+            FailureCode.PERMISSION_DENIED,
+            "\"" + principal.getName() + "\" lacks the " + right + " right on the cluster");
   }
 
   private static @Nullable Failure checkKeySize(

@@ -18,7 +18,13 @@ import java.util.List;
 public final class DeletedQueueCleaner {
   /** In order of deletion. */
   private static final List<Integer> QUEUE_TABLES =
-      List.of(Tables.DELAYED_MESSAGE, Tables.KEY, Tables.DELAY_INDEX, Tables.STATE, Tables.QUEUE);
+      List.of(
+          Tables.DELAYED_MESSAGE,
+          Tables.KEY,
+          Tables.DELAY_INDEX,
+          Tables.STATE,
+          Tables.IDLE_STATE,
+          Tables.QUEUE);
 
   private final ShardRuntime runtime;
   private final QueueTable queues;

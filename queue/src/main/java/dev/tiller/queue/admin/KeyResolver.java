@@ -49,6 +49,7 @@ public final class KeyResolver {
     } else if (!entry.isParked() && entry.getRetryAtMs() == 0) {
       call.fail(FailureCode.CONFLICT, "the key is neither parked nor in backoff");
     } else {
+      call.logQueueChange(request.getDiscard() ? "discard_message" : "retry_message", request);
       if (request.getDiscard()) {
         editor.discardMessages(entry, messages);
       } else {

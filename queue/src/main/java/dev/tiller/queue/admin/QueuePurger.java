@@ -72,6 +72,7 @@ public final class QueuePurger {
     if (nonces.remove(call.cursor.getNonce())) {
       purgePage(from, progress -> reportProgress(call, progress));
     } else {
+      call.logQueueChange("purge_queue", call.call.getRequest().getShardAdmin().getPurgeQueue());
       reportProgress(call, new Progress(0, from));
     }
   }

@@ -90,6 +90,7 @@ public final class RedriveHandler {
     if (failure != null) {
       call.fail(failure.getCode(), failure.getDetail());
     } else {
+      call.logQueueChange("redrive_messages", request);
       setNextCursor(call, call.getCursorKey(Tables.KEY));
       call.respond();
     }

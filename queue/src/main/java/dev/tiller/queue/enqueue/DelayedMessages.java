@@ -18,6 +18,7 @@ import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,8 @@ public final class DelayedMessages {
 
   /** The queue ID of each delayed message that is not yet committed. */
   private final Multiset<Integer> uncommittedQueueIds = HashMultiset.create();
+
+  private LongConsumer insertListener = routeKey -> {};
 
   DelayedMessages(
       ShardRuntime runtime, ShardMetadata metadata, QueueTable queues, MessageWriter writer) {
@@ -87,6 +90,11 @@ public final class DelayedMessages {
         callback);
   }
 
+  /** Sets the listener that receives the route key of each new delayed message. */
+  public void setInsertListener(LongConsumer listener) {
+    insertListener = listener;
+  }
+
   /** Finds the queues with delayed messages in the background, and resumes their work. */
   void resumeQueues() {
     DelayIndexRepair repair = new DelayIndexRepair(runtime, queues, rows, steps, timers);
@@ -128,6 +136,7 @@ public final class DelayedMessages {
   private void insertMessage(QueueState queue, TransferRecord record, long dueMs) {
     RowKey indexKey = rows.insertMessage(queue, record, dueMs);
     uncommittedQueueIds.add(queue.queueId);
+    insertListener.accept(record.getMessage().getRouteKey());
     runtime.store.afterCommit(
         () -> {
           uncommittedQueueIds.remove(queue.queueId);

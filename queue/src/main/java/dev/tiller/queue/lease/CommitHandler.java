@@ -11,6 +11,7 @@ import dev.tiller.protocol.wire.LeaseHandle;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.queue.enqueue.GrowthLimiter;
 import dev.tiller.queue.enqueue.MessageWriter;
+import dev.tiller.queue.expiry.KeyActivity;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyStates;
 import dev.tiller.queue.ordering.KeyTable;
@@ -36,6 +37,7 @@ public final class CommitHandler {
   private final GrowthLimiter growth;
   private final KeyTable keys;
   private final KeyStates states;
+  private final KeyActivity activity;
   private final LeaseTable leases;
   private final MessageWriter writer;
   private final Outbox outbox;
@@ -48,6 +50,7 @@ public final class CommitHandler {
       ShardRuntime runtime,
       KeyTable keys,
       KeyStates states,
+      KeyActivity activity,
       LeaseTable leases,
       MessageWriter writer,
       Outbox outbox,
@@ -57,6 +60,7 @@ public final class CommitHandler {
     this.growth = growth;
     this.keys = keys;
     this.states = states;
+    this.activity = activity;
     this.leases = leases;
     this.writer = writer;
     this.outbox = outbox;
@@ -165,6 +169,7 @@ public final class CommitHandler {
     } else if (commit.getDeleteState() && !entry.isUnkeyed()) {
       states.writeState(entry, null);
     }
+    activity.recordCommit(entry);
     outputs.storeOutputs(entry.rowKey);
     runtime.flows.onOutputsStored(entry.queue.queueId, commit.getOutputsList());
     outbox.answerWhenCommittedAndStored(entry.rowKey, call, createReply(call));

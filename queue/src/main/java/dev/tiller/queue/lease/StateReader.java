@@ -62,9 +62,7 @@ public final class StateReader {
               FailureCode.INVALID_REQUEST,
               "route_key " + request.getRouteKey() + " does not match the key");
     }
-    return failure != null
-        ? failure
-        : runtime.checkAccess(principal, Principal.Right.CONSUME, queueId);
+    return failure != null ? failure : runtime.checkStateAccess(principal, queueId);
   }
 
   private static void sendState(Call call, @Nullable ByteString state) {

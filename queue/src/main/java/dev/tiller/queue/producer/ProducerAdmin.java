@@ -15,6 +15,7 @@ import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.AuditLog;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import java.util.function.BiConsumer;
@@ -76,6 +77,7 @@ public final class ProducerAdmin {
           }
           sessions.deleteRow(session);
           names.recordDeletion(row);
+          AuditLog.recordChange(call.principal, "delete_producer", request);
           call.respond();
         });
   }

@@ -15,6 +15,7 @@ import dev.tiller.queue.rows.SessionRow;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.AuditLog;
 import dev.tiller.shard.Call;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -132,6 +133,9 @@ public final class SessionHandler {
     failure = names.checkOpen(open, row);
     if (failure == null && row == null && runtime.store.isDiskReserveLow()) {
       failure = DISK_FULL;
+    }
+    if (failure == null && open.getResetSequence() != 0) {
+      AuditLog.recordChange(call.getPrincipal(), "reset_producer", open);
     }
     return failure != null
         ? Response.newBuilder().setFailure(failure)

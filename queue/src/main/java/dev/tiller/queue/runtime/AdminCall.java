@@ -1,11 +1,14 @@
 package dev.tiller.queue.runtime;
 
+import com.google.protobuf.Message;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.AdminCursor;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.ShardAdminResponse;
+import dev.tiller.shard.AuditLog;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
 import dev.tiller.shard.RowKey;
@@ -56,6 +59,16 @@ public final class AdminCall {
     } else if (runtime.range.end() < endKey) {
       response.getNextCursorBuilder().setRouteKey(runtime.range.end());
     }
+  }
+
+  /** Logs a change to the cursor's queue. */
+  public void logQueueChange(String action, Message parameters) {
+    QueueDescriptor queue = runtime.catalog.findQueue(getQueueId());
+    AuditLog.recordChange(
+        principal,
+        "%s queue=%s shard=%d"
+            .formatted(action, queue == null ? getQueueId() : queue.getName(), runtime.shardId),
+        parameters);
   }
 
   /** Sends the response once the open batch has committed. */

@@ -178,6 +178,14 @@ public final class ShardRuntime {
                         : queueId));
   }
 
+  /** Does {@link #checkAccess} for a read of state, which either of two rights allows. */
+  public @Nullable Failure checkStateAccess(Principal principal, int queueId) {
+    Failure failure = checkAccess(principal, Principal.Right.CONSUME, queueId);
+    return failure == null || checkAccess(principal, Principal.Right.READ, queueId) == null
+        ? null
+        : failure;
+  }
+
   /** Runs {@code action} when the service stops. */
   public void addStopAction(Runnable action) {
     stopActions.add(action);

@@ -62,6 +62,9 @@ public final class Tables {
   /** An empty row for each key whose first message has failed, by route key and ordering key. */
   public static final int STUCK_KEY = 16;
 
+  /** Since when a key with a state has had no commit, by route key and ordering key. */
+  public static final int IDLE_STATE = 17;
+
   private Tables() {}
 
   /** Returns a key whose suffix is a number. */

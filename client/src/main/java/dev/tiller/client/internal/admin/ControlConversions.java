@@ -57,6 +57,12 @@ final class ControlConversions {
     if (options.deadLetterQueue() != null) {
       changes.setDeadLetterQueue(options.deadLetterQueue());
     }
+    if (options.stateTtl() != null) {
+      changes.setStateTtlMs(Errors.toCheckedMs("state_ttl_ms", options.stateTtl(), Long.MAX_VALUE));
+    }
+    if (options.deletionProtection() != null) {
+      changes.setDeletionProtection(options.deletionProtection());
+    }
     return changes.build();
   }
 
@@ -73,6 +79,8 @@ final class ControlConversions {
         settings.getMaxDepth(),
         entry.getDeadLetterQueue().isEmpty() ? null : entry.getDeadLetterQueue(),
         entry.getExpectedSendsPerS(),
+        Duration.ofMillis(settings.getStateTtlMs()),
+        settings.getDeletionProtection(),
         Instant.ofEpochMilli(entry.getCreatedAtMs()),
         entry.getShardCount(),
         entry.getCreated());
@@ -133,7 +141,8 @@ final class ControlConversions {
           .setQueuePrefix(grant.queuePrefix())
           .setSend(grant.send())
           .setConsume(grant.consume())
-          .setAdmin(grant.admin());
+          .setAdmin(grant.admin())
+          .setRead(grant.read());
     }
     return request.build();
   }
@@ -153,7 +162,8 @@ final class ControlConversions {
                         grant.getQueuePrefix(),
                         grant.getSend(),
                         grant.getConsume(),
-                        grant.getAdmin()))
+                        grant.getAdmin(),
+                        grant.getRead()))
             .toList();
     return new TokenInfo(entry.getName(), grants, Instant.ofEpochMilli(entry.getCreatedAtMs()));
   }

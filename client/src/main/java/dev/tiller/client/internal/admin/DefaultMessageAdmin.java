@@ -12,6 +12,7 @@ import dev.tiller.client.admin.RankingQuery;
 import dev.tiller.client.admin.RedriveOptions;
 import dev.tiller.client.admin.RedriveResult;
 import dev.tiller.client.admin.StoredMessage;
+import dev.tiller.client.admin.StoredState;
 import dev.tiller.client.admin.WorkerInfo;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
@@ -22,6 +23,7 @@ import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.DescribeKey;
 import dev.tiller.protocol.wire.KeyDescription;
 import dev.tiller.protocol.wire.ListKeys;
+import dev.tiller.protocol.wire.ListStates;
 import dev.tiller.protocol.wire.PeekMessages;
 import dev.tiller.protocol.wire.PurgeQueue;
 import dev.tiller.protocol.wire.ResolveKey;
@@ -42,6 +44,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Maps the inspection and repair of queues to requests to their shards. */
 final class DefaultMessageAdmin implements MessageAdmin {
+  private static final long MAX_STATE_PAGE_BYTES = 4 << 20;
+
   private final ClientContext context;
   private final QueueReports reports;
 
@@ -96,7 +100,8 @@ final class DefaultMessageAdmin implements MessageAdmin {
                   createQueueRequest(queueId, encodedKey).setPeekMessages(peek.setMaxCount(count)),
               page -> page.getMessagesList().stream().map(ShardConversions::toStoredMessage),
               cursor,
-              checkCount(maxCount));
+              checkCount(maxCount),
+              Long.MAX_VALUE);
         });
   }
 
@@ -118,7 +123,24 @@ final class DefaultMessageAdmin implements MessageAdmin {
                         .setListKeys(list.setMaxCount(count)),
                 page -> page.getKeysList().stream().map(ShardConversions::toKeyInfo),
                 cursor,
-                checkCount(maxCount)));
+                checkCount(maxCount),
+                Long.MAX_VALUE));
+  }
+
+  @Override
+  public CompletableFuture<Page<StoredState>> listStates(
+      String queue, @Nullable String cursor, int maxCount) {
+    return Operation.catchRefusal(
+        () ->
+            readPage(
+                queue,
+                (queueId, count) ->
+                    createQueueRequest(queueId, ByteString.EMPTY)
+                        .setListStates(ListStates.newBuilder().setMaxCount(count)),
+                page -> page.getStatesList().stream().map(ShardConversions::toStoredState),
+                cursor,
+                checkCount(maxCount),
+                MAX_STATE_PAGE_BYTES));
   }
 
   @Override
@@ -231,12 +253,17 @@ final class DefaultMessageAdmin implements MessageAdmin {
       BiFunction<Integer, Integer, ShardAdminRequest.Builder> requestFactory,
       Function<ShardAdminResponse, Stream<T>> itemGetter,
       @Nullable String cursor,
-      int maxCount) {
+      int maxCount,
+      long maxBytes) {
     return startOnQueue(
         queue,
         (operation, queueId) ->
             new PageReader<>(
-                    operation, count -> requestFactory.apply(queueId, count), itemGetter, maxCount)
+                    operation,
+                    count -> requestFactory.apply(queueId, count),
+                    itemGetter,
+                    maxCount,
+                    maxBytes)
                 .readPage(cursor));
   }
 

@@ -24,6 +24,7 @@ final class PageReader<T> {
   private final IntFunction<ShardAdminRequest.Builder> requestFactory;
   private final Function<ShardAdminResponse, Stream<T>> itemGetter;
   private final int maxCount;
+  private long remainingBytes;
   private final List<T> items = new ArrayList<>();
 
   /** {@code requestFactory} creates the request for the first items, given their number. */
@@ -31,11 +32,13 @@ final class PageReader<T> {
       Operation<Page<T>> operation,
       IntFunction<ShardAdminRequest.Builder> requestFactory,
       Function<ShardAdminResponse, Stream<T>> itemGetter,
-      int maxCount) {
+      int maxCount,
+      long maxBytes) {
     this.operation = operation;
     this.requestFactory = requestFactory;
     this.itemGetter = itemGetter;
     this.maxCount = maxCount;
+    remainingBytes = maxBytes;
   }
 
   /** Ends the operation with the page at {@code cursor}, or with the first one if that is null. */
@@ -64,10 +67,11 @@ final class PageReader<T> {
 
   private void onResponse(ShardAdminResponse response) {
     itemGetter.apply(response).forEach(items::add);
+    remainingBytes -= response.getSerializedSize();
     if (!response.hasNextCursor()) {
       operation.complete(new Page<>(List.copyOf(items), null));
     } else if (items.size() >= maxCount
-        || (!items.isEmpty() && operation.getRetention().isFull())) {
+        || (!items.isEmpty() && (remainingBytes <= 0 || operation.getRetention().isFull()))) {
       byte[] cursor = response.getNextCursor().toByteArray();
       operation.complete(
           new Page<>(

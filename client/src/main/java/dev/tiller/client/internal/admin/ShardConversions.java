@@ -7,6 +7,7 @@ import dev.tiller.client.admin.KeyInfo;
 import dev.tiller.client.admin.ProducerInfo;
 import dev.tiller.client.admin.QueueStats;
 import dev.tiller.client.admin.StoredMessage;
+import dev.tiller.client.admin.StoredState;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.lease.GrantedMessage;
 import dev.tiller.protocol.RouteKeys;
@@ -16,6 +17,7 @@ import dev.tiller.protocol.wire.KeyDescription;
 import dev.tiller.protocol.wire.PeekedMessage;
 import dev.tiller.protocol.wire.ProducerDescription;
 import dev.tiller.protocol.wire.ShardQueueStats;
+import dev.tiller.protocol.wire.StateEntry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
@@ -133,5 +135,9 @@ final class ShardConversions {
   private static long findMaximum(
       List<ShardQueueStats> parts, ToLongFunction<ShardQueueStats> field) {
     return parts.stream().mapToLong(field).max().orElse(0);
+  }
+
+  static StoredState toStoredState(StateEntry entry) {
+    return new StoredState(entry.getKey().toStringUtf8(), entry.getState().toByteArray());
   }
 }

@@ -1,0 +1,60 @@
+package dev.tiller.queue.admin;
+
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.ListStates;
+import dev.tiller.queue.outbox.Outbox;
+import dev.tiller.queue.runtime.AdminCall;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.TableScan;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.Row;
+import dev.tiller.shard.RowKey;
+import dev.tiller.shard.ScanResult;
+import java.util.Iterator;
+
+/** Lists a queue's states. Like a read of one state, it reveals no commit that is incomplete. */
+public final class StateLister {
+  private final ShardRuntime runtime;
+  private final Outbox outbox;
+
+  /** Creates a lister. */
+  public StateLister(ShardRuntime runtime, Outbox outbox) {
+    this.runtime = runtime;
+    this.outbox = outbox;
+  }
+
+  void listStates(AdminCall call, ListStates request) {
+    runtime.store.afterCommit(
+        () ->
+            TableScan.scanPage(
+                runtime,
+                call.getCursorKey(Tables.STATE),
+                runtime.getQueueRange(call.getQueueId()).end(),
+                call.getPageCount(request.getMaxCount()),
+                page -> onPage(call, page)));
+  }
+
+  private void onPage(AdminCall call, ScanResult page) {
+    // The rows of a deleted queue disappear gradually, which must not look like the listing's end.
+    if (runtime.catalog.isDeleted(call.getQueueId())) {
+      call.call.fail(ShardRuntime.createQueueNotFound(call.getQueueId()));
+      return;
+    }
+    for (Row row : page.rows()) {
+      call.response.addStatesBuilder().setKey(row.key().suffix()).setState(row.value());
+    }
+    call.setNextCursor(page.nextKey(), RouteKeys.getQueueEnd(call.getQueueId()));
+    respondWhenOutputsStored(call, page.rows().iterator());
+  }
+
+  private void respondWhenOutputsStored(AdminCall call, Iterator<Row> rows) {
+    while (rows.hasNext()) {
+      RowKey owner = rows.next().key().withTable(Tables.KEY);
+      if (outbox.hasRecords(owner)) {
+        outbox.answerWhenStored(owner, call.call, () -> respondWhenOutputsStored(call, rows));
+        return;
+      }
+    }
+    call.respond();
+  }
+}
