@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tiller</groupId>
-      <artifactId>tiller-client</artifactId>
+      <artifactId>tiller-client-core</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -24,7 +24,7 @@
     </dependency>
     <dependency>
       <groupId>dev.tiller</groupId>
-      <artifactId>tiller-junit</artifactId>
+      <artifactId>tiller-junit-core</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

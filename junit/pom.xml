@@ -7,13 +7,13 @@
     <artifactId>tiller-parent</artifactId>
     <version>0.1.0-SNAPSHOT</version>
   </parent>
-  <artifactId>tiller-junit</artifactId>
-  <description>A JUnit extension that runs a broker in the test's JVM.</description>
+  <artifactId>tiller-junit-core</artifactId>
+  <description>The JUnit extension with its dependencies unrelocated. Applications import tiller-junit.</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.tiller</groupId>
-      <artifactId>tiller-client</artifactId>
+      <artifactId>tiller-client-core</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

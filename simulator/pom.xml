@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>dev.tiller</groupId>
-      <artifactId>tiller-client</artifactId>
+      <artifactId>tiller-client-core</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

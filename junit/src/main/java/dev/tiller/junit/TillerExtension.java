@@ -26,6 +26,16 @@ public final class TillerExtension implements ParameterResolver {
   private static final ExtensionContext.Namespace NAMESPACE =
       ExtensionContext.Namespace.create(TillerExtension.class);
 
+  /** Before version 5.13, JUnit's store closes only a {@code CloseableResource}. */
+  @SuppressWarnings("deprecation")
+  private record BrokerResource(EmbeddedBroker broker)
+      implements AutoCloseable, ExtensionContext.Store.CloseableResource {
+    @Override
+    public void close() {
+      broker.close();
+    }
+  }
+
   @Override
   public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
     Class<?> type = parameter.getParameter().getType();
@@ -40,15 +50,15 @@ public final class TillerExtension implements ParameterResolver {
 
   /** The store closes the broker. Its {@code computeIfAbsent} does not exist in JUnit 5. */
   private static synchronized EmbeddedBroker getOrStartBroker(ExtensionContext.Store store) {
-    EmbeddedBroker broker = store.get(EmbeddedBroker.class, EmbeddedBroker.class);
-    if (broker == null) {
+    BrokerResource resource = store.get(BrokerResource.class, BrokerResource.class);
+    if (resource == null) {
       try {
-        broker = EmbeddedBroker.start();
+        resource = new BrokerResource(EmbeddedBroker.start());
       } catch (IOException exception) {
         throw new UncheckedIOException(exception);
       }
-      store.put(EmbeddedBroker.class, broker);
+      store.put(BrokerResource.class, resource);
     }
-    return broker;
+    return resource.broker();
   }
 }
