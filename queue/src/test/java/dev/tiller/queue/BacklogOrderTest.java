@@ -85,6 +85,16 @@ class BacklogOrderTest {
     assertThat(cluster.metrics.spilledKeys.count()).isZero();
   }
 
+  @Test
+  void workerIsToldTheAgeOfTheBacklog() {
+    loadBacklog(100, MEMORY_BYTES);
+    cluster.loop.advanceMs(2000);
+
+    worker.addCredit(1);
+
+    assertThat(worker.getLastDeliveries().getBacklogAgeS()).isEqualTo(3);
+  }
+
   private OutgoingMessage createTimedMessage(String key) {
     return createMessage(DISPATCH, key, Long.toString(cluster.loop.getMonotonicMs()));
   }

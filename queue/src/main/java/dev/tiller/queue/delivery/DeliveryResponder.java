@@ -1,5 +1,7 @@
 package dev.tiller.queue.delivery;
 
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Ints;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.wire.Deliveries;
 import dev.tiller.protocol.wire.Grant;
@@ -12,6 +14,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /** Sends each subscription its grants, once they are durable, and its backlog. */
 final class DeliveryResponder {
@@ -75,6 +78,9 @@ final class DeliveryResponder {
       watchedSubscriptions.remove(subscription);
     }
     deliveries.addAllGrants(subscription.grants).setBacklog(backlog);
+    if (backlog > 0) {
+      deliveries.setBacklogAgeS(estimateBacklogAgeS(subscription));
+    }
     // The first response may say that the queues are empty, which only a leader knows.
     boolean needsCommit = !subscription.answered || !subscription.grants.isEmpty();
     subscription.hinted = backlog > 0;
@@ -128,6 +134,16 @@ final class DeliveryResponder {
   private static boolean isLoading(Subscription subscription) {
     QueueState queue = subscription.credit > 0 ? subscription.findUnsettledQueue() : null;
     return subscription.reservedCredit > 0 || (queue != null && queue.getReadyKeyCount() == 0);
+  }
+
+  private int estimateBacklogAgeS(Subscription subscription) {
+    long nowMs = runtime.loop.getWallClockMs();
+    long oldestMs = nowMs;
+    for (Attachment attachment :
+        Iterables.limit(subscription.waitingAttachments, BACKLOG_SAMPLE_SIZE)) {
+      oldestMs = Math.min(oldestMs, attachment.subscribers.queue.getOldestStoredAtMs());
+    }
+    return Ints.saturatedCast(TimeUnit.MILLISECONDS.toSeconds(nowMs - oldestMs));
   }
 
   private static int countBacklog(Subscription subscription) {

@@ -21,6 +21,12 @@ public final class CreditAccount {
   /** The reported backlog that {@link #credit} does not cover. */
   int demand;
 
+  /** The reported age of the backlog, or 0 while there is no {@link #demand}. */
+  long backlogAgeS;
+
+  /** The portions of credit that the shard has received in its current turn. */
+  int portionCount;
+
   /** Grants of this shard that use capacity. */
   int occupiedSlotCount;
 

@@ -18,6 +18,12 @@ final class CreditAllocator {
   /** A recall is awaited for at most this many recall delays, however slow the answers are. */
   private static final int MAX_RECALL_TIMEOUT_FACTOR = 10;
 
+  /**
+   * The portions per turn of a shard whose backlog is older than the mean; the others get one. With
+   * equal portions, a queue's whole backlog would collect on its busiest shard.
+   */
+  private static final int OLD_BACKLOG_PORTIONS = 4;
+
   private final int capacity;
   private final long recallDelayMs;
   private final Set<CreditAccount> activeAccounts = new LinkedHashSet<>();
@@ -33,6 +39,8 @@ final class CreditAllocator {
 
   private final List<CreditAccount> releasingAccounts = new ArrayList<>();
   private final List<CreditAccount> unsentAccounts = new ArrayList<>();
+
+  private long totalBacklogAgeS;
 
   /** Capacity that is neither credit nor occupied. */
   private int freeCapacity;
@@ -94,10 +102,11 @@ final class CreditAllocator {
     changeCredit(account, -Math.min(account.credit, returnedCredit));
   }
 
-  void onBacklogReported(CreditAccount account, long backlog, long nowMs) {
+  void onBacklogReported(CreditAccount account, long backlog, long ageS, long nowMs) {
     account.protectedUntilMs = backlog > 0 ? nowMs + recallDelayMs : Long.MIN_VALUE;
     if (account.active) {
       setDemand(account, (int) Math.max(0, Math.min(backlog, capacity) - account.credit));
+      setBacklogAge(account, ageS);
     }
   }
 
@@ -147,7 +156,11 @@ final class CreditAllocator {
       CreditAccount account = backloggedAccounts.iterator().next();
       int amount = Math.min(portion, account.demand);
       addCredit(account, amount);
-      backloggedAccounts.remove(account);
+      boolean old = account.backlogAgeS * backloggedAccounts.size() > totalBacklogAgeS;
+      if (!old || ++account.portionCount == OLD_BACKLOG_PORTIONS) {
+        account.portionCount = 0;
+        backloggedAccounts.remove(account);
+      }
       setDemand(account, account.demand - amount);
     }
   }
@@ -221,6 +234,13 @@ final class CreditAllocator {
   private void setDemand(CreditAccount account, int demand) {
     account.demand = demand;
     setMember(backloggedAccounts, account, demand > 0);
+    setBacklogAge(account, account.backlogAgeS);
+  }
+
+  private void setBacklogAge(CreditAccount account, long ageS) {
+    totalBacklogAgeS -= account.backlogAgeS;
+    account.backlogAgeS = account.demand > 0 ? ageS : 0;
+    totalBacklogAgeS += account.backlogAgeS;
   }
 
   private static void setMember(Set<CreditAccount> set, CreditAccount account, boolean member) {

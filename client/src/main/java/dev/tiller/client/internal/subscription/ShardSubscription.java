@@ -156,7 +156,10 @@ final class ShardSubscription {
       allocator.onRecallAnswered(account, deliveries.getReturnedCredit(), context.getMonotonicMs());
     }
     allocator.onBacklogReported(
-        account, Integer.toUnsignedLong(deliveries.getBacklog()), context.getMonotonicMs());
+        account,
+        Integer.toUnsignedLong(deliveries.getBacklog()),
+        Integer.toUnsignedLong(deliveries.getBacklogAgeS()),
+        context.getMonotonicMs());
     deliveries.getGrantsList().forEach(grant -> owner.onGrant(grant, account));
   }
 

@@ -68,6 +68,41 @@ class CreditAllocatorTest {
   }
 
   @Test
+  void shardsWithUnequalTrafficKeepBacklogsOfEqualAge() {
+    int[] ratesPerS = {60, 20, 20};
+    startAllocator(100, ratesPerS.length);
+    for (int second = -20; second < 100; second++) {
+      for (int index = 0; index < ratesPerS.length; index++) {
+        ModelShard shard = shards.get(index);
+        shard.readyCount += ratesPerS[index];
+        shard.backlogAgeS = shard.readyCount / ratesPerS[index];
+      }
+      for (int count = 0; second >= 0 && count < capacity; count++) {
+        advanceMs(1);
+        releaseSlots(1);
+      }
+    }
+
+    assertThat(shards).allSatisfy(shard -> assertThat(shard.backlogAgeS).isBetween(17, 22));
+  }
+
+  @Test
+  void newBacklogGetsAFifthOfTheCreditBesideAnOldOne() {
+    startAllocator(8, 2);
+    shards.get(0).readyCount = 1_000_000;
+    shards.get(0).backlogAgeS = 3600;
+    advanceMs(CONVERGENCE_MS);
+    shards.get(1).readyCount = 20;
+    advanceMs(1);
+    for (int count = 0; count < 100; count++) {
+      releaseSlots(1);
+      advanceMs(1);
+    }
+
+    assertThat(shards.get(1).readyCount).isZero();
+  }
+
+  @Test
   void everyShardRegainsCreditAfterBurst() {
     startAllocator(16, 4);
     shards.get(0).readyCount = 16;
@@ -147,6 +182,7 @@ class CreditAllocatorTest {
     final CreditAccount account = new CreditAccount(this::onCreditChange);
     int credit;
     int readyCount;
+    int backlogAgeS;
     boolean silent;
     private int recalledCredit;
     private boolean hinted;
@@ -176,7 +212,7 @@ class CreditAllocatorTest {
         allocator.onRecallAnswered(account, returnedCredit, nowMs);
       }
       hinted = readyCount > 0;
-      allocator.onBacklogReported(account, readyCount, nowMs);
+      allocator.onBacklogReported(account, readyCount, backlogAgeS, nowMs);
       return true;
     }
   }
