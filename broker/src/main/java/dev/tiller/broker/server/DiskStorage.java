@@ -5,8 +5,8 @@ import dev.tiller.replication.store.HostStorage;
 import dev.tiller.storage.DataDirectory;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.file.FileSystem;
+import dev.tiller.storage.wal.IntervalFlushPacer;
 import dev.tiller.storage.wal.RecordHandler;
-import dev.tiller.storage.wal.ThroughputFlushPacer;
 import dev.tiller.storage.wal.WalEnvironment;
 import dev.tiller.storage.wal.WriteAheadLog;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -35,7 +35,7 @@ record DiskStorage(
             fileSystem,
             pools.createPool("wal-flush", 1),
             pools.createPool("wal-segments", 1),
-            new ThroughputFlushPacer(),
+            new IntervalFlushPacer(),
             meterRegistry,
             fatalErrorHandler::accept);
     return WriteAheadLog.open(

@@ -4,8 +4,8 @@ package dev.tiller.storage.wal;
 @FunctionalInterface
 public interface FlushPacer {
   /** Starts each flush as soon as the previous one has ended. */
-  FlushPacer NONE = flushedBytes -> {};
+  FlushPacer NONE = () -> {};
 
   /** Called on the flush executor after each flush; returns when the next flush may start. */
-  void awaitNextFlush(long flushedBytes);
+  void awaitNextFlush();
 }

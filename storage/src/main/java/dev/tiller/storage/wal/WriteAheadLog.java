@@ -303,7 +303,7 @@ public final class WriteAheadLog implements AutoCloseable {
       appender.notifyDurable(batch.endPosition());
     }
     allocator.onBatchDurable(batch);
-    environment.flushPacer().awaitNextFlush(batch.getSizeBytes());
+    environment.flushPacer().awaitNextFlush();
     continueFlush(this::sealBatch);
   }
 

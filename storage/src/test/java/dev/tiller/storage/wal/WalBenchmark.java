@@ -40,7 +40,7 @@ final class WalBenchmark {
             new LocalFileSystem(Files.createDirectory(Path.of(args[0])), args[1].equals("direct")),
             flushExecutor,
             pool,
-            args[2].equals("paced") ? new ThroughputFlushPacer() : FlushPacer.NONE,
+            args[2].equals("paced") ? new IntervalFlushPacer() : FlushPacer.NONE,
             registry,
             Throwable::printStackTrace);
     double bytesPerNano = Double.parseDouble(args[3]) / 1000 / APPENDER_COUNT;
