@@ -15,8 +15,11 @@ import java.util.Set;
  * consumer therefore sends nothing.
  */
 final class CreditAllocator {
-  /** A recall is awaited for at most this many recall delays, however slow the answers are. */
-  private static final int MAX_RECALL_TIMEOUT_FACTOR = 10;
+  /**
+   * Each time that this passes without an answer to a recall, one more shard is asked. A much
+   * shorter timeout would let one backlog recall the credit of every shard.
+   */
+  private static final int RECALL_TIMEOUT_MS = 90;
 
   /**
    * The portions per turn of a shard whose backlog is older than the mean; the others get one. With
@@ -45,17 +48,9 @@ final class CreditAllocator {
   /** Capacity that is neither credit nor occupied. */
   private int freeCapacity;
 
-  /**
-   * How long a recall counts as pending: about twice the recent response time. With a timeout below
-   * the response time, one backlog recalls the credit of every shard, and each of those then
-   * reports a backlog of its own.
-   */
-  private long recallTimeoutMs;
-
   CreditAllocator(int capacity, long recallDelayMs) {
     this.capacity = capacity;
     this.recallDelayMs = recallDelayMs;
-    recallTimeoutMs = recallDelayMs;
     freeCapacity = capacity;
   }
 
@@ -94,10 +89,7 @@ final class CreditAllocator {
     freeCapacity -= grantCount;
   }
 
-  void onRecallAnswered(CreditAccount account, int returnedCredit, long nowMs) {
-    long sampleMs =
-        Math.min(2 * (nowMs - account.recalledAtMs), MAX_RECALL_TIMEOUT_FACTOR * recallDelayMs);
-    recallTimeoutMs = Math.max(recallDelayMs, (3 * recallTimeoutMs + sampleMs) / 4);
+  void onRecallAnswered(CreditAccount account, int returnedCredit) {
     account.recalledCredit = 0;
     changeCredit(account, -Math.min(account.credit, returnedCredit));
   }
@@ -197,7 +189,7 @@ final class CreditAllocator {
           account.sender.sendCreditChange(0, account.recalledCredit);
         }
       }
-      if (account.recalledCredit > 0 && nowMs < account.recalledAtMs + recallTimeoutMs) {
+      if (account.recalledCredit > 0 && nowMs < account.recalledAtMs + RECALL_TIMEOUT_MS) {
         deficit -= account.recalledCredit;
         retryNeeded = true;
       }

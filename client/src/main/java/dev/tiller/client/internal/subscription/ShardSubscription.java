@@ -153,7 +153,7 @@ final class ShardSubscription {
       allocator.onGrants(account, deliveries.getGrantsCount());
     }
     if (deliveries.hasReturnedCredit()) {
-      allocator.onRecallAnswered(account, deliveries.getReturnedCredit(), context.getMonotonicMs());
+      allocator.onRecallAnswered(account, deliveries.getReturnedCredit());
     }
     allocator.onBacklogReported(
         account,

@@ -135,7 +135,7 @@ class CreditAllocatorTest {
       shards.forEach(shard -> shard.silent = false);
       advanceMs(CONVERGENCE_MS);
       assertThat(shards.get(index).readyCount).isZero();
-      assertThat(recallCount).isLessThanOrEqualTo(index < 20 ? 4 : 1);
+      assertThat(recallCount).isLessThanOrEqualTo(1);
     }
   }
 
@@ -209,7 +209,7 @@ class CreditAllocatorTest {
         int returnedCredit = Math.min(credit, recalledCredit);
         credit -= returnedCredit;
         recalledCredit = 0;
-        allocator.onRecallAnswered(account, returnedCredit, nowMs);
+        allocator.onRecallAnswered(account, returnedCredit);
       }
       hinted = readyCount > 0;
       allocator.onBacklogReported(account, readyCount, backlogAgeS, nowMs);
