@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.client.internal.ClientSettings;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.WorkCost;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Send;
@@ -103,31 +104,36 @@ class ProducerTest {
   }
 
   @Test
-  void overloadHalvesThePipeline() {
+  void overloadHalvesTheWindow() {
     cluster.refuseCall(sendAndTake("a", "1"), FailureCode.OVERLOADED);
     cluster.skipBackoff();
     cluster.acceptCall(cluster.takeCall(SEND));
 
-    assertPipelineIsHalved();
+    assertWindowIsHalved();
   }
 
   @Test
-  void throttledSendHalvesThePipeline() {
+  void throttledSendHalvesTheWindow() {
     cluster.answerCall(
         sendAndTake("a", "1"),
         Response.newBuilder().setSend(SendResult.newBuilder().setThrottled(true)));
 
-    assertPipelineIsHalved();
+    assertWindowIsHalved();
   }
 
-  private void assertPipelineIsHalved() {
-    int maxBatchCount = ClientSettings.Tuning.DEFAULT.maxBatchesInFlight();
-    for (int count = 0; count < maxBatchCount; count++) {
-      sendText("a", "next");
+  private void assertWindowIsHalved() {
+    int windowBytes = ClientSettings.Tuning.DEFAULT.maxSendWindowBytes() / 2;
+    // Each session stays within its own limit of batches.
+    int requestCount = (int) (windowBytes / WorkCost.computeCost(2, 0));
+    for (int count = 0; count < requestCount + 100; count++) {
+      producer = count % 50 == 0 ? cluster.client.openProducer() : producer;
+      sendText("a", "");
       cluster.loop.runUntilIdle();
     }
+    assertThat(cluster.takeCalls(SEND)).hasSizeBetween(requestCount - 10, requestCount + 10);
 
-    assertThat(cluster.takeCalls(SEND)).hasSize(maxBatchCount / 2);
+    producer = cluster.client.openProducer();
+    assertThat(getBodies(sendAndTake("a", "other"))).containsExactly("other");
   }
 
   @Test

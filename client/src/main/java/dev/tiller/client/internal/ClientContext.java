@@ -2,17 +2,20 @@ package dev.tiller.client.internal;
 
 import dev.tiller.client.Interceptor;
 import dev.tiller.client.TillerException;
-import dev.tiller.client.internal.producer.RetryBudget;
+import dev.tiller.client.internal.producer.SendWindow;
 import dev.tiller.client.internal.worker.HandlerIsolation;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.routing.ClusterPin;
 import dev.tiller.protocol.routing.ConnectionPool;
+import dev.tiller.protocol.routing.ShardLocation;
 import dev.tiller.protocol.routing.ShardRouter;
 import dev.tiller.protocol.waits.WaitLog;
 import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.Wait;
 import dev.tiller.transport.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -31,7 +34,7 @@ public final class ClientContext {
   private final WaitSampler waits;
   private final ShardRouter router;
   private final QueueDirectory queues;
-  private final RetryBudget retryBudget;
+  private final Map<Integer, SendWindow> sendWindowsByShard = new HashMap<>();
   private final ResourceRegistry resources = new ResourceRegistry();
   private final HandlerIsolation handlerIsolation;
   private final StampedLock stopLock = new StampedLock();
@@ -49,7 +52,6 @@ public final class ClientContext {
     router = new ShardRouter(pool, settings.bootstrapAddresses(), waits);
     queues = new QueueDirectory(environment.loop(), router, settings.requestTimeoutMs());
     handlerIsolation = new HandlerIsolation(environment.loop());
-    retryBudget = new RetryBudget(environment.loop(), router.getTable());
   }
 
   public EventLoop getLoop() {
@@ -102,8 +104,12 @@ public final class ClientContext {
     return queues;
   }
 
-  public RetryBudget getRetryBudget() {
-    return retryBudget;
+  /** Returns the window of the shard that has {@code routeKey}. Unknown shards share one. */
+  public SendWindow getSendWindow(long routeKey) {
+    ShardLocation shard = router.getTable().findShard(routeKey);
+    return sendWindowsByShard.computeIfAbsent(
+        shard == null ? -1 : shard.getShardId(),
+        unused -> new SendWindow(getLoop(), settings.router(), getTuning().maxSendWindowBytes()));
   }
 
   public HandlerIsolation getHandlerIsolation() {

@@ -28,10 +28,10 @@ public record ClientSettings(
    *
    * @param maxBatchBytes a send batch takes no more messages once it has this size
    * @param maxBatchesInFlight the unresolved batches of one producer session
+   * @param maxSendWindowBytes the cost of the client's unanswered sends to one shard
    * @param commitWindowBytes the cost of the large commits that a worker may have in flight
    * @param targetRunMs the handler time that a run of one key's messages should take
-   * @param recallDelayMs how long a shard keeps credit after reporting a backlog, and how long the
-   *     answer to a recall is awaited, at least, before other shards are asked
+   * @param recallDelayMs how long a shard keeps credit after reporting a backlog
    * @param errorRetryMs the delay before a worker repeats a refused lookup or subscription
    * @param receiveLingerMs how long a receive waits for a reported backlog, or for slow shards once
    *     it has a message
@@ -39,12 +39,14 @@ public record ClientSettings(
   public record Tuning(
       int maxBatchBytes,
       int maxBatchesInFlight,
+      int maxSendWindowBytes,
       int commitWindowBytes,
       int targetRunMs,
       int recallDelayMs,
       int errorRetryMs,
       int receiveLingerMs) {
-    public static final Tuning DEFAULT = new Tuning(128 << 10, 64, 4 << 20, 20, 20, 1000, 200);
+    public static final Tuning DEFAULT =
+        new Tuning(128 << 10, 64, 8 << 20, 4 << 20, 20, 20, 1000, 200);
   }
 
   /** Returns a copy with another token. */

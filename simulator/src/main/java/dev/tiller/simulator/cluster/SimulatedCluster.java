@@ -120,6 +120,7 @@ public final class SimulatedCluster {
         new ClientSettings.Tuning(
             scheduler.drawValue(1, 200, 65_536),
             scheduler.drawValue(1, 5, 64),
+            scheduler.drawValue(1, 300_000, defaults.maxSendWindowBytes()),
             scheduler.drawValue(1, 200, defaults.commitWindowBytes()),
             defaults.targetRunMs(),
             defaults.recallDelayMs(),

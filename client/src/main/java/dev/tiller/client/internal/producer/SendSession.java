@@ -5,6 +5,7 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.WorkCost;
 import dev.tiller.protocol.routing.ResponseHandler;
 import dev.tiller.protocol.wire.CloseSession;
 import dev.tiller.protocol.wire.Failure;
@@ -12,6 +13,7 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.OpenSession;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.SendResult;
 import dev.tiller.protocol.wire.SessionId;
 import dev.tiller.protocol.wire.SessionOpened;
@@ -40,7 +42,7 @@ final class SendSession {
   private final SendTracker tracker;
   private final long homeKey;
   private final boolean named;
-  private final SendWindow window;
+  private final Runnable turnHandler = this::onTurn;
   private final Deque<PendingSend> waitingSends = new ArrayDeque<>(2);
   private final Deque<SendBatch> batches = new ArrayDeque<>(2);
   private final List<Barrier> barriers = new ArrayList<>();
@@ -56,6 +58,15 @@ final class SendSession {
   private long nextSequence;
   private long firstUnconfirmedSequence;
   private int inFlightCount;
+
+  /** The failures since the last success. */
+  private int failureCount;
+
+  /** The shard throttled the last send that it stored. */
+  private boolean throttled;
+
+  private boolean waitedForTurn;
+  private boolean hasTurn;
 
   /** An attempt has failed, and the session is waiting for other responses or for its backoff. */
   private boolean recovering;
@@ -82,7 +93,6 @@ final class SendSession {
     this.tracker = tracker;
     this.homeKey = homeKey;
     this.named = named;
-    window = new SendWindow(context.getTuning().maxBatchesInFlight());
   }
 
   @Nullable Failure getLastFailure() {
@@ -173,16 +183,50 @@ final class SendSession {
   }
 
   private void transmitBatches(SessionOpened current) {
+    int maxCount = getMaxBatchCount();
     if (inFlightCount < batches.size()) {
       for (SendBatch batch : batches) {
-        if (batch.failure != null && inFlightCount < window.getSize()) {
+        if (batch.failure != null) {
+          if (inFlightCount >= maxCount || !tryAcquireTurn()) {
+            return;
+          }
           attemptBatch(current, batch);
         }
       }
     }
-    while (batches.size() < window.getSize() && peekWaitingSend() != null) {
+    while (batches.size() < maxCount && peekWaitingSend() != null && tryAcquireTurn()) {
       attemptBatch(current, createBatch());
     }
+  }
+
+  /**
+   * Returns whether the shard's window admits a request, and otherwise waits for that. A session
+   * that is neither throttled nor refused may always have one, so other sessions cannot block it.
+   */
+  private boolean tryAcquireTurn() {
+    if (hasTurn || (inFlightCount == 0 && failureCount == 0 && !throttled)) {
+      hasTurn = false;
+      return true;
+    }
+    SendWindow window = context.getSendWindow(homeKey);
+    if (window.isOpen()) {
+      return true;
+    }
+    window.awaitTurn(turnHandler);
+    return false;
+  }
+
+  /** From a failure until the next success, one batch probes the shard. */
+  private int getMaxBatchCount() {
+    return failureCount > 0 ? 1 : context.getTuning().maxBatchesInFlight();
+  }
+
+  private void onTurn() {
+    waitedForTurn = true;
+    hasTurn = true;
+    transmitSends();
+    waitedForTurn = false;
+    hasTurn = false;
   }
 
   private SendBatch createBatch() {
@@ -223,7 +267,8 @@ final class SendSession {
     context.getRouter().recordWait(stage, homeKey, acceptedMs);
     batch.failure = null;
     batch.attemptedFirst = batches.getFirst() == batch;
-    int waitingCount = batches.size() < window.getSize() ? 0 : waitingSends.size();
+    boolean blocked = batches.size() >= getMaxBatchCount() || waitedForTurn;
+    int waitingCount = blocked ? waitingSends.size() : 0;
     sendRequest(
         batch.createRequest(current, waitingCount),
         response -> onSendResponse(current, batch, response));
@@ -231,7 +276,12 @@ final class SendSession {
 
   private void sendRequest(Request.Builder request, ResponseHandler handler) {
     inFlightCount++;
-    context.getRouter().sendToKey(homeKey, request, handler);
+    Send send = request.getSend();
+    long costBytes = WorkCost.computeCost(send.getMessagesCount() + 1L, send.getSerializedSize());
+    context
+        .getRouter()
+        .sendToKey(
+            homeKey, request, context.getSendWindow(homeKey).startRequest(costBytes, handler));
   }
 
   private void onSendResponse(SessionOpened current, SendBatch batch, Response response) {
@@ -244,12 +294,9 @@ final class SendSession {
       batch.mayBeStored |= response.getFailure().getCode() == FailureCode.OUTCOME_UNKNOWN;
       recovering = true;
     } else {
-      context.getRetryBudget().recordSuccess(homeKey);
-      window.recordSuccess();
+      failureCount = 0;
       lastFailure = null;
-      if (response.getSend().getThrottled()) {
-        window.halveSize();
-      }
+      throttled = response.getSend().getThrottled();
       batches.remove(batch);
       firstUnconfirmedSequence = Math.max(firstUnconfirmedSequence, batch.getEndSequence());
       resolveStoredBatch(current.getEpoch(), batch, response.getSend());
@@ -281,7 +328,7 @@ final class SendSession {
       return;
     }
     recovering = false;
-    window.recordFailure(code);
+    failureCount++;
     boolean identityLost = code == FailureCode.SESSION_EXPIRED || code == FailureCode.FENCED_EPOCH;
     // Giving the refused sequences to other messages could complete an unanswered batch's prefix.
     boolean sequencesLost =
@@ -371,15 +418,11 @@ final class SendSession {
   private void startBackoff(Failure failure) {
     lastFailure = failure;
     recovering = true;
-    long delayMs =
-        context.getRouter().getSettings().getRetryDelayMs(window.recordFailure(failure.getCode()));
-    context
-        .getLoop()
-        .schedule(delayMs, () -> context.getRetryBudget().submitRetry(homeKey, this::endBackoff));
+    long delayMs = context.getRouter().getSettings().getRetryDelayMs(++failureCount);
+    context.getLoop().schedule(delayMs, this::endBackoff);
   }
 
-  /** Returns whether a request follows. */
-  private boolean endBackoff() {
+  private void endBackoff() {
     lastBackoffEndMs = context.getMonotonicMs();
     PendingSend oldest = peekWaitingSend();
     while (oldest != null && tracker.failIfNearDeadline(oldest)) {
@@ -387,11 +430,10 @@ final class SendSession {
     }
     recovering = false;
     scheduleTransmit();
-    return !closed && hasWork();
   }
 
   private void requestIdentity() {
-    if (inFlightCount > 0) {
+    if (inFlightCount > 0 || !tryAcquireTurn()) {
       return;
     }
     if (retiredId != null) {
@@ -408,7 +450,6 @@ final class SendSession {
     inFlightCount--;
     Failure failure = response.getFailure();
     if (response.hasSessionOpened()) {
-      context.getRetryBudget().recordSuccess(homeKey);
       adoptIdentity(response.getSessionOpened());
     } else if (!response.hasFailure() || failure.getCode() == FailureCode.SESSION_EXPIRED) {
       retiredId = null;
@@ -430,7 +471,7 @@ final class SendSession {
     producerId = ProducerIds.formatId(opened.getSession());
     nextSequence = opened.getNextSequence();
     firstUnconfirmedSequence = nextSequence;
-    window.recordSuccess();
+    failureCount = 0;
   }
 
   private static Request.Builder createClose(SessionId session) {

@@ -1,46 +1,108 @@
 package dev.tiller.client.internal.producer;
 
-import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.routing.ResponseHandler;
+import dev.tiller.protocol.routing.RouterSettings;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.transport.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /**
- * The number of batches that a session may have unresolved. An overloaded shard halves it, and it
- * grows by one per window of successes, so that few bytes are sent only to wait or to be refused.
- * Owned by the loop.
+ * Limits the {@link dev.tiller.protocol.WorkCost} of the unanswered requests of all of a client's
+ * sessions at one shard. Few sends are then transmitted only to wait or to be refused, and few
+ * precede a commit on the connection. The window halves when the shard throttles or refuses a
+ * request, and grows with each success. Owned by the loop. See docs/flow-control.md.
  */
-final class SendWindow {
-  private final int maxSize;
-  private int size;
-  private int successCount;
-  private int failureCount;
+public final class SendWindow {
+  private static final int MIN_SIZE_DIVISOR = 64;
 
-  SendWindow(int maxSize) {
-    this.maxSize = maxSize;
-    size = maxSize;
+  /** A success adds its cost divided by this. */
+  private static final int GROWTH_DIVISOR = 2;
+
+  private final EventLoop loop;
+  private final RouterSettings routerSettings;
+  private final long maxSizeBytes;
+  private final Set<Runnable> waiters = new LinkedHashSet<>();
+  private long sizeBytes;
+  private long usedBytes;
+
+  /** The requests that started before a halving cause no further one. */
+  private int halvingCount;
+
+  private int halvingCountAtSuccess;
+  private boolean turnsScheduled;
+
+  public SendWindow(EventLoop loop, RouterSettings routerSettings, long maxSizeBytes) {
+    this.loop = loop;
+    this.routerSettings = routerSettings;
+    this.maxSizeBytes = maxSizeBytes;
+    sizeBytes = maxSizeBytes;
   }
 
-  /** Returns the size. From a failure until the next success, one batch probes the shard. */
-  int getSize() {
-    return failureCount > 0 ? 1 : size;
+  /** Returns whether a request may start without overtaking a waiter. */
+  boolean isOpen() {
+    return usedBytes < sizeBytes && waiters.isEmpty();
   }
 
-  void recordSuccess() {
-    failureCount = 0;
-    if (++successCount >= size) {
-      successCount = 0;
-      size = Math.min(maxSize, size + 1);
+  /** Runs {@code waiter} once, in a later task, when it may start one request. */
+  void awaitTurn(Runnable waiter) {
+    waiters.add(waiter);
+    scheduleTurns();
+  }
+
+  /** Counts a request, and returns the handler for its response, which calls {@code handler}. */
+  ResponseHandler startRequest(long costBytes, ResponseHandler handler) {
+    usedBytes += costBytes;
+    int halvingCountAtStart = halvingCount;
+    return response -> {
+      onResponse(costBytes, halvingCountAtStart, response);
+      handler.onResponse(response);
+    };
+  }
+
+  private void onResponse(long costBytes, int halvingCountAtStart, Response response) {
+    boolean refused =
+        response.hasFailure() && Failures.isRetriable(response.getFailure().getCode());
+    if (!refused && !response.getSend().getThrottled()) {
+      sizeBytes = Math.min(maxSizeBytes, sizeBytes + costBytes / GROWTH_DIVISOR);
+    } else if (halvingCountAtStart == halvingCount) {
+      halvingCount++;
+      sizeBytes = Math.max(1 + maxSizeBytes / MIN_SIZE_DIVISOR, sizeBytes / 2);
+    }
+    if (refused) {
+      // Refusals are answered at once, so releasing them now would not limit their rate.
+      long delayMs =
+          routerSettings.getRetryDelayMs(Math.max(1, halvingCount - halvingCountAtSuccess));
+      loop.schedule(delayMs, () -> releaseCost(costBytes));
+    } else {
+      halvingCountAtSuccess = halvingCount;
+      releaseCost(costBytes);
     }
   }
 
-  /** Returns the number of failures since the last success. */
-  int recordFailure(FailureCode code) {
-    if (code == FailureCode.OVERLOADED) {
-      halveSize();
-    }
-    return ++failureCount;
+  private void releaseCost(long costBytes) {
+    usedBytes -= costBytes;
+    scheduleTurns();
   }
 
-  void halveSize() {
-    successCount = 0;
-    size = Math.max(1, size / 2);
+  private boolean canStartTurn() {
+    return usedBytes < sizeBytes && !waiters.isEmpty();
+  }
+
+  private void scheduleTurns() {
+    if (!turnsScheduled && canStartTurn()) {
+      turnsScheduled = true;
+      loop.execute(this::runTurns);
+    }
+  }
+
+  private void runTurns() {
+    while (canStartTurn()) {
+      Runnable waiter = waiters.iterator().next();
+      waiters.remove(waiter);
+      waiter.run();
+    }
+    turnsScheduled = false;
   }
 }

@@ -19,7 +19,7 @@ final class CreditAllocator {
    * Each time that this passes without an answer to a recall, one more shard is asked. A much
    * shorter timeout would let one backlog recall the credit of every shard.
    */
-  private static final int RECALL_TIMEOUT_MS = 90;
+  private static final int RECALL_TIMEOUT_MS = 80;
 
   /**
    * The portions per turn of a shard whose backlog is older than the mean; the others get one. With
