@@ -13,7 +13,16 @@ public final class Flow {
 
   private static final double NANOS_PER_S = 1e9;
 
+  /** What the rate limit of a pressure applies to. */
+  enum RateLimit {
+    /** Each flow by itself. */
+    SEPARATE,
+    /** The sum of the loop's flows of this kind that reach it. */
+    SHARED
+  }
+
   private final FlowScheduler scheduler;
+  private final RateLimit rateLimit;
   private final FlowSettings settings;
   private final DoubleSupplier pressureSource;
   private final ArrayDeque<Runnable> waiters = new ArrayDeque<>(0);
@@ -30,7 +39,8 @@ public final class Flow {
   private boolean inRound;
   private boolean paused;
 
-  Flow(FlowScheduler scheduler, DoubleSupplier pressureSource) {
+  Flow(FlowScheduler scheduler, RateLimit rateLimit, DoubleSupplier pressureSource) {
+    this.rateLimit = rateLimit;
     this.scheduler = scheduler;
     this.pressureSource = pressureSource;
     settings = scheduler.getSettings();
@@ -91,7 +101,7 @@ public final class Flow {
     allowedBytes =
         pressure < MIN_PRESSURE
             ? Long.MAX_VALUE
-            : (long) Math.ceil(settings.getBytesPerS(pressure) * elapsedS);
+            : (long) Math.ceil(getBytesPerS(pressure) * elapsedS);
     refilledAtNanos = scheduler.getRoundNanos();
     return true;
   }
@@ -111,6 +121,10 @@ public final class Flow {
     return addedBytes;
   }
 
+  boolean hasReachedSharedLimit() {
+    return rateLimit == RateLimit.SHARED && allowedBytes == 0 && hasRunnableWaiter();
+  }
+
   /** Runs the waiters that the balance allows. */
   void finishRound() {
     inRound = false;
@@ -120,6 +134,12 @@ public final class Flow {
     if (getMissingBytes() > 0) {
       registerFlow();
     }
+  }
+
+  private double getBytesPerS(double pressure) {
+    int flowCount =
+        rateLimit == RateLimit.SHARED ? Math.max(1, scheduler.getLimitedFlowCount()) : 1;
+    return Math.max((double) settings.minBytesPerS(), settings.getBytesPerS(pressure) / flowCount);
   }
 
   private double getPressure() {

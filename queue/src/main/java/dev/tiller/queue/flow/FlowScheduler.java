@@ -13,7 +13,7 @@ import java.util.List;
  */
 public final class FlowScheduler {
   private static final int SLICES_PER_ROUND = 64;
-  private static final long SHORT_ITERATION_NANOS = 5_000_000;
+  private static final long SHORT_ITERATION_NANOS = 10_000_000;
   private static final int MAX_ROUND_FACTOR = 4;
   private static final long RATE_LIMITED_ROUND_INTERVAL_MS = 1;
 
@@ -28,6 +28,7 @@ public final class FlowScheduler {
   private long chargedBytes;
   private long roundNanos;
   private long roundBytes;
+  private int limitedFlowCount;
   private boolean roundScheduled;
   private boolean timerScheduled;
 
@@ -51,6 +52,11 @@ public final class FlowScheduler {
   /** Returns the size of the last round. */
   long getRoundBytes() {
     return roundBytes;
+  }
+
+  /** Returns the number of flows that reached a shared rate limit in the last round. */
+  int getLimitedFlowCount() {
+    return limitedFlowCount;
   }
 
   void addFlow(Flow flow) {
@@ -82,7 +88,11 @@ public final class FlowScheduler {
     roundBytes = computeRoundBytes(nowNanos - roundNanos);
     roundNanos = nowNanos;
     boolean exhausted = refillFlows();
-    roundFlows.forEach(Flow::finishRound);
+    limitedFlowCount = 0;
+    for (Flow flow : roundFlows) {
+      limitedFlowCount += flow.hasReachedSharedLimit() ? 1 : 0;
+      flow.finishRound();
+    }
     roundFlows.clear();
     if (exhausted) {
       scheduleRound();

@@ -25,12 +25,17 @@ final class QueueFlows {
   QueueFlows(FlowScheduler scheduler, RowStore store, EventLoop loop) {
     remotePressure = new ReportedPressure(loop);
     // Arrivals ignore the destination, whose pressure would sustain itself in a cycle of queues.
-    arrivals = new Flow(scheduler, store::getWritePressure);
+    arrivals = new Flow(scheduler, Flow.RateLimit.SEPARATE, store::getWritePressure);
     deliveries =
-        new Flow(scheduler, () -> slowestDestination == null ? 0 : getDownstreamPressure(store));
+        new Flow(
+            scheduler,
+            Flow.RateLimit.SEPARATE,
+            () -> slowestDestination == null ? 0 : getDownstreamPressure(store));
     sends =
         new Flow(
-            scheduler, () -> Math.max(getDownstreamPressure(store), remotePressure.getPressure()));
+            scheduler,
+            Flow.RateLimit.SHARED,
+            () -> Math.max(getDownstreamPressure(store), remotePressure.getPressure()));
   }
 
   void recordDestination(QueueFlows destination) {

@@ -64,6 +64,20 @@ class FlowSchedulerTest {
   }
 
   @Test
+  void flowsShareTheRateOfAPressure() {
+    pressure = 0.5;
+    for (int count = 0; count < 10; count++) {
+      startFlow(1000, 1000);
+    }
+    loop.advanceMs(100);
+    startedItems.clear();
+
+    loop.advanceMs(1000);
+
+    assertThat(startedItems).hasSizeBetween(630, 660);
+  }
+
+  @Test
   void lightFlowStaysOpenBesideAHeavyOne() {
     pressure = 0.5;
     startFlow(1000, ROUND_BYTES);
@@ -91,7 +105,7 @@ class FlowSchedulerTest {
   }
 
   private Flow startFlow(int itemCount, int itemBytes) {
-    Flow flow = new Flow(scheduler, () -> pressure);
+    Flow flow = new Flow(scheduler, Flow.RateLimit.SHARED, () -> pressure);
     for (int index = 0; index < itemCount; index++) {
       flow.awaitTurn(
           () -> {
