@@ -118,7 +118,7 @@ class FlowControlTest {
     assertThat(cluster.subscribeWorker(AUDIT, 1).takeGrants()).hasSize(1);
 
     endWritePressure(BILLING);
-    cluster.loop.advanceMs(1900);
+    cluster.loop.advanceMs(4000);
     assertThat(commits).allMatch(commit -> commit.getFinalResponse().hasCommit());
     assertThat(worker.takeGrants()).hasSize(1);
   }

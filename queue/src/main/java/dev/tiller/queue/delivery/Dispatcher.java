@@ -1,6 +1,5 @@
 package dev.tiller.queue.delivery;
 
-import dev.tiller.protocol.WorkCost;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.QueueDescriptor;
@@ -221,24 +220,18 @@ final class Dispatcher {
     subscription.reservedCredit++;
     long estimatedBytes = loader.estimateRunBytes(entry, subscription.maxRunLength);
     subscription.byteLimit.addLoadingBytes(estimatedBytes);
-    long messageBytes = entry.getMaxMessageBytes();
-    int messageCount =
-        loader.loadRun(
-            attachment.subscribers,
-            entry,
-            subscription.maxRunLength,
-            run -> {
-              if (!subscription.byteLimit.canStartLoad()) {
-                activateSubscription(subscription);
-              }
-              subscription.byteLimit.addLoadingBytes(-estimatedBytes);
-              finishGrant(subscription, entry, run);
-              activateQueue(attachment.subscribers);
-            });
-    runtime
-        .flows
-        .getDeliveryFlow(entry.queue.queueId)
-        .chargeCost(WorkCost.computeCost(messageCount, messageCount * messageBytes));
+    loader.loadRun(
+        attachment.subscribers,
+        entry,
+        subscription.maxRunLength,
+        run -> {
+          if (!subscription.byteLimit.canStartLoad()) {
+            activateSubscription(subscription);
+          }
+          subscription.byteLimit.addLoadingBytes(-estimatedBytes);
+          finishGrant(subscription, entry, run);
+          activateQueue(attachment.subscribers);
+        });
   }
 
   private void finishGrant(Subscription subscription, KeyEntry entry, RunLoader.@Nullable Run run) {

@@ -1,6 +1,7 @@
 package dev.tiller.queue.delivery;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.WorkCost;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyStates;
 import dev.tiller.queue.ordering.KeyTable;
@@ -24,11 +25,15 @@ public final class RunLoader {
 
   private static final int QUEUE_RESERVES_PER_PAGE = 16;
 
+  /** How much more CPU a delivery takes if its messages are not in memory. */
+  private static final int DISK_READ_COST_FACTOR = 4;
+
   /** A deliverable run. Its receiver must release {@code heapBytes} of delivery memory. */
   static final class Run {
     List<StoredMessage> messages = List.of();
     @Nullable ByteString state;
     long heapBytes;
+    private boolean messagesRead;
   }
 
   private final ShardRuntime runtime;
@@ -64,10 +69,8 @@ public final class RunLoader {
    * Passes the next run of a suspended key to {@code callback}, which may run inline and must
    * resume the key. If the key has nothing deliverable, the loader passes null instead, and resumes
    * the key itself when that changes.
-   *
-   * @return the number of messages that are read
    */
-  int loadRun(
+  void loadRun(
       QueueSubscribers subscribers,
       KeyEntry entry,
       int maxRunLength,
@@ -75,7 +78,7 @@ public final class RunLoader {
     if (outbox.hasRecords(entry.rowKey)) {
       outbox.runWhenStored(entry.rowKey, () -> keys.resumeKey(entry));
       callback.accept(null);
-      return 0;
+      return;
     }
     int count = chooseRunLength(entry, maxRunLength);
     int maxStateBytes = getMaxStateBytes(entry);
@@ -97,15 +100,21 @@ public final class RunLoader {
         entry,
         0,
         count,
-        messages ->
-            operation.start(
-                () -> {
-                  loadingMessageCount -= count;
-                  subscribers.loadingMessageCount -= count;
-                  run.messages = entry.getHeadSequence() == headSequence ? messages : List.of();
-                  callback.accept(removeHeldMessages(entry, run));
-                }));
-    return count;
+        messages -> {
+          run.messagesRead = true;
+          operation.start(
+              () -> {
+                loadingMessageCount -= count;
+                subscribers.loadingMessageCount -= count;
+                run.messages = entry.getHeadSequence() == headSequence ? messages : List.of();
+                callback.accept(removeHeldMessages(entry, run));
+              });
+        });
+    long costBytes = WorkCost.computeCost(count, (long) count * entry.getMaxMessageBytes());
+    runtime
+        .flows
+        .getDeliveryFlow(entry.queue.queueId)
+        .chargeCost(run.messagesRead ? costBytes : DISK_READ_COST_FACTOR * costBytes);
   }
 
   /** Returns an upper bound on the heap of the run that {@link #loadRun} would read. */

@@ -8,21 +8,21 @@ import java.util.function.DoubleSupplier;
  * positive and is charged in full, so the balance can become a debt. Owned by the shard's loop.
  */
 public final class Flow {
-  /** A lower pressure limits nothing and is not reported. */
+  /** A lower pressure limits nothing. */
   static final double MIN_PRESSURE = 0.125;
 
   private static final double NANOS_PER_S = 1e9;
 
-  /** What the rate limit of a pressure applies to. */
-  enum RateLimit {
-    /** Each flow by itself. */
-    SEPARATE,
-    /** The sum of the loop's flows of this kind that reach it. */
-    SHARED
+  /** How a pressure limits a flow. */
+  enum Role {
+    /** The loop's flows that reach the pressure's rate share it. */
+    ADMITTING,
+    /** Each flow gets twice the pressure's rate. */
+    FINISHING
   }
 
   private final FlowScheduler scheduler;
-  private final RateLimit rateLimit;
+  private final Role role;
   private final FlowSettings settings;
   private final DoubleSupplier pressureSource;
   private final ArrayDeque<Runnable> waiters = new ArrayDeque<>(0);
@@ -39,8 +39,8 @@ public final class Flow {
   private boolean inRound;
   private boolean paused;
 
-  Flow(FlowScheduler scheduler, RateLimit rateLimit, DoubleSupplier pressureSource) {
-    this.rateLimit = rateLimit;
+  Flow(FlowScheduler scheduler, Role role, DoubleSupplier pressureSource) {
+    this.role = role;
     this.scheduler = scheduler;
     this.pressureSource = pressureSource;
     settings = scheduler.getSettings();
@@ -122,7 +122,7 @@ public final class Flow {
   }
 
   boolean hasReachedSharedLimit() {
-    return rateLimit == RateLimit.SHARED && allowedBytes == 0 && hasRunnableWaiter();
+    return role == Role.ADMITTING && allowedBytes == 0 && hasRunnableWaiter();
   }
 
   /** Runs the waiters that the balance allows. */
@@ -137,9 +137,12 @@ public final class Flow {
   }
 
   private double getBytesPerS(double pressure) {
-    int flowCount =
-        rateLimit == RateLimit.SHARED ? Math.max(1, scheduler.getLimitedFlowCount()) : 1;
-    return Math.max((double) settings.minBytesPerS(), settings.getBytesPerS(pressure) / flowCount);
+    double bytesPerS = settings.getBytesPerS(pressure);
+    return role == Role.FINISHING
+        ? 2 * bytesPerS
+        : Math.max(
+            (double) settings.minBytesPerS(),
+            bytesPerS / Math.max(1, scheduler.getLimitedFlowCount()));
   }
 
   private double getPressure() {

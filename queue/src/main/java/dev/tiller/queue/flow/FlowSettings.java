@@ -11,7 +11,7 @@ public record FlowSettings(long roundBytes, long minBytesPerS) {
   public static final FlowSettings DEFAULT = new FlowSettings(512 << 10, 256 << 10);
 
   private static final int BURSTS_PER_ROUND = 4;
-  private static final int MAX_DEBT_ROUNDS = 32;
+  private static final int MAX_DEBT_ROUNDS = 64;
 
   /** The rate halves this many times between the pressures 0 and 1. */
   private static final int HALVING_COUNT = 12;

@@ -3,10 +3,15 @@ package dev.tiller.queue.flow;
 import dev.tiller.shard.RowStore;
 import dev.tiller.transport.EventLoop;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The flows of one queue on one shard, and the pressures that limit each. Owned by its loop. */
 final class QueueFlows {
+  /**
+   * Multiplies the mean pressure of a source's destinations. Those of a quarter of its messages can
+   * then stop it, but one slow shard among many cannot slow the whole cluster.
+   */
+  static final int DESTINATION_GAIN = 4;
+
   /** The sends of producers. */
   final Flow sends;
 
@@ -17,55 +22,51 @@ final class QueueFlows {
   final Flow deliveries;
 
   /** The debt of this queue's arrivals on other shards. */
-  final ReportedPressure remotePressure;
+  final MeanPressure remotePressure;
 
-  /** Of the queues that get this queue's outputs, the one with the highest recent pressure. */
-  private @Nullable QueueFlows slowestDestination;
+  /** The debt of the arrivals that this queue's outputs become. */
+  private final MeanPressure outputPressure;
+
+  private final RowStore store;
+  private boolean hasOutputs;
 
   QueueFlows(FlowScheduler scheduler, RowStore store, EventLoop loop) {
-    remotePressure = new ReportedPressure(loop);
-    // Arrivals ignore the destination, whose pressure would sustain itself in a cycle of queues.
-    arrivals = new Flow(scheduler, Flow.RateLimit.SEPARATE, store::getWritePressure);
-    deliveries =
-        new Flow(
-            scheduler,
-            Flow.RateLimit.SEPARATE,
-            () -> slowestDestination == null ? 0 : getDownstreamPressure(store));
-    sends =
-        new Flow(
-            scheduler,
-            Flow.RateLimit.SHARED,
-            () -> Math.max(getDownstreamPressure(store), remotePressure.getPressure()));
+    this.store = store;
+    remotePressure = new MeanPressure(loop);
+    outputPressure = new MeanPressure(loop);
+    // Arrivals ignore the output pressure, which would sustain itself in a cycle of queues.
+    arrivals = new Flow(scheduler, Flow.Role.FINISHING, store::getWritePressure);
+    deliveries = new Flow(scheduler, Flow.Role.FINISHING, this::getDeliveryPressure);
+    sends = new Flow(scheduler, Flow.Role.ADMITTING, this::getSendPressure);
   }
 
-  void recordDestination(QueueFlows destination) {
-    if (destination.getInputPressure() >= getOutputPressure()) {
-      slowestDestination = destination;
-    }
+  void recordOutput(double destinationPressure) {
+    hasOutputs = true;
+    outputPressure.recordSample(destinationPressure);
   }
 
   List<Flow> listFlows() {
     return List.of(sends, arrivals, deliveries);
   }
 
-  /** Returns whether a new instance would behave the same. */
+  /** Returns whether a new instance can replace this one. */
   boolean isIdle() {
     return sends.isIdle()
         && arrivals.isIdle()
         && deliveries.isIdle()
         && remotePressure.getPressure() == 0
-        && getOutputPressure() == 0;
+        && outputPressure.getPressure() == 0;
   }
 
-  private double getInputPressure() {
-    return Math.max(arrivals.getDebtPressure(), remotePressure.getPressure());
+  private double getDeliveryPressure() {
+    return hasOutputs ? combinePressures(outputPressure.getPressure()) : 0;
   }
 
-  private double getOutputPressure() {
-    return slowestDestination == null ? 0 : slowestDestination.getInputPressure();
+  private double getSendPressure() {
+    return combinePressures(Math.max(outputPressure.getPressure(), remotePressure.getPressure()));
   }
 
-  private double getDownstreamPressure(RowStore store) {
-    return Math.max(store.getWritePressure(), getOutputPressure());
+  private double combinePressures(double destinationPressure) {
+    return Math.max(store.getWritePressure(), DESTINATION_GAIN * destinationPressure);
   }
 }

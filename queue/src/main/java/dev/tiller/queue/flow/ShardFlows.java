@@ -58,8 +58,10 @@ public final class ShardFlows {
       QueueFlows destination = getFlows(RouteKeys.getQueueId(output.getRouteKey()));
       if (context.range().contains(output.getRouteKey())) {
         destination.arrivals.chargeCost(computeStoreCost(1, output.getSerializedSize()));
+        source.recordOutput(destination.arrivals.getDebtPressure());
+      } else {
+        source.recordOutput(destination.remotePressure.getPressure());
       }
-      source.recordDestination(destination);
     }
   }
 
@@ -71,18 +73,18 @@ public final class ShardFlows {
     Flow arrivals = getFlows(queueId).arrivals;
     arrivals.chargeCost(computeStoreCost(1, sizeBytes));
     double pressure = arrivals.getDebtPressure();
-    if (pressure >= Flow.MIN_PRESSURE) {
+    if (QueueFlows.DESTINATION_GAIN * pressure >= Flow.MIN_PRESSURE) {
       response.putPressurePercentByQueue(queueId, (int) Math.ceil(pressure * PERCENT));
     }
   }
 
   /** Records the pressure that a shard has reported after storing a record for a queue. */
-  public void onRecordTransferred(int queueId, int shardId, TransferResponse response) {
+  public void onRecordTransferred(int queueId, TransferResponse response) {
     int percent =
         response.getPressurePercentByQueueCount() == 0
             ? 0
             : response.getPressurePercentByQueueOrDefault(queueId, 0);
-    getFlows(queueId).remotePressure.recordPressure(shardId, percent / PERCENT);
+    getFlows(queueId).remotePressure.recordSample(percent / PERCENT);
   }
 
   /** Stops or resumes all work that can wait. */

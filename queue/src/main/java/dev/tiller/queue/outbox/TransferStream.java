@@ -212,8 +212,7 @@ final class TransferStream {
     while (!sentRecords.isEmpty() && sentRecords.getFirst().position <= storedPosition) {
       OutboxRecord record = sentRecords.remove();
       sentBytes -= record.rowBytes;
-      runtime.flows.onRecordTransferred(
-          RouteKeys.getQueueId(record.routeKey), destination.getShardId(), response);
+      runtime.flows.onRecordTransferred(RouteKeys.getQueueId(record.routeKey), response);
       records.add(record);
     }
     isDeferred &= unsentBytes + sentBytes > 0;

@@ -105,7 +105,7 @@ class FlowSchedulerTest {
   }
 
   private Flow startFlow(int itemCount, int itemBytes) {
-    Flow flow = new Flow(scheduler, Flow.RateLimit.SHARED, () -> pressure);
+    Flow flow = new Flow(scheduler, Flow.Role.ADMITTING, () -> pressure);
     for (int index = 0; index < itemCount; index++) {
       flow.awaitTurn(
           () -> {
