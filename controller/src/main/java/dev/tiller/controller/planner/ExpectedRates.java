@@ -32,7 +32,8 @@ public final class ExpectedRates {
     }
   }
 
-  double getTotalRate() {
+  /** Returns the sum of all rates. */
+  public double getTotalRate() {
     return cumulativeRates[queueIds.length];
   }
 

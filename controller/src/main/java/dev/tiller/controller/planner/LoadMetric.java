@@ -21,7 +21,7 @@ final class LoadMetric {
 
   /**
    * Below this median capacity, as a multiple of the fair load, capacities are reliable. The
-   * tolerance then widens by half of the difference, so that fast brokers can fill theirs.
+   * tolerance then widens by a quarter of the difference, so that fast brokers can fill theirs.
    */
   private static final double RELIABLE_CAPACITY = 2;
 
@@ -78,7 +78,7 @@ final class LoadMetric {
     double medianCapacity = capacities[capacities.length / 2];
     toleratedLoad =
         Math.max(MIN_TOLERANCE * fairLoad, noise)
-            + Math.max(0, RELIABLE_CAPACITY * fairLoad - medianCapacity) / 2;
+            + Math.max(0, RELIABLE_CAPACITY * fairLoad - medianCapacity) / 4;
     brokersByExcess = brokers.stream().sorted(Comparator.comparingDouble(this::getExcess)).toList();
   }
 

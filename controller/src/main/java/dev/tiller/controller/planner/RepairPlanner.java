@@ -11,10 +11,12 @@ import java.util.List;
  */
 final class RepairPlanner {
   private final Projection projection;
+  private final LoadMetric leaderMetric;
   private final TargetSelector selector;
 
   RepairPlanner(Projection projection) {
     this.projection = projection;
+    leaderMetric = LoadMetric.ofLeaderLoad(projection);
     selector = new TargetSelector(projection, LoadMetric.ofReplicaLoad(projection));
   }
 
@@ -39,7 +41,7 @@ final class RepairPlanner {
         || leader.view.state() == BrokerView.State.FAILED) {
       String reason = "broker " + leader.getId() + " is slow";
       shard.listTransferTargets().stream()
-          .min(Comparator.comparingDouble(target -> target.leaderLoad))
+          .min(Comparator.comparingDouble(leaderMetric::getExcess))
           .ifPresent(target -> projection.planTransfer(shard, target, reason));
     }
   }
@@ -122,7 +124,7 @@ final class RepairPlanner {
             Comparator.comparing(
                     (ProjectedBroker voter) -> voter.getId() != shard.getRoute().getLeaderId())
                 .thenComparing(voter -> !voter.view.isEligible())
-                .thenComparingDouble(voter -> voter.leaderLoad));
+                .thenComparingDouble(leaderMetric::getExcess));
     projection.planMove(shard, voters, leader, reason);
   }
 

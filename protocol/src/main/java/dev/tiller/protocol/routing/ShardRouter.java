@@ -13,6 +13,7 @@ import dev.tiller.protocol.wire.Wait;
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,10 @@ public final class ShardRouter {
   private final RoutingTable table = new RoutingTable();
   private final List<Runnable> rangeListeners = new ArrayList<>();
   private int anyBrokerIndex;
+
+  /** Differs between routers, so that a change does not send them all to the same broker. */
+  private final int refreshOffset;
+
   private int refreshIndex;
   private int unconnectedRefreshIndex;
   private int relayIndex;
@@ -52,6 +57,7 @@ public final class ShardRouter {
     this.waits = waits;
     this.loop = pool.getLoop();
     this.seedAddresses = List.copyOf(seedAddresses);
+    refreshOffset = new SplittableRandom(pool.getLoop().getMonotonicNanos()).nextInt();
   }
 
   /** Returns the table. A caller that misses a shard calls {@link #refreshRouting} and retries. */
@@ -91,7 +97,7 @@ public final class ShardRouter {
       String connected =
           refreshIndex % REFRESHES_PER_NEW_CONNECTION == 0
               ? null
-              : findConnectedAddress(refreshIndex - round);
+              : findConnectedAddress(refreshOffset + refreshIndex - round);
       refreshIndex++;
       refreshRoutingFrom(connected == null ? chooseAddress(unconnectedRefreshIndex++) : connected);
     }

@@ -1,0 +1,102 @@
+package dev.tiller.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.shard.replica.ShardLoad;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CapacityPlacementTest {
+  private static final int OPERATIONS_PER_BROKER = 12_000;
+
+  @ParameterizedTest
+  @CsvSource({"3, 2", "9, 1", "9, 5"})
+  void aBrokerWithAQueueingDelayLosesItsLoadUntilTheDelayEnds(int brokerCount, int delayedId) {
+    FakeCluster cluster = startLoadedCluster(brokerCount);
+    FakeBroker delayed = cluster.getBroker(delayedId);
+
+    delayed.machine.pauseDelayMs = 8;
+    cluster.loop.advanceMs(8000);
+    assertThat(delayed.listLedShards()).isEmpty();
+    cluster.loop.advanceMs(30_000);
+    assertThat(countActionsDuring(cluster, 60_000)).isZero();
+
+    delayed.machine.pauseDelayMs = 0;
+    cluster.loop.advanceMs(30_000);
+    assertThat(delayed.getLeaderLoad()).isGreaterThan(0.6 * OPERATIONS_PER_BROKER);
+  }
+
+  @Test
+  void briefDelaysCauseNoAction() {
+    FakeCluster cluster = startLoadedCluster(6);
+    for (FakeBroker broker : cluster.brokers) {
+      broker.machine.pauseDelayMs = 200;
+      assertThat(countActionsDuring(cluster, 1000)).isZero();
+      broker.machine.pauseDelayMs = 0;
+      assertThat(countActionsDuring(cluster, 3000)).isZero();
+    }
+  }
+
+  @Test
+  void aDelayOfAllBrokersCausesNoAction() {
+    FakeCluster cluster = startLoadedCluster(6);
+    cluster.brokers.forEach(broker -> broker.machine.pauseDelayMs = 20 + broker.brokerId);
+
+    assertThat(countActionsDuring(cluster, 60_000)).isZero();
+  }
+
+  @Test
+  void slowMachinesLeadLessAndThePlacementSettles() {
+    FakeCluster cluster = startLoadedCluster(15);
+    cluster.setUnequalSpeeds(OPERATIONS_PER_BROKER, 0.75);
+    cluster.loop.advanceMs(1000);
+    assertThat(cluster.computeMaxUtilization()).isGreaterThan(1);
+
+    cluster.loop.advanceMs(60_000);
+
+    assertThat(cluster.computeMaxUtilization()).isLessThan(0.95);
+    assertThat(countActionsDuring(cluster, 120_000)).isLessThan(5);
+  }
+
+  @Test
+  void expectedRatesPlaceQueuesBeforeTheirTrafficWithoutNewPeers() {
+    FakeCluster cluster = FakeCluster.startCluster(15, 3);
+    DeclaredLoad load = new DeclaredLoad(cluster, 200, 15 * OPERATIONS_PER_BROKER / 2);
+    cluster.loop.advanceMs(15_000);
+
+    load.startTraffic();
+
+    assertThat(cluster.computePeakRatio(FakeBroker::getLeaderLoad)).isLessThan(1.2);
+    assertThat(cluster.brokers).allMatch(broker -> broker.countPeers() == 4);
+    assertThat(countActionsDuring(cluster, 60_000)).isZero();
+  }
+
+  @Test
+  void aBrokerLearnsTheLoadOfAShardBeforeItsReplicaArrives() {
+    FakeCluster cluster = startLoadedCluster(3);
+    cluster.addBrokers(1);
+    FakeBroker added = cluster.brokers.get(3);
+    for (int step = 0; step < 200 && added.shardLoads.isEmpty(); step++) {
+      cluster.loop.advanceMs(100);
+    }
+
+    assertThat(added.replicas).isEmpty();
+    List<ShardLoad> loads = added.shardLoads;
+    assertThat(loads).anyMatch(load -> load.leaderId() == 4 && load.operationsPerS() > 1000);
+  }
+
+  private static FakeCluster startLoadedCluster(int brokerCount) {
+    FakeCluster cluster = FakeCluster.startCluster(brokerCount, 3);
+    cluster.addZipfLoad(200, (double) OPERATIONS_PER_BROKER * brokerCount);
+    cluster.loop.advanceMs(60_000);
+    return cluster;
+  }
+
+  private static double countActionsDuring(FakeCluster cluster, int durationMs) {
+    double earlierCount = cluster.countActions();
+    cluster.loop.advanceMs(durationMs);
+    return cluster.countActions() - earlierCount;
+  }
+}
