@@ -12,13 +12,14 @@ class CapacityPlacementTest {
   private static final int OPERATIONS_PER_BROKER = 12_000;
 
   @ParameterizedTest
-  @CsvSource({"3, 2", "9, 1", "9, 5"})
-  void aBrokerWithAQueueingDelayLosesItsLoadUntilTheDelayEnds(int brokerCount, int delayedId) {
+  @CsvSource({"3, 2, 8, 8000", "9, 1, 8, 8000", "9, 5, 60, 4000"})
+  void aBrokerWithAQueueingDelayLosesItsLoadUntilTheDelayEnds(
+      int brokerCount, int delayedId, int delayMs, int reactionMs) {
     FakeCluster cluster = startLoadedCluster(brokerCount);
     FakeBroker delayed = cluster.getBroker(delayedId);
 
-    delayed.machine.pauseDelayMs = 8;
-    cluster.loop.advanceMs(8000);
+    delayed.machine.pauseDelayMs = delayMs;
+    cluster.loop.advanceMs(reactionMs);
     assertThat(delayed.listLedShards()).isEmpty();
     cluster.loop.advanceMs(30_000);
     assertThat(countActionsDuring(cluster, 60_000)).isZero();

@@ -10,7 +10,11 @@ import dev.tiller.replication.format.PeerMessage;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Holds a busy leader's append requests to the voters outside a majority until the next tick. By
@@ -20,6 +24,9 @@ import java.util.List;
  * loop.
  */
 final class DeferredAppends {
+  /** A follower that missed a tick stays outside the majority for this many. */
+  private static final int LATENESS_MEMORY_TICKS = 20;
+
   private record DeferredMessage(int receiverId, RaftMessage message) {}
 
   private final Replica replica;
@@ -27,6 +34,8 @@ final class DeferredAppends {
   private final HostContext host;
   private final IntList deferredVoterIds = new IntArrayList();
   private final List<DeferredMessage> messages = new ArrayList<>();
+  private final Map<Integer, Long> lateTicksByFollower = new HashMap<>();
+  private long tickCount;
   private long heldBytes;
   private long lastIndexAtPreviousTick;
 
@@ -51,8 +60,10 @@ final class DeferredAppends {
 
   /** Sends what is held, including the node's heartbeat, and decides anew whether to defer. */
   void onTick() {
+    tickCount++;
     stopDeferring();
     if (replica.getSession() != null && isBusy()) {
+      recordLateFollowers();
       selectDeferredVoters();
       if (!isMajorityKeepingUp()) {
         deferredVoterIds.clear();
@@ -72,14 +83,28 @@ final class DeferredAppends {
     return tickBytes * 1000 / host.settings.tickMs() >= host.settings.deferralBytesPerSecond();
   }
 
-  /** Takes the voters that precede the leader, so that even leadership gives even disk load. */
+  private void recordLateFollowers() {
+    lateTicksByFollower.values().removeIf(tick -> tick < tickCount - LATENESS_MEMORY_TICKS);
+    for (FollowerStatus follower : node.getStatus().followers()) {
+      if (follower.matchIndex() < lastIndexAtPreviousTick) {
+        lateTicksByFollower.put(follower.replicaId(), tickCount);
+      }
+    }
+  }
+
+  /**
+   * Takes the voters that were late most recently, and otherwise those that precede the leader, so
+   * that even leadership gives even disk load.
+   */
   private void selectDeferredVoters() {
     List<Integer> voterIds = node.getMembership().getVotersList();
     int leaderIndex = voterIds.indexOf(replica.shard.loop.getBrokerId());
-    for (int distance = 1; distance <= (voterIds.size() - 1) / 2; distance++) {
-      int voterId = voterIds.get(Math.floorMod(leaderIndex - distance, voterIds.size()));
-      deferredVoterIds.add(voterId);
-    }
+    IntStream.range(1, voterIds.size())
+        .mapToObj(distance -> voterIds.get(Math.floorMod(leaderIndex - distance, voterIds.size())))
+        .sorted(Comparator.comparingLong(voterId -> -lateTicksByFollower.getOrDefault(voterId, 0L)))
+        .limit((voterIds.size() - 1) / 2)
+        .mapToInt(Integer::intValue)
+        .forEach(deferredVoterIds::add);
   }
 
   private boolean isMajorityKeepingUp() {

@@ -59,6 +59,19 @@ class DeferredAppendsTest {
   }
 
   @Test
+  void aFollowerThatStallsRepeatedlyDelaysCommitsOnlyOnce() {
+    int delayedCount = 0;
+    for (int stallCount = 0; stallCount < 4; stallCount++) {
+      cluster.getBroker(2).flushThread.pause();
+      delayedCount += countDelayedCommitsDuringTicks(3);
+      cluster.getBroker(2).flushThread.resume();
+      delayedCount += countDelayedCommitsDuringTicks(3);
+    }
+
+    assertThat(delayedCount).isLessThanOrEqualTo(1);
+  }
+
+  @Test
   void transferToTheDeferredVoterDoesNotWaitForATick() {
     long startMs = cluster.getTimeMs();
 
@@ -104,6 +117,17 @@ class DeferredAppendsTest {
     }
     cluster.advanceMs(10);
     cluster.listBrokers().forEach(TestBroker::crash);
+  }
+
+  private int countDelayedCommitsDuringTicks(int tickCount) {
+    long endMs = cluster.getTimeMs() + (long) tickCount * SETTINGS.tickMs();
+    int delayedCount = 0;
+    while (cluster.getTimeMs() < endMs) {
+      long startMs = cluster.getTimeMs();
+      incrementCounter();
+      delayedCount += cluster.getTimeMs() - startMs > SETTINGS.tickMs() / 4 ? 1 : 0;
+    }
+    return delayedCount;
   }
 
   private boolean vouchForReplica(int brokerId) {

@@ -27,6 +27,16 @@ final class LeaderBalancer {
     selector = new TargetSelector(projection, metric);
   }
 
+  /** Transfers what critical brokers must lose. Splits on such a broker would be slow. */
+  void planCriticalTransfers() {
+    for (ProjectedBroker source : metric.listSources()) {
+      boolean transferred = true;
+      while (transferred && metric.isCritical(source)) {
+        transferred = planTransfers(source);
+      }
+    }
+  }
+
   void planBalancing() {
     int windowMs = projection.getSettings().loadWindowMs();
     for (ProjectedBroker source : metric.listSources()) {

@@ -18,6 +18,7 @@ public final class Planner {
     AdvancePlanner advancePlanner = new AdvancePlanner(projection, view.expectedRates());
     advancePlanner.planSplits();
     if (view.balancingEnabled()) {
+      new LeaderBalancer(projection, splitPlanner).planCriticalTransfers();
       splitPlanner.planSplitsByLoad();
       advancePlanner.planPlacement();
       new LeaderBalancer(projection, splitPlanner).planBalancing();

@@ -15,10 +15,10 @@ import java.util.stream.DoubleStream;
  * Estimates the load that each broker can lead, as a multiple of the mean load, from the
  * utilization and the queueing delay that its event loops measure.
  *
- * <p>A broker's <em>saturation</em> is 1 when its loops have half the idle time of the median
- * broker's, or three times their delay. Above that, its capacity is less than its load, however few
+ * <p>A broker is <em>saturated</em> when its loops have less than half the idle time of the median
+ * broker's, or over three times their delay. Its capacity is then less than its load, however few
  * operations it completes. Both bounds are relative, because no placement helps a cluster that is
- * saturated throughout. Owned by the shard's loop.
+ * overloaded throughout. Owned by the shard's loop.
  */
 final class CapacityEstimator {
   /** The capacity of an idle broker beyond its load. */
@@ -33,23 +33,36 @@ final class CapacityEstimator {
    */
   private static final double MIN_SATURATED_DELAY_MS = 2;
 
-  /** With this cap, one estimate removes at most half the mean load. */
-  private static final double MAX_SATURATION = 2;
+  /** At this multiple of the saturated delay, a broker is stalled and has no capacity. */
+  private static final double STALLED_DELAY_MULTIPLE = 16;
+
+  /** Otherwise, one estimate removes at most half of the mean load. */
+  private static final double MIN_SPARE_CAPACITY = -0.5;
+
+  /**
+   * Batching keeps a loop busy long before it is saturated. A broker below the highest utilization
+   * therefore has at least this fraction of the spare capacity that its delay suggests.
+   */
+  private static final double MIN_DELAY_SPARE_FRACTION = 0.15;
 
   /** A capacity falls to the median of this many samples, which ignores bursts. */
   private static final int SAMPLE_COUNT = 20;
 
-  /** Fewer samples suffice if each has at least {@link #SEVERE_SATURATION}. */
+  /** Fewer samples suffice if each has at most {@link #SEVERE_SPARE_CAPACITY}. */
   private static final int RECENT_SAMPLE_COUNT = 4;
 
-  private static final double SEVERE_SATURATION = 1.5;
+  private static final double SEVERE_SPARE_CAPACITY = -1.0 / 3;
 
   /** A capacity rises by this fraction of the difference per sample, so load returns slowly. */
   private static final double RECOVERY_WEIGHT = 0.02;
 
   private record Usage(double utilization, double delayMs) {}
 
-  private record Sample(double saturation, double capacity) {}
+  private record Sample(double load, double spareCapacity) {
+    double getCapacity() {
+      return load + spareCapacity;
+    }
+  }
 
   private static final class BrokerEstimate {
     final Deque<Sample> newestFirstSamples = new ArrayDeque<>();
@@ -106,26 +119,17 @@ final class CapacityEstimator {
             .filter(Objects::nonNull)
             .map(estimate -> estimate.usage)
             .toList();
-    double maxUtilization =
-        (1 + computeMedian(usages.stream().mapToDouble(Usage::utilization))) / 2;
-    double maxDelayMs =
-        Math.max(
-            MIN_SATURATED_DELAY_MS,
-            MEDIAN_DELAY_MULTIPLE * computeMedian(usages.stream().mapToDouble(Usage::delayMs)));
+    double medianUtilization = computeMedian(usages.stream().mapToDouble(Usage::utilization));
+    double medianDelayMs = computeMedian(usages.stream().mapToDouble(Usage::delayMs));
+    Usage maxUsage =
+        new Usage(
+            (1 + medianUtilization) / 2,
+            Math.max(MIN_SATURATED_DELAY_MS, MEDIAN_DELAY_MULTIPLE * medianDelayMs));
     relativeLoads.forEach(
         (brokerId, load) -> {
           BrokerEstimate estimate = estimates.get(brokerId);
           if (estimate != null && estimate.hasNewUsage) {
-            Usage usage = estimate.usage;
-            double saturation =
-                Math.min(
-                    usage.delayMs() / MIN_SATURATED_DELAY_MS,
-                    Math.max(usage.utilization() / maxUtilization, usage.delayMs() / maxDelayMs));
-            double capacity = load + 1 / Math.min(saturation, MAX_SATURATION) - 1;
-            addSample(
-                estimate,
-                new Sample(saturation, Math.min(capacity, load + MAX_SPARE_CAPACITY)),
-                load);
+            addSample(estimate, new Sample(load, computeSpareCapacity(estimate.usage, maxUsage)));
           }
         });
   }
@@ -135,7 +139,22 @@ final class CapacityEstimator {
     return estimate == null ? Double.POSITIVE_INFINITY : estimate.capacity;
   }
 
-  private static void addSample(BrokerEstimate estimate, Sample sample, double load) {
+  private static double computeSpareCapacity(Usage usage, Usage maxUsage) {
+    if (usage.delayMs() >= STALLED_DELAY_MULTIPLE * maxUsage.delayMs()) {
+      return Double.NEGATIVE_INFINITY;
+    }
+    double byDelay = maxUsage.delayMs() / usage.delayMs() - 1;
+    double byUtilization = maxUsage.utilization() / usage.utilization() - 1;
+    double spare =
+        byUtilization < 0
+            ? byUtilization
+            : Math.max(byUtilization, MIN_DELAY_SPARE_FRACTION * byDelay);
+    spare = Math.max(Math.min(spare, byDelay), MIN_SATURATED_DELAY_MS / usage.delayMs() - 1);
+    return Math.max(MIN_SPARE_CAPACITY, Math.min(spare, MAX_SPARE_CAPACITY));
+  }
+
+  private static void addSample(BrokerEstimate estimate, Sample sample) {
+    double load = sample.load();
     estimate.hasNewUsage = false;
     Deque<Sample> samples = estimate.newestFirstSamples;
     samples.addFirst(sample);
@@ -145,18 +164,19 @@ final class CapacityEstimator {
     estimate.steadySampleCount = Math.min(SAMPLE_COUNT, estimate.steadySampleCount + 1);
     List<Sample> recentSamples = samples.stream().limit(RECENT_SAMPLE_COUNT).toList();
     DoubleSummaryStatistics recentCapacities =
-        recentSamples.stream().mapToDouble(Sample::capacity).summaryStatistics();
+        recentSamples.stream().mapToDouble(Sample::getCapacity).summaryStatistics();
     double capacity =
-        estimate.capacity + RECOVERY_WEIGHT * Math.max(0, sample.capacity() - estimate.capacity);
+        estimate.capacity + RECOVERY_WEIGHT * Math.max(0, sample.getCapacity() - estimate.capacity);
     // The recent samples suffice to move the capacity towards the load, which causes no action.
     capacity = Math.max(capacity, Math.min(recentCapacities.getMin(), load));
     boolean severe =
         estimate.steadySampleCount >= RECENT_SAMPLE_COUNT
-            && recentSamples.stream().allMatch(recent -> recent.saturation() >= SEVERE_SATURATION);
+            && recentSamples.stream()
+                .allMatch(recent -> recent.spareCapacity() <= SEVERE_SPARE_CAPACITY);
     capacity = Math.min(capacity, Math.max(recentCapacities.getMax(), severe ? 0 : load));
     if (estimate.steadySampleCount >= SAMPLE_COUNT / 2) {
       DoubleStream capacities =
-          samples.stream().limit(estimate.steadySampleCount).mapToDouble(Sample::capacity);
+          samples.stream().limit(estimate.steadySampleCount).mapToDouble(Sample::getCapacity);
       capacity = Math.min(capacity, computeMedian(capacities));
     }
     estimate.capacity = Math.max(MIN_CAPACITY, capacity);
