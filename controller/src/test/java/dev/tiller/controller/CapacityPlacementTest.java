@@ -3,6 +3,8 @@ package dev.tiller.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.shard.replica.ShardLoad;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +32,28 @@ class CapacityPlacementTest {
   }
 
   @Test
+  void aSaturatedLoopLosesAShardAndTheOtherLoopsKeepTheirs() {
+    FakeCluster cluster = startLoadedCluster(6);
+    FakeBroker broker = cluster.getBroker(2);
+    List<FakeShard> shards = broker.listLedShards();
+    double initialLoad = broker.getLeaderLoad();
+    int loopIndex =
+        broker.getLoopIndex(
+            Collections.max(shards, Comparator.comparingDouble(shard -> shard.operationsPerS))
+                .shardId);
+
+    broker.machine.saturatedLoopIndex = loopIndex;
+    for (int step = 0; step < 30 && broker.getLeaderLoad() > 0.95 * initialLoad; step++) {
+      cluster.loop.advanceMs(500);
+    }
+
+    assertThat(broker.getLeaderLoad()).isLessThan(0.95 * initialLoad);
+    assertThat(shards)
+        .filteredOn(shard -> broker.getLoopIndex(shard.shardId) != loopIndex)
+        .allMatch(shard -> shard.leaderId == 2);
+  }
+
+  @Test
   void briefDelaysCauseNoAction() {
     FakeCluster cluster = startLoadedCluster(6);
     for (FakeBroker broker : cluster.brokers) {
@@ -51,7 +75,10 @@ class CapacityPlacementTest {
   @Test
   void slowMachinesLeadLessAndThePlacementSettles() {
     FakeCluster cluster = startLoadedCluster(15);
-    cluster.setUnequalSpeeds(OPERATIONS_PER_BROKER, 0.75);
+    cluster.brokers.forEach(
+        broker ->
+            broker.machine.maxOperationsPerS =
+                OPERATIONS_PER_BROKER * (1.4 + 0.7 * (broker.brokerId % 3)));
     cluster.loop.advanceMs(1000);
     assertThat(cluster.computeMaxUtilization()).isGreaterThan(1);
 

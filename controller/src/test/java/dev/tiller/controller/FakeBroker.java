@@ -240,9 +240,14 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   }
 
   @Override
-  public LoopTimes getLoopTimes() {
+  public List<LoopTimes> listLoopTimes() {
     double load = getLeaderLoad() + FOLLOWER_COST * (getReplicaLoad() - getLeaderLoad());
     return machine.advanceLoopTimes(cluster.loop.getMonotonicMs(), load, cluster.random);
+  }
+
+  @Override
+  public int getLoopIndex(int shardId) {
+    return shardId % FakeMachine.LOOP_COUNT;
   }
 
   @Override

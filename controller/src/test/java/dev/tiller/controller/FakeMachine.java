@@ -2,10 +2,14 @@ package dev.tiller.controller;
 
 import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.LoopTimes;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Derives a broker's utilization and queueing delay from its load, with measurement noise. */
 final class FakeMachine {
+  static final int LOOP_COUNT = 3;
+
   private static final double IDLE_DELAY_MS = 0.4;
   private static final double MAX_UTILIZATION = 0.99;
 
@@ -15,25 +19,34 @@ final class FakeMachine {
   /** A queueing delay that does not depend on the load, as that of periodic pauses. */
   double pauseDelayMs;
 
+  /** A loop that is saturated whatever the load, or -1. */
+  int saturatedLoopIndex = -1;
+
   double utilization;
-  private double busyMs;
-  private double lagMs;
+  private final double[] busyMs = new double[LOOP_COUNT];
+  private final double[] lagMs = new double[LOOP_COUNT];
   private long elapsedMs;
 
-  LoopTimes advanceLoopTimes(long nowMs, double operationsPerS, RandomGenerator random) {
+  List<LoopTimes> advanceLoopTimes(long nowMs, double operationsPerS, RandomGenerator random) {
     utilization = operationsPerS / maxOperationsPerS;
-    double sample =
+    double noisyUtilization =
         utilization == 0
             ? 0
             : Math.min(MAX_UTILIZATION, utilization * random.nextDouble(0.85, 1.15));
-    double delayMs = pauseDelayMs + IDLE_DELAY_MS / (1 - sample);
-    busyMs += sample * (nowMs - elapsedMs);
-    lagMs += delayMs / (delayMs + WaitSampler.SAMPLE_INTERVAL_MS) * (nowMs - elapsedMs);
+    List<LoopTimes> totals = new ArrayList<>();
+    for (int index = 0; index < LOOP_COUNT; index++) {
+      double sample = index == saturatedLoopIndex ? MAX_UTILIZATION : noisyUtilization;
+      double delayMs = pauseDelayMs + IDLE_DELAY_MS / (1 - sample);
+      busyMs[index] += sample * (nowMs - elapsedMs);
+      lagMs[index] += delayMs / (delayMs + WaitSampler.SAMPLE_INTERVAL_MS) * (nowMs - elapsedMs);
+      totals.add(
+          LoopTimes.newBuilder()
+              .setElapsedMs(nowMs)
+              .setBusyMs((long) busyMs[index])
+              .setLagMs((long) lagMs[index])
+              .build());
+    }
     elapsedMs = nowMs;
-    return LoopTimes.newBuilder()
-        .setElapsedMs(elapsedMs)
-        .setBusyMs((long) busyMs)
-        .setLagMs((long) lagMs)
-        .build();
+    return totals;
   }
 }

@@ -150,8 +150,13 @@ final class ReplicaCommands implements ReplicaManager {
   }
 
   @Override
-  public LoopTimes getLoopTimes() {
-    return host.waitLog.sumLoopTimes();
+  public List<LoopTimes> listLoopTimes() {
+    return host.loops.stream().map(loop -> loop.waits.getLoopTimes()).toList();
+  }
+
+  @Override
+  public int getLoopIndex(int shardId) {
+    return host.directory.getLoopIndex(shardId);
   }
 
   @Override

@@ -59,16 +59,17 @@ class DeferredAppendsTest {
   }
 
   @Test
-  void aFollowerThatStallsRepeatedlyDelaysCommitsOnlyOnce() {
-    int delayedCount = 0;
-    for (int stallCount = 0; stallCount < 4; stallCount++) {
+  void aFollowerThatStallsRepeatedlyDelaysCommitsOnlyTheFirstTime() {
+    for (int stallIndex = 0; stallIndex < 4; stallIndex++) {
       cluster.getBroker(2).flushThread.pause();
-      delayedCount += countDelayedCommitsDuringTicks(3);
+      int delayedCount = countDelayedCommitsDuringTicks(3);
       cluster.getBroker(2).flushThread.resume();
       delayedCount += countDelayedCommitsDuringTicks(3);
-    }
 
-    assertThat(delayedCount).isLessThanOrEqualTo(1);
+      assertThat(delayedCount > 0)
+          .as("stall %d delays commits", stallIndex)
+          .isEqualTo(stallIndex == 0);
+    }
   }
 
   @Test

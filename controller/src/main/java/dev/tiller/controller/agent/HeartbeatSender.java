@@ -115,13 +115,13 @@ final class HeartbeatSender {
             .setZone(context.configuration().zone())
             .setMetadataVersion(version)
             .setSampledAtMs(context.getLoop().getMonotonicMs())
-            .addAllReplicas(reports)
+            .addAllReplicas(reports.stream().map(this::addLoopIndex).toList())
             .addAllSplitFailures(unreportedFailures)
             .setStopping(stopping)
             .setLastSavedBrokerId(context.membership().getLastSavedBrokerId())
             .setFreeDiskBytes(context.environment().replicas().getFreeDiskBytes())
             .setFlushDelayMs(context.environment().replicas().getFlushDelayMs())
-            .setLoopTimes(context.environment().replicas().getLoopTimes())
+            .addAllLoopTimes(context.environment().replicas().listLoopTimes())
             .setMaxProtocolVersion(ProtocolVersion.MAX);
     unreportedFailures.clear();
     context
@@ -131,6 +131,11 @@ final class HeartbeatSender {
             InternalRequest.newBuilder().setHeartbeat(heartbeat),
             response -> onReply(response.getHeartbeatReply(), version, sendNext),
             failure -> onFailure(failure, sendNext));
+  }
+
+  private ReplicaReport addLoopIndex(ReplicaReport report) {
+    int loopIndex = context.environment().replicas().getLoopIndex(report.getRoute().getShardId());
+    return report.toBuilder().setLoopIndex(loopIndex).build();
   }
 
   private void onReply(HeartbeatReply reply, long reportedVersion, Runnable sendNext) {

@@ -5,7 +5,6 @@ package dev.tiller.controller.planner;
  *
  * @param warmingUp it became the leader of a shard, or had an unverified replica, within the last
  *     load window
- * @param capacity the load that it can lead, as a multiple of the mean load; infinite if unknown
  */
 public record BrokerView(
     int brokerId,
@@ -14,7 +13,7 @@ public record BrokerView(
     boolean draining,
     boolean warmingUp,
     long freeDiskBytes,
-    double capacity) {
+    BrokerCapacity capacity) {
   /** A broker's liveness, from best to worst. */
   public enum State {
     UP,

@@ -10,10 +10,20 @@ import java.util.List;
  * leadership transfer, two chained transfers, a move, or at last a split.
  */
 final class LeaderBalancer {
-  private record Transfer(ProjectedShard shard, ProjectedBroker target) {}
+  private record Transfer(ProjectedShard shard, ProjectedBroker source, ProjectedBroker target) {
+    double getUtilizationRise() {
+      return target.getLoopUtilization(shard) - source.getLoopUtilization(shard);
+    }
+  }
 
   /** Transfers, and the highest excess that they leave on a broker that they involve. */
-  private record Option(List<Transfer> transfers, double peakExcess) {}
+  private record Option(List<Transfer> transfers, double peakExcess) {
+    /** A replica keeps its event loop, so load should also go from a busy loop to an idle one. */
+    double computeCost(double fairLoad) {
+      return peakExcess / fairLoad
+          + transfers.stream().mapToDouble(Transfer::getUtilizationRise).sum();
+    }
+  }
 
   private final Projection projection;
   private final SplitPlanner splitPlanner;
@@ -55,14 +65,15 @@ final class LeaderBalancer {
   private boolean planTransfers(ProjectedBroker source) {
     List<Option> singles = new ArrayList<>();
     List<Option> chains = new ArrayList<>();
-    for (Transfer first : listTransfers(source)) {
+    boolean critical = metric.isCritical(source);
+    for (Transfer first : listTransfers(source, critical)) {
       double weight = first.shard().weight;
       if (metric.isShiftWorthwhile(first.shard(), source, first.target())) {
         double peakExcess =
             Math.max(metric.getExcess(source) - weight, metric.getExcess(first.target()) + weight);
         singles.add(new Option(List.of(first), peakExcess));
       } else {
-        listTransfers(first.target())
+        listTransfers(first.target(), critical)
             .forEach(second -> addChainIfWorthwhile(chains, source, first, second));
       }
     }
@@ -72,7 +83,10 @@ final class LeaderBalancer {
     }
     String reason = describeLoad(source);
     List<Transfer> transfers =
-        Collections.min(options, Comparator.comparingDouble(Option::peakExcess)).transfers();
+        Collections.min(
+                options,
+                Comparator.comparingDouble(option -> option.computeCost(metric.getFairLoad())))
+            .transfers();
     if (metric.isCritical(source)
         || transfers.stream().noneMatch(transfer -> transfer.target().warmingUp)) {
       transfers.forEach(
@@ -102,20 +116,35 @@ final class LeaderBalancer {
     }
   }
 
-  private List<Transfer> listTransfers(ProjectedBroker source) {
+  private List<Transfer> listTransfers(ProjectedBroker source, boolean critical) {
     List<Transfer> transfers = new ArrayList<>();
-    for (ProjectedShard shard : metric.selectShiftableShards(source, source.listLedShards())) {
+    for (ProjectedShard shard : listShiftableShards(source)) {
       // A transfer would delay the split.
-      if (!shard.needsSplit || !shard.isFullyReplicated()) {
-        shard.listTransferTargets().forEach(target -> transfers.add(new Transfer(shard, target)));
+      if (!shard.needsSplit || !shard.isFullyReplicated() || metric.isCritical(source)) {
+      shard.listTransferTargets().stream()
+          .filter(target -> critical || !target.view.capacity().isOnBottleneckLoop(shard.getId()))
+          .forEach(target -> transfers.add(new Transfer(shard, source, target)));
       }
     }
     return transfers;
   }
 
+  /** If one loop of a saturated broker is much busier than the others, only its shards matter. */
+  private List<ProjectedShard> listShiftableShards(ProjectedBroker source) {
+    List<ProjectedShard> shards = metric.selectShiftableShards(source, source.listLedShards());
+    if (metric.getSpareCapacity(source) >= 0 || metric.isCritical(source)) {
+      return shards;
+    }
+    double minUtilization =
+        shards.stream().mapToDouble(source::getLoopUtilization).max().orElse(0)
+            - BrokerCapacity.SIMILAR_UTILIZATION_RANGE;
+    return shards.stream()
+        .filter(shard -> source.getLoopUtilization(shard) >= minUtilization)
+        .toList();
+  }
+
   private void planMoveOrSplit(ProjectedBroker source, long imbalanceMs) {
-    List<ProjectedShard> ledShards = source.listLedShards();
-    List<ProjectedShard> shiftableShards = metric.selectShiftableShards(source, ledShards);
+    List<ProjectedShard> shiftableShards = listShiftableShards(source);
     double maxShift = metric.computeMaxShift(source);
     boolean anyShardFits = false;
     for (ProjectedShard shard : shiftableShards) {
@@ -128,11 +157,23 @@ final class LeaderBalancer {
     }
     if (!anyShardFits
         && metric.isOverloaded(source)
-        && !shiftableShards.isEmpty()
-        && metric.isSplitWorthwhile(shiftableShards.get(0), maxShift)
-        && ledShards.stream().allMatch(ProjectedShard::isStable)) {
-      splitPlanner.planSplitOfBusiest(ledShards, describeLoad(source));
+        && source.listLedShards().stream().allMatch(ProjectedShard::isStable)) {
+      splitPlanner.planSplitOfBusiest(
+          shiftableShards.stream()
+              .filter(
+                  shard ->
+                      metric.isSplitWorthwhile(
+                          shard, Math.max(maxShift, computeLoopRoom(source, shard))))
+              .toList(),
+          describeLoad(source));
     }
+  }
+
+  /** Returns how much of a shard's load another loop of a saturated broker could take. */
+  private double computeLoopRoom(ProjectedBroker broker, ProjectedShard shard) {
+    double utilizationGap =
+        broker.getLoopUtilization(shard) - broker.view.capacity().minUtilization();
+    return metric.getSpareCapacity(broker) < 0 ? utilizationGap * shard.weight : 0;
   }
 
   /** Any voter can make room for the new leader. The one with the most replica load should. */

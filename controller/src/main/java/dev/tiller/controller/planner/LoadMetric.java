@@ -85,7 +85,9 @@ final class LoadMetric {
   static LoadMetric ofLeaderLoad(Projection projection) {
     double meanLoad = projection.getMeanLeaderLoad();
     return new LoadMetric(
-        projection, broker -> broker.leaderLoad, broker -> broker.view.capacity() * meanLoad);
+        projection,
+        broker -> broker.leaderLoad,
+        broker -> broker.view.capacity().relativeLoad() * meanLoad);
   }
 
   static LoadMetric ofReplicaLoad(Projection projection) {

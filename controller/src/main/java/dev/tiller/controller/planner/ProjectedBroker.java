@@ -40,6 +40,10 @@ final class ProjectedBroker {
     return view.brokerId();
   }
 
+  double getLoopUtilization(ProjectedShard shard) {
+    return view.capacity().getLoopUtilization(shard.getId());
+  }
+
   List<ProjectedShard> listLedShards() {
     return shards.stream().filter(shard -> shard.leader == this).toList();
   }

@@ -271,6 +271,7 @@ final class Projection {
         brokerId,
         id ->
             new ProjectedBroker(
-                new BrokerView(id, "", BrokerView.State.FAILED, false, false, 0, 0)));
+                new BrokerView(
+                    id, "", BrokerView.State.FAILED, false, false, 0, BrokerCapacity.UNKNOWN)));
   }
 }

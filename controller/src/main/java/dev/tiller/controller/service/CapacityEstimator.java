@@ -1,8 +1,11 @@
 package dev.tiller.controller.service;
 
-import dev.tiller.protocol.waits.WaitSampler;
+import dev.tiller.controller.planner.BrokerCapacity;
+import dev.tiller.controller.wire.Heartbeat;
+import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.protocol.wire.LoopTimes;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
@@ -39,11 +42,8 @@ final class CapacityEstimator {
   /** Otherwise, one estimate removes at most half of the mean load. */
   private static final double MIN_SPARE_CAPACITY = -0.5;
 
-  /**
-   * Batching keeps a loop busy long before it is saturated. A broker below the highest utilization
-   * therefore has at least this fraction of the spare capacity that its delay suggests.
-   */
-  private static final double MIN_DELAY_SPARE_FRACTION = 0.15;
+  /** A broker with one saturated loop has this spare capacity, so that it loses about one shard. */
+  private static final double SATURATED_LOOP_SPARE_CAPACITY = -0.15;
 
   /** A capacity falls to the median of this many samples, which ignores bursts. */
   private static final int SAMPLE_COUNT = 20;
@@ -56,7 +56,8 @@ final class CapacityEstimator {
   /** A capacity rises by this fraction of the difference per sample, so load returns slowly. */
   private static final double RECOVERY_WEIGHT = 0.02;
 
-  private record Usage(double utilization, double delayMs) {}
+  /** The measurements at which a broker, or one loop, is saturated. */
+  private record Bounds(double utilization, double delayMs, double loopDelayMs) {}
 
   private record Sample(double load, double spareCapacity) {
     double getCapacity() {
@@ -66,33 +67,26 @@ final class CapacityEstimator {
 
   private static final class BrokerEstimate {
     final Deque<Sample> newestFirstSamples = new ArrayDeque<>();
-    LoopTimes times = LoopTimes.getDefaultInstance();
-    Usage usage = new Usage(0, 0);
+    final LoopUsage usage;
     boolean hasNewUsage;
     int steadySampleCount;
     double capacity = Double.POSITIVE_INFINITY;
+
+    BrokerEstimate(List<LoopTimes> totals) {
+      usage = new LoopUsage(totals);
+    }
   }
 
   private final Map<Integer, BrokerEstimate> estimates = new HashMap<>();
 
   /** Records the running totals of a broker's loops. */
-  void recordLoopTimes(int brokerId, LoopTimes times) {
-    BrokerEstimate estimate = estimates.computeIfAbsent(brokerId, id -> new BrokerEstimate());
-    long elapsedMs = times.getElapsedMs() - estimate.times.getElapsedMs();
-    long busyMs = times.getBusyMs() - estimate.times.getBusyMs();
-    long lagMs = times.getLagMs() - estimate.times.getLagMs();
-    if (elapsedMs < 0 || busyMs < 0 || lagMs < 0) {
-      // The broker restarted.
-      forgetBroker(brokerId);
-      return;
+  void recordLoopTimes(int brokerId, List<LoopTimes> totals) {
+    BrokerEstimate estimate = estimates.get(brokerId);
+    if (estimate == null || !estimate.usage.isContinuedBy(totals)) {
+      estimates.put(brokerId, new BrokerEstimate(totals));
+    } else {
+      estimate.hasNewUsage |= estimate.usage.addTotals(totals);
     }
-    if (elapsedMs > 0 && estimate.times.getElapsedMs() > 0) {
-      double timerCount =
-          Math.max(1, (double) (elapsedMs - lagMs) / WaitSampler.SAMPLE_INTERVAL_MS);
-      estimate.usage = new Usage(Math.min(1, (double) busyMs / elapsedMs), lagMs / timerCount);
-      estimate.hasNewUsage = true;
-    }
-    estimate.times = times;
   }
 
   /** Records that a broker took over a shard. Working off its backlog is no reason to lose load. */
@@ -113,44 +107,72 @@ final class CapacityEstimator {
    * @param relativeLoads by broker ID, each eligible broker's load as a multiple of the mean
    */
   void updateCapacities(Map<Integer, Double> relativeLoads) {
-    List<Usage> usages =
+    List<LoopUsage> usages =
         relativeLoads.keySet().stream()
             .map(estimates::get)
             .filter(Objects::nonNull)
             .map(estimate -> estimate.usage)
             .toList();
-    double medianUtilization = computeMedian(usages.stream().mapToDouble(Usage::utilization));
-    double medianDelayMs = computeMedian(usages.stream().mapToDouble(Usage::delayMs));
-    Usage maxUsage =
-        new Usage(
-            (1 + medianUtilization) / 2,
-            Math.max(MIN_SATURATED_DELAY_MS, MEDIAN_DELAY_MULTIPLE * medianDelayMs));
+    Bounds bounds =
+        new Bounds(
+            (1 + computeMedian(usages.stream().mapToDouble(LoopUsage::getMeanUtilization))) / 2,
+            computeDelayBoundMs(usages.stream().mapToDouble(LoopUsage::getCommonDelayMs)),
+            computeDelayBoundMs(usages.stream().mapToDouble(LoopUsage::getMaxDelayMs)));
     relativeLoads.forEach(
         (brokerId, load) -> {
           BrokerEstimate estimate = estimates.get(brokerId);
           if (estimate != null && estimate.hasNewUsage) {
-            addSample(estimate, new Sample(load, computeSpareCapacity(estimate.usage, maxUsage)));
+            addSample(estimate, new Sample(load, computeSpareCapacity(estimate.usage, bounds)));
           }
         });
   }
 
-  double getCapacity(int brokerId) {
-    BrokerEstimate estimate = estimates.get(brokerId);
-    return estimate == null ? Double.POSITIVE_INFINITY : estimate.capacity;
+  /** Returns the capacity of the broker that sent {@code heartbeat}. */
+  BrokerCapacity getCapacity(Heartbeat heartbeat) {
+    BrokerEstimate estimate = estimates.get(heartbeat.getBrokerId());
+    List<Double> utilizations = estimate == null ? List.of() : estimate.usage.listUtilizations();
+    if (estimate == null || utilizations.isEmpty()) {
+      return BrokerCapacity.UNKNOWN;
+    }
+    Map<Integer, Double> utilizationsByShard = new HashMap<>();
+    for (ReplicaReport report : heartbeat.getReplicasList()) {
+      utilizationsByShard.put(
+          report.getRoute().getShardId(),
+          utilizations.get(Math.floorMod(report.getLoopIndex(), utilizations.size())));
+    }
+    return new BrokerCapacity(
+        estimate.capacity, utilizationsByShard, Collections.min(utilizations));
   }
 
-  private static double computeSpareCapacity(Usage usage, Usage maxUsage) {
-    if (usage.delayMs() >= STALLED_DELAY_MULTIPLE * maxUsage.delayMs()) {
+  /** Returns whether a broker has a full loop, and leads enough load to be the cause. */
+  boolean isBusyWithLoad(int brokerId) {
+    BrokerEstimate estimate = estimates.get(brokerId);
+    return estimate != null
+        && !estimate.newestFirstSamples.isEmpty()
+        && estimate.newestFirstSamples.getFirst().load() > -MIN_SPARE_CAPACITY
+        && estimate.usage.listUtilizations().stream()
+            .anyMatch(utilization -> utilization > BrokerCapacity.FULL_UTILIZATION);
+  }
+
+  private static double computeDelayBoundMs(DoubleStream delaysMs) {
+    return Math.max(MIN_SATURATED_DELAY_MS, MEDIAN_DELAY_MULTIPLE * computeMedian(delaysMs));
+  }
+
+  private static double computeSpareCapacity(LoopUsage usage, Bounds bounds) {
+    double delayMs = usage.getCommonDelayMs();
+    if (delayMs >= STALLED_DELAY_MULTIPLE * bounds.delayMs()) {
       return Double.NEGATIVE_INFINITY;
     }
-    double byDelay = maxUsage.delayMs() / usage.delayMs() - 1;
-    double byUtilization = maxUsage.utilization() / usage.utilization() - 1;
-    double spare =
-        byUtilization < 0
-            ? byUtilization
-            : Math.max(byUtilization, MIN_DELAY_SPARE_FRACTION * byDelay);
-    spare = Math.max(Math.min(spare, byDelay), MIN_SATURATED_DELAY_MS / usage.delayMs() - 1);
-    return Math.max(MIN_SPARE_CAPACITY, Math.min(spare, MAX_SPARE_CAPACITY));
+    double saturation =
+        Math.min(
+            delayMs / MIN_SATURATED_DELAY_MS,
+            Math.max(
+                usage.getMeanUtilization() / bounds.utilization(), delayMs / bounds.delayMs()));
+    double maxSpareCapacity =
+        usage.getMaxDelayMs() > bounds.loopDelayMs()
+            ? SATURATED_LOOP_SPARE_CAPACITY
+            : MAX_SPARE_CAPACITY;
+    return Math.max(MIN_SPARE_CAPACITY, Math.min(1 / saturation - 1, maxSpareCapacity));
   }
 
   private static void addSample(BrokerEstimate estimate, Sample sample) {

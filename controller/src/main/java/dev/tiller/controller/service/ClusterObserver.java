@@ -2,6 +2,7 @@ package dev.tiller.controller.service;
 
 import dev.tiller.controller.ControlSettings;
 import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.planner.BrokerCapacity;
 import dev.tiller.controller.wire.BrokerRecord;
 import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.controller.wire.Heartbeat;
@@ -64,8 +65,11 @@ final class ClusterObserver {
   }
 
   void recordHeartbeat(Heartbeat heartbeat) {
-    slowBrokers.recordHeartbeat(heartbeat.getBrokerId(), heartbeat.getFlushDelayMs());
-    capacities.recordLoopTimes(heartbeat.getBrokerId(), heartbeat.getLoopTimes());
+    slowBrokers.recordHeartbeat(
+        heartbeat.getBrokerId(),
+        heartbeat.getFlushDelayMs(),
+        capacities.isBusyWithLoad(heartbeat.getBrokerId()));
+    capacities.recordLoopTimes(heartbeat.getBrokerId(), heartbeat.getLoopTimesList());
     Map<Integer, ReplicaReport> reportsByShard = new HashMap<>();
     for (ReplicaReport report : heartbeat.getReplicasList()) {
       ShardRoute route = report.getRoute();
@@ -192,9 +196,8 @@ final class ClusterObserver {
     capacities.updateCapacities(relativeLoads);
   }
 
-  /** Returns the load that a broker can lead, as a multiple of the mean load. */
-  double getCapacity(int brokerId) {
-    return capacities.getCapacity(brokerId);
+  BrokerCapacity getCapacity(int brokerId) {
+    return capacities.getCapacity(getHeartbeat(brokerId));
   }
 
   /** Returns how long this leader has seen the shard with its current range, members and leader. */

@@ -52,7 +52,8 @@ final class SlowBrokerDetector {
     delays.computeIfAbsent(brokerId, id -> new BrokerDelay()).repliedAtMs = loop.getMonotonicMs();
   }
 
-  void recordHeartbeat(int brokerId, long flushDelayMs) {
+  /** An {@code overloaded} broker does not become slow: it must lose some load, not all. */
+  void recordHeartbeat(int brokerId, long flushDelayMs, boolean overloaded) {
     BrokerDelay delay = delays.get(brokerId);
     if (delay == null || delay.repliedAtMs == NEVER) {
       return;
@@ -64,7 +65,7 @@ final class SlowBrokerDetector {
     delay.averageMs += SMOOTHING_WEIGHT * (sampleMs - delay.averageMs);
     boolean high = delay.averageMs > Math.max(getMinHighDelayMs(), MEDIAN_MULTIPLE * medianDelayMs);
     delay.highSinceMs = high ? Math.min(delay.highSinceMs, nowMs) : NEVER;
-    if (hasLasted(delay.highSinceMs, DETECTION_INTERVALS)) {
+    if (hasLasted(delay.highSinceMs, DETECTION_INTERVALS) && (!overloaded || isSlow(brokerId))) {
       markSlow(brokerId, delay);
     }
   }

@@ -26,7 +26,6 @@ class PlannerTest {
   private static final int BROKER_COUNT = 1000;
   private static final int ZONE_COUNT = 3;
   private static final long FREE_DISK_BYTES = 1L << 40;
-  private static final double CAPACITY = Double.POSITIVE_INFINITY;
 
   private final List<BrokerView> brokers = new ArrayList<>();
   private final Map<Integer, ShardRoute> routes = new HashMap<>();
@@ -49,7 +48,7 @@ class PlannerTest {
               false,
               false,
               FREE_DISK_BYTES,
-              CAPACITY));
+              BrokerCapacity.UNKNOWN));
     }
     InitialPlacement.placeShards(records, 3, 3, 3)
         .forEach(route -> routes.put(route.getShardId(), route));
@@ -128,7 +127,13 @@ class PlannerTest {
     int newBrokerId = BROKER_COUNT + 1;
     brokers.add(
         new BrokerView(
-            newBrokerId, getZone(1), BrokerView.State.UP, false, false, FREE_DISK_BYTES, CAPACITY));
+            newBrokerId,
+            getZone(1),
+            BrokerView.State.UP,
+            false,
+            false,
+            FREE_DISK_BYTES,
+            BrokerCapacity.UNKNOWN));
 
     assertThat(runRounds(10)).isZero();
     runRounds(20);
@@ -206,7 +211,13 @@ class PlannerTest {
     brokers.set(
         brokerId - 1,
         new BrokerView(
-            brokerId, getZone(brokerId), state, draining, false, freeDiskBytes, CAPACITY));
+            brokerId,
+            getZone(brokerId),
+            state,
+            draining,
+            false,
+            freeDiskBytes,
+            BrokerCapacity.UNKNOWN));
   }
 
   private void assertZoneSpread() {

@@ -14,6 +14,7 @@ class SlowBrokerDetectorTest {
 
   private final ManualEventLoop loop = new ManualEventLoop();
   private final SlowBrokerDetector detector = new SlowBrokerDetector(loop, ControlSettings.DEFAULT);
+  private boolean overloaded;
 
   @Test
   void reportsASustainedDelayUntilLongAfterItEnds() {
@@ -36,10 +37,21 @@ class SlowBrokerDetectorTest {
   }
 
   @Test
+  void ignoresADelayWhileOverloadExplainsIt() {
+    overloaded = true;
+    runSeconds(10, brokerId -> brokerId == 3 ? 600 : 5);
+    assertThat(listSlowBrokers()).isEmpty();
+
+    overloaded = false;
+    runSeconds(1, brokerId -> brokerId == 3 ? 600 : 5);
+    assertThat(listSlowBrokers()).containsExactly(3);
+  }
+
+  @Test
   void ignoresOneLongOutage() {
     detector.recordReply(3);
     loop.advanceMs(600_000);
-    detector.recordHeartbeat(3, 0);
+    detector.recordHeartbeat(3, 0, false);
     runSeconds(10, brokerId -> 5);
 
     assertThat(listSlowBrokers()).isEmpty();
@@ -67,7 +79,7 @@ class SlowBrokerDetectorTest {
     for (int elapsedMs = 0; elapsedMs < seconds * 1000; elapsedMs += intervalMs) {
       for (int brokerId = 1; brokerId <= BROKER_COUNT; brokerId++) {
         detector.recordReply(brokerId);
-        detector.recordHeartbeat(brokerId, flushDelaysMs.applyAsInt(brokerId));
+        detector.recordHeartbeat(brokerId, flushDelaysMs.applyAsInt(brokerId), overloaded);
       }
       detector.updateMedian();
       loop.advanceMs(intervalMs);

@@ -52,15 +52,6 @@ public final class WaitLog {
         .addAllLoops(loopTimes);
   }
 
-  /** Returns the sum of all loops' running totals. */
-  public synchronized LoopTimes sumLoopTimes() {
-    return LoopTimes.newBuilder()
-        .setElapsedMs(loopTimes.stream().mapToLong(LoopTimes::getElapsedMs).sum())
-        .setBusyMs(loopTimes.stream().mapToLong(LoopTimes::getBusyMs).sum())
-        .setLagMs(loopTimes.stream().mapToLong(LoopTimes::getLagMs).sum())
-        .build();
-  }
-
   /** Returns the loop index for {@link #addWindow}. */
   synchronized int addLoop() {
     loopTimes.add(LoopTimes.getDefaultInstance());

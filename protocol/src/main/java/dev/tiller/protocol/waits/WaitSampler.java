@@ -43,6 +43,7 @@ public final class WaitSampler {
   private long windowStartMs;
   private long nextSampleNanos;
   private long lagNanos;
+  private volatile LoopTimes times = LoopTimes.getDefaultInstance();
 
   /** Creates a sampler that records no wait before {@link #startSampling}. */
   public WaitSampler(EventLoop loop, WaitLog log) {
@@ -57,6 +58,11 @@ public final class WaitSampler {
     samplingStartMs = loop.getMonotonicMs();
     windowStartMs = samplingStartMs;
     scheduleSample();
+  }
+
+  /** Returns the loop's running totals at the end of the last window. Callable from any thread. */
+  public LoopTimes getLoopTimes() {
+    return times;
   }
 
   /** Returns an empty set of probes for a shard or {@link #NO_SHARD}, polled until it is closed. */
@@ -134,7 +140,7 @@ public final class WaitSampler {
     openProbes.forEach(probes -> probes.pollProbes(nowMs));
     if (nowMs - windowStartMs >= WINDOW_MS) {
       windowStartMs = nowMs;
-      LoopTimes times =
+      times =
           LoopTimes.newBuilder()
               .setElapsedMs(nowMs - samplingStartMs)
               .setBusyMs(loop.getBusyNanos() / NANOS_PER_MS)

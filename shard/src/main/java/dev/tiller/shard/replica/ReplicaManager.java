@@ -85,6 +85,9 @@ public interface ReplicaManager {
   /** Returns the age of the oldest unflushed log write at the last tick, or 0. */
   long getFlushDelayMs();
 
-  /** Returns the sum of the running totals of the loops that own replicas. */
-  LoopTimes getLoopTimes();
+  /** Returns the running totals of each loop that owns replicas. */
+  List<LoopTimes> listLoopTimes();
+
+  /** Returns the index, in {@link #listLoopTimes}, of the loop that owns a local replica. */
+  int getLoopIndex(int shardId);
 }
