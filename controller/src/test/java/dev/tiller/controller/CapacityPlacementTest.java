@@ -65,6 +65,18 @@ class CapacityPlacementTest {
   }
 
   @Test
+  void burstsOfOtherWorkOnBusyMachinesCauseNoAction() {
+    FakeCluster cluster = startLoadedCluster(6);
+    cluster.brokers.forEach(
+        broker -> broker.machine.maxOperationsPerS = 2.2 * OPERATIONS_PER_BROKER);
+    for (FakeBroker broker : cluster.brokers) {
+      broker.machine.pauseDelayMs = 8;
+      assertThat(countActionsDuring(cluster, 20_000)).isZero();
+      broker.machine.pauseDelayMs = 0;
+    }
+  }
+
+  @Test
   void aDelayOfAllBrokersCausesNoAction() {
     FakeCluster cluster = startLoadedCluster(6);
     cluster.brokers.forEach(broker -> broker.machine.pauseDelayMs = 20 + broker.brokerId);
@@ -84,7 +96,7 @@ class CapacityPlacementTest {
 
     cluster.loop.advanceMs(60_000);
 
-    assertThat(cluster.computeMaxUtilization()).isLessThan(0.95);
+    assertThat(cluster.computeMaxUtilization()).isLessThan(1);
     assertThat(countActionsDuring(cluster, 120_000)).isLessThan(5);
   }
 

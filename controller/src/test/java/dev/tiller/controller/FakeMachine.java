@@ -11,6 +11,7 @@ final class FakeMachine {
   static final int LOOP_COUNT = 3;
 
   private static final double IDLE_DELAY_MS = 0.4;
+  private static final double BACKLOG_UTILIZATION = 0.9;
   private static final double MAX_UTILIZATION = 0.99;
 
   /** The load that occupies the machine fully. */
@@ -30,9 +31,7 @@ final class FakeMachine {
   List<LoopTimes> advanceLoopTimes(long nowMs, double operationsPerS, RandomGenerator random) {
     utilization = operationsPerS / maxOperationsPerS;
     double noisyUtilization =
-        utilization == 0
-            ? 0
-            : Math.min(MAX_UTILIZATION, utilization * random.nextDouble(0.85, 1.15));
+        utilization == 0 ? 0 : Math.min(MAX_UTILIZATION, utilization * random.nextDouble(0.9, 1.1));
     List<LoopTimes> totals = new ArrayList<>();
     for (int index = 0; index < LOOP_COUNT; index++) {
       double sample = index == saturatedLoopIndex ? MAX_UTILIZATION : noisyUtilization;
@@ -44,6 +43,8 @@ final class FakeMachine {
               .setElapsedMs(nowMs)
               .setBusyMs((long) busyMs[index])
               .setLagMs((long) lagMs[index])
+              .setHeldMs(
+                  utilization > BACKLOG_UTILIZATION || index == saturatedLoopIndex ? 1000 : 0)
               .build());
     }
     elapsedMs = nowMs;

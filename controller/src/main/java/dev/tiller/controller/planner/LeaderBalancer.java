@@ -121,9 +121,9 @@ final class LeaderBalancer {
     for (ProjectedShard shard : listShiftableShards(source)) {
       // A transfer would delay the split.
       if (!shard.needsSplit || !shard.isFullyReplicated() || metric.isCritical(source)) {
-      shard.listTransferTargets().stream()
-          .filter(target -> critical || !target.view.capacity().isOnBottleneckLoop(shard.getId()))
-          .forEach(target -> transfers.add(new Transfer(shard, source, target)));
+        shard.listTransferTargets().stream()
+            .filter(target -> critical || !target.view.capacity().isOnBottleneckLoop(shard.getId()))
+            .forEach(target -> transfers.add(new Transfer(shard, source, target)));
       }
     }
     return transfers;

@@ -14,16 +14,10 @@ import java.util.function.ToDoubleFunction;
  * must stay within its limit. One action therefore never causes the next.
  */
 final class LoadMetric {
-  private static final double MIN_TOLERANCE = 0.14;
+  private static final double TOLERANCE = 0.14;
 
   /** The fair load is at most this multiple of the mean: that of two brokers out of three. */
   private static final double MAX_FAIR_LOAD_FACTOR = 1.5;
-
-  /**
-   * Below this median capacity, as a multiple of the fair load, capacities are reliable. The
-   * tolerance then widens by a quarter of the difference, so that fast brokers can fill theirs.
-   */
-  private static final double RELIABLE_CAPACITY = 2;
 
   /**
    * A broker must exceed its limit by this fraction of the fair load, so noise causes no action.
@@ -75,19 +69,12 @@ final class LoadMetric {
     List<ProjectedBroker> brokers = projection.getEligibleBrokers();
     double[] capacities = brokers.stream().mapToDouble(capacityFunction).sorted().toArray();
     fairLoad = computeFairLoad(brokers.stream().mapToDouble(loadFunction).sum(), capacities);
-    double medianCapacity = capacities[capacities.length / 2];
-    toleratedLoad =
-        Math.max(MIN_TOLERANCE * fairLoad, noise)
-            + Math.max(0, RELIABLE_CAPACITY * fairLoad - medianCapacity) / 4;
+    toleratedLoad = Math.max(TOLERANCE * fairLoad, noise);
     brokersByExcess = brokers.stream().sorted(Comparator.comparingDouble(this::getExcess)).toList();
   }
 
   static LoadMetric ofLeaderLoad(Projection projection) {
-    double meanLoad = projection.getMeanLeaderLoad();
-    return new LoadMetric(
-        projection,
-        broker -> broker.leaderLoad,
-        broker -> broker.view.capacity().relativeLoad() * meanLoad);
+    return new LoadMetric(projection, broker -> broker.leaderLoad, broker -> broker.capacity);
   }
 
   static LoadMetric ofReplicaLoad(Projection projection) {

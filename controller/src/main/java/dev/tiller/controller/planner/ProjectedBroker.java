@@ -16,6 +16,9 @@ final class ProjectedBroker {
   /** The sum of the weights of the shards that it leads, plus the controller's if it leads that. */
   double leaderLoad;
 
+  /** The highest {@link #leaderLoad} that it can carry. */
+  double capacity;
+
   /** The sum of the weights of all its shards. */
   double replicaLoad;
 

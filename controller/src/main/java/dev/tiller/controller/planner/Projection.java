@@ -69,6 +69,13 @@ final class Projection {
     if (controllerLeader != null) {
       controllerLeader.leaderLoad += controllerLoad;
     }
+    for (ProjectedBroker broker : eligibleBrokers) {
+      BrokerCapacity capacity = broker.view.capacity();
+      broker.capacity =
+          Math.max(
+              capacity.relativeLoad() * getMeanLeaderLoad(),
+              capacity.exceeded() ? 0 : broker.leaderLoad);
+    }
   }
 
   PlannerSettings getSettings() {

@@ -7,28 +7,34 @@ import dev.tiller.protocol.wire.LoopTimes;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.DoubleStream;
 
 /**
- * Estimates the load that each broker can lead, as a multiple of the mean load, from the
- * utilization and the queueing delay that its event loops measure.
+ * Estimates the load that each broker can lead, as a multiple of the mean load, from what its event
+ * loops measure. The capacity is below the load in two cases only:
  *
- * <p>A broker is <em>saturated</em> when its loops have less than half the idle time of the median
- * broker's, or over three times their delay. Its capacity is then less than its load, however few
- * operations it completes. Both bounds are relative, because no placement helps a cluster that is
- * overloaded throughout. Owned by the shard's loop.
+ * <ul>
+ *   <li>A <em>saturated</em> broker has had a backlog for most of the last 15 s, while its loops
+ *       were much busier or later than the median broker's. It loses about one shard at a time.
+ *   <li>A <em>stalled</em> broker has had a delay for 2 s that no load explains.
+ * </ul>
+ *
+ * <p>The bounds are relative, because no placement helps a cluster that is overloaded throughout.
+ * See {@code journal/placement-by-capacity.md}. Owned by the shard's loop.
  */
 final class CapacityEstimator {
-  /** The capacity of an idle broker beyond its load. */
+  private static final double MIN_CAPACITY = 0.001;
   private static final double MAX_SPARE_CAPACITY = 4;
 
-  private static final double MIN_CAPACITY = 0.001;
-  private static final double MEDIAN_DELAY_MULTIPLE = 3;
+  /** A capacity rises by this fraction of the difference per sample, so load returns slowly. */
+  private static final double RECOVERY_WEIGHT = 0.02;
+
+  private static final double SATURATED_DELAY_MULTIPLE = 2.5;
 
   /**
    * Twice the resolution of timers. A loop with a shorter delay is not saturated, however busy it
@@ -36,28 +42,22 @@ final class CapacityEstimator {
    */
   private static final double MIN_SATURATED_DELAY_MS = 2;
 
-  /** At this multiple of the saturated delay, a broker is stalled and has no capacity. */
-  private static final double STALLED_DELAY_MULTIPLE = 16;
+  /** Three in four of these must agree. A compilation or a checkpoint can last for half as many. */
+  private static final int SATURATED_SAMPLE_COUNT = 30;
 
-  /** Otherwise, one estimate removes at most half of the mean load. */
-  private static final double MIN_SPARE_CAPACITY = -0.5;
+  private static final double SATURATED_SPARE_CAPACITY = -0.15;
+  private static final double MIN_SATURATED_CAPACITY = 0.4;
 
-  /** A broker with one saturated loop has this spare capacity, so that it loses about one shard. */
-  private static final double SATURATED_LOOP_SPARE_CAPACITY = -0.15;
+  private static final double STALLED_DELAY_MULTIPLE = 12;
+  private static final double MIN_STALLED_DELAY_MS = 4;
+  private static final int STALLED_SAMPLE_COUNT = 4;
 
-  /** A capacity falls to the median of this many samples, which ignores bursts. */
-  private static final int SAMPLE_COUNT = 20;
+  /** The spare capacity at the least delay of a stalled broker. It is proportional to the delay. */
+  private static final double STALLED_SPARE_CAPACITY = -0.3;
 
-  /** Fewer samples suffice if each has at most {@link #SEVERE_SPARE_CAPACITY}. */
-  private static final int RECENT_SAMPLE_COUNT = 4;
-
-  private static final double SEVERE_SPARE_CAPACITY = -1.0 / 3;
-
-  /** A capacity rises by this fraction of the difference per sample, so load returns slowly. */
-  private static final double RECOVERY_WEIGHT = 0.02;
-
-  /** The measurements at which a broker, or one loop, is saturated. */
-  private record Bounds(double utilization, double delayMs, double loopDelayMs) {}
+  /** The measurements at which a broker, or one loop, is saturated or stalled. */
+  private record Bounds(
+      double utilization, double delayMs, double loopDelayMs, double stalledDelayMs) {}
 
   private record Sample(double load, double spareCapacity) {
     double getCapacity() {
@@ -69,6 +69,7 @@ final class CapacityEstimator {
     final Deque<Sample> newestFirstSamples = new ArrayDeque<>();
     final LoopUsage usage;
     boolean hasNewUsage;
+    boolean exceeded;
     int steadySampleCount;
     double capacity = Double.POSITIVE_INFINITY;
 
@@ -105,8 +106,9 @@ final class CapacityEstimator {
    * Takes one sample of each broker. Call it once per planning round.
    *
    * @param relativeLoads by broker ID, each eligible broker's load as a multiple of the mean
+   * @param backloggedIds the brokers for whose shards sends are waiting
    */
-  void updateCapacities(Map<Integer, Double> relativeLoads) {
+  void updateCapacities(Map<Integer, Double> relativeLoads, Set<Integer> backloggedIds) {
     List<LoopUsage> usages =
         relativeLoads.keySet().stream()
             .map(estimates::get)
@@ -117,12 +119,19 @@ final class CapacityEstimator {
         new Bounds(
             (1 + computeMedian(usages.stream().mapToDouble(LoopUsage::getMeanUtilization))) / 2,
             computeDelayBoundMs(usages.stream().mapToDouble(LoopUsage::getCommonDelayMs)),
-            computeDelayBoundMs(usages.stream().mapToDouble(LoopUsage::getMaxDelayMs)));
+            computeDelayBoundMs(usages.stream().mapToDouble(LoopUsage::getMaxDelayMs)),
+            Math.max(
+                MIN_STALLED_DELAY_MS,
+                STALLED_DELAY_MULTIPLE
+                    * computeMedian(usages.stream().mapToDouble(LoopUsage::getCommonDelayMs))));
     relativeLoads.forEach(
         (brokerId, load) -> {
           BrokerEstimate estimate = estimates.get(brokerId);
           if (estimate != null && estimate.hasNewUsage) {
-            addSample(estimate, new Sample(load, computeSpareCapacity(estimate.usage, bounds)));
+            boolean backlogged = backloggedIds.contains(brokerId) || estimate.usage.hasBacklog();
+            addSample(
+                estimate,
+                new Sample(load, computeSpareCapacity(estimate.usage, backlogged, bounds)));
           }
         });
   }
@@ -141,7 +150,7 @@ final class CapacityEstimator {
           utilizations.get(Math.floorMod(report.getLoopIndex(), utilizations.size())));
     }
     return new BrokerCapacity(
-        estimate.capacity, utilizationsByShard, Collections.min(utilizations));
+        estimate.capacity, estimate.exceeded, utilizationsByShard, Collections.min(utilizations));
   }
 
   /** Returns whether a broker has a full loop, and leads enough load to be the cause. */
@@ -149,58 +158,65 @@ final class CapacityEstimator {
     BrokerEstimate estimate = estimates.get(brokerId);
     return estimate != null
         && !estimate.newestFirstSamples.isEmpty()
-        && estimate.newestFirstSamples.getFirst().load() > -MIN_SPARE_CAPACITY
+        && estimate.newestFirstSamples.getFirst().load()
+            > MIN_SATURATED_CAPACITY - SATURATED_SPARE_CAPACITY
         && estimate.usage.listUtilizations().stream()
             .anyMatch(utilization -> utilization > BrokerCapacity.FULL_UTILIZATION);
   }
 
   private static double computeDelayBoundMs(DoubleStream delaysMs) {
-    return Math.max(MIN_SATURATED_DELAY_MS, MEDIAN_DELAY_MULTIPLE * computeMedian(delaysMs));
+    return Math.max(MIN_SATURATED_DELAY_MS, SATURATED_DELAY_MULTIPLE * computeMedian(delaysMs));
   }
 
-  private static double computeSpareCapacity(LoopUsage usage, Bounds bounds) {
+  private static double computeSpareCapacity(LoopUsage usage, boolean backlogged, Bounds bounds) {
     double delayMs = usage.getCommonDelayMs();
-    if (delayMs >= STALLED_DELAY_MULTIPLE * bounds.delayMs()) {
-      return Double.NEGATIVE_INFINITY;
+    if (delayMs >= bounds.stalledDelayMs()) {
+      return STALLED_SPARE_CAPACITY * delayMs / bounds.stalledDelayMs();
+    }
+    double minSpareCapacity = backlogged ? SATURATED_SPARE_CAPACITY : 0;
+    if (usage.getMaxDelayMs() > bounds.loopDelayMs()) {
+      return minSpareCapacity;
     }
     double saturation =
         Math.min(
             delayMs / MIN_SATURATED_DELAY_MS,
             Math.max(
                 usage.getMeanUtilization() / bounds.utilization(), delayMs / bounds.delayMs()));
-    double maxSpareCapacity =
-        usage.getMaxDelayMs() > bounds.loopDelayMs()
-            ? SATURATED_LOOP_SPARE_CAPACITY
-            : MAX_SPARE_CAPACITY;
-    return Math.max(MIN_SPARE_CAPACITY, Math.min(1 / saturation - 1, maxSpareCapacity));
+    return saturation >= 1 ? minSpareCapacity : Math.min(1 / saturation - 1, MAX_SPARE_CAPACITY);
   }
 
   private static void addSample(BrokerEstimate estimate, Sample sample) {
-    double load = sample.load();
     estimate.hasNewUsage = false;
+    estimate.steadySampleCount = Math.min(SATURATED_SAMPLE_COUNT, estimate.steadySampleCount + 1);
     Deque<Sample> samples = estimate.newestFirstSamples;
     samples.addFirst(sample);
-    if (samples.size() > SAMPLE_COUNT) {
+    if (samples.size() > SATURATED_SAMPLE_COUNT) {
       samples.removeLast();
     }
-    estimate.steadySampleCount = Math.min(SAMPLE_COUNT, estimate.steadySampleCount + 1);
-    List<Sample> recentSamples = samples.stream().limit(RECENT_SAMPLE_COUNT).toList();
-    DoubleSummaryStatistics recentCapacities =
-        recentSamples.stream().mapToDouble(Sample::getCapacity).summaryStatistics();
-    double capacity =
+    List<Sample> recentSamples = samples.stream().limit(STALLED_SAMPLE_COUNT).toList();
+    double recentCapacity =
+        recentSamples.stream().mapToDouble(Sample::getCapacity).max().orElseThrow();
+    double recoveredCapacity =
         estimate.capacity + RECOVERY_WEIGHT * Math.max(0, sample.getCapacity() - estimate.capacity);
-    // The recent samples suffice to move the capacity towards the load, which causes no action.
-    capacity = Math.max(capacity, Math.min(recentCapacities.getMin(), load));
-    boolean severe =
-        estimate.steadySampleCount >= RECENT_SAMPLE_COUNT
-            && recentSamples.stream()
-                .allMatch(recent -> recent.spareCapacity() <= SEVERE_SPARE_CAPACITY);
-    capacity = Math.min(capacity, Math.max(recentCapacities.getMax(), severe ? 0 : load));
-    if (estimate.steadySampleCount >= SAMPLE_COUNT / 2) {
-      DoubleStream capacities =
-          samples.stream().limit(estimate.steadySampleCount).mapToDouble(Sample::getCapacity);
-      capacity = Math.min(capacity, computeMedian(capacities));
+    double capacity = Math.max(sample.load(), Math.min(recoveredCapacity, recentCapacity));
+    if (estimate.steadySampleCount == SATURATED_SAMPLE_COUNT
+        && samples.stream()
+                .filter(other -> other.spareCapacity() < 0 && other.getCapacity() < sample.load())
+                .count()
+            > SATURATED_SAMPLE_COUNT * 3 / 4) {
+      capacity =
+          Math.min(
+              capacity,
+              Math.max(
+                  MIN_SATURATED_CAPACITY,
+                  computeMedian(samples.stream().mapToDouble(Sample::getCapacity))));
     }
+    if (estimate.steadySampleCount >= STALLED_SAMPLE_COUNT
+        && recentSamples.stream()
+            .allMatch(recent -> recent.spareCapacity() < SATURATED_SPARE_CAPACITY)) {
+      capacity = Math.min(capacity, recentCapacity);
+    }
+    estimate.exceeded = capacity < sample.load();
     estimate.capacity = Math.max(MIN_CAPACITY, capacity);
   }
 

@@ -14,8 +14,10 @@ import dev.tiller.transport.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,9 @@ final class ClusterObserver {
 
   /** Bounds the effect of a backlog that has grown for long, and of a false report. */
   private static final int MAX_OFFERED_LOAD_FACTOR = 8;
+
+  /** A shard has a backlog if it is offered this multiple of what it completes. */
+  private static final double BACKLOG_LOAD_FACTOR = 1.125;
 
   private record ReceivedHeartbeat(
       Heartbeat heartbeat, long receivedAtMs, Map<Integer, ReplicaReport> reportsByShard) {}
@@ -193,7 +198,12 @@ final class ClusterObserver {
    */
   void updateCapacities(Map<Integer, Double> relativeLoads) {
     relativeLoads.keySet().stream().filter(this::isWarmingUp).forEach(capacities::recordWarmup);
-    capacities.updateCapacities(relativeLoads);
+    Set<Integer> backloggedIds =
+        metadata.getShards().stream()
+            .filter(this::isBacklogged)
+            .map(shard -> shard.getRoute().getLeaderId())
+            .collect(Collectors.toSet());
+    capacities.updateCapacities(relativeLoads, backloggedIds);
   }
 
   BrokerCapacity getCapacity(int brokerId) {
@@ -204,6 +214,11 @@ final class ClusterObserver {
   long getUnchangedMs(int shardId) {
     return loop.getMonotonicMs()
         - changeTimesMs.getOrDefault(shardId, initialHeartbeat.receivedAtMs());
+  }
+
+  private boolean isBacklogged(ShardRecord shard) {
+    return getOfferedOperationsPerS(shard)
+        > BACKLOG_LOAD_FACTOR * getOperationsPerS(shard.getRoute().getShardId());
   }
 
   private ReceivedHeartbeat getReceivedHeartbeat(int brokerId) {

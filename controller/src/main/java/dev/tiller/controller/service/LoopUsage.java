@@ -8,6 +8,7 @@ import java.util.List;
 /** Derives the utilization and queueing delay of one broker's loops from their running totals. */
 final class LoopUsage {
   private static final double SMOOTHING_WEIGHT = 0.25;
+  private static final int MIN_BACKLOG_MS = 250;
 
   private final double[] utilizations;
   private final double[] smoothedUtilizations;
@@ -54,6 +55,11 @@ final class LoopUsage {
   /** Returns the delay that at least half of the loops have. */
   double getCommonDelayMs() {
     return Arrays.stream(delaysMs).sorted().skip(delaysMs.length / 2).findFirst().orElse(0);
+  }
+
+  /** Returns whether flow control has held a send or a grant for long. */
+  boolean hasBacklog() {
+    return totals.stream().anyMatch(times -> times.getHeldMs() >= MIN_BACKLOG_MS);
   }
 
   double getMaxDelayMs() {

@@ -127,6 +127,16 @@ public final class WaitSampler {
     return lagStage != Wait.Stage.UNSPECIFIED;
   }
 
+  private long computeHeldMs() {
+    return longestWaits.values().stream()
+        .filter(
+            wait ->
+                wait.getStage() == Wait.Stage.ADMISSION || wait.getStage() == Wait.Stage.DISPATCH)
+        .mapToLong(Wait::getDurationMs)
+        .max()
+        .orElse(0);
+  }
+
   private void scheduleSample() {
     nextSampleNanos = loop.getMonotonicNanos() + SAMPLE_INTERVAL_MS * NANOS_PER_MS;
     loop.schedule(SAMPLE_INTERVAL_MS, this::takeSample);
@@ -145,6 +155,7 @@ public final class WaitSampler {
               .setElapsedMs(nowMs - samplingStartMs)
               .setBusyMs(loop.getBusyNanos() / NANOS_PER_MS)
               .setLagMs(lagNanos / NANOS_PER_MS)
+              .setHeldMs(computeHeldMs())
               .build();
       log.addWindow(loopIndex, times, longestWaits.values());
       longestWaits.clear();
