@@ -34,7 +34,7 @@ public final class Quantities {
     return sumTerms(
         text,
         DURATION_UNITS,
-        "a whole number of milliseconds, with units (d, h, m, s, ms) as in 30s or 1h30m");
+        "a whole number of milliseconds, with units (d, h, m, s, ms), such as 30s or 1h30m");
   }
 
   /** Returns a size in bytes, or throws {@link IllegalArgumentException}. */
@@ -42,7 +42,7 @@ public final class Quantities {
     return sumTerms(
         text,
         SIZE_UNITS,
-        "a whole number of bytes, with a unit (B, kB to TB, KiB to TiB) as in 256MiB");
+        "a whole number of bytes, with a unit (B, kB to TB, KiB to TiB), such as 256MiB");
   }
 
   private static long sumTerms(String text, Map<String, Long> units, String expectation) {

@@ -29,13 +29,13 @@ class QuantitiesTest {
 
   @ParameterizedTest
   @CsvSource({
-    "store.cache-bytes, 256M, as in 256MiB",
-    "store.cache-bytes, 30s, as in 256MiB",
+    "store.cache-bytes, 256M, such as 256MiB",
+    "store.cache-bytes, 30s, such as 256MiB",
     "store.cache-bytes, 1KiB, must be from",
     "store.cache-bytes, 99999999999TiB, below 2^63",
-    "control.planner.repair-delay-ms, 30m1h, as in 30s",
-    "control.planner.repair-delay-ms, 1h30, as in 30s",
-    "control.planner.repair-delay-ms, -5s, as in 30s",
+    "control.planner.repair-delay-ms, 30m1h, such as 30s",
+    "control.planner.repair-delay-ms, 1h30, such as 30s",
+    "control.planner.repair-delay-ms, -5s, such as 30s",
     "control.planner.repair-delay-ms, 0.5ms, whole number",
     "loop-count, 4s, value like"
   })
