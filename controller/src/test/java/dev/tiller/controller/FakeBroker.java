@@ -15,6 +15,7 @@ import dev.tiller.shard.Call;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.replica.LocalRecords;
+import dev.tiller.shard.replica.MoveTarget;
 import dev.tiller.shard.replica.ReplicaManager;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.shard.replica.ShardLoad;
@@ -183,14 +184,15 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   }
 
   @Override
-  public CompletableFuture<Boolean> changeMembership(
-      int shardId, List<Integer> targetVoterIds, int targetLeaderId) {
+  public CompletableFuture<Boolean> changeMembership(int shardId, MoveTarget target) {
+    List<Integer> targetVoterIds = target.voterIds();
     return runAsLeader(
         shardId,
         shard -> {
           if (!shard.targetVoterIds.equals(targetVoterIds)
               && !(shard.targetVoterIds.isEmpty() && shard.voterIds.equals(targetVoterIds))) {
             shard.targetVoterIds = targetVoterIds;
+            shard.movedUrgently |= target.urgent();
             shard.membershipIndex++;
             cluster.loop.schedule(
                 MOVE_DURATION_MS, () -> cluster.finishMove(shard, targetVoterIds));

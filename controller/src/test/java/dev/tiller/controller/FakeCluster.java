@@ -339,6 +339,7 @@ final class FakeCluster {
       return SplitResult.INDIVISIBLE;
     }
     if (splitResult == SplitResult.APPLIED) {
+      parent.waitingSendCount = 0;
       parent.storedBytes /= splitKeys.size() + 1;
       for (int index = splitKeys.size() - 1; index >= 0; index--) {
         addChild(parent, firstChildShardId + index, splitKeys.get(index));

@@ -26,6 +26,7 @@ final class FakeShard {
   /** Multiplies the load for a short time. */
   double burstFactor = 1;
 
+  boolean movedUrgently;
   long waitingSendCount;
   long storedBytes;
   private double operationCount;

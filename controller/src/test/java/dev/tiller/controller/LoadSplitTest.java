@@ -6,6 +6,8 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.shard.replica.SplitResult;
 import java.util.Comparator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LoadSplitTest {
   private static final int BROKER_COUNT = 12;
@@ -22,6 +24,19 @@ class LoadSplitTest {
 
     assertThat(cluster.computePeakRatio(FakeBroker::getLeaderLoad)).isLessThan(1.4);
     assertThat(cluster.computePeakRatio(FakeBroker::getReplicaLoad)).isLessThan(1.4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"90000, 0, true", "0, 0, false", "90000, 1000000000, false"})
+  void partsMoveUrgentlyOnlyIfTheShardHadABacklogAndWasSmall(
+      long waitingSendCount, long storedBytes, boolean urgent) {
+    FakeShard shard = addBusyQueue(100_000);
+    shard.waitingSendCount = waitingSendCount;
+    shard.storedBytes = storedBytes;
+    cluster.loop.advanceMs(6000);
+
+    assertThat(cluster.shards.values().stream().anyMatch(part -> part.movedUrgently))
+        .isEqualTo(urgent);
   }
 
   @Test

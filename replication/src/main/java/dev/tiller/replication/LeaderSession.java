@@ -174,6 +174,9 @@ final class LeaderSession implements RowStore {
 
   @Override
   public double getWritePressure() {
+    if (replica.membershipDriver.isHandingOverUrgently()) {
+      return 1;
+    }
     return Math.max(
         (double) getUncommittedBytes() / host.settings.maxUncommittedBytes(),
         host.backPressure.getPressure());

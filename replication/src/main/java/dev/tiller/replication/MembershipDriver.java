@@ -5,6 +5,7 @@ import dev.tiller.raft.Memberships;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.RaftStatus.FollowerStatus;
 import dev.tiller.raft.Role;
+import dev.tiller.shard.replica.MoveTarget;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -19,6 +20,8 @@ final class MembershipDriver {
   /** A follower is caught up if it has every entry that was committed this many ticks ago. */
   private static final int CAUGHT_UP_TICKS = 1;
 
+  private static final int MAX_URGENT_TICKS = 30;
+
   private final RaftNode node;
   private final int brokerId;
   private final IntPredicate isFollowerDamaged;
@@ -31,6 +34,7 @@ final class MembershipDriver {
   /** The last term with an attempt to transfer leadership to {@link #targetLeaderId}. */
   private long handoverTerm;
 
+  private long urgencyEndTick;
   private int successorId = RaftNode.NO_REPLICA;
   private long successorExpiryTick;
 
@@ -41,12 +45,15 @@ final class MembershipDriver {
   }
 
   /** Sets the target for the rest of the term; returns false unless this replica leads. */
-  boolean setTarget(List<Integer> voterIds, int leaderId) {
+  boolean setTarget(MoveTarget target) {
     if (node.getRole() != Role.LEADER) {
       return false;
     }
-    targetVoterIds = voterIds;
-    targetLeaderId = leaderId;
+    if (targetVoterIds.isEmpty()) {
+      urgencyEndTick = target.urgent() ? tickCount + MAX_URGENT_TICKS : 0;
+    }
+    targetVoterIds = target.voterIds();
+    targetLeaderId = target.leaderId();
     targetTerm = node.getTerm();
     return true;
   }
@@ -57,6 +64,11 @@ final class MembershipDriver {
     return targetVoterIds.isEmpty()
         && membership.getLearnersCount() == 0
         && membership.getIndex() <= node.getCommitIndex();
+  }
+
+  /** Returns whether this leader should admit almost no work: see {@link MoveTarget#urgent}. */
+  boolean isHandingOverUrgently() {
+    return tickCount < urgencyEndTick && isHandingOver();
   }
 
   void onTick(boolean mayChangeMembership) {
@@ -152,16 +164,19 @@ final class MembershipDriver {
         .toList();
   }
 
+  private boolean isHandingOver() {
+    return targetLeaderId != brokerId
+        && targetVoterIds.contains(targetLeaderId)
+        && handoverTerm != targetTerm;
+  }
+
   /** Adds before it removes, so that a move never lowers the number of copies. */
   private void takeStep() {
     Membership membership = node.getMembership();
     for (int learnerId : listSurplus(membership.getLearnersList())) {
       node.removeMember(learnerId);
     }
-    boolean isHandingOver =
-        targetLeaderId != brokerId
-            && targetVoterIds.contains(targetLeaderId)
-            && handoverTerm != targetTerm;
+    boolean isHandingOver = isHandingOver();
     List<Integer> joiningIds =
         targetVoterIds.stream()
             .filter(

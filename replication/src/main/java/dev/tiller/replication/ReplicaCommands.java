@@ -9,6 +9,7 @@ import dev.tiller.replication.rows.RowKeys;
 import dev.tiller.replication.store.Records;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
+import dev.tiller.shard.replica.MoveTarget;
 import dev.tiller.shard.replica.ReplicaManager;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.shard.replica.ShardLoad;
@@ -96,14 +97,12 @@ final class ReplicaCommands implements ReplicaManager {
   }
 
   @Override
-  public CompletableFuture<Boolean> changeMembership(
-      int shardId, List<Integer> targetVoterIds, int targetLeaderId) {
+  public CompletableFuture<Boolean> changeMembership(int shardId, MoveTarget target) {
+    List<Integer> targetVoterIds = target.voterIds();
     if (Memberships.ofVoters(targetVoterIds).getVotersCount() != targetVoterIds.size()) {
       throw new IllegalArgumentException("targetVoterIds " + targetVoterIds + " has duplicates");
     }
-    List<Integer> voterIds = List.copyOf(targetVoterIds);
-    return runCommand(
-        shardId, replica -> replica.membershipDriver.setTarget(voterIds, targetLeaderId));
+    return runCommand(shardId, replica -> replica.membershipDriver.setTarget(target));
   }
 
   @Override

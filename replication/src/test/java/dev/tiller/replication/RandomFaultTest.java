@@ -6,6 +6,7 @@ import dev.tiller.replication.fixture.CounterService;
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.replica.MoveTarget;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.shard.replica.SplitPoint;
 import java.util.ArrayList;
@@ -144,7 +145,8 @@ class RandomFaultTest {
         case 0 ->
             broker
                 .getManager()
-                .changeMembership(shardId, brokerIds.subList(0, 3), random.nextInt(5));
+                .changeMembership(
+                    shardId, new MoveTarget(brokerIds.subList(0, 3), random.nextInt(5), false));
         case 1 -> broker.getManager().transferLeadership(shardId, brokerIds.get(0));
         case 2 -> splitShard(broker, status);
         default -> {}

@@ -11,6 +11,8 @@ import dev.tiller.replication.format.PeerFrame;
 import dev.tiller.replication.format.PeerMessage;
 import dev.tiller.replication.store.Records;
 import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.RowStore;
+import dev.tiller.shard.replica.MoveTarget;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.shard.replica.SplitPoint;
 import dev.tiller.shard.replica.SplitResult;
@@ -202,7 +204,10 @@ class SplitAndMoveTest {
     cluster.assertStoresConverge();
     cluster.waitUntil(
         () -> {
-          cluster.awaitLeader(SHARD_ID).getManager().changeMembership(SHARD_ID, targetIds, 0);
+          cluster
+              .awaitLeader(SHARD_ID)
+              .getManager()
+              .changeMembership(SHARD_ID, new MoveTarget(targetIds));
           cluster.incrementCounters(1);
           return getMembers().voterIds().equals(targetIds) && getMembers().committed();
         });
@@ -219,12 +224,26 @@ class SplitAndMoveTest {
 
   @Test
   void targetLeaderOfAMoveTakesOverBeforeTheOtherReplicasAreCopied() {
-    leader.getManager().changeMembership(SHARD_ID, List.of(4, 5, 6), 6);
+    leader.getManager().changeMembership(SHARD_ID, new MoveTarget(List.of(4, 5, 6), 6, false));
     cluster.waitUntil(() -> leader.findService(SHARD_ID) == null);
 
     assertThat(cluster.awaitLeader(SHARD_ID).id).isEqualTo(6);
     assertThat(getMembers().voterIds()).containsExactly(1, 2, 3, 6);
     assertThat(getMembers().learnerIds()).isEmpty();
+  }
+
+  @Test
+  void urgentMoveThrottlesItsShardForALimitedTime() {
+    MoveTarget target = new MoveTarget(List.of(4, 5, 6), 6, true);
+    RowStore store = cluster.awaitService(SHARD_ID).context.store();
+    cluster.getBroker(6).crash();
+
+    cluster.await(leader.getManager().changeMembership(SHARD_ID, target));
+    assertThat(store.getWritePressure()).isEqualTo(1);
+
+    cluster.advanceMs(3100);
+    cluster.await(leader.getManager().changeMembership(SHARD_ID, target));
+    assertThat(store.getWritePressure()).isLessThan(0.5);
   }
 
   private CompletableFuture<SplitResult> startSplit(SplitPoint point) {

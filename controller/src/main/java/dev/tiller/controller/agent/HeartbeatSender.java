@@ -13,6 +13,7 @@ import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.ShardRoute;
+import dev.tiller.shard.replica.MoveTarget;
 import dev.tiller.shard.replica.ReplicaManager;
 import dev.tiller.shard.replica.ShardLoad;
 import dev.tiller.shard.replica.SplitPoint;
@@ -191,12 +192,13 @@ final class HeartbeatSender {
   private CompletableFuture<Boolean> executeCommand(ReplicaCommand command) {
     ReplicaManager replicas = context.environment().replicas();
     int shardId = command.getShardId();
+    ReplicaCommand.ChangeMembership change = command.getChangeMembership();
     return switch (command.getBodyCase()) {
       case CHANGE_MEMBERSHIP ->
           replicas.changeMembership(
               shardId,
-              command.getChangeMembership().getTargetVoterIdsList(),
-              command.getChangeMembership().getTargetLeaderId());
+              new MoveTarget(
+                  change.getTargetVoterIdsList(), change.getTargetLeaderId(), change.getUrgent()));
       case TRANSFER_LEADERSHIP_TO ->
           replicas.transferLeadership(shardId, command.getTransferLeadershipTo());
       case SPLIT -> splitShard(shardId, command.getSplit());

@@ -61,7 +61,7 @@ final class SplitPlanner {
       if (isTooBusy(shard.view) && isSplittableByLoad(shard)) {
         shard.needsSplit = true;
         long imbalanceMs = projection.trackImbalance(Imbalance.Kind.SHARD_LOAD, shard.getId());
-        if (imbalanceMs >= settings.loadWindowMs() && shard.isStable()) {
+        if (imbalanceMs >= computeDelayMs(shard.view) && shard.isStable()) {
           planSplitByLoad(
               shard,
               "it is offered %d operations/s and completes %d"
@@ -90,8 +90,17 @@ final class SplitPlanner {
   private boolean isTooBusy(ShardView view) {
     double noisePerLoop = projection.getLoadNoise() / Math.sqrt(settings.shardsPerBroker());
     return view.operationsPerS() > maxLoad + noisePerLoop
-        || view.currentOperationsPerS() > BURST_FACTOR * maxLoad
+        || exceedsBursts(view)
         || isOverloaded(view);
+  }
+
+  private boolean exceedsBursts(ShardView view) {
+    return view.currentOperationsPerS() > BURST_FACTOR * maxLoad;
+  }
+
+  /** Returns how long a shard must have been too busy. */
+  private int computeDelayMs(ShardView view) {
+    return settings.loadWindowMs() / (isOverloaded(view) && exceedsBursts(view) ? 2 : 1);
   }
 
   /** Plans parts that each have about an event loop's share of the offered load. */

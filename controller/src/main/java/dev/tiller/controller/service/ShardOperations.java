@@ -134,7 +134,8 @@ final class ShardOperations {
         ReplicaCommand.ChangeMembership.Builder change =
             ReplicaCommand.ChangeMembership.newBuilder()
                 .addAllTargetVoterIds(shard.getTargetVoterIdsList())
-                .setTargetLeaderId(shard.getTargetLeaderId());
+                .setTargetLeaderId(shard.getTargetLeaderId())
+                .setUrgent(splits.isMoveUrgent(shardId));
         commands.add(
             ReplicaCommand.newBuilder().setShardId(shardId).setChangeMembership(change).build());
       }

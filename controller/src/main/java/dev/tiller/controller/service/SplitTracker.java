@@ -35,10 +35,14 @@ final class SplitTracker {
   /** Copying a larger part takes so long that its load should be measured first. */
   private static final long MAX_NEW_PART_BYTES = 128L << 20;
 
+  /** Sends already wait for a second or more if this multiple of the completed load is offered. */
+  private static final double URGENT_LOAD_FACTOR = 1.5;
+
   private record PendingSplit(
       ReplicaCommand command,
       int maxChildCount,
       double operationsPerS,
+      boolean hadBacklog,
       long storedBytes,
       long deadlineMs) {}
 
@@ -52,6 +56,7 @@ final class SplitTracker {
   private final Map<Integer, PendingSplit> pendingSplits = new HashMap<>();
   private final Map<Integer, Backoff> backoffs = new HashMap<>();
   private final Map<Integer, Long> newPartEndsMs = new HashMap<>();
+  private final Map<Integer, Long> urgencyEndsMs = new HashMap<>();
 
   SplitTracker(
       MetadataStore store, ClusterObserver observer, EventLoop loop, PlannerSettings settings) {
@@ -86,6 +91,8 @@ final class SplitTracker {
             ReplicaCommand.newBuilder().setShardId(shardId).setSplit(split).build(),
             maxChildCount,
             Math.max(observer.getOfferedOperationsPerS(shard), observer.getSustainedLoad(shardId)),
+            observer.getOfferedOperationsPerS(shard)
+                > URGENT_LOAD_FACTOR * observer.getOperationsPerS(shardId),
             report == null ? 0 : report.getStoredBytes(),
             computeEndMs(RESULT_TIMEOUT_WINDOWS)));
   }
@@ -151,6 +158,11 @@ final class SplitTracker {
     return loop.getMonotonicMs() < newPartEndsMs.getOrDefault(shardId, Long.MIN_VALUE);
   }
 
+  /** Returns the value of {@link dev.tiller.shard.replica.MoveTarget#urgent}. */
+  boolean isMoveUrgent(int shardId) {
+    return loop.getMonotonicMs() < urgencyEndsMs.getOrDefault(shardId, Long.MIN_VALUE);
+  }
+
   void onActionStarted(int shardId) {
     newPartEndsMs.remove(shardId);
   }
@@ -167,6 +179,9 @@ final class SplitTracker {
         && applied.operationsPerS() >= settings.minSplitOperationsPerS()
         && applied.storedBytes() / partIds.size() < MAX_NEW_PART_BYTES) {
       partIds.forEach(partId -> newPartEndsMs.put(partId, computeEndMs(NEW_PART_WINDOWS)));
+      if (applied.hadBacklog() && applied.storedBytes() < MAX_NEW_PART_BYTES) {
+        partIds.forEach(partId -> urgencyEndsMs.put(partId, computeEndMs(NEW_PART_WINDOWS)));
+      }
     }
   }
 

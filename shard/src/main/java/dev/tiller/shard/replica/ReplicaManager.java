@@ -36,12 +36,9 @@ public interface ReplicaManager {
    * member is added as a learner, caught up and promoted, and then the surplus members are removed.
    * A surplus leader finally transfers leadership, and its successor needs the command again.
    *
-   * @param targetLeaderId 0, or the target that joins first and takes over the leadership. An
-   *     overloaded leader is thus relieved early, and sends only one snapshot.
    * @return whether this broker leads the shard; the change itself takes longer
    */
-  CompletableFuture<Boolean> changeMembership(
-      int shardId, List<Integer> targetVoterIds, int targetLeaderId);
+  CompletableFuture<Boolean> changeMembership(int shardId, MoveTarget target);
 
   /** Starts to transfer leadership; returns false unless led here, or if the target lags. */
   CompletableFuture<Boolean> transferLeadership(int shardId, int targetId);
