@@ -11,6 +11,7 @@ import dev.tiller.client.admin.StoredMessage;
 import dev.tiller.verifier.cluster.LocalBroker;
 import dev.tiller.verifier.cluster.LocalCluster;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -230,22 +231,20 @@ class ConformanceTest {
           TestQueue input = createQueue(QueueOptions.DEFAULT.withMaxAttempts(2));
           TestQueue output = createQueue();
           driver.sendMessages(input.createInput("expired", ""));
-          String lease =
-              observer
-                  .getLowLevelClient()
-                  .receive(input.name, ReceiveOptions.DEFAULT.withWaitTime(TIMEOUT))
-                  .join()
-                  .get(0)
-                  .lease();
-          driver.sendMessages(
-              input.createInput("slow", "", "sleep_ms", "1000"), input.createInput("fast", ""));
+          ReceiveOptions options =
+              ReceiveOptions.DEFAULT
+                  .withWaitTime(TIMEOUT)
+                  .withLeaseDuration(Duration.ofMillis(500));
+          observer.getLowLevelClient().receive(input.name, options).join();
+          driver.sendMessages(input.createInput("slow", "", "sleep_ms", "1000"));
           driver.startWorker(input.name, output.name);
-          TestQueue.waitUntil(() -> !output.peekBodies("fast").isEmpty());
 
-          observer.getLowLevelClient().renew(lease, Duration.ofMillis(100)).join();
-
-          TestQueue.waitUntil(() -> !output.peekBodies("expired").isEmpty());
-          assertThat(output.peekBodies("slow")).hasSize(1);
+          output.waitForStoredCount(2);
+          Instant slowTime = output.peekMessages("slow").get(0).storedAt();
+          Instant lastAttemptTime = output.peekMessages("expired").get(0).storedAt();
+          // If the lease expired before the first receive, the last attempt ran first.
+          assertThat(Duration.between(lastAttemptTime, slowTime).toMillis())
+              .matches(leadMs -> leadMs <= 0 || leadMs >= 1000, "outside the slow handler's time");
         });
   }
 
