@@ -6,5 +6,6 @@ export default [
   { ignores: ["dist"] },
   js.configs.recommended,
   ...typescript.configs.recommended,
-  { languageOptions: { globals: globals.node } },
+  { ignores: ["**/console/*"], languageOptions: { globals: globals.node } },
+  { files: ["**/console/*.js"], languageOptions: { globals: globals.browser } },
 ];

@@ -23,8 +23,9 @@ const ACTIONS = [
   {
     label: "Purge",
     className: "error",
-    formatQuestion: (queue) => `Permanently delete every message of ${queue.name}? `
-      + `It has ${formatNumber(queue.ready + queue.leased + queue.delayed)}. States stay.`,
+    formatQuestion: (queue) =>
+      `Permanently delete every message of ${queue.name}? ` +
+      `It has ${formatNumber(queue.ready + queue.leased + queue.delayed)}. States stay.`,
     countLabel: "Messages purged",
     runSteps: purgeMessages,
   },
@@ -53,15 +54,24 @@ export function createActionsSection(queue, repairs) {
     }
   }
 
-  const buttons = ACTIONS.map((action) => createElement("button", {
-    className: action.className ?? "",
-    async onclick() {
-      buttons.forEach((button) => button.toggleAttribute("disabled", true));
-      alert.textContent = "";
-      alert.textContent = await runAction(action).then(() => "", (error) => error.message);
-      buttons.forEach((button) => button.toggleAttribute("disabled", false));
-    },
-  }, action.label));
+  const buttons = ACTIONS.map((action) =>
+    createElement(
+      "button",
+      {
+        className: action.className ?? "",
+        async onclick() {
+          buttons.forEach((button) => button.toggleAttribute("disabled", true));
+          alert.textContent = "";
+          alert.textContent = await runAction(action).then(
+            () => "",
+            (error) => error.message,
+          );
+          buttons.forEach((button) => button.toggleAttribute("disabled", false));
+        },
+      },
+      action.label,
+    ),
+  );
   return createSection("Actions", createToolbar(...buttons), progress, alert);
 }
 

@@ -23,25 +23,34 @@ export class TimeChart {
       value: createLegendFormatter(formatNumber),
     }));
     const formatTime = (seconds) => new Date(seconds * 1000).toLocaleTimeString("en-GB");
-    this.#plot = new uPlot({
-      width: 400,
-      height: HEIGHT_PX,
-      series: [{ value: createLegendFormatter(formatTime) }, ...series],
-      axes: [{ ...AXIS_STYLE, space: 90, size: 28, values: (plot, ticks) => ticks.map(formatTime) }, { ...AXIS_STYLE, size: 64 }],
-      cursor: { drag: { x: false }, y: false },
-      scales: {
-        x: { range: () => computeTimeRange(this.#columns[0]) },
-        y: { range: (plot, min, max) => [0, Math.max(1, max * 1.1)] },
+    this.#plot = new uPlot(
+      {
+        width: 400,
+        height: HEIGHT_PX,
+        series: [{ value: createLegendFormatter(formatTime) }, ...series],
+        axes: [
+          { ...AXIS_STYLE, space: 90, size: 28, values: (plot, ticks) => ticks.map(formatTime) },
+          { ...AXIS_STYLE, size: 64 },
+        ],
+        cursor: { drag: { x: false }, y: false },
+        scales: {
+          x: { range: () => computeTimeRange(this.#columns[0]) },
+          y: { range: (plot, min, max) => [0, Math.max(1, max * 1.1)] },
+        },
       },
-    }, this.#columns, this.element);
-    new ResizeObserver(() => this.#plot.setSize({ width: this.element.clientWidth, height: HEIGHT_PX }))
-      .observe(this.element);
+      this.#columns,
+      this.element,
+    );
+    new ResizeObserver(() => this.#plot.setSize({ width: this.element.clientWidth, height: HEIGHT_PX })).observe(
+      this.element,
+    );
   }
 
   /** Adds one value per series. Null leaves a gap. */
   addSample(values) {
-    this.#columns = [Date.now() / 1000, ...values]
-      .map((value, index) => [...this.#columns[index], value].slice(-MAX_SAMPLE_COUNT));
+    this.#columns = [Date.now() / 1000, ...values].map((value, index) =>
+      [...this.#columns[index], value].slice(-MAX_SAMPLE_COUNT),
+    );
     this.#plot.setData(this.#columns);
   }
 

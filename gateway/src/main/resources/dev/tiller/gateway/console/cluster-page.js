@@ -1,6 +1,15 @@
 import { callApi } from "./api.js";
 import { TimeChart } from "./chart.js";
-import { createElement, createFigures, createLink, createNote, createSection, createStatus, createTable, updateChildren } from "./dom.js";
+import {
+  createElement,
+  createFigures,
+  createLink,
+  createNote,
+  createSection,
+  createStatus,
+  createTable,
+  updateChildren,
+} from "./dom.js";
 import { formatDuration, formatEnum, formatNumber, formatSize } from "./format.js";
 import { LiveView } from "./live-view.js";
 import { createQueueTable, createRankingAlert } from "./queue-table.js";
@@ -24,85 +33,120 @@ export function createClusterPage() {
   const rateChart = new TimeChart(["Stored", "Committed", "Redelivered"]);
   const latencyChart = new TimeChart(["p50", "p99"]);
   const tracker = new RateTracker();
-  const metricsView = new LiveView(async () => {
-    const { brokers } = await callApi("GET", "cluster/metrics");
-    const rates = tracker.computeRates(brokers.map((broker) => [broker.broker_id, broker.values]));
-    rateChart.addSample(["tiller.messages.stored", "tiller.messages.committed", "tiller.redeliveries"]
-      .map((name) => rates[name] ?? null));
-    latencyChart.addSample([0.5, 0.99].map((quantile) => estimateQuantileMs(rates, "tiller.commit.latency", quantile)));
-    return [];
-  }, {
-    renderUnavailable() {
-      rateChart.addGap();
-      latencyChart.addGap();
+  const metricsView = new LiveView(
+    async () => {
+      const { brokers } = await callApi("GET", "cluster/metrics");
+      const rates = tracker.computeRates(brokers.map((broker) => [broker.broker_id, broker.values]));
+      rateChart.addSample(
+        ["tiller.messages.stored", "tiller.messages.committed", "tiller.redeliveries"].map(
+          (name) => rates[name] ?? null,
+        ),
+      );
+      latencyChart.addSample(
+        [0.5, 0.99].map((quantile) => estimateQuantileMs(rates, "tiller.commit.latency", quantile)),
+      );
       return [];
     },
-  });
-  const details = createElement("div", {});
-  const statusView = new LiveView(async () => {
-    const [health, ...tables] = renderStatus(await callApi("GET", "cluster"));
-    updateChildren(details, tables);
-    return [health];
-  }, {
-    renderUnavailable() {
-      details.replaceChildren();
-      return [createSection("Health",
-        createFigures({ "Status": createStatus("Unknown", "error") }),
-        createNote("If the controller or this broker is down, `tiller cluster status` shows each broker's own view."))];
+    {
+      renderUnavailable() {
+        rateChart.addGap();
+        latencyChart.addGap();
+        return [];
+      },
     },
-  });
+  );
+  const details = createElement("div", {});
+  const statusView = new LiveView(
+    async () => {
+      const [health, ...tables] = renderStatus(await callApi("GET", "cluster"));
+      updateChildren(details, tables);
+      return [health];
+    },
+    {
+      renderUnavailable() {
+        details.replaceChildren();
+        return [
+          createSection(
+            "Health",
+            createFigures({ Status: createStatus("Unknown", "error") }),
+            createNote(
+              "If the controller or this broker is down, `tiller cluster status` shows each broker's own view.",
+            ),
+          ),
+        ];
+      },
+    },
+  );
   return [
     createElement("h1", {}, "Cluster"),
     statusView.element,
     metricsView.element,
-    createElement("div", { className: "columns charts" },
+    createElement(
+      "div",
+      { className: "columns charts" },
       createSection("Messages per second", rateChart.element),
-      createSection("Commit latency (ms)", latencyChart.element)),
-    createElement("div", { className: "columns" },
+      createSection("Commit latency (ms)", latencyChart.element),
+    ),
+    createElement(
+      "div",
+      { className: "columns" },
       createRanking("Parked keys", "parked", "No key is parked.", ["Parked keys", "Ready"]),
       createRanking("Dead letters", "dead_letters", "No dead letter waits.", ["Ready", "Oldest message"]),
       createRanking("Deepest queues", "depth", "No queue has a ready message.", ["Ready", "Workers"]),
-      createRanking("Oldest messages", "age", "No queue has a message that is due.", ["Oldest message", "Workers"])),
+      createRanking("Oldest messages", "age", "No queue has a message that is due.", ["Oldest message", "Workers"]),
+    ),
     details,
   ];
 }
 
 function createRanking(title, sort, emptyText, headings) {
-  const view = new LiveView(async () => {
-    const ranking = await callApi("GET", "queue-ranking", { sort, limit: RANKED_QUEUE_COUNT });
-    return [createRankingAlert(ranking), createQueueTable(ranking.queues, emptyText, headings)];
-  }, { intervalMs: RANKING_INTERVAL_MS });
+  const view = new LiveView(
+    async () => {
+      const ranking = await callApi("GET", "queue-ranking", { sort, limit: RANKED_QUEUE_COUNT });
+      return [createRankingAlert(ranking), createQueueTable(ranking.queues, emptyText, headings)];
+    },
+    { intervalMs: RANKING_INTERVAL_MS },
+  );
   return createSection(title, view.element, createLink("Show all", { page: "queues", sort }));
 }
 
 function renderStatus(cluster) {
   const upCount = cluster.brokers.filter((broker) => broker.up).length;
   return [
-    createSection("Health", createFigures({
-      "Status": renderClusterHealth(cluster, upCount),
-      "Brokers up": `${upCount} of ${cluster.brokers.length}`,
-      "Queues": formatNumber(cluster.queue_count),
-      "Shards": formatNumber(cluster.shard_count),
-      "Replicas per shard": cluster.replica_count,
-      "Controller": `Broker ${cluster.controller_leader_id}`,
-    })),
-    createSection("Brokers", createTable(cluster.brokers, "No brokers.", {
-      "ID": (broker) => broker.broker_id,
-      "Address": (broker) => broker.address,
-      "Zone": (broker) => broker.zone || "–",
-      "Status": renderBrokerStatus,
-      "Replicas": (broker) => broker.replica_count,
-      "Leaders": (broker) => broker.leader_count,
-      "Operations/s as leader": (broker) => formatNumber(broker.leader_operations_per_second),
-      "Stored": (broker) => formatSize(broker.stored_bytes),
-    })),
-    createSection("Shards that need attention", createTable(cluster.shards, "Every shard is healthy.", {
-      "Shard": (shard) => shard.shard_id,
-      "Health": (shard) => renderShardHealth(shard.health),
-      "Replicas": (shard) => shard.replica_ids.join(", "),
-      "Leader": (shard) => shard.leader_id || "none",
-      "Reason": (shard) => shard.reason,
-    })),
+    createSection(
+      "Health",
+      createFigures({
+        Status: renderClusterHealth(cluster, upCount),
+        "Brokers up": `${upCount} of ${cluster.brokers.length}`,
+        Queues: formatNumber(cluster.queue_count),
+        Shards: formatNumber(cluster.shard_count),
+        "Replicas per shard": cluster.replica_count,
+        Controller: `Broker ${cluster.controller_leader_id}`,
+      }),
+    ),
+    createSection(
+      "Brokers",
+      createTable(cluster.brokers, "No brokers.", {
+        ID: (broker) => broker.broker_id,
+        Address: (broker) => broker.address,
+        Zone: (broker) => broker.zone || "–",
+        Status: renderBrokerStatus,
+        Replicas: (broker) => broker.replica_count,
+        Leaders: (broker) => broker.leader_count,
+        "Operations/s as leader": (broker) => formatNumber(broker.leader_operations_per_second),
+        Stored: (broker) => formatSize(broker.stored_bytes),
+      }),
+    ),
+    createSection(
+      "Shards that need attention",
+      createTable(cluster.shards, "Every shard is healthy.", {
+        Shard: (shard) => shard.shard_id,
+        Health: (shard) => renderShardHealth(shard.health),
+        Replicas: (shard) => shard.replica_ids.join(", "),
+        Leader: (shard) => shard.leader_id || "none",
+        Reason: (shard) => shard.reason,
+      }),
+    ),
   ];
 }
 
@@ -111,8 +155,9 @@ function renderShardHealth(health) {
 }
 
 function renderClusterHealth(cluster, upCount) {
-  const worstHealth = Object.keys(SEVERITY_BY_HEALTH)
-    .find((health) => cluster.shards.some((shard) => shard.health === health)) ?? "HEALTHY";
+  const worstHealth =
+    Object.keys(SEVERITY_BY_HEALTH).find((health) => cluster.shards.some((shard) => shard.health === health)) ??
+    "HEALTHY";
   if (upCount < cluster.brokers.length && SEVERITY_BY_HEALTH[worstHealth] === "success") {
     return createStatus("Broker down", "warning");
   }

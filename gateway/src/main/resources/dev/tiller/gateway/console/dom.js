@@ -38,7 +38,8 @@ export function createSection(title, ...children) {
 
 export function createFigures(valueByLabel) {
   const figures = Object.entries(valueByLabel).map(([label, value]) =>
-    createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value)));
+    createElement("div", {}, createElement("dt", {}, label), createElement("dd", {}, value)),
+  );
   return createElement("dl", {}, ...figures);
 }
 
@@ -48,11 +49,19 @@ export function createTable(items, emptyText, columns) {
     return createNote(emptyText);
   }
   const headings = Object.keys(columns).map((heading) => createElement("th", {}, heading));
-  const rows = items.map((item) => createElement("tr", {},
-    ...Object.entries(columns).map(([heading, renderCell]) => createCell(heading, renderCell(item)))));
-  return createElement("table", { className: "data" },
+  const rows = items.map((item) =>
+    createElement(
+      "tr",
+      {},
+      ...Object.entries(columns).map(([heading, renderCell]) => createCell(heading, renderCell(item))),
+    ),
+  );
+  return createElement(
+    "table",
+    { className: "data" },
     createElement("thead", {}, createElement("tr", {}, ...headings)),
-    createElement("tbody", {}, ...rows));
+    createElement("tbody", {}, ...rows),
+  );
 }
 
 /** A narrow screen shows `heading` beside the content. */

@@ -1,7 +1,15 @@
 // Answers "why is this key stuck?" and offers the repairs.
 
 import { callApi, formatQueuePath } from "./api.js";
-import { createAlert, createElement, createLink, createSection, createStatus, createTable, createToolbar } from "./dom.js";
+import {
+  createAlert,
+  createElement,
+  createLink,
+  createSection,
+  createStatus,
+  createTable,
+  createToolbar,
+} from "./dom.js";
 import { escapeText, formatDuration, formatEnum, formatNumber } from "./format.js";
 import { LiveView } from "./live-view.js";
 import { Pager, getPageState, setPageState } from "./pager.js";
@@ -13,7 +21,12 @@ const SEVERITY_BY_REPAIRABLE_STATUS = { PARKED: "error", BACKOFF: "warning" };
 export function createKeysSection(queue, selectedKey, repairs) {
   const path = `${formatQueuePath(queue)}/keys`;
   const repairAlert = createAlert();
-  const keyInput = createElement("input", { type: "search", value: selectedKey, placeholder: "Exact key", ariaLabel: "Key" });
+  const keyInput = createElement("input", {
+    type: "search",
+    value: selectedKey,
+    placeholder: "Exact key",
+    ariaLabel: "Key",
+  });
   const pager = new Pager("keys", () => view.reloadContent());
   const stuckCheckbox = createElement("input", {
     type: "checkbox",
@@ -31,14 +44,14 @@ export function createKeysSection(queue, selectedKey, repairs) {
     const emptyText = stuck ? "No key is parked or failing." : "No key has a message that is due.";
     return [
       createTable(page.keys, after ? "No more keys." : emptyText, {
-        "Key": ({ key }) => (key === null ? "(unkeyed)" : createLink(escapeText(key), { page: "queue", queue, key })),
-        "Status": ({ status }) => createStatus(formatEnum(status), SEVERITY_BY_REPAIRABLE_STATUS[status] ?? ""),
-        "Reason": explainStatus,
-        "Messages": (key) => formatNumber(key.message_count),
-        "Age": (key) => formatDuration(key.head_age_ms),
+        Key: ({ key }) => (key === null ? "(unkeyed)" : createLink(escapeText(key), { page: "queue", queue, key })),
+        Status: ({ status }) => createStatus(formatEnum(status), SEVERITY_BY_REPAIRABLE_STATUS[status] ?? ""),
+        Reason: explainStatus,
+        Messages: (key) => formatNumber(key.message_count),
+        Age: (key) => formatDuration(key.head_age_ms),
         "Failed attempts": (key) => key.failed_attempts,
         "Last error": (key) => createElement("pre", {}, escapeText(key.last_error)),
-        "Actions": (key) => (key.status in SEVERITY_BY_REPAIRABLE_STATUS ? renderActions(key, repairHead) : ""),
+        Actions: (key) => (key.status in SEVERITY_BY_REPAIRABLE_STATUS ? renderActions(key, repairHead) : ""),
       }),
       pager.renderControls(page),
     ];
@@ -47,8 +60,10 @@ export function createKeysSection(queue, selectedKey, repairs) {
 
   async function repairHead(key, action, question) {
     if (confirm(question)) {
-      repairAlert.textContent = await callApi("POST", `heads/${key.head_reference}/${action}`)
-        .then(() => "", (error) => error.message);
+      repairAlert.textContent = await callApi("POST", `heads/${key.head_reference}/${action}`).then(
+        () => "",
+        (error) => error.message,
+      );
       repairs.dispatchEvent(new Event("change"));
     }
   }
@@ -58,15 +73,20 @@ export function createKeysSection(queue, selectedKey, repairs) {
     location.hash = new URLSearchParams({ page: "queue", queue, key: keyInput.value });
   }
 
-  return createSection("Keys",
-    createElement("form", { className: "toolbar", onsubmit },
+  return createSection(
+    "Keys",
+    createElement(
+      "form",
+      { className: "toolbar", onsubmit },
       keyInput,
       createElement("button", {}, "Look up"),
       selectedKey
         ? createLink("All keys", { page: "queue", queue })
-        : createElement("label", {}, stuckCheckbox, " Only parked and failing keys")),
+        : createElement("label", {}, stuckCheckbox, " Only parked and failing keys"),
+    ),
     repairAlert,
-    view.element);
+    view.element,
+  );
 }
 
 function renderActions(key, repairHead) {
@@ -75,7 +95,8 @@ function renderActions(key, repairHead) {
   const discardHead = () => repairHead(key, "discard", `Permanently delete ${subject}?`);
   return createToolbar(
     createElement("button", { onclick: retryHead }, "Retry"),
-    createElement("button", { onclick: discardHead, className: "error" }, "Discard"));
+    createElement("button", { onclick: discardHead, className: "error" }, "Discard"),
+  );
 }
 
 function explainStatus(key) {
@@ -87,8 +108,10 @@ function explainStatus(key) {
     case "READY":
       return "It waits for a worker with a free slot.";
     case "LEASED":
-      return `Worker ${key.holder_worker_id}${key.holder_principal && ` (${key.holder_principal})`} has held it for `
-        + `${formatDuration(key.lease_age_ms)}. The lease expires in ${formatDuration(key.remaining_ms)}.`;
+      return (
+        `Worker ${key.holder_worker_id}${key.holder_principal && ` (${key.holder_principal})`} has held it for ` +
+        `${formatDuration(key.lease_age_ms)}. The lease expires in ${formatDuration(key.remaining_ms)}.`
+      );
     case "BACKOFF":
       return `Its first message failed. The next attempt is in ${formatDuration(key.remaining_ms)}.`;
     case "PARKED":

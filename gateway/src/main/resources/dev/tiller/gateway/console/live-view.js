@@ -1,4 +1,4 @@
-import { createAlert, createElement, createNote, updateChildren } from "./dom.js";
+import { createAlert, createElement, updateChildren } from "./dom.js";
 
 const REFRESH_INTERVAL_MS = 2000;
 const LOAD_TIMEOUT_MS = 3000;
@@ -31,8 +31,10 @@ export class LiveView {
     clearTimeout(this.#timer);
     if (!this.#alert.textContent) {
       // The expiry is a wall-clock time, since timers stop while the computer is suspended.
-      this.#timer = setTimeout(() => this.#showFailure("No answer from the cluster. Still waiting."),
-        this.#expiryTimeMs - Date.now());
+      this.#timer = setTimeout(
+        () => this.#showFailure("No answer from the cluster. Still waiting."),
+        this.#expiryTimeMs - Date.now(),
+      );
     }
     const generation = ++this.#generation;
     const [result] = await Promise.allSettled([this.#loadNodes()]);

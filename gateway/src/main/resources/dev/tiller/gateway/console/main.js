@@ -6,7 +6,10 @@ import { createAlert, createElement, createNote, createSection } from "./dom.js"
 import { createQueuePage } from "./queue-page.js";
 import { createQueuesPage } from "./queues-page.js";
 
-const PAGE_FACTORIES = new Map([["queues", createQueuesPage], ["queue", createQueuePage]]);
+const PAGE_FACTORIES = new Map([
+  ["queues", createQueuesPage],
+  ["queue", createQueuePage],
+]);
 const main = document.querySelector("main");
 const signOutButton = document.getElementById("sign-out");
 
@@ -36,10 +39,14 @@ function showTokenForm() {
       input.value = "";
     }
   }
-  main.replaceChildren(createSection("Sign in",
-    createNote("This cluster requires an access token. It is kept until you close this tab."),
-    alert,
-    createElement("form", { className: "toolbar", onsubmit }, input, createElement("button", {}, "Sign in"))));
+  main.replaceChildren(
+    createSection(
+      "Sign in",
+      createNote("This cluster requires an access token. It is kept until you close this tab."),
+      alert,
+      createElement("form", { className: "toolbar", onsubmit }, input, createElement("button", {}, "Sign in")),
+    ),
+  );
   input.focus();
 }
 

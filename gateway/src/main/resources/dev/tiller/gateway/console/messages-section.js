@@ -23,15 +23,27 @@ export function createMessagesSection(queue, key, repairs) {
 
   async function loadMessages() {
     const after = pager.getCursor();
-    const page = await callApi("GET", `${formatQueuePath(queue)}/messages`, { ...(key && { key }), after, limit: PAGE_SIZE });
+    const page = await callApi("GET", `${formatQueuePath(queue)}/messages`, {
+      ...(key && { key }),
+      after,
+      limit: PAGE_SIZE,
+    });
     return [
       createTable(page.messages, after ? "No more messages." : "No messages.", {
         "Message ID": (message) => message.message_id,
-        "Key": (message) => escapeText(message.key ?? "–"),
-        "Stored": (message) => message.stored_at,
-        "Headers": (message) =>
-          createElement("pre", {}, escapeText(Object.entries(message.headers).map((header) => header.join(": ")).join("\n"))),
-        "Body": renderBody,
+        Key: (message) => escapeText(message.key ?? "–"),
+        Stored: (message) => message.stored_at,
+        Headers: (message) =>
+          createElement(
+            "pre",
+            {},
+            escapeText(
+              Object.entries(message.headers)
+                .map((header) => header.join(": "))
+                .join("\n"),
+            ),
+          ),
+        Body: renderBody,
       }),
       pager.renderControls(page),
     ];
@@ -46,9 +58,12 @@ export function createMessagesSection(queue, key, repairs) {
       expandedIds.add(message.message_id);
       reloadMessages();
     }
-    return createElement("div", {},
+    return createElement(
+      "div",
+      {},
       createElement("pre", {}, `${text.slice(0, PREVIEW_LENGTH)}…`),
-      createElement("button", { onclick }, "Show the whole body"));
+      createElement("button", { onclick }, "Show the whole body"),
+    );
   }
 
   function showMessages() {
@@ -60,9 +75,12 @@ export function createMessagesSection(queue, key, repairs) {
   if (key || getPageState("peeking")) {
     showMessages();
   }
-  return createSection("Messages",
+  return createSection(
+    "Messages",
     createToolbar(
       createElement("button", { onclick: () => (view ? reloadMessages() : showMessages()) }, "Peek"),
-      createNote(`Reads the messages${key ? " of this key" : ""} without leasing them.`)),
-    output);
+      createNote(`Reads the messages${key ? " of this key" : ""} without leasing them.`),
+    ),
+    output,
+  );
 }

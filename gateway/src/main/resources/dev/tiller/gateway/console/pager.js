@@ -36,7 +36,8 @@ export class Pager {
     return createToolbar(
       createButton("Previous", cursors.length === 1, cursors.slice(0, -1)),
       createButton("Next", !nextCursor, [...cursors, nextCursor]),
-      createNote(`Page ${cursors.length}${truncated ? ", which ends early because of its size" : ""}`));
+      createNote(`Page ${cursors.length}${truncated ? ", which ends early because of its size" : ""}`),
+    );
   }
 
   #showPage(cursors) {

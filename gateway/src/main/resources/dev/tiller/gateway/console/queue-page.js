@@ -18,20 +18,27 @@ export function createQueuePage(route) {
   const repairs = new EventTarget();
   const tracker = new RateTracker();
   const settings = createElement("div", {});
-  const countsView = new LiveView(async () => {
-    const queue = await callApi("GET", formatQueuePath(name));
-    const counters = { stored: queue.stored_total, committed: queue.committed_total, failed: queue.failed_attempt_total };
-    const rates = tracker.computeRates([[name, counters]]);
-    chart.addSample(Object.keys(counters).map((counter) => rates[counter] ?? null));
-    updateChildren(settings, [renderSettings(queue)]);
-    return [renderCounts(queue)];
-  }, {
-    renderUnavailable() {
-      chart.addGap();
-      settings.replaceChildren();
-      return [];
+  const countsView = new LiveView(
+    async () => {
+      const queue = await callApi("GET", formatQueuePath(name));
+      const counters = {
+        stored: queue.stored_total,
+        committed: queue.committed_total,
+        failed: queue.failed_attempt_total,
+      };
+      const rates = tracker.computeRates([[name, counters]]);
+      chart.addSample(Object.keys(counters).map((counter) => rates[counter] ?? null));
+      updateChildren(settings, [renderSettings(queue)]);
+      return [renderCounts(queue)];
     },
-  });
+    {
+      renderUnavailable() {
+        chart.addGap();
+        settings.replaceChildren();
+        return [];
+      },
+    },
+  );
   return [
     createElement("h1", {}, name),
     createSection("Counts", countsView.element),
@@ -47,35 +54,41 @@ export function createQueuePage(route) {
 function renderCounts(queue) {
   return createFigures({
     ...Object.fromEntries(Object.entries(COUNT_RENDERERS).map(([label, renderCount]) => [label, renderCount(queue)])),
-    "Delayed": formatNumber(queue.delayed),
+    Delayed: formatNumber(queue.delayed),
     "Outbox lag": formatDuration(queue.outbox_lag_ms),
-    "Committed": formatNumber(queue.committed_total),
+    Committed: formatNumber(queue.committed_total),
   });
 }
 
 function renderSettings(queue) {
   return createTable([queue], "", {
-    "Lease": () => formatDuration(queue.lease_ms),
+    Lease: () => formatDuration(queue.lease_ms),
     "Maximum attempts": () => queue.max_attempts,
     "Retry backoff": () => `${formatDuration(queue.retry_backoff_ms)} to ${formatDuration(queue.max_retry_backoff_ms)}`,
     "Maximum depth": () => (queue.max_depth ? formatNumber(queue.max_depth) : "unlimited"),
     "Dead-letter queue": () => (queue.dead_letter_queue ? createQueueLink(queue.dead_letter_queue) : "none"),
     "State TTL": () => (queue.state_ttl_ms ? formatDuration(queue.state_ttl_ms) : "unlimited"),
     "Deletion protection": () => (queue.deletion_protection ? "on" : "off"),
-    "Shards": () => queue.shard_count,
+    Shards: () => queue.shard_count,
   });
 }
 
 function createWorkersSection(queue) {
-  const view = new LiveView(async () => {
-    const { workers } = await callApi("GET", `${formatQueuePath(queue)}/workers`);
-    return [createTable(workers, "No worker is connected.", {
-      "Host": (worker) => escapeText(worker.host),
-      "Principal": (worker) => worker.principal || "–",
-      "Mode": (worker) => (worker.polling ? "Polling" : "Subscribed"),
-      "Count": (worker) => formatNumber(worker.count),
-      "Last receive": (worker) => (worker.since_last_receive_ms ? `${formatDuration(worker.since_last_receive_ms)} ago` : "now"),
-    })];
-  }, { intervalMs: WORKERS_INTERVAL_MS });
+  const view = new LiveView(
+    async () => {
+      const { workers } = await callApi("GET", `${formatQueuePath(queue)}/workers`);
+      return [
+        createTable(workers, "No worker is connected.", {
+          Host: (worker) => escapeText(worker.host),
+          Principal: (worker) => worker.principal || "–",
+          Mode: (worker) => (worker.polling ? "Polling" : "Subscribed"),
+          Count: (worker) => formatNumber(worker.count),
+          "Last receive": (worker) =>
+            worker.since_last_receive_ms ? `${formatDuration(worker.since_last_receive_ms)} ago` : "now",
+        }),
+      ];
+    },
+    { intervalMs: WORKERS_INTERVAL_MS },
+  );
   return createSection("Workers", view.element);
 }

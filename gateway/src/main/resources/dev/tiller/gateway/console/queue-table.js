@@ -2,11 +2,11 @@ import { createAlert, createLink, createStatus, createTable } from "./dom.js";
 import { formatDuration, formatNumber } from "./format.js";
 
 export const COUNT_RENDERERS = {
-  "Ready": (queue) => formatNumber(queue.ready),
-  "Leased": (queue) => formatNumber(queue.leased),
+  Ready: (queue) => formatNumber(queue.ready),
+  Leased: (queue) => formatNumber(queue.leased),
   "Parked keys": (queue) => highlightCount(queue.parked_keys, queue.parked_keys && "error"),
   "Oldest message": (queue) => formatDuration(queue.oldest_age_ms),
-  "Workers": (queue) => highlightCount(queue.workers, queue.ready && !queue.workers && "warning"),
+  Workers: (queue) => highlightCount(queue.workers, queue.ready && !queue.workers && "warning"),
 };
 
 export const createQueueLink = (name) => createLink(name, { page: "queue", queue: name });
@@ -19,7 +19,8 @@ export function createRankingAlert({ complete = true }) {
 export function createQueueTable(queues, emptyText, headings = Object.keys(COUNT_RENDERERS)) {
   const columns = { Name: ({ name }) => createQueueLink(name) };
   for (const heading of headings) {
-    columns[heading] = (queue) => ("ready" in queue ? COUNT_RENDERERS[heading](queue) : createStatus("unavailable", "warning"));
+    columns[heading] = (queue) =>
+      "ready" in queue ? COUNT_RENDERERS[heading](queue) : createStatus("unavailable", "warning");
   }
   return createTable(queues, emptyText, columns);
 }

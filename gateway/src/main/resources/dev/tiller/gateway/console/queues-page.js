@@ -29,15 +29,20 @@ export function createQueuesPage(route) {
   let debounceTimer;
 
   const pager = new Pager("queues", () => view.reloadContent());
-  const view = new LiveView(async () => {
-    const page = await (sort === "name" ? loadByName(search, pager.getCursor()) : loadRanking(search, sort, pager.getCursor()));
-    return [
-      createRankingAlert(page),
-      createQueueTable(page.queues, "No queue matches."),
-      pager.renderControls(page),
-      createNote(page.note),
-    ];
-  }, { intervalMs: REFRESH_INTERVAL_MS });
+  const view = new LiveView(
+    async () => {
+      const page = await (sort === "name"
+        ? loadByName(search, pager.getCursor())
+        : loadRanking(search, sort, pager.getCursor()));
+      return [
+        createRankingAlert(page),
+        createQueueTable(page.queues, "No queue matches."),
+        pager.renderControls(page),
+        createNote(page.note),
+      ];
+    },
+    { intervalMs: REFRESH_INTERVAL_MS },
+  );
 
   function applyFilters() {
     search = searchInput.value.trim();
@@ -54,8 +59,13 @@ export function createQueuesPage(route) {
     ariaLabel: "Search queues",
     oninput: applyFilters,
   });
-  const sortSelect = createElement("select", { ariaLabel: "Sort and filter", onchange: applyFilters },
-    ...Object.entries(LABEL_BY_SORT).map(([value, label]) => createElement("option", { value, selected: value === sort }, label)));
+  const sortSelect = createElement(
+    "select",
+    { ariaLabel: "Sort and filter", onchange: applyFilters },
+    ...Object.entries(LABEL_BY_SORT).map(([value, label]) =>
+      createElement("option", { value, selected: value === sort }, label),
+    ),
+  );
   return [
     createElement("h1", {}, "Queues"),
     createElement("section", {}, createToolbar(searchInput, sortSelect), view.element),
@@ -66,8 +76,11 @@ async function loadByName(search, after) {
   const page = await callApi("GET", "queues", { search, after, limit: PAGE_SIZE });
   const matchCount = page.match_count ?? (await callApi("GET", "queues", { search, limit: 1 })).match_count;
   const timeout = new Promise((resolve) => setTimeout(resolve, COUNTS_TIMEOUT_MS));
-  const queues = await Promise.all(page.queues.map(async (queue) =>
-    await Promise.any([callApi("GET", formatQueuePath(queue.name)), timeout]) ?? queue));
+  const queues = await Promise.all(
+    page.queues.map(
+      async (queue) => (await Promise.any([callApi("GET", formatQueuePath(queue.name)), timeout])) ?? queue,
+    ),
+  );
   return { queues, next_after: page.next_after, note: `Matches: ${formatNumber(matchCount)}` };
 }
 

@@ -1,0 +1,32 @@
+# The Python and TypeScript clients
+
+Each service outside Java needed about 50 lines of retry code. The packages replace them, over HTTP and without dependencies.
+
+## What HTTP lacked
+
+| Need | Rejected | Chosen |
+|---|---|---|
+| A producer without a unique name | A random name: names never expire, so each crash would leak one. | The shards' anonymous sessions. Closing one also fences a send whose outcome is unknown. |
+| Committing a run | One chained commit per message: each waits until the outputs of the previous one are stored. | `message_count`. A refused run is bisected, so that only the cause is nacked. |
+| Shutdown | Closing the long poll's socket: a reply in transit would cost its messages an attempt and a lease duration. | Polls of 1 s that always finish, and `release`. |
+
+None of the rejected options was built or timed.
+
+## The worst gap: Python with one message per key
+
+`client/benchmark PORT 10000 100 10000 1`, with three brokers on 12 cores and the client on 6. The first and last rows alternated.
+In the same turn Java made 19,100, 30,800 and 37,400 commits/s, and TypeScript 18,200, 20,100 and 23,300.
+
+| Python worker | Commits/s |
+|---|---|
+| Each run's thread waits for its commit | 4,200, 3,800, 3,700 |
+| The first attempt ends in a callback, and only a retry takes a thread | 8,200 |
+| Also no shared lock on a handler's thread, a batch waits up to 10 ms for those in flight, and `poll` replaces a selector | 13,500, 11,600, 12,800 |
+
+The first guess was that the number of threads was the whole cause. With the callback alone, 20,000 commits still took 47,600 voluntary
+context switches and 1,494 requests. Passing events to one owner thread through `SimpleQueue`, with the larger batches, left 6,800 switches
+and 216 requests. The three changes of the last row were not timed separately.
+
+Large messages reach about half of Java's rate. They pay for Base64 and JSON at both ends, and a producer or worker has one send or
+receive of about 4 MiB in flight. The receive's 200 ms linger was suspected, but a trace showed 17 to 90 ms per receive of a backlog.
+Several sessions per producer, chosen by key, were not tried.
