@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 /** Answers {@link RankQueues}. It does no work between requests. */
 public final class QueueRanker {
   /** The queues whose oldest messages are searched at the same time. */
-  private static final int FINDER_COUNT = 8;
+  private static final int FINDER_COUNT = 32;
 
   /** Each ranking by age holds a list of the shard's queues. */
   private static final int MAX_CONCURRENT_RANKINGS = 16;

@@ -154,16 +154,23 @@ public final class OldestMessageFinder {
       return spilledKeyTimes != null && startSegmentRead(spilledKeyTimes, timedOut);
     }
 
-    /**
-     * A search that reached no limit also raises the queue's bound, which its next write stores.
-     */
+    /** A search that reached no limit also raises the queue's bound. */
     void reportResult() {
       if (runtime.loop.getMonotonicMs() < deadlineMs
           && scanCount < MAX_SCANS
           && Math.max(keyReadCount, residentReadCount) < MAX_KEY_READS) {
-        queue.counts.setMinStoredAtMs(Math.min(oldestMs, startedAtMs));
+        raiseBound(Math.min(oldestMs, startedAtMs));
       }
       callback.accept(oldestMs);
+    }
+
+    /** The bound is stored, so that a later leader need not repeat the search. */
+    private void raiseBound(long boundMs) {
+      if (oldestMs != QueueState.NEVER
+          && boundMs > queue.counts.getMinStoredAtMs()
+          && !runtime.catalog.isDeleted(queue.queueId)) {
+        keys.getQueues().editCounts(queue).setMinStoredAtMs(boundMs);
+      }
     }
 
     /** Even a search that timed out while it waited makes the reads that a small queue needs. */
