@@ -12,10 +12,13 @@ import static dev.tiller.queue.TestWorker.createCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.ListStates;
 import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Call;
@@ -50,15 +53,23 @@ class OutboxTest {
     }
     RecordingCall retry = worker.commit(commit);
     RecordingCall read = cluster.readState(DISPATCH, "k");
+    Request.Builder request = Request.newBuilder();
+    request
+        .getShardAdminBuilder()
+        .setListStates(ListStates.getDefaultInstance())
+        .getCursorBuilder()
+        .setRouteKey(RouteKeys.getQueueStart(DISPATCH));
+    RecordingCall listing = cluster.submitRequest(RouteKeys.getQueueStart(DISPATCH), request);
     cluster.sendMessages(DISPATCH, "other", "x");
 
-    assertThat(List.of(retry, read))
+    assertThat(List.of(retry, read, listing))
         .noneMatch(RecordingCall::isEnded)
         .allMatch(RecordingCall::isRequestReleased);
     assertThat(worker.drainMessages()).containsExactly("x");
     restoreShard(billingShard);
     assertThat(retry.getFinalResponse().getCommit().getDuplicate()).isTrue();
     assertThat(read.getFinalResponse().getState().getState().toStringUtf8()).isEqualTo("s");
+    assertThat(listing.getFinalResponse().getShardAdmin().getStatesCount()).isEqualTo(1);
     assertThat(worker.drainMessages()).containsExactly("2");
     assertThat(cluster.subscribeWorker(BILLING, 1).drainMessages()).containsExactly("output");
     assertThat(cluster.getShard(DISPATCH).countRows(Tables.OUTBOX)).isZero();

@@ -5,8 +5,10 @@ import static dev.tiller.queue.TestCluster.TINY_SIZES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Nack;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.testsupport.InMemoryRowStore;
 import org.junit.jupiter.api.Test;
 
 class StateTtlTest {
@@ -54,6 +56,30 @@ class StateTtlTest {
     worker.nack(worker.takeOnlyGrant(), Nack.newBuilder().setAction(Nack.Action.PARK));
 
     cluster.loop.advanceMs(3 * TTL_MS);
+
+    assertThat(hasState()).isTrue();
+  }
+
+  @Test
+  void commitThatTheSweepCannotReadYetKeepsTheState() {
+    setTtl(TTL_MS);
+    writeStates(1);
+    cluster.catalog.editSettings(
+        DISPATCH, settings -> settings.setLeaseMs(600_000).setMaxHoldMs(600_000));
+    cluster.sendMessages(DISPATCH, KEY, "a");
+    Grant grant = worker.takeOnlyGrant();
+    cluster.loop.advanceMs(2 * TTL_MS);
+
+    // Only the batch that starts the next sweep commits before that sweep ends.
+    InMemoryRowStore store = cluster.getShard(DISPATCH).store;
+    store.setCommitsPaused(true);
+    cluster.loop.advanceMs(TTL_MS / 2);
+    store.afterCommit(() -> store.setCommitsPaused(true));
+    cluster.loop.runUntilIdle();
+    worker.commit(grant);
+    store.setCommitsPaused(false);
+    cluster.loop.runUntilIdle();
+    store.setCommitsPaused(false);
 
     assertThat(hasState()).isTrue();
   }
