@@ -25,15 +25,11 @@ public final class RunLoader {
 
   private static final int QUEUE_RESERVES_PER_PAGE = 16;
 
-  /** How much more CPU a delivery takes if its messages are not in memory. */
-  private static final int DISK_READ_COST_FACTOR = 4;
-
   /** A deliverable run. Its receiver must release {@code heapBytes} of delivery memory. */
   static final class Run {
     List<StoredMessage> messages = List.of();
     @Nullable ByteString state;
     long heapBytes;
-    private boolean messagesRead;
   }
 
   private final ShardRuntime runtime;
@@ -100,21 +96,16 @@ public final class RunLoader {
         entry,
         0,
         count,
-        messages -> {
-          run.messagesRead = true;
-          operation.start(
-              () -> {
-                loadingMessageCount -= count;
-                subscribers.loadingMessageCount -= count;
-                run.messages = entry.getHeadSequence() == headSequence ? messages : List.of();
-                callback.accept(removeHeldMessages(entry, run));
-              });
-        });
+        messages ->
+            operation.start(
+                () -> {
+                  loadingMessageCount -= count;
+                  subscribers.loadingMessageCount -= count;
+                  run.messages = entry.getHeadSequence() == headSequence ? messages : List.of();
+                  callback.accept(removeHeldMessages(entry, run));
+                }));
     long costBytes = WorkCost.computeCost(count, (long) count * entry.getMaxMessageBytes());
-    runtime
-        .flows
-        .getDeliveryFlow(entry.queue.queueId)
-        .chargeCost(run.messagesRead ? costBytes : DISK_READ_COST_FACTOR * costBytes);
+    runtime.flows.getDeliveryFlow(entry.queue.queueId).chargeCost(costBytes);
   }
 
   /** Returns an upper bound on the heap of the run that {@link #loadRun} would read. */
