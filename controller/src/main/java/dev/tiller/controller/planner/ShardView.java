@@ -27,6 +27,14 @@ public record ShardView(
     double currentOperationsPerS,
     double offeredOperationsPerS,
     long storedBytes) {
+  /** A shard has a backlog if it is offered this multiple of what it completes. */
+  private static final double BACKLOG_FACTOR = 1.125;
+
+  /** Returns whether a significant part of its load waits for admission. */
+  public boolean hasBacklog() {
+    return offeredOperationsPerS > BACKLOG_FACTOR * currentOperationsPerS;
+  }
+
   /** Decides which actions a shard can take. */
   public enum State {
     /** It has no leader, or a split or leadership transfer is in progress. It takes no action. */

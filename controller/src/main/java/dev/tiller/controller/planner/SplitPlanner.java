@@ -22,9 +22,6 @@ final class SplitPlanner {
   /** This many parts can leave their broker at once. They split again where they arrive. */
   private static final int MAX_LOAD_PART_COUNT = 32;
 
-  /** A shard has a backlog if it is offered this multiple of what it completes. */
-  private static final double BACKLOG_FACTOR = 1.125;
-
   /** Without a backlog, a current load below this multiple of the maximum may be a burst. */
   private static final double BURST_FACTOR = 2;
 
@@ -83,8 +80,7 @@ final class SplitPlanner {
 
   /** A backlog alone proves nothing: in a saturated cluster, it collects at the slowest shard. */
   private boolean isOverloaded(ShardView view) {
-    return view.currentOperationsPerS() > maxLoad
-        && view.offeredOperationsPerS() > BACKLOG_FACTOR * view.currentOperationsPerS();
+    return view.currentOperationsPerS() > maxLoad && view.hasBacklog();
   }
 
   private boolean isTooBusy(ShardView view) {

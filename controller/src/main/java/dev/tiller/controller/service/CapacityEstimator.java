@@ -63,6 +63,10 @@ final class CapacityEstimator {
     double getCapacity() {
       return load + spareCapacity;
     }
+
+    boolean isStalled() {
+      return spareCapacity < SATURATED_SPARE_CAPACITY;
+    }
   }
 
   private static final class BrokerEstimate {
@@ -153,13 +157,14 @@ final class CapacityEstimator {
         estimate.capacity, estimate.exceeded, utilizationsByShard, Collections.min(utilizations));
   }
 
-  /** Returns whether a broker has a full loop, and leads enough load to be the cause. */
+  /** Returns whether a broker has a full loop, leads enough to be the cause, and is not stalled. */
   boolean isBusyWithLoad(int brokerId) {
     BrokerEstimate estimate = estimates.get(brokerId);
+    Sample sample = estimate == null ? null : estimate.newestFirstSamples.peekFirst();
     return estimate != null
-        && !estimate.newestFirstSamples.isEmpty()
-        && estimate.newestFirstSamples.getFirst().load()
-            > MIN_SATURATED_CAPACITY - SATURATED_SPARE_CAPACITY
+        && sample != null
+        && !sample.isStalled()
+        && sample.load() > MIN_SATURATED_CAPACITY - SATURATED_SPARE_CAPACITY
         && estimate.usage.listUtilizations().stream()
             .anyMatch(utilization -> utilization > BrokerCapacity.FULL_UTILIZATION);
   }
@@ -212,8 +217,7 @@ final class CapacityEstimator {
                   computeMedian(samples.stream().mapToDouble(Sample::getCapacity))));
     }
     if (estimate.steadySampleCount >= STALLED_SAMPLE_COUNT
-        && recentSamples.stream()
-            .allMatch(recent -> recent.spareCapacity() < SATURATED_SPARE_CAPACITY)) {
+        && recentSamples.stream().allMatch(Sample::isStalled)) {
       capacity = Math.min(capacity, recentCapacity);
     }
     estimate.exceeded = capacity < sample.load();

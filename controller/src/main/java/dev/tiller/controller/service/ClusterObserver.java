@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +30,6 @@ final class ClusterObserver {
 
   /** Bounds the effect of a backlog that has grown for long, and of a false report. */
   private static final int MAX_OFFERED_LOAD_FACTOR = 8;
-
-  /** A shard has a backlog if it is offered this multiple of what it completes. */
-  private static final double BACKLOG_LOAD_FACTOR = 1.125;
 
   private record ReceivedHeartbeat(
       Heartbeat heartbeat, long receivedAtMs, Map<Integer, ReplicaReport> reportsByShard) {}
@@ -196,13 +192,8 @@ final class ClusterObserver {
   /**
    * Samples the capacity of the brokers in {@code relativeLoads}. Call it once per planning round.
    */
-  void updateCapacities(Map<Integer, Double> relativeLoads) {
+  void updateCapacities(Map<Integer, Double> relativeLoads, Set<Integer> backloggedIds) {
     relativeLoads.keySet().stream().filter(this::isWarmingUp).forEach(capacities::recordWarmup);
-    Set<Integer> backloggedIds =
-        metadata.getShards().stream()
-            .filter(this::isBacklogged)
-            .map(shard -> shard.getRoute().getLeaderId())
-            .collect(Collectors.toSet());
     capacities.updateCapacities(relativeLoads, backloggedIds);
   }
 
@@ -214,11 +205,6 @@ final class ClusterObserver {
   long getUnchangedMs(int shardId) {
     return loop.getMonotonicMs()
         - changeTimesMs.getOrDefault(shardId, initialHeartbeat.receivedAtMs());
-  }
-
-  private boolean isBacklogged(ShardRecord shard) {
-    return getOfferedOperationsPerS(shard)
-        > BACKLOG_LOAD_FACTOR * getOperationsPerS(shard.getRoute().getShardId());
   }
 
   private ReceivedHeartbeat getReceivedHeartbeat(int brokerId) {

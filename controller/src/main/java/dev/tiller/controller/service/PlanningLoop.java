@@ -18,6 +18,7 @@ import dev.tiller.transport.EventLoop;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Runs the planner once per heartbeat interval and starts its actions. Owned by the shard's loop.
@@ -68,7 +69,12 @@ final class PlanningLoop {
             queues.getExpectedRates().pollRates(),
             metadata.getCluster().getBalancingEnabled());
     plan = Planner.createPlan(view, plan, settings.planner());
-    observer.updateCapacities(plan.relativeLoads());
+    observer.updateCapacities(
+        plan.relativeLoads(),
+        view.shards().stream()
+            .filter(ShardView::hasBacklog)
+            .map(shard -> shard.record().getRoute().getLeaderId())
+            .collect(Collectors.toSet()));
     heartbeats.setPlannedShards(plan.plannedShards());
     Set<Integer> commandedBrokerIds = new TreeSet<>();
     for (Action action : plan.actions()) {
