@@ -54,6 +54,28 @@ class CapacityPlacementTest {
   }
 
   @Test
+  void aBusyClusterRelievesABrokerWhoseWritesWaitAndReturnsItsLoadLate() {
+    FakeCluster cluster = startLoadedCluster(9);
+    cluster.brokers.forEach(
+        broker -> broker.machine.maxOperationsPerS = 2.0 * OPERATIONS_PER_BROKER);
+    cluster.loop.advanceMs(10_000);
+    FakeBroker broker = cluster.getBroker(6);
+
+    for (int step = 0; step < 16; step++) {
+      broker.machine.writeWaitMs = step % 4 == 3 ? 200 : 1500;
+      cluster.loop.advanceMs(500);
+    }
+    broker.machine.writeWaitMs = 0;
+    cluster.brokers.forEach(other -> other.machine.maxOperationsPerS = Double.POSITIVE_INFINITY);
+
+    assertThat(broker.listLedShards()).isEmpty();
+    cluster.loop.advanceMs(90_000);
+    assertThat(broker.listLedShards()).isEmpty();
+    cluster.loop.advanceMs(60_000);
+    assertThat(broker.listLedShards()).isNotEmpty();
+  }
+
+  @Test
   void briefDelaysCauseNoAction() {
     FakeCluster cluster = startLoadedCluster(6);
     for (FakeBroker broker : cluster.brokers) {

@@ -23,6 +23,7 @@ final class FakeMachine {
   /** A loop that is saturated whatever the load, or -1. */
   int saturatedLoopIndex = -1;
 
+  long writeWaitMs = 60;
   double utilization;
   private final double[] busyMs = new double[LOOP_COUNT];
   private final double[] lagMs = new double[LOOP_COUNT];
@@ -43,6 +44,7 @@ final class FakeMachine {
               .setElapsedMs(nowMs)
               .setBusyMs((long) busyMs[index])
               .setLagMs((long) lagMs[index])
+              .setWriteWaitMs(writeWaitMs)
               .setHeldMs(
                   utilization > BACKLOG_UTILIZATION || index == saturatedLoopIndex ? 1000 : 0)
               .build());

@@ -35,11 +35,8 @@ final class LoadMetric {
   /** A broker above this multiple of its capacity is critical. */
   private static final double CRITICAL_LOAD_FACTOR = 1.5;
 
-  /**
-   * To relieve it, others with enough capacity may exceed their limits by this fraction of the fair
-   * load.
-   */
-  private static final double CRITICAL_EXCESS_FRACTION = 0.35;
+  /** To relieve it, others may exceed their limits by this fraction of the fair load. */
+  private static final double CRITICAL_EXCESS_FRACTION = 0.45;
 
   /**
    * Less than this fraction of the fair load is not worth an action, unless most shards are so
@@ -142,7 +139,7 @@ final class LoadMetric {
 
   /** Returns whether {@code target} can take {@code load} for the sake of {@code source}. */
   boolean canTakeLoad(ProjectedBroker source, ProjectedBroker target, double load) {
-    return getExcess(target) + load < getCeiling(source) && load < getSpareCapacity(target);
+    return getExcess(target) + load < getCeiling(source) && (load <= 0 || canReceiveLoad(target));
   }
 
   /** Returns whether {@code shard}'s load should go from {@code source} to {@code target}. */
@@ -154,9 +151,10 @@ final class LoadMetric {
   double computeMaxShift(ProjectedBroker source) {
     double ceiling = getCeiling(source);
     return brokersByExcess.stream()
-        .mapToDouble(target -> Math.min(ceiling - getExcess(target), getSpareCapacity(target)))
+        .filter(this::canReceiveLoad)
+        .mapToDouble(target -> ceiling - getExcess(target))
         .max()
-        .orElseThrow();
+        .orElse(0);
   }
 
   double getMinShift(ProjectedBroker source) {
@@ -194,6 +192,11 @@ final class LoadMetric {
             Math.round(100 * loadFunction.applyAsDouble(broker) / fairLoad),
             loadName,
             Math.round(100 * getLimit(broker) / fairLoad));
+  }
+
+  /** Excludes a broker that is, or recently was, saturated or stalled itself. */
+  private boolean canReceiveLoad(ProjectedBroker broker) {
+    return getSpareCapacity(broker) >= 0 && getLimit(broker) > CRITICAL_EXCESS_FRACTION * fairLoad;
   }
 
   private static double computeFairLoad(double totalLoad, double[] ascendingCapacities) {

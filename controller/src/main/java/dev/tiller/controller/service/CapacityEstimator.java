@@ -21,7 +21,8 @@ import java.util.stream.DoubleStream;
  * <ul>
  *   <li>A <em>saturated</em> broker has had a backlog for most of the last 15 s, while its loops
  *       were much busier or later than the median broker's. It loses about one shard at a time.
- *   <li>A <em>stalled</em> broker has had a delay for 2 s that no load explains.
+ *   <li>A <em>stalled</em> broker has had, for 2 s, a delay of its loops or a wait for its disk or
+ *       network that is many times the median. The longer that is, the more load it loses.
  * </ul>
  *
  * <p>The bounds are relative, because no placement helps a cluster that is overloaded throughout.
@@ -52,12 +53,27 @@ final class CapacityEstimator {
   private static final double MIN_STALLED_DELAY_MS = 4;
   private static final int STALLED_SAMPLE_COUNT = 4;
 
-  /** The spare capacity at the least delay of a stalled broker. It is proportional to the delay. */
-  private static final double STALLED_SPARE_CAPACITY = -0.3;
+  /** Two in three of these suffice too, because write waits fluctuate. */
+  private static final int INTERMITTENT_STALL_SAMPLE_COUNT = 12;
+
+  /** Writes stall above both bounds. Half as long a wait counts as saturation. */
+  private static final double STALLED_WRITE_WAIT_MULTIPLE = 6;
+
+  private static final double MIN_STALLED_WRITE_WAIT_MS = 300;
+
+  /** Write waits end when the load leaves, so the capacity stays low for this many samples. */
+  private static final int WRITE_STALL_HOLD_SAMPLE_COUNT = 240;
+
+  /** The spare capacity at the bound of a stall. It is proportional to the delay or wait. */
+  private static final double STALLED_SPARE_CAPACITY = -0.4;
 
   /** The measurements at which a broker, or one loop, is saturated or stalled. */
   private record Bounds(
-      double utilization, double delayMs, double loopDelayMs, double stalledDelayMs) {}
+      double utilization,
+      double delayMs,
+      double loopDelayMs,
+      double stalledDelayMs,
+      double stalledWriteWaitMs) {}
 
   private record Sample(double load, double spareCapacity) {
     double getCapacity() {
@@ -75,6 +91,7 @@ final class CapacityEstimator {
     boolean hasNewUsage;
     boolean exceeded;
     int steadySampleCount;
+    int holdSampleCount;
     double capacity = Double.POSITIVE_INFINITY;
 
     BrokerEstimate(List<LoopTimes> totals) {
@@ -127,7 +144,11 @@ final class CapacityEstimator {
             Math.max(
                 MIN_STALLED_DELAY_MS,
                 STALLED_DELAY_MULTIPLE
-                    * computeMedian(usages.stream().mapToDouble(LoopUsage::getCommonDelayMs))));
+                    * computeMedian(usages.stream().mapToDouble(LoopUsage::getCommonDelayMs))),
+            Math.max(
+                MIN_STALLED_WRITE_WAIT_MS,
+                STALLED_WRITE_WAIT_MULTIPLE
+                    * computeMedian(usages.stream().mapToDouble(LoopUsage::getWriteWaitMs))));
     relativeLoads.forEach(
         (brokerId, load) -> {
           BrokerEstimate estimate = estimates.get(brokerId);
@@ -136,6 +157,9 @@ final class CapacityEstimator {
             addSample(
                 estimate,
                 new Sample(load, computeSpareCapacity(estimate.usage, backlogged, bounds)));
+            if (estimate.exceeded && isWriteStalled(estimate.usage, bounds)) {
+              estimate.holdSampleCount = WRITE_STALL_HOLD_SAMPLE_COUNT;
+            }
           }
         });
   }
@@ -173,13 +197,23 @@ final class CapacityEstimator {
     return Math.max(MIN_SATURATED_DELAY_MS, SATURATED_DELAY_MULTIPLE * computeMedian(delaysMs));
   }
 
+  private static boolean isWriteStalled(LoopUsage usage, Bounds bounds) {
+    return usage.getWriteWaitMs() >= bounds.stalledWriteWaitMs()
+        && usage.getCommonDelayMs() < bounds.stalledDelayMs();
+  }
+
   private static double computeSpareCapacity(LoopUsage usage, boolean backlogged, Bounds bounds) {
     double delayMs = usage.getCommonDelayMs();
-    if (delayMs >= bounds.stalledDelayMs()) {
-      return STALLED_SPARE_CAPACITY * delayMs / bounds.stalledDelayMs();
+    double stallFactor =
+        Math.max(
+            delayMs / bounds.stalledDelayMs(),
+            usage.getWriteWaitMs() / bounds.stalledWriteWaitMs());
+    if (stallFactor >= 1) {
+      return STALLED_SPARE_CAPACITY * stallFactor;
     }
     double minSpareCapacity = backlogged ? SATURATED_SPARE_CAPACITY : 0;
-    if (usage.getMaxDelayMs() > bounds.loopDelayMs()) {
+    if (usage.getMaxDelayMs() > bounds.loopDelayMs()
+        || usage.getWriteWaitMs() > bounds.stalledWriteWaitMs() / 2) {
       return minSpareCapacity;
     }
     double saturation =
@@ -201,8 +235,10 @@ final class CapacityEstimator {
     List<Sample> recentSamples = samples.stream().limit(STALLED_SAMPLE_COUNT).toList();
     double recentCapacity =
         recentSamples.stream().mapToDouble(Sample::getCapacity).max().orElseThrow();
+    estimate.holdSampleCount = Math.max(0, estimate.holdSampleCount - 1);
+    double recoveryWeight = estimate.holdSampleCount == 0 ? RECOVERY_WEIGHT : 0;
     double recoveredCapacity =
-        estimate.capacity + RECOVERY_WEIGHT * Math.max(0, sample.getCapacity() - estimate.capacity);
+        estimate.capacity + recoveryWeight * Math.max(0, sample.getCapacity() - estimate.capacity);
     double capacity = Math.max(sample.load(), Math.min(recoveredCapacity, recentCapacity));
     if (estimate.steadySampleCount == SATURATED_SAMPLE_COUNT
         && samples.stream()
@@ -219,6 +255,15 @@ final class CapacityEstimator {
     if (estimate.steadySampleCount >= STALLED_SAMPLE_COUNT
         && recentSamples.stream().allMatch(Sample::isStalled)) {
       capacity = Math.min(capacity, recentCapacity);
+    }
+    double[] stalledCapacities =
+        samples.stream()
+            .limit(Math.min(estimate.steadySampleCount, INTERMITTENT_STALL_SAMPLE_COUNT))
+            .filter(Sample::isStalled)
+            .mapToDouble(Sample::getCapacity)
+            .toArray();
+    if (stalledCapacities.length >= INTERMITTENT_STALL_SAMPLE_COUNT * 2 / 3) {
+      capacity = Math.min(capacity, computeMedian(DoubleStream.of(stalledCapacities)));
     }
     estimate.exceeded = capacity < sample.load();
     estimate.capacity = Math.max(MIN_CAPACITY, capacity);

@@ -62,6 +62,11 @@ final class LoopUsage {
     return totals.stream().anyMatch(times -> times.getHeldMs() >= MIN_BACKLOG_MS);
   }
 
+  /** Returns the longest recent wait for a flush or for a majority. */
+  double getWriteWaitMs() {
+    return totals.stream().mapToDouble(LoopTimes::getWriteWaitMs).max().orElse(0);
+  }
+
   double getMaxDelayMs() {
     return Arrays.stream(delaysMs).max().orElse(0);
   }

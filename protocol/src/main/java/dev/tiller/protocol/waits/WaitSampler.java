@@ -127,11 +127,9 @@ public final class WaitSampler {
     return lagStage != Wait.Stage.UNSPECIFIED;
   }
 
-  private long computeHeldMs() {
+  private long findLongestWaitMs(Wait.Stage firstStage, Wait.Stage secondStage) {
     return longestWaits.values().stream()
-        .filter(
-            wait ->
-                wait.getStage() == Wait.Stage.ADMISSION || wait.getStage() == Wait.Stage.DISPATCH)
+        .filter(wait -> wait.getStage() == firstStage || wait.getStage() == secondStage)
         .mapToLong(Wait::getDurationMs)
         .max()
         .orElse(0);
@@ -155,7 +153,8 @@ public final class WaitSampler {
               .setElapsedMs(nowMs - samplingStartMs)
               .setBusyMs(loop.getBusyNanos() / NANOS_PER_MS)
               .setLagMs(lagNanos / NANOS_PER_MS)
-              .setHeldMs(computeHeldMs())
+              .setHeldMs(findLongestWaitMs(Wait.Stage.ADMISSION, Wait.Stage.DISPATCH))
+              .setWriteWaitMs(findLongestWaitMs(Wait.Stage.REPLICATION, Wait.Stage.FLUSH))
               .build();
       log.addWindow(loopIndex, times, longestWaits.values());
       longestWaits.clear();
