@@ -87,6 +87,19 @@ class FlowControlTest {
   }
 
   @Test
+  void writePressureWithholdsNoOrdinaryGrant() {
+    cluster.sendToKeys(DISPATCH, "k", 100, 0);
+    cluster.getShard(DISPATCH).store.setWritePressure(1);
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
+
+    for (int count = 0; count < 100; count++) {
+      RecordingCall commit = worker.commit(worker.takeOnlyGrant(), createOutputs(1));
+      assertThat(commit.getFinalResponse().hasCommit()).isTrue();
+      worker.addCredit(1);
+    }
+  }
+
+  @Test
   void sessionKeepsItsOrderAcrossQueues() {
     TestProducer producer = cluster.openProducer(DISPATCH);
     cluster.getShard(DISPATCH).store.setWritePressure(1);

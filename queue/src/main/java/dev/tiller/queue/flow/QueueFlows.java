@@ -25,10 +25,12 @@ final class QueueFlows {
   final MeanPressure remotePressure;
 
   /** The debt of the arrivals that this queue's outputs become. */
-  private final MeanPressure outputPressure;
+  final MeanPressure outputPressure;
 
   private final RowStore store;
-  private boolean hasOutputs;
+
+  /** A commit has cost much more than its grant, so deliveries add to the work that waits. */
+  boolean amplifying;
 
   QueueFlows(FlowScheduler scheduler, RowStore store, EventLoop loop) {
     this.store = store;
@@ -38,11 +40,6 @@ final class QueueFlows {
     arrivals = new Flow(scheduler, Flow.Role.FINISHING, store::getWritePressure);
     deliveries = new Flow(scheduler, Flow.Role.FINISHING, this::getDeliveryPressure);
     sends = new Flow(scheduler, Flow.Role.ADMITTING, this::getSendPressure);
-  }
-
-  void recordOutput(double destinationPressure) {
-    hasOutputs = true;
-    outputPressure.recordSample(destinationPressure);
   }
 
   List<Flow> listFlows() {
@@ -59,14 +56,13 @@ final class QueueFlows {
   }
 
   private double getDeliveryPressure() {
-    return hasOutputs ? combinePressures(outputPressure.getPressure()) : 0;
+    return Math.max(
+        amplifying ? store.getWritePressure() : 0, DESTINATION_GAIN * outputPressure.getPressure());
   }
 
   private double getSendPressure() {
-    return combinePressures(Math.max(outputPressure.getPressure(), remotePressure.getPressure()));
-  }
-
-  private double combinePressures(double destinationPressure) {
+    double destinationPressure =
+        Math.max(outputPressure.getPressure(), remotePressure.getPressure());
     return Math.max(store.getWritePressure(), DESTINATION_GAIN * destinationPressure);
   }
 }

@@ -47,6 +47,11 @@ public final class ShardFlows {
     return getFlows(queueId).deliveries;
   }
 
+  /** Makes the write pressure slow a queue's deliveries, until the queue is idle. */
+  public void onAmplifyingCommit(int queueId) {
+    getFlows(queueId).amplifying = true;
+  }
+
   /** Charges the local outputs of a commit, and passes the pressure of all to its queue. */
   public void onOutputsStored(int sourceQueueId, List<OutgoingMessage> outputs) {
     if (outputs.isEmpty()) {
@@ -58,9 +63,9 @@ public final class ShardFlows {
       QueueFlows destination = getFlows(RouteKeys.getQueueId(output.getRouteKey()));
       if (context.range().contains(output.getRouteKey())) {
         destination.arrivals.chargeCost(computeStoreCost(1, output.getSerializedSize()));
-        source.recordOutput(destination.arrivals.getDebtPressure());
+        source.outputPressure.recordSample(destination.arrivals.getDebtPressure());
       } else {
-        source.recordOutput(destination.remotePressure.getPressure());
+        source.outputPressure.recordSample(destination.remotePressure.getPressure());
       }
     }
   }

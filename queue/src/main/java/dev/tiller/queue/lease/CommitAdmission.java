@@ -34,12 +34,19 @@ final class CommitAdmission {
       starter.run();
       return;
     }
+    if (excessBytes <= runtime.sizes.smallSendBytes()) {
+      startCommit(entry, excessBytes, starter);
+    } else {
+      admitAmplifyingCommit(entry, commit, excessBytes, starter);
+    }
+  }
+
+  private void admitAmplifyingCommit(
+      KeyEntry entry, Commit commit, long excessBytes, Runnable starter) {
+    runtime.flows.onAmplifyingCommit(entry.queue.queueId);
     Flow flow = runtime.flows.getDeliveryFlow(entry.queue.queueId);
-    long maxWaitMs =
-        excessBytes <= runtime.sizes.smallSendBytes() || flow.isOpen()
-            ? 0
-            : Math.min(MAX_WAIT_MS, leases.getRemainingMs(entry, commit.getLease()) / 2);
-    if (maxWaitMs <= 0) {
+    long maxWaitMs = Math.min(MAX_WAIT_MS, leases.getRemainingMs(entry, commit.getLease()) / 2);
+    if (flow.isOpen() || maxWaitMs <= 0) {
       startCommit(entry, excessBytes, starter);
       return;
     }
