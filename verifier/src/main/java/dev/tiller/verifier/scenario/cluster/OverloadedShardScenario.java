@@ -1,21 +1,30 @@
 package dev.tiller.verifier.scenario.cluster;
 
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.verifier.cluster.LocalCluster;
 import dev.tiller.verifier.load.LoadPlan;
 import dev.tiller.verifier.load.LoadResult;
+import dev.tiller.verifier.load.LoadRun;
 import dev.tiller.verifier.scenario.Scenario;
 import dev.tiller.verifier.scenario.ScenarioContext;
 import dev.tiller.verifier.scenario.ScenarioReport;
 import dev.tiller.verifier.workload.WorkloadBuilder;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Collections;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Measures one shard's capacity with balancing off, then offers five times that to a new queue. The
- * queue counts as spread from the first of three consecutive seconds that each commit three times
- * the capacity. That is about 90% of what this cluster commits under the same load if the queue is
- * split in advance (journal/simulated-fleet.md).
+ * queue counts as spread from the first of three consecutive seconds in which no broker leads over
+ * a fifth of its keys, so that none is offered more than that capacity, and three times the
+ * capacity is committed. The whole offered rate takes nearly all the cluster's CPU time, so the
+ * second from which 90% of it is committed is only reported (journal/splits.md).
  */
 public final class OverloadedShardScenario implements Scenario {
   private static final int BROKER_COUNT = 15;
@@ -24,6 +33,7 @@ public final class OverloadedShardScenario implements Scenario {
   private static final int OVERLOAD_SECONDS = 25;
   private static final int SUSTAINED_SECONDS = 3;
   private static final int SPREAD_FACTOR = 3;
+  private static final double FULL_RATE_FACTOR = 0.9 * OVERLOAD_FACTOR;
   private static final int MAX_SPREAD_SECONDS = 10;
 
   @Override
@@ -50,14 +60,36 @@ public final class OverloadedShardScenario implements Scenario {
       operator.getAdmin().setBalancingEnabled(true).join();
 
       LoadPlan plan = createPlan("overloaded", OVERLOAD_FACTOR * capacity, 0, OVERLOAD_SECONDS);
-      LoadResult result = report.expectVerified(context.runLoad(cluster, plan));
+      double[] maxLeaderShares = new double[OVERLOAD_SECONDS];
+      LoadResult result;
+      try (LoadRun run = LoadRun.connect(plan, cluster.getBootstrap())) {
+        run.prepareAndStart();
+        int queueId = operator.getAdmin().getQueue(plan.formatQueueName(0, 0)).join().id();
+        for (int second = 0; second < OVERLOAD_SECONDS; second++) {
+          run.sleepUntilMeasuredTime(second);
+          maxLeaderShares[second] = readMaxLeaderShare(operator.getAdmin(), queueId);
+        }
+        result = report.expectVerified(run.finishAndVerify());
+      }
+      double[] capacityMultiples =
+          Arrays.copyOf(
+              result.timeline().stream()
+                  .mapToDouble(second -> second.commits() / capacity)
+                  .toArray(),
+              OVERLOAD_SECONDS);
       report.addFigure("overloaded.commits_per_s", result.lastStep().commitsPerS());
       report.addFigure(
           "overloaded.shards",
           operator.getAdmin().getQueue(plan.formatQueueName(0, 0)).join().shardCount());
+      report.addFigure(
+          "overloaded.full_rate_s",
+          findFirstSecond(second -> capacityMultiples[second] >= FULL_RATE_FACTOR));
       report.expectAtMost(
           "overloaded.spread_s",
-          findSpreadSecond(result, SPREAD_FACTOR * capacity),
+          findFirstSecond(
+              second ->
+                  maxLeaderShares[second] <= 1.0 / OVERLOAD_FACTOR
+                      && capacityMultiples[second] >= SPREAD_FACTOR),
           MAX_SPREAD_SECONDS);
     }
   }
@@ -75,12 +107,25 @@ public final class OverloadedShardScenario implements Scenario {
         .withoutDeclaredRates();
   }
 
-  /** Returns the duration of the overload if the queue never spread. */
-  private static int findSpreadSecond(LoadResult result, double minCommitCount) {
-    List<Boolean> reachedRate =
-        result.timeline().stream().map(second -> second.commits() >= minCommitCount).toList();
-    int index =
-        Collections.indexOfSubList(reachedRate, Collections.nCopies(SUSTAINED_SECONDS, true));
-    return index < 0 ? OVERLOAD_SECONDS : index;
+  /** Returns the largest fraction of a queue's route keys that one broker leads. */
+  private static double readMaxLeaderShare(AdminClient admin, int queueId) {
+    long startKey = RouteKeys.getQueueStart(queueId);
+    long endKey = RouteKeys.getQueueEnd(queueId);
+    Map<Integer, Long> keyCountsByLeader = new HashMap<>();
+    for (ClusterStatus.Shard shard : admin.getClusterStatus(true).join().shards()) {
+      if (shard.startKey() < endKey && shard.endKey() > startKey) {
+        long keyCount = Math.min(endKey, shard.endKey()) - Math.max(startKey, shard.startKey());
+        keyCountsByLeader.merge(shard.leaderId(), keyCount, Long::sum);
+      }
+    }
+    return (double) Collections.max(keyCountsByLeader.values()) / (endKey - startKey);
+  }
+
+  /** Returns the duration of the overload if {@code condition} was never sustained. */
+  private static int findFirstSecond(IntPredicate condition) {
+    return IntStream.rangeClosed(0, OVERLOAD_SECONDS - SUSTAINED_SECONDS)
+        .filter(start -> IntStream.range(start, start + SUSTAINED_SECONDS).allMatch(condition))
+        .findFirst()
+        .orElse(OVERLOAD_SECONDS);
   }
 }
