@@ -29,6 +29,9 @@ public record PlannerSettings(
   /** No shard is split once the cluster has this many. */
   public static final int MAX_SHARD_COUNT = 65_536;
 
+  /** A smaller shard is copied in about a second. */
+  public static final long SMALL_SHARD_BYTES = 128L << 20;
+
   /** The highest {@link #shardsPerBroker}. */
   public static final int MAX_SHARDS_PER_BROKER = 64;
 

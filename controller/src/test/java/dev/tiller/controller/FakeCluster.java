@@ -63,6 +63,7 @@ final class FakeCluster {
   final List<FakeBroker> brokers = new ArrayList<>();
   final Map<Integer, FakeBroker> brokersById = new HashMap<>();
   final Map<Integer, FakeShard> shards = new TreeMap<>();
+  boolean movesPaused;
   SplitResult splitResult = SplitResult.APPLIED;
 
   /** Returns true for a call between brokers that it takes over. */
@@ -317,6 +318,7 @@ final class FakeCluster {
 
   void finishMove(FakeShard shard, List<Integer> voterIds) {
     if (shard.targetVoterIds.equals(voterIds)
+        && (!movesPaused || shard.getLearnerIds().isEmpty())
         && shard.getLearnerIds().stream().allMatch(id -> getBroker(id).running)) {
       shard.getLearnerIds().forEach(id -> getBroker(id).addReplica(shard));
       shard.voterIds = voterIds;

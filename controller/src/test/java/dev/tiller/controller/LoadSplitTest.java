@@ -3,6 +3,8 @@ package dev.tiller.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.ControllerRequest;
+import dev.tiller.protocol.wire.MoveReplica;
 import dev.tiller.shard.replica.SplitResult;
 import java.util.Comparator;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,32 @@ class LoadSplitTest {
     cluster.splitResult = SplitResult.APPLIED;
 
     assertThat(awaitNewShards()).isPositive();
+  }
+
+  @Test
+  void longMoveIsCancelledWhenItsShardBecomesOverloaded() {
+    FakeShard shard = addBusyQueue(100_000);
+    shard.storedBytes = 3L << 30;
+    shard.waitingSendCount = 90_000;
+    cluster.movesPaused = true;
+    FakeBroker source = cluster.getBroker(shard.leaderId);
+    FakeBroker target =
+        cluster.brokers.stream()
+            .filter(broker -> broker != source && broker.zone.equals(source.zone))
+            .findFirst()
+            .orElseThrow();
+    MoveReplica.Builder move =
+        MoveReplica.newBuilder()
+            .setShardId(shard.shardId)
+            .setSourceBrokerId(source.brokerId)
+            .setTargetBrokerId(target.brokerId);
+    cluster.executeRequest(ControllerRequest.newBuilder().setMoveReplica(move));
+    cluster.loop.advanceMs(2000);
+    assertThat(shard.getLearnerIds()).containsExactly(target.brokerId);
+
+    cluster.loop.advanceMs(6000);
+
+    assertThat(countNewShards()).isPositive();
   }
 
   private void addEvenLoad(double operationsPerShard) {

@@ -131,6 +131,10 @@ final class Projection {
     countMoves(shard);
   }
 
+  void planMoveCancellation(ProjectedShard shard, String reason) {
+    planMove(shard, shard.currentVoters, getBroker(shard.getRoute().getLeaderId()), reason);
+  }
+
   void planTransfer(ProjectedShard shard, ProjectedBroker leader, String reason) {
     addAction(shard, new Action.Transfer(shard.getId(), leader.getId(), reason));
     assignShard(shard, shard.voters, leader);

@@ -65,6 +65,8 @@ final class SplitPlanner {
                   .formatted(
                       Math.round(shard.view.offeredOperationsPerS()),
                       Math.round(shard.view.currentOperationsPerS())));
+        } else if (imbalanceMs >= settings.loadWindowMs() && shouldCancelMove(shard)) {
+          projection.planMoveCancellation(shard, "it is overloaded and must split first");
         }
       }
     }
@@ -76,6 +78,22 @@ final class SplitPlanner {
         .filter(shard -> isSplittableByLoad(shard) && shard.isStable())
         .max(Comparator.comparingDouble(shard -> shard.view.operationsPerS()))
         .ifPresent(shard -> planSplitByLoad(shard, reason));
+  }
+
+  /** Returns whether a long copy, which is no repair, keeps an overloaded shard from splitting. */
+  private boolean shouldCancelMove(ProjectedShard shard) {
+    return isOverloaded(shard.view)
+        && shard.view.state() == ShardView.State.CHANGING
+        && !shard.hasPlannedAction
+        && shard.view.storedBytes() >= PlannerSettings.SMALL_SHARD_BYTES
+        && !shard.currentVoters.containsAll(shard.voters)
+        && shard.currentVoters.size() == shard.voters.size()
+        && shard.currentVoters.stream().allMatch(voter -> voter.view.isEligible())
+        && countZones(shard.currentVoters) >= countZones(shard.voters);
+  }
+
+  private static long countZones(List<ProjectedBroker> brokers) {
+    return brokers.stream().map(broker -> broker.view.zone()).distinct().count();
   }
 
   /** A backlog alone proves nothing: in a saturated cluster, it collects at the slowest shard. */

@@ -32,9 +32,6 @@ final class SplitTracker {
   /** How long the parts of a split by load may be placed without a measurement. */
   private static final int NEW_PART_WINDOWS = 5;
 
-  /** Copying a larger part takes so long that its load should be measured first. */
-  private static final long MAX_NEW_PART_BYTES = 128L << 20;
-
   /** Sends already wait for a second or more if this multiple of the completed load is offered. */
   private static final double URGENT_LOAD_FACTOR = 1.5;
 
@@ -177,9 +174,9 @@ final class SplitTracker {
     observer.divideLoad(partIds, applied.operationsPerS());
     if (split.hasByLoadPartCount()
         && applied.operationsPerS() >= settings.minSplitOperationsPerS()
-        && applied.storedBytes() / partIds.size() < MAX_NEW_PART_BYTES) {
+        && applied.storedBytes() / partIds.size() < PlannerSettings.SMALL_SHARD_BYTES) {
       partIds.forEach(partId -> newPartEndsMs.put(partId, computeEndMs(NEW_PART_WINDOWS)));
-      if (applied.hadBacklog() && applied.storedBytes() < MAX_NEW_PART_BYTES) {
+      if (applied.hadBacklog() && applied.storedBytes() < PlannerSettings.SMALL_SHARD_BYTES) {
         partIds.forEach(partId -> urgencyEndsMs.put(partId, computeEndMs(NEW_PART_WINDOWS)));
       }
     }

@@ -14,8 +14,8 @@ import dev.tiller.shard.ScanResult;
 import java.util.function.BiConsumer;
 
 /**
- * Repairs the delay index of a queue that a split has divided. The whole index stays in the left
- * half, which trims it. The right half builds its own from its message rows.
+ * Repairs the delay index of a queue that a split has divided. The whole index stays in the lowest
+ * part, which trims it. Each other part builds its own from its message rows.
  */
 final class DelayIndexRepair {
   private static final int PAGES_PER_STEP = 8;

@@ -9,7 +9,7 @@ import dev.tiller.shard.Principal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
-/** Signs lease handles with the shard's secret, which both halves of a split inherit. */
+/** Signs lease handles with the shard's secret, which all parts of a split inherit. */
 final class LeaseSigner {
   private static final int FIXED_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES + 1;
 
