@@ -321,7 +321,7 @@ class ConformanceTest {
   @Test
   void refusalAfterALostResponseIsUnknownAndTheSessionIsClosedBeforeLaterSends() {
     runThroughProxy(
-        Duration.ofSeconds(1),
+        Duration.ofMillis(500),
         (driver, proxy, queue) -> {
           proxy.setActions("/send", FaultyProxy.Action.REFUSE);
           assertThat(driver.sendMessages(queue.createInput("k", "a")))
