@@ -1,0 +1,20 @@
+# Expiring states
+
+A state row is the application's bytes, with no timestamp. A TTL must cost other queues nothing, cover states that were written before it
+was set, and never delete the state of a key with messages.
+
+| Option | Result |
+|---|---|
+| A timestamp in each state row | Not built. It changes the format for every queue, and a commit that keeps the state would have to rewrite it. |
+| A RocksDB compaction filter | Not built. Replicas would delete at different times, and the filter cannot see a key's messages. |
+| An index by expiry time | Not built. Each commit would read and delete its old entry, and existing states would still need a scan. |
+| **A sweep writes an idle row for each state, and a commit deletes it** | Chosen. It costs one blind delete per commit, and four scans per TTL, only on queues with a TTL. |
+
+Commits delete no idle rows while the TTL is off, so each row names the generation of the setting. Without that, setting a TTL again
+would delete states that were just written. Ages use the tick clock, because a wall clock that jumps forward would erase a ledger.
+
+Reads see only committed rows. Without the set of keys that changed during a page, a sweep deletes the state of a key whose commit is
+still in the log: `StateTtlTest.commitThatTheSweepCannotReadYetKeepsTheState` fails when that set is not updated.
+
+On three brokers, 200,000 states got a TTL of 10 s while 2,000 of their keys counted one message a second and the queue was split from 9
+to 36 shards. After 40 s exactly those 2,000 remained, each with the right count. 25 s later none did.
