@@ -17,7 +17,8 @@ These were compared by reasoning; only the last was built.
 | Scanning a key's messages | Each scan needs a RocksDB iterator and steps over the tombstones of the key's committed messages. |
 | One row per non-empty key, and message rows by dense sequence | Order across keys is lost once a queue leaves memory. |
 
-The contract orders only within a key, so the last option costs nothing that is promised.
+The contract orders only within a key, so the last option costs nothing that is promised. It did let keys starve, which
+[backlog-order.md](backlog-order.md) corrects.
 
 ## Details that mattered
 
