@@ -81,7 +81,7 @@ public final class SettingRanges {
           new Range(0, MAX_BYTES);
       case "store.min-blob-bytes", "replication.deferral-bytes-per-second" ->
           new Range(1, MAX_BYTES);
-      case "store.min-write-bytes-per-s" -> new Range(MIB, 65_536 * MIB);
+      case "store.max-write-bytes-per-s" -> new Range(MIB, 65_536 * MIB);
       case "queue.flow.round-bytes" -> new Range(KIB, 1024 * MIB);
       case "queue.sizes.small-send-bytes" -> new Range(0, MIB);
       case "wal.sector-bytes", "wal.block-bytes", "wal.buffer-bytes" -> new Range(32, 64 * MIB);

@@ -13,7 +13,6 @@ import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
-import org.rocksdb.RateLimiterMode;
 import org.rocksdb.Statistics;
 import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.TickerType;
@@ -31,9 +30,6 @@ final class RocksDbOptions implements AutoCloseable {
   private static final int MAX_OPEN_FILE_COUNT = 4096;
   private static final long MIB = 1 << 20;
   private static final long REFILL_PERIOD_US = 3000;
-
-  /** RocksDB tunes the rate between its maximum and that divided by this. */
-  private static final long AUTO_TUNE_RANGE_FACTOR = 20;
 
   /**
    * Bounds what a cache miss reads. The whole filter of a file of tombstones has several MiB, so
@@ -55,13 +51,7 @@ final class RocksDbOptions implements AutoCloseable {
 
   RocksDbOptions(RocksDbSettings settings) {
     cache = new LRUCache(settings.cacheBytes(), CACHE_SHARD_BITS, false, CACHE_METADATA_FRACTION);
-    rateLimiter =
-        new RateLimiter(
-            AUTO_TUNE_RANGE_FACTOR * settings.minWriteBytesPerS(),
-            REFILL_PERIOD_US,
-            RateLimiter.DEFAULT_FAIRNESS,
-            RateLimiterMode.WRITES_ONLY,
-            /* autoTune= */ true);
+    rateLimiter = new RateLimiter(settings.maxWriteBytesPerS(), REFILL_PERIOD_US);
     options
         .setStatistics(statistics)
         // A memtable that is written at the disk's full speed delays the log's flushes.

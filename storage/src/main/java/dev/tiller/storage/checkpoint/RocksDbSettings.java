@@ -8,17 +8,16 @@ package dev.tiller.storage.checkpoint;
  * @param memtableBytes the size at which a memtable is flushed
  * @param minBlobBytes the size from which values are stored in blob files, outside compaction
  * @param backgroundJobCount the number of concurrent flushes and compactions
- * @param minWriteBytesPerS the rate to which their writes are smoothed; it rises while they use it
- *     fully
+ * @param maxWriteBytesPerS the limit on their write rate
  */
 public record RocksDbSettings(
     long cacheBytes,
     long memtableBytes,
     int minBlobBytes,
     int backgroundJobCount,
-    long minWriteBytesPerS) {
+    long maxWriteBytesPerS) {
   public static final RocksDbSettings DEFAULTS =
-      new RocksDbSettings(128L << 20, 64L << 20, 1024, 4, 192L << 20);
+      new RocksDbSettings(128L << 20, 64L << 20, 1024, 4, 384L << 20);
 
   private static final int MIN_MEMTABLES_PER_VOLUME = 512;
 
@@ -28,9 +27,9 @@ public record RocksDbSettings(
           "cacheBytes=%d, memtableBytes=%d, minBlobBytes=%d, backgroundJobCount=%d must be positive"
               .formatted(cacheBytes, memtableBytes, minBlobBytes, backgroundJobCount));
     }
-    if (minWriteBytesPerS < 1L << 20 || minWriteBytesPerS > 1L << 36) {
+    if (maxWriteBytesPerS < 1L << 20 || maxWriteBytesPerS > 1L << 36) {
       throw new IllegalArgumentException(
-          "minWriteBytesPerS=" + minWriteBytesPerS + " must be from 1 MiB to 64 GiB");
+          "maxWriteBytesPerS=" + maxWriteBytesPerS + " must be from 1 MiB to 64 GiB");
     }
   }
 
@@ -42,6 +41,6 @@ public record RocksDbSettings(
         Math.min(memtableBytes, maxBytes),
         minBlobBytes,
         backgroundJobCount,
-        minWriteBytesPerS);
+        maxWriteBytesPerS);
   }
 }
