@@ -1,0 +1,89 @@
+# One design for flow control
+
+## Problem
+
+Three throttles (`send-throttling.md`, `bulk-load.md`) steered by batch latency above its minimum, or by checkpoint time. On 200 brokers, sends
+waited up to 23 s in them beside an idle core. Nothing slowed transfers or counted small outputs, and fourteen mechanisms adapted to something.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A window of bytes for each resource | Not built. Its right size is rate times latency, so it suits one network. |
+| A threshold on the loop's lag | Not built. Virtual machines lag by milliseconds while they have a core idle. |
+| Grants strictly before sends | Not built. A long backlog would stop its queue's producers until it had drained. |
+| Delaying transfers at their destination | Not built. A stream is ordered, so quiet queues would wait behind a flood. |
+| A bounded round per loop iteration, shared equally, and a rate limit that follows waiting bytes | Kept: `docs/flow-control.md` |
+
+## Jitter
+
+Case A of `simulated-fleet.md` at 1-80 ms, with 4,500 sends/s offered. The simulation is deterministic.
+
+| Build | Sends/s | p50, p99 |
+|---|---|---|
+| Parent | 2,479 | 5.6, 9.9 s |
+| Flows | 4,519 | 0.75, 1.03 s |
+| Also the client's window per shard and rounds of 256 KiB, on a later main | 4,514 | 0.40, 0.59 s |
+
+## What failed
+
+- **A round of constant size starved a loop that followers and connections kept busy.** With 20 simulated brokers at 1,200 sends/s, its iterations took
+  100 ms and admitted one round each; p99 was 6.8 to 8.4 s for three seeds. Rounds now grow with the iteration, which gave 5.8 to 7.5 s. The parent had
+  1.2 to 6.1 s. One loop was saturated in all these runs, and with placement by capacity p99 is 1.4 to 3.0 s.
+- **Following the slowest destination.** On 24 real brokers, one slow shard held back the grants of every queue that fed it for 18 to 23 s, while
+  their sends were admitted. A source now follows the mean. Write pressure also withheld grants on a broker with a degraded network, which grew
+  its backlog; it now spares them.
+- **A rate limit for each queue** did not bind a load on 100 queues. They now share it. Checkpoint pressure still peaks above 1 in a bulk load,
+  by reasoning because a follower's pressure does not reach its leaders before it stops acknowledging.
+- **Charging a delivery from disk four times** left the live p99 beside a drain at 225 ms. Under overload it let a backlog grow to 112,000 messages
+  while the limiting loop used half of its core, since loop pacing allows under 800 rounds a second.
+
+## Overload
+
+A short form of `overload`: 200,000 sends/s offered for 19 s to new queues, on three brokers of 4 cores and 1 GiB. **Each row is one run,** on an
+otherwise idle machine, without the read-back of states. The two groups are different builds, both of which followed the slowest destination.
+
+| Variant | Commits/s | Quiet p50, p99, ms |
+|---|---|---|
+| Rounds of 512 KiB; the host withheld 58 CPU seconds | 76,000 | 165, 659 |
+| 256 KiB | 84,000 | 24, 85 |
+| 1 MiB | 94,000 | 220, 708 |
+| 512 KiB, quiet queues split off by hand | 89,000 | 39, 1,003 |
+| The same, with 12 loops on the 4 cores | 107,000 | 79, 407 |
+| 512 KiB, log limit of 12 MB | 114,000 | 60, 436 |
+| Later build: 256 KiB | 68,000 | 29, 401 |
+| 256 KiB, quiet queues split off by hand | 63,000 | 27, 342 |
+| 384 KiB | 87,000 | 49, 374 |
+
+Small rounds buy latency only by leaving cores idle: at 256 KiB, the limiting loop exhausted every round at 69% CPU. **Shards of their own did not help
+the quiet queues.** With three brokers, every replica shares the cores and write buffers, and the attribution names those.
+
+## Loading and draining
+
+One million messages of 1-4 KB, in the page cache, beside 500 live sends/s. Single runs of successive builds; those marked * shared their disk.
+
+| Variant | Load: sends/s, live p99 | Drain: commits/s, live p99 |
+|---|---|---|
+| The deleted throttles, with 4 million (`bulk-load.md`) | 22,000, 55 ms | 92,000, 82 ms |
+| A limit for each queue* | 59,000, 206 ms | 189,000, 227 ms |
+| The same, and a fixed store write rate of 192 MiB/s* | 53,000, 235 ms | 197,000, 192 ms |
+| A shared limit, tuned write rate | 58,000, 99 ms | 174,000, 246 ms |
+| A shared limit, 192 MiB/s | 53,000, 91 ms | 205,000, 261 ms |
+| The same, and the fourfold charge | 53,000, 87 ms | 176,000, 225 ms |
+| 384 MiB/s, and one read batch in flight per loop instead of eight* | 58,000, 231 ms | 100,000, 67 ms |
+
+**A drain is twice as fast, and live traffic beside it three times as slow.** Reader threads take the loops' cores. The last row would restore the old
+trade, but was not kept: by reasoning it leaves a cold disk idle and slows the reads after a failover. Lower priority for the readers was not tried.
+
+## From fourteen adaptive mechanisms to seven
+
+| Before | Now |
+|---|---|
+| The shard's send window, the bulk-load throttle, the drain pacer | Flows |
+| Each session's window of batches, the retry budget | One window per client and shard |
+| The commit window, by latency | 4 MiB of cost. The broker now orders large commits. |
+| The recall timeout, by response time | 80 ms. Adapting had shown no gain (`packets.md`). |
+| The flush interval, by write rate | 1 ms, its former value under load |
+| RocksDB's tuned write rate | 384 MiB/s |
+
+The client's window and the first three constants were timed only together with the rest.
