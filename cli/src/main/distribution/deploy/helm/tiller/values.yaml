@@ -29,7 +29,7 @@ resources:
 # The longest time that a terminating broker waits until it is safe to stop.
 stopTimeoutSeconds: 3600
 
-# Tuning settings by name. Quote the values, as in `store.cache-bytes: "512MiB"`.
+# Tuning settings by name, as in `store.cache-bytes: 512MiB`.
 settings: {}
 
 nodeSelector: {}

@@ -15,6 +15,17 @@ app.kubernetes.io/component: broker
 {{- end }}
 {{- end }}
 
+{{/* The --set arguments. Helm nests a dotted name of its own --set, and reads a file's numbers as floats. */}}
+{{- define "tiller.settingArguments" -}}
+{{- range $name, $value := .settings }}
+{{- if kindIs "map" $value }}
+{{- include "tiller.settingArguments" (dict "prefix" (print $.prefix $name ".") "settings" $value) }}
+{{- else }}
+- {{ printf "--set=%s%s=%s" $.prefix $name (toJson $value | trimAll "\"") | quote }}
+{{- end }}
+{{- end }}
+{{- end }}
+
 {{/* What the pods of the brokers and of the initialization job have in common. */}}
 {{- define "tiller.podSettings" -}}
 {{- if eq (empty .Values.security.secretName) (not .Values.security.insecure) }}

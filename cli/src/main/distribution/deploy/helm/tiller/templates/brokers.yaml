@@ -45,9 +45,7 @@ spec:
             - --advertise=$(BROKER_HOST):7400
             - --seeds={{ include "tiller.brokerAddresses" (dict "root" . "count" (min 3 .Values.brokerCount)) }}
             - {{ ternary "--security-dir=/etc/tiller/security" "--insecure" $secured }}
-            {{- range $name, $value := .Values.settings }}
-            - {{ printf "--set=%s=%v" $name $value | quote }}
-            {{- end }}
+            {{- include "tiller.settingArguments" (dict "prefix" "" "settings" .Values.settings) | indent 12 }}
           env:
             - name: POD_NAME
               valueFrom:
