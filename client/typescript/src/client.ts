@@ -1,7 +1,7 @@
 import type { SecureContextOptions } from "node:tls";
 import { Closeable } from "./closeable.js";
 import { MAX_TIMEOUT_MS } from "./condition.js";
-import { checkRange, TillerError } from "./errors.js";
+import { checkOptionNames, checkRange, TillerError } from "./errors.js";
 import { decodeState } from "./messages.js";
 import { NamedProducer, Producer, type ProducerSettings } from "./producer.js";
 import { retryRequest } from "./retry.js";
@@ -39,6 +39,7 @@ export class Client extends Closeable {
   /** @param urls The HTTP addresses of some brokers, as an array or separated by commas. */
   constructor(urls: string | readonly string[], options: ClientOptions = {}) {
     super();
+    checkOptionNames(options, ["token", "tls", "sendTimeoutMs", "sendBufferBytes", "traceContext"]);
     const { token, tls, sendTimeoutMs = 60_000, sendBufferBytes = 256 << 20 } = options;
     this.settings = {
       sendTimeoutMs: checkRange("sendTimeoutMs", sendTimeoutMs, 100, MAX_TIMEOUT_MS),

@@ -51,6 +51,14 @@ export function toTillerError(error: unknown): TillerError {
   return error instanceof TillerError ? error : new TillerError("OUTCOME_UNKNOWN", String(error));
 }
 
+/** JavaScript has no compiler to report a misspelled option, which would have no effect. */
+export function checkOptionNames<T extends object>(options: T, names: (keyof T & string)[]): void {
+  const unknownName = Object.keys(options).find((name) => !(names as string[]).includes(name));
+  if (unknownName !== undefined) {
+    throw new TypeError(`the option "${unknownName}" is unknown; expected ${names.join(", ")}`);
+  }
+}
+
 export function checkRange(name: string, value: number, minimum: number, maximum: number): number {
   if (!Number.isInteger(value) || value < minimum || value > maximum) {
     throw new RangeError(

@@ -1,5 +1,5 @@
 import { isUint8Array } from "node:util/types";
-import { checkRange } from "./errors.js";
+import { checkOptionNames, checkRange } from "./errors.js";
 
 /** A body or state. A string is stored as UTF-8. */
 export type Content = string | Uint8Array;
@@ -74,8 +74,10 @@ export function encodeMessage(
   queue: string,
   key: string | null,
   body: Content,
-  { headers, delayMs }: SendOptions = {},
+  options: SendOptions = {},
 ): string {
+  checkOptionNames(options, ["headers", "delayMs"]);
+  const { headers, delayMs } = options;
   if (typeof queue !== "string" || (typeof key !== "string" && key !== null)) {
     throw new TypeError("queue must be a string, and key must be a string or null");
   }

@@ -1,7 +1,7 @@
 import { Closeable } from "./closeable.js";
 import { CommitBatcher } from "./commits.js";
 import { Condition } from "./condition.js";
-import { checkRange } from "./errors.js";
+import { checkOptionNames, checkRange } from "./errors.js";
 import { type Listeners, Reporter } from "./listeners.js";
 import type { Delivery } from "./messages.js";
 import { LeaseRenewer } from "./renewer.js";
@@ -62,6 +62,7 @@ export class Worker extends Closeable {
     private readonly settings: WorkerSettings,
   ) {
     super();
+    checkOptionNames(options, ["concurrency", "leaseMs", "maxRunLength", "onCommit", "onError"]);
     this.receivePath = formatPath("queues", queue, "receive");
     this.concurrency = checkRange("concurrency", options.concurrency ?? 1, 1, MAX_RECEIVE_COUNT);
     this.maxRunLength = checkRange("maxRunLength", options.maxRunLength ?? 256, 1, 1024);
