@@ -86,7 +86,7 @@ groups:
         expr: sum by (job) (tiller_keys_parked_current) > 0
         labels: {severity: warning}
         annotations:
-          summary: A message used all its attempts and blocks its key. See `tiller queue list --parked`.
+          summary: A failed message blocks its key. See `tiller queue list --parked`.
 
       - alert: TillerMessagesDeadLettered
         expr: sum by (job) (increase(tiller_messages_dead_lettered_total[15m])) > 0

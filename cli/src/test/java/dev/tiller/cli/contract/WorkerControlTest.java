@@ -104,6 +104,22 @@ class WorkerControlTest extends ContractFixture {
   }
 
   @Test
+  void refusalInsideAHandlerNamesItsQueueAndMessage() throws Exception {
+    sendInputs("a");
+    CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    client
+        .newWorker(inputQueue)
+        .onError(failure::complete)
+        .start((message, transaction) -> transaction.setState(new byte[1 << 20]));
+
+    TillerException refusal = (TillerException) waitFor(failure);
+    assertThat(refusal.getKey()).isEqualTo(KEY);
+    assertThat(refusal)
+        .hasMessageContainingAll("TOO_LARGE", "message " + refusal.getMessageId(), inputQueue)
+        .hasStackTraceContaining("setState");
+  }
+
+  @Test
   void handlerParksAndThenDeadLettersWithoutUsingAllAttempts() throws Exception {
     client
         .getAdminClient()

@@ -41,7 +41,7 @@ public record KeyInfo(
     LEASED,
     /** Its head has failed and waits for the next attempt. */
     BACKOFF,
-    /** Its head has used all attempts and waits for an operator to retry or discard it. */
+    /** Its head has failed and waits for an operator to retry or discard it. */
     PARKED,
     /** Its last commit has outputs that their destination has not yet stored. */
     AWAITING_OUTPUTS,

@@ -24,7 +24,7 @@ final class QueueExposition {
               QueueStats::delayed),
           new Family(
               "tiller_queue_parked_keys",
-              "Keys whose first message used all its attempts",
+              "Keys that wait for an operator to retry or discard their first message",
               QueueStats::parkedKeys),
           new Family(
               "tiller_queue_oldest_age_seconds",

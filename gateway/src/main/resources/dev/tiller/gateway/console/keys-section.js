@@ -115,7 +115,7 @@ function explainStatus(key) {
     case "BACKOFF":
       return `Its first message failed. The next attempt is in ${formatDuration(key.remaining_ms)}.`;
     case "PARKED":
-      return "Its first message used all attempts. Retry or discard it.";
+      return "Its first message used all attempts, or a worker parked it. Retry or discard it.";
     case "AWAITING_OUTPUTS":
       return "The outputs of its last commit are not yet stored. Check the cluster's health.";
     case "HELD":

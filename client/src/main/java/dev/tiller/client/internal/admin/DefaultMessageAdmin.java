@@ -305,7 +305,7 @@ final class DefaultMessageAdmin implements MessageAdmin {
   }
 
   private static int checkCount(int maxCount) {
-    Errors.throwIfRefused(Validation.checkRange("max_count", maxCount, 1, MAX_RESULT_COUNT));
+    Errors.throwIfRefused(Validation.checkRange("limit", maxCount, 1, MAX_RESULT_COUNT));
     return maxCount;
   }
 }

@@ -32,7 +32,7 @@ final class DefaultProducerAdmin implements ProducerAdmin {
   public CompletableFuture<List<ProducerInfo>> listProducers(int maxCount) {
     return Operation.catchRefusal(
         () -> {
-          Errors.throwIfRefused(Validation.checkRange("max_count", maxCount, 1, Integer.MAX_VALUE));
+          Errors.throwIfRefused(Validation.checkRange("limit", maxCount, 1, Integer.MAX_VALUE));
           return listFromCursor(ShardAdminCalls.createRequest(0), maxCount);
         });
   }

@@ -35,7 +35,7 @@ final class RankingOperation {
 
   RankingOperation(ClientContext context, QueueReports reports, RankingQuery query) {
     Errors.throwIfRefused(
-        Validation.checkRange("max_count", query.maxCount(), 1, RankingQuery.MAX_COUNT));
+        Validation.checkRange("limit", query.maxCount(), 1, RankingQuery.MAX_COUNT));
     this.context = context;
     this.reports = reports;
     this.query = query;

@@ -132,6 +132,10 @@ final class StagedTransaction implements Transaction {
     sealed = true;
     if (handlerError != null) {
       error = Errors.unwrapCause(handlerError);
+      if (error instanceof TillerException refusal && refusal.getQueue() == null) {
+        error = refusal.withSubject(message.queue(), message.key(), message.messageId());
+        error.setStackTrace(refusal.getStackTrace());
+      }
       decision = Decision.FAIL;
     }
   }
