@@ -1,5 +1,6 @@
 package dev.tiller.broker.config;
 
+import dev.tiller.protocol.Quantities;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
@@ -51,7 +52,7 @@ public final class SettingOverrides {
   /** Converts a size or duration with units to the unit in the setting's name. */
   static String expandUnits(String name, String text) {
     boolean isDuration = name.endsWith("-ms");
-    if (text.chars().noneMatch(Character::isLetter) || !(isDuration || name.contains("bytes"))) {
+    if (!Quantities.hasUnit(text) || !(isDuration || name.contains("bytes"))) {
       return text;
     }
     try {

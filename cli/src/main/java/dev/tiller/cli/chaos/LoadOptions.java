@@ -2,6 +2,7 @@ package dev.tiller.cli.chaos;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tiller.cli.common.Milliseconds;
 import dev.tiller.cli.common.Seconds;
 import dev.tiller.verifier.load.LoadPlan;
 import dev.tiller.verifier.recording.RecordingOptions;
@@ -53,9 +54,9 @@ final class LoadOptions {
   @Option(
       names = "--max-lease-ms",
       paramLabel = "MS",
-      description =
-          "Shortens leases, so that paused workers outlast them (default: ${DEFAULT-VALUE}).")
-  private int maxLeaseMs = 2000;
+      converter = Milliseconds.class,
+      description = "Shortens leases, so that paused workers outlast them (default: 2000).")
+  private double maxLeaseMs = 2000;
 
   RecordingOptions createRecordingOptions(CommandSpec spec) {
     if (workloadFile == null) {
@@ -70,6 +71,6 @@ final class LoadOptions {
             List.of(requireNonNullElse(rate, workload.sendsPerSecond())),
             workload.bursts());
     LoadPlan plan = LoadPlan.create(workload.withSeed(requireNonNullElse(seed, workload.seed())));
-    return new RecordingOptions(plan.withSchedule(schedule), processCount, maxLeaseMs);
+    return new RecordingOptions(plan.withSchedule(schedule), processCount, (int) maxLeaseMs);
   }
 }

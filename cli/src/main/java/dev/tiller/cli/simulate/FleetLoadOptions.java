@@ -1,5 +1,6 @@
 package dev.tiller.cli.simulate;
 
+import dev.tiller.cli.common.ByteCount;
 import dev.tiller.cli.common.Seconds;
 import dev.tiller.verifier.load.LoadPlan;
 import dev.tiller.verifier.workload.Schedule;
@@ -79,7 +80,8 @@ final class FleetLoadOptions {
 
   @Option(
       names = "--flood-payload-bytes",
-      paramLabel = "N",
+      paramLabel = "SIZE",
+      converter = ByteCount.class,
       description = "The size of the flood's messages. Default: 1 to 4 KB.")
   private @Nullable Integer floodPayloadBytes;
 

@@ -1,5 +1,6 @@
 package dev.tiller.cli.simulate;
 
+import dev.tiller.cli.common.Milliseconds;
 import dev.tiller.simulator.fleet.FleetSpec;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -40,12 +41,14 @@ final class FleetOptions {
   @Option(
       names = "--min-round-trip-ms",
       paramLabel = "MS",
+      converter = Milliseconds.class,
       description = "The lowest round trip. Default: 3.")
   private double minRoundTripMs = 3;
 
   @Option(
       names = "--max-round-trip-ms",
       paramLabel = "MS",
+      converter = Milliseconds.class,
       description = "The highest round trip. Default: 40.")
   private double maxRoundTripMs = 40;
 

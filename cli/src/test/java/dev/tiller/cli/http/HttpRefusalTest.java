@@ -61,6 +61,7 @@ class HttpRefusalTest extends HttpFixture {
       {} {}                             | text after
       {'wait':1}                        | unknown field "wait"
       {'wait_ms':'1'}                   | "wait_ms" must be an integer
+      {'wait_ms':'1w'}                  | "wait_ms": "1w" must be
       {'wait_ms':1,'wait_ms':2}         | wait_ms
       {'wait_ms':-1}                    | wait_ms is -1
       {'wait_ms':9223372036854775807}   | wait_ms is

@@ -29,6 +29,12 @@ class MessageReaderTest {
   }
 
   @Test
+  void acceptsADelayWithUnits() throws IOException {
+    assertThat(readMessages("{\"body\":\"a\",\"delay_ms\":\"1h30m\"}").get(0).delay())
+        .hasMinutes(90);
+  }
+
+  @Test
   void jsonBodyKeepsItsNumbersAsWritten() throws IOException {
     String body = "{\"price\":1.10,\"ids\":[12345678901234567890,1e400],\"note\":null}";
     Message message = readMessages("{\"body\":" + body + ",\"key\":\"k\"}").get(0);

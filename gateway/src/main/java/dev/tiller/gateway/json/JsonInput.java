@@ -11,6 +11,7 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.Message;
 import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.Quantities;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -107,7 +108,15 @@ public final class JsonInput {
     return false;
   }
 
+  /** Reads a number of milliseconds, or a string with units such as {@code 1h30m}. */
   public Duration readMilliseconds() throws IOException {
+    if (parser.hasToken(JsonToken.VALUE_STRING) && Quantities.hasUnit(parser.getText())) {
+      try {
+        return Duration.ofMillis(Quantities.parseDurationMs(parser.getText()));
+      } catch (IllegalArgumentException exception) {
+        throw createError("\"" + parser.currentName() + "\": " + exception.getMessage());
+      }
+    }
     return Duration.ofMillis(readLong());
   }
 

@@ -1,6 +1,9 @@
 package dev.tiller.verifier.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.DoubleNode;
+import com.fasterxml.jackson.databind.node.LongNode;
+import dev.tiller.protocol.Quantities;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +60,7 @@ final class JsonFields {
   }
 
   double getNumber(String name, double min, double max) {
-    JsonNode value = getRequired(name);
+    JsonNode value = getQuantity(name);
     if (!value.isNumber() || value.asDouble() < min || value.asDouble() > max) {
       throw createError(
           name,
@@ -73,7 +76,7 @@ final class JsonFields {
   }
 
   long getLong(String name, long min, long max) {
-    JsonNode value = getRequired(name);
+    JsonNode value = getQuantity(name);
     boolean isLong = value.canConvertToExactIntegral() && value.canConvertToLong();
     if (!isLong || value.asLong() < min || value.asLong() > max) {
       throw createError(
@@ -96,6 +99,29 @@ final class JsonFields {
 
   IllegalArgumentException createError(String name, String problem) {
     return new IllegalArgumentException("field " + pathPrefix + name + " " + problem);
+  }
+
+  /** Returns a field, converting a size or duration with units to the unit in its path. */
+  private JsonNode getQuantity(String name) {
+    JsonNode value = getRequired(name);
+    if (!value.isTextual()) {
+      return value;
+    }
+    String path = pathPrefix + name;
+    try {
+      if (path.contains("_bytes")) {
+        return new LongNode(Quantities.parseSizeBytes(value.asText()));
+      }
+      if (path.contains("_ms")) {
+        return new LongNode(Quantities.parseDurationMs(value.asText()));
+      }
+      if (path.endsWith("_s") && !path.endsWith("_per_s")) {
+        return new DoubleNode(Quantities.parseDurationMs(value.asText()) / 1000.0);
+      }
+      return value;
+    } catch (IllegalArgumentException exception) {
+      throw createError(name, "is invalid: " + exception.getMessage());
+    }
   }
 
   private JsonNode getRequired(String name) {

@@ -42,6 +42,17 @@ class WorkloadParserTest {
   }
 
   @Test
+  void acceptsSizesAndDurationsWithUnits() throws IOException {
+    String text =
+        Files.readString(FREIGHT)
+            .replace("4096", "\"4KiB\"")
+            .replace("30000", "\"30s\"")
+            .replace("\"duration_s\": 30", "\"duration_s\": \"0.5m\"");
+
+    assertThat(parseText(text)).isEqualTo(WorkloadParser.parseFile(FREIGHT));
+  }
+
+  @Test
   void ignoresAByteOrderMarkAndWindowsLineEnds() throws IOException {
     String text = "\uFEFF" + Files.readString(FREIGHT).replace("\n", "\r\n\r\n");
 

@@ -2,6 +2,7 @@ package dev.tiller.cli.bench.interfaces;
 
 import dev.tiller.cli.bench.LocalClusterOptions;
 import dev.tiller.cli.bench.MachineOptions;
+import dev.tiller.cli.common.ByteCount;
 import dev.tiller.cli.security.SecuredClusters;
 import dev.tiller.cli.security.SecurityFiles;
 import dev.tiller.gateway.json.JsonOutput;
@@ -49,7 +50,8 @@ public final class BenchInterfacesCommand implements Callable<Integer> {
 
   @Option(
       names = "--body-bytes",
-      paramLabel = "N",
+      paramLabel = "SIZE",
+      converter = ByteCount.class,
       description = "The size of a body (default: ${DEFAULT-VALUE}).")
   private int bodyBytes = 100;
 

@@ -1,4 +1,4 @@
-package dev.tiller.broker.config;
+package dev.tiller.protocol;
 
 import java.math.BigDecimal;
 import java.util.Locale;
@@ -24,10 +24,17 @@ public final class Quantities {
           "gib", 1L << 30,
           "tib", 1L << 40);
 
+  private static final int MAX_TEXT_LENGTH = 100;
+
   private static final Pattern TERM =
       Pattern.compile("\\G([0-9]{1,18}(?:\\.[0-9]{1,9})?) ?([a-z]+) ?");
 
   private Quantities() {}
+
+  /** Returns whether {@code text} has a letter, and so is not a plain number. */
+  public static boolean hasUnit(String text) {
+    return text.chars().anyMatch(Character::isLetter);
+  }
 
   /** Returns a duration in milliseconds, or throws {@link IllegalArgumentException}. */
   public static long parseDurationMs(String text) {
@@ -46,6 +53,11 @@ public final class Quantities {
   }
 
   private static long sumTerms(String text, Map<String, Long> units, String expectation) {
+    if (text.length() > MAX_TEXT_LENGTH) {
+      throw new IllegalArgumentException(
+          "the value has %d characters but the limit is %d"
+              .formatted(text.length(), MAX_TEXT_LENGTH));
+    }
     String problem = "\"" + text + "\" must be " + expectation;
     String terms = text.strip().toLowerCase(Locale.ROOT);
     Matcher term = TERM.matcher(terms);
