@@ -8,10 +8,13 @@ was set, and never delete the state of a key with messages.
 | A timestamp in each state row | Not built. It changes the format for every queue, and a commit that keeps the state would have to rewrite it. |
 | A RocksDB compaction filter | Not built. Replicas would delete at different times, and the filter cannot see a key's messages. |
 | An index by expiry time | Not built. Each commit would read and delete its old entry, and existing states would still need a scan. |
-| **A sweep writes an idle row for each state, and a commit deletes it** | Chosen. It costs one blind delete per commit, and four scans per TTL, only on queues with a TTL. |
+| **A sweep writes an idle row for each state, and a commit deletes it** | Chosen. It costs four scans per TTL, and one blind delete per commit on queues that have had a TTL. |
 
-Commits delete no idle rows while the TTL is off, so each row names the generation of the setting. Without that, setting a TTL again
-would delete states that were just written. Ages use the tick clock, because a wall clock that jumps forward would erase a ledger.
+At first a commit deleted the idle row only if the queue had a TTL. But successive leaders can have different cached settings, so one
+kept the row and the next deleted a state that was just committed. A flag in the queue's row now decides it.
+
+Each idle row names the generation of the setting, so a TTL that is set again counts from then.
+Ages use the tick clock, because a wall clock that jumps forward would erase a ledger.
 
 Reads see only committed rows. Without the set of keys that changed during a page, a sweep deletes the state of a key whose commit is
 still in the log: `StateTtlTest.commitThatTheSweepCannotReadYetKeepsTheState` fails when that set is not updated.

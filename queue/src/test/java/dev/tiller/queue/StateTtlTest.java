@@ -99,11 +99,11 @@ class StateTtlTest {
   @Test
   void ttlThatIsSetAgainCountsFromThen() {
     setTtl(TTL_MS);
-    writeStates(1);
+    writeStates(2);
     cluster.loop.advanceMs(TTL_MS / 2);
     setTtl(0);
     cluster.loop.advanceMs(2 * TTL_MS);
-    writeStates(2);
+    writeStates(1);
     assertThat(countRows(Tables.IDLE_STATE)).isEqualTo(1);
 
     setTtl(TTL_MS);
@@ -111,6 +111,29 @@ class StateTtlTest {
     assertThat(countRows(Tables.STATE)).isEqualTo(2);
     cluster.loop.advanceMs(TTL_MS);
     assertThat(countRows(Tables.STATE)).isZero();
+  }
+
+  @Test
+  void commitAtALeaderThatHasNotLearnedTheTtlRestartsIt() {
+    setTtl(TTL_MS);
+    writeStates(1);
+    cluster.loop.advanceMs(TTL_MS / 2);
+    assertThat(cluster.splitShard(TestCluster.getRouteKey(DISPATCH, KEY))).isTrue();
+    setCachedTtl(0);
+    cluster.loop.advanceMs(TTL_MS);
+    TestWorker newWorker = cluster.subscribeWorker(DISPATCH, 1000);
+    cluster.sendMessages(DISPATCH, KEY, "a");
+    newWorker.commit(newWorker.takeOnlyGrant());
+
+    setCachedTtl(TTL_MS);
+    cluster.loop.advanceMs(TTL_MS - 1);
+
+    assertThat(hasState()).isTrue();
+  }
+
+  /** Successive leaders can have different settings until the shard has confirmed a change. */
+  private void setCachedTtl(long ttlMs) {
+    cluster.catalog.editSettings(DISPATCH, settings -> settings.setStateTtlMs(ttlMs));
   }
 
   private void setTtl(long ttlMs) {

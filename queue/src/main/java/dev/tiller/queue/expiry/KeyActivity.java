@@ -1,6 +1,5 @@
 package dev.tiller.queue.expiry;
 
-import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
@@ -22,15 +21,11 @@ public final class KeyActivity {
 
   /** Records a commit, whether or not it changes the state. */
   public void recordCommit(KeyEntry entry) {
-    // A queue without states has no idle state rows, and so needs no tombstones.
-    if (entry.isUnkeyed() || !entry.queue.getCounts().getHasStates()) {
-      return;
-    }
-    QueueDescriptor queue = runtime.catalog.findQueue(entry.queue.queueId);
-    if (queue != null && queue.getSettings().getStateTtlMs() > 0) {
+    // The TTL setting cannot decide this, because another leader may have cached another value.
+    if (!entry.isUnkeyed() && entry.queue.getCounts().getHasIdleStates()) {
       runtime.store.delete(entry.rowKey.withTable(Tables.IDLE_STATE));
-      recordChange(entry.rowKey.routeKey());
     }
+    recordChange(entry.rowKey.routeKey());
   }
 
   /** Makes a sweep skip the keys with {@code routeKey} if they are in its current page. */

@@ -8,6 +8,7 @@ import dev.tiller.queue.enqueue.DelayedMessages;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyStates;
 import dev.tiller.queue.ordering.KeyTable;
+import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.rows.IdleStateRow;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.RowCodec;
@@ -80,6 +81,7 @@ public final class StateSweeper {
   private final class PageSweep {
     private final QueueDescriptor queue;
     private final QueueSettings settings;
+    private final QueueState queueState;
     private final LongSet changedRouteKeys;
     private final Operation reads = new Operation();
     private final List<RowKey> missingIdleRows = new ArrayList<>();
@@ -88,6 +90,7 @@ public final class StateSweeper {
     PageSweep(QueueDescriptor queue, LongSet changedRouteKeys) {
       this.queue = queue;
       settings = queue.getSettings();
+      queueState = keys.getQueues().acquireQueue(queue.getQueueId(), reads);
       this.changedRouteKeys = changedRouteKeys;
     }
 
@@ -148,6 +151,7 @@ public final class StateSweeper {
       for (RowKey idleKey : missingIdleRows) {
         if (!changedRouteKeys.contains(idleKey.routeKey())) {
           runtime.store.put(idleKey, value);
+          keys.getQueues().editCounts(queueState).setHasIdleStates(true);
         }
       }
     }

@@ -81,6 +81,7 @@ public final class QueueTable {
             .setMessageCount(Math.round(counts.getMessageCount() * fraction))
             .setLeasedCount(Math.round(counts.getLeasedCount() * fraction))
             .setHasStates(counts.getHasStates())
+            .setHasIdleStates(counts.getHasIdleStates())
             .setHasDeadLetters(counts.getHasDeadLetters())
             .setMaxStateBytes(queue.getMaxStateBytes())
             .setLegacyPurgeNumber(counts.getLegacyPurgeNumber());
