@@ -28,8 +28,11 @@ Longest waits in `constant-backlog-15` and `-60`, on three brokers of a heavily 
 | Before | 57 s | 195 s |
 | Paging by age (`d744ac56`) | 30.8 s | 145 s, with a p99 of 87 s and a p99.9 of 89 s |
 | Also a ready list by age (`73ea7fc4`) and credit by age (`ec492e47`) | 20.4, 19.5, 20.6, 29.0 s | 70.8, 66.6, 62.4 s |
+| `1c8ea932` | 20.7, 20.2, 20.6 s | 62.4 s |
 
-In the run with 29.0 s, the host paused the brokers 59 times and the backlog itself grew to 19.5 s.
+In the run with 29.0 s, the host paused the brokers 59 times and the backlog itself grew to 19.5 s. Two more runs of `1c8ea932` missed
+with 30.1 and 68.2 s. They were confined to eight cores at a load average near 150, where workers could not keep up and the backlog
+grew to 25 and 33 s.
 
 The first guess, that paging was the only cause, was wrong. The two others were not timed separately on real brokers.
 
@@ -49,3 +52,33 @@ With paging by age they were 1.21 to 1.26, except for two cases:
 | Groups of 50 unkeyed messages share a route key, so a page is no random sample | 1.68 |
 | Ten failovers per backlog; the new leader continues after the last page | 1.77 |
 | The same, but it repeats that page | 1.44 |
+
+## Cost
+
+Seconds to drain a backlog in `tiller bench` (the second stage of `freight.json`, three brokers of 4 cores, warm page cache), in three
+alternating runs on an idle host:
+
+| Backlog | Hash order (`926c095a`) | By age (`73ea7fc4`) |
+|---|---|---|
+| 2 million messages of 100 bytes | 8.1, 8.0, 7.3 | 7.7, 8.2, 8.0 |
+| 300,000 of 1-4 KB | 2.32, 2.07, 1.96 | 2.47, 2.28, 2.08 |
+
+The ranges overlap, but the short drain took 0.1 to 0.2 s longer in every pair. One pair with 4 million small messages on a shared host
+gave 20.7 s before and 16.9 s after. A cold disk was not measured.
+
+## The rate of a drain is still uneven
+
+`steady-drain` requires each second's commits to be within 75-125% of the mean. It misses. Each range is one run, with the brokers'
+cores nearly saturated; the hosts and their load differed, so only the miss itself is certain.
+
+| Variant | Range | Longest `write_buffer` wait |
+|---|---|---|
+| Checkpoint pressure slows the grants of queues with outputs | 59-136%, 45-163% | 0.6-0.7 s |
+| The same, and a grant from disk costs four times as much | 54-140% | 0.5 s |
+| The first, with a quarter of the read-ahead | 59-134% | 0.6 s |
+| That, with 128 pending commits per worker and four times the store's write rate | 30-147%, with 31 slow log flushes | 0.2 s |
+| Checkpoint pressure slows only sends (`1c8ea932`) | 58-137%, 68-130% | 7.2 s, 2.8 s |
+
+The first stage's outputs fill the write buffers faster than checkpoints empty them. A trace of the second variant showed the pressure
+swinging between 0 and about 0.8 with each checkpoint, roughly once a second, and the commits with it. Without that limit, replication
+pauses instead. In the last second of that trace, two of the three brokers had nothing left to deliver.
