@@ -70,6 +70,8 @@ public final class WideQueueScenario implements Scenario {
               workerCase.name() + ".max_wait_ms",
               latency.max() - workerCase.handlerMs(),
               MAX_WAIT_MS);
+          // Queues share the 18 shards in proportion to their expected rates.
+          operator.getAdmin().deleteQueue(queue).join();
         }
       }
     }
