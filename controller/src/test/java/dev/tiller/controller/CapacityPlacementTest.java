@@ -6,6 +6,7 @@ import dev.tiller.shard.replica.ShardLoad;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,6 +74,25 @@ class CapacityPlacementTest {
     assertThat(broker.listLedShards()).isEmpty();
     cluster.loop.advanceMs(60_000);
     assertThat(broker.listLedShards()).isNotEmpty();
+  }
+
+  @Test
+  void aStalledBrokerGivesNoLoadToSaturatedPeers() {
+    FakeCluster cluster = FakeCluster.startCluster(15, 3);
+    DeclaredLoad load = new DeclaredLoad(cluster, 200, 15 * OPERATIONS_PER_BROKER / 2);
+    cluster.loop.advanceMs(15_000);
+    load.startTraffic();
+    List<FakeBroker> peers = Stream.of(4, 5, 7, 8).map(cluster::getBroker).toList();
+    peers.forEach(peer -> peer.machine.pauseDelayMs = 3);
+    cluster.loop.advanceMs(10_000);
+
+    cluster.getBroker(6).machine.writeWaitMs = 1500;
+    for (int step = 0; step < 20; step++) {
+      cluster.loop.advanceMs(500);
+      assertThat(peers).allMatch(peer -> peer.getLeaderLoad() < 1.15 * OPERATIONS_PER_BROKER);
+    }
+
+    assertThat(cluster.getBroker(6).getLeaderLoad()).isLessThan(0.5 * OPERATIONS_PER_BROKER);
   }
 
   @Test

@@ -139,7 +139,7 @@ final class LoadMetric {
 
   /** Returns whether {@code target} can take {@code load} for the sake of {@code source}. */
   boolean canTakeLoad(ProjectedBroker source, ProjectedBroker target, double load) {
-    return getExcess(target) + load < getCeiling(source) && (load <= 0 || canReceiveLoad(target));
+    return !target.view.capacity().exceeded() && load < computeRoom(target, getCeiling(source));
   }
 
   /** Returns whether {@code shard}'s load should go from {@code source} to {@code target}. */
@@ -151,10 +151,9 @@ final class LoadMetric {
   double computeMaxShift(ProjectedBroker source) {
     double ceiling = getCeiling(source);
     return brokersByExcess.stream()
-        .filter(this::canReceiveLoad)
-        .mapToDouble(target -> ceiling - getExcess(target))
+        .mapToDouble(target -> computeRoom(target, ceiling))
         .max()
-        .orElse(0);
+        .orElseThrow();
   }
 
   double getMinShift(ProjectedBroker source) {
@@ -194,9 +193,13 @@ final class LoadMetric {
             Math.round(100 * getLimit(broker) / fairLoad));
   }
 
-  /** Excludes a broker that is, or recently was, saturated or stalled itself. */
-  private boolean canReceiveLoad(ProjectedBroker broker) {
-    return getSpareCapacity(broker) >= 0 && getLimit(broker) > CRITICAL_EXCESS_FRACTION * fairLoad;
+  /**
+   * A broker without measured room must not exceed its limit, or overload spreads from peer to
+   * peer.
+   */
+  private double computeRoom(ProjectedBroker target, double ceiling) {
+    boolean hasRoom = getSpareCapacity(target) > MIN_SHIFT_FRACTION * fairLoad;
+    return (hasRoom ? ceiling : Math.min(0, ceiling)) - getExcess(target);
   }
 
   private static double computeFairLoad(double totalLoad, double[] ascendingCapacities) {

@@ -90,6 +90,7 @@ final class CapacityEstimator {
     final LoopUsage usage;
     boolean hasNewUsage;
     boolean exceeded;
+    boolean everExceeded;
     int steadySampleCount;
     int holdSampleCount;
     double capacity = Double.POSITIVE_INFINITY;
@@ -266,7 +267,9 @@ final class CapacityEstimator {
       capacity = Math.min(capacity, computeMedian(DoubleStream.of(stalledCapacities)));
     }
     estimate.exceeded = capacity < sample.load();
-    estimate.capacity = Math.max(MIN_CAPACITY, capacity);
+    estimate.everExceeded |= estimate.exceeded;
+    // Busy loops alone do not show that a broker cannot lead the mean load.
+    estimate.capacity = Math.max(estimate.everExceeded ? MIN_CAPACITY : 1, capacity);
   }
 
   private static double computeMedian(DoubleStream values) {
