@@ -1,0 +1,68 @@
+# Placement by capacity
+
+## Problem
+
+On 200 brokers, the balancer of `placement-and-balancing.md` made about 900 changes per run under traffic of a constant shape. It counted
+completed operations, so a broker that fell behind looked lightly loaded, and it gave the controller's broker a full share. One of nine
+brokers paused for 18 ms of every 30 was never detected.
+
+"Model" is `FleetPlacementBenchmark -Dqueues=3000`: the real controller and agents, and machines whose utilization is linear in their load and
+whose speeds differ by up to two. "Simulator" is `tiller simulate-fleet --brokers 20 --ramp`. "24 machines" are real ones with 4 cores and
+a scaled `tidemark.json`. Each figure is one run, and flow control changed between some of them.
+
+## Expected rates
+
+The old rule knew only queues above 5,000 sends/s, and cut them into parts of that size, which is 83% of a broker's share at 200 brokers.
+Each move replaced one replica. Now all rates count, and an empty shard moves whole to its new leader's existing replica set.
+
+| Model, 200 brokers at 75% mean utilization | Before | After |
+|---|---|---|
+| Changes before the traffic; time | 414; 25 s | 468; 10 s |
+| Changes in the first minute of traffic | 560 | 201 |
+| In the next four minutes | 2, 0, 0, 0 | 15, 2, 0, 0 |
+| Highest utilization at the end | 115% | 90% |
+| Mean replication peers | 7.3 | 4.7 |
+
+The "after" column predates the rule for stalled writes. At 60% it had 16 changes in the first minute and 1 later. At 88%, where the slow
+machines start at 135%, it had 269, then 32, 16, 9 and 4. The old balancer settles in this model, which has no bursts. On 24 machines the
+placement took 3 s.
+
+## Which signal
+
+| Tried | Result |
+|---|---|
+| Utilization, as CPU time | On 24 machines it was 30-46% at every rate, saturation included. |
+| Utilization with run-queue time | 65% on a lightly loaded host, and 72-88% on healthy machines: small batches fill any idle time. It counts only with a delay above 2 ms. |
+| The mean delay of a broker's loops | It hid one loop at 99%. Simulator at 1,400 sends/s: p99 grew to 17 s. With the worst loop's delay, and transfers chosen by loop, it was 0.85 s. |
+| 4.5 times the median delay for 2 s, or saturation for 5 s, removing up to half the load | Good in both simulations. **On 24 machines it made 8 and 17 transfers per 25 s at healthy rates**, and limits fell to 13%. Compilation and checkpoints take a machine's idle core for 5-10 s, and each transfer causes more of them. |
+| **Waiting work as well, in 11 of 15 s, removing one shard** | No change at those rates on 24 machines. It reacts later: the simulator's p99 at 1,400 sends/s was 1.6 to 9.5 s in the third half-minute. |
+| Loop signals alone | In that run one machine's network degraded. Its batches took 1-8 s with normal loops, and it kept its shards for two minutes. Write waits were added; their bounds come from that run. |
+
+## What else failed
+
+- **A capacity that fell only on lasting evidence.** Receivers were never measured between transfers, so one reached 3.4 times the mean. Spare
+  capacity now vanishes within 2 s, and only a capacity below the load needs more evidence.
+- **More spare capacity for brokers with a low delay.** It gave 1.5% more commits in the overloaded simulator, and 500 changes a minute
+  instead of 8-29 in the model of 80 brokers at 88%.
+- **A tolerance that widened with the median utilization,** to fill fast machines. On 24 machines it moved between 114% and 147%, so receivers
+  became sources.
+- **Shifts of any size.** Near saturation, the model of 80 brokers split for ever, with about 90 changes a minute. A shift now needs a tenth of the fair load.
+- **Evacuating an overloaded broker as slow.** Its eight shards overloaded its neighbours in the simulator. A full loop now excuses a long heartbeat.
+- **Fuller receivers for a saturated broker** (`placement-fuller-receivers.patch`). The simulator's last p99 was 4.9, 2.5 and 34 s on three seeds,
+  against 9.5, 41 and 7.6 s without it.
+
+## A paused follower
+
+Without its leaderships, a broker paused for 300 ms of every 400 still raised p99 from 73 to 150 ms. The attribution showed replication waits
+of one tick: it was in the majority, and the healthy follower was deferred. A leader now defers the follower that was late most recently,
+which gave 95 ms against 67.
+
+## The controller's broker
+
+Heartbeats are held for 500 ms but pings were due after 300, and every router asked the first broker for routing after a change. Both are
+fixed. Neither gain was measured alone.
+
+## Open
+
+- A replica cannot change its loop, so a transfer must choose among two loops.
+- Within a few percent of the cluster's capacity, placement takes minutes: 20 to 40 changes a minute on 20 simulated brokers.
