@@ -70,10 +70,10 @@ class FullDiskScenarioTest {
     assertThat(pipeline.awaitErrorCode(producer.send(createMessage(KEY, "x"))))
         .isEqualTo(OVERLOADED);
 
-    assertThat(pipeline.listBrokers())
-        .allSatisfy(
-            broker -> assertThat(broker.getDisk().getFreeBytes()).isGreaterThan(RESERVE_BYTES / 4));
+    verifyRemainingReserve(pipeline);
+    // Space that was freed meanwhile can admit more commits.
     long commitCount = awaitLastCommit(pipeline);
+    verifyRemainingReserve(pipeline);
     amplifier.getProcess().kill();
     pipeline.listBrokers().forEach(broker -> broker.crashProcess(true));
     pipeline.listBrokers().forEach(SimulatedBroker::startProcess);
@@ -148,6 +148,12 @@ class FullDiskScenarioTest {
         .listBrokers()
         .forEach(broker -> broker.getDisk().setFreeBytes(SimulatedDisk.AMPLE_FREE_BYTES));
     pipeline.verifyEffects(expectedStates);
+  }
+
+  private static void verifyRemainingReserve(Pipeline pipeline) {
+    assertThat(pipeline.listBrokers())
+        .allSatisfy(
+            broker -> assertThat(broker.getDisk().getFreeBytes()).isGreaterThan(RESERVE_BYTES / 4));
   }
 
   /** Starts two queues whose commits each output two messages to the other. */
