@@ -33,7 +33,7 @@ final class PostgresServer implements AutoCloseable {
 
   private final Path binDirectory = findBinDirectory();
   private final Path directory = Files.createTempDirectory("tiller-postgres-");
-  private final int port = Ports.findFreePair(candidate -> false);
+  private final int port = Ports.reserveFreePair();
   private final List<String> commandPrefix = new ArrayList<>();
   private final ChildProcess process;
   private final Connection connection;
@@ -106,9 +106,7 @@ final class PostgresServer implements AutoCloseable {
   ChildProcess startExample(Class<?> example, EmbeddedBroker broker) {
     List<String> command =
         ChildProcess.buildJavaCommand(
-            List.of("-Xmx128m", "-XX:TieredStopAtLevel=1"),
-            example.getName(),
-            List.of(broker.getBootstrap(), getJdbcUrl()));
+            List.of("-Xmx128m"), example.getName(), List.of(broker.getBootstrap(), getJdbcUrl()));
     return ChildProcess.start(command, Map.of(), directory.resolve("example.log"));
   }
 

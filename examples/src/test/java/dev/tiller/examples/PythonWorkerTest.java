@@ -49,7 +49,7 @@ class PythonWorkerTest {
     Stream.of("a", "b", "ü")
         .forEach(body -> producer.send("input", "key", body.getBytes(UTF_8)).join());
 
-    String address = "127.0.0.1:" + Ports.findFreePair(port -> false);
+    String address = "127.0.0.1:" + Ports.reserveFreePair();
     List<String> command =
         List.of("python3", "python/worker.py", "http://" + address, "input", "output");
     BrokerProbes probes =

@@ -25,7 +25,7 @@ class DevCommandTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   @TempDir Path directory;
-  private final int port = Ports.findFreePair(candidate -> false);
+  private final int port = Ports.reserveFreePair();
 
   @Test
   void leavesNoBrokerAfterSigkillAndReopensItsCluster() throws IOException {

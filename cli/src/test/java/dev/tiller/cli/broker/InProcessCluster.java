@@ -32,8 +32,7 @@ final class InProcessCluster implements AutoCloseable {
   InProcessCluster(Path directory, Map<String, String> settings) {
     this.directory = directory;
     while (addresses.size() < BROKER_IDS.size()) {
-      addresses.add(
-          "127.0.0.1:" + Ports.findFreePair(port -> addresses.contains("127.0.0.1:" + port)));
+      addresses.add("127.0.0.1:" + Ports.reserveFreePair());
     }
     startBrokers(settings);
     try (TillerClient client = connect()) {

@@ -1,6 +1,7 @@
 package dev.tiller.cli.broker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tiller.broker.BrokerIdentity;
 import dev.tiller.broker.BrokerSettings;
@@ -10,6 +11,9 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.transport.netty.TlsContexts;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.net.BindException;
+import java.net.DatagramSocket;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -21,8 +25,11 @@ import java.util.zip.ZipInputStream;
 
 /** Extracts the archived data directories of a single broker, and runs a broker on them. */
 final class StoredDataArchive {
+  private static final String HOST = "127.74.0.1";
+  private static final int PORT = 27390;
+
   /** Stored in the data as the broker's identity. */
-  private static final String ADDRESS = "127.74.0.1:27390";
+  private static final String ADDRESS = HOST + ":" + PORT;
 
   static final Duration TIMEOUT = Duration.ofMinutes(1);
 
@@ -39,7 +46,20 @@ final class StoredDataArchive {
     }
   }
 
+  /** Holds the UDP port of the fixed address as a lock against other builds on this machine. */
   static void runBroker(Path dataDirectory, Consumer<TillerClient> action) {
+    try (DatagramSocket unused =
+        await("the release of " + ADDRESS)
+            .atMost(TIMEOUT)
+            .ignoreException(BindException.class)
+            .until(
+                () -> new DatagramSocket(new InetSocketAddress(HOST, PORT)),
+                DatagramSocket::isBound)) {
+      runBrokerUnderLock(dataDirectory, action);
+    }
+  }
+
+  private static void runBrokerUnderLock(Path dataDirectory, Consumer<TillerClient> action) {
     BrokerIdentity identity =
         new BrokerIdentity(ADDRESS, ADDRESS, "", List.of(), ClusterCredential.NONE);
     List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();

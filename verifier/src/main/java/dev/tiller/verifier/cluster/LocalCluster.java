@@ -148,7 +148,7 @@ public final class LocalCluster implements AutoCloseable {
     int index = brokers.size();
     int port =
         options.basePort == 0
-            ? Ports.findFreePair(free -> brokers.stream().anyMatch(b -> b.getPort() == free))
+            ? Ports.reserveFreePair()
             : options.basePort + Ports.BROKER_STRIDE * index;
     Ports.requireFreePair(port);
     LocalBroker broker = new LocalBroker(index, port, directory, seeds);

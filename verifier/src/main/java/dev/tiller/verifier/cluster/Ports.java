@@ -1,11 +1,13 @@
 package dev.tiller.verifier.cluster;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.IntPredicate;
 
 /** Chooses the pair of loopback ports on which a broker listens. */
 public final class Ports {
@@ -17,13 +19,19 @@ public final class Ports {
   private static final int MAX_PORT = 32_000;
   private static final int MAX_ATTEMPTS = 1000;
 
+  /** Keeps the sockets reachable, because the garbage collector would close them. */
+  private static final List<DatagramSocket> RESERVATIONS = new CopyOnWriteArrayList<>();
+
   private Ports() {}
 
-  /** Returns an even port that is free, as is its successor. */
-  public static int findFreePair(IntPredicate isAssigned) {
+  /**
+   * Returns an even port that is free, as is its successor. Until this JVM exits, no other call in
+   * any process returns that port, so it stays available while its broker is stopped.
+   */
+  public static int reserveFreePair() {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       int port = 2 * ThreadLocalRandom.current().nextInt(MIN_PORT / 2, MAX_PORT / 2);
-      if (!isAssigned.test(port) && isFreePair(port)) {
+      if (isFreePair(port) && tryReservePort(port)) {
         return port;
       }
     }
@@ -37,6 +45,16 @@ public final class Ports {
   static void requireFreePair(int port) {
     if (!isFreePair(port)) {
       throw new IllegalStateException("port " + port + " or " + (port + 1) + " is in use");
+    }
+  }
+
+  /** Binds the UDP port with the same number, which serves as a lock between processes. */
+  private static boolean tryReservePort(int port) {
+    try {
+      RESERVATIONS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+      return true;
+    } catch (IOException e) {
+      return false;
     }
   }
 
