@@ -10,6 +10,11 @@
   <artifactId>tiller-simulator</artifactId>
   <description>Production code under a seeded network, disk and clock.</description>
 
+  <properties>
+    <!-- These tests allocate on every core. -->
+    <argLine>-XX:+UseParallelGC -XX:+UseTransparentHugePages</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tiller</groupId>

@@ -31,7 +31,7 @@ class DnsCacheTest {
     // The timeout is below the 30 s for which the JVM caches an address by default.
     List<String> command =
         ChildProcess.buildJavaCommand(
-            List.of("-XX:TieredStopAtLevel=1", "-Djdk.net.hosts.file=" + hostsFile),
+            List.of("-Djdk.net.hosts.file=" + hostsFile),
             Tiller.class.getName(),
             List.of("queue", "list", "--timeout=28s", "--bootstrap=broker.invalid:" + port));
     ChildProcess process;

@@ -1,9 +1,8 @@
 package dev.tiller.cli;
 
+import dev.tiller.cli.ClusterPool.Reservation;
 import dev.tiller.verifier.cluster.LocalBroker;
 import dev.tiller.verifier.cluster.LocalCluster;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -12,14 +11,14 @@ import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.support.TypeBasedParameterResolver;
 
 /**
- * Injects one cluster of three broker processes into all tests of this module. After each test it
- * resumes and restarts the brokers, and fails the test if one has crashed.
+ * Injects a cluster of three broker processes. A test class has exclusive use of its cluster, which
+ * later classes reuse. After each test this extension resumes and restarts the brokers, and fails
+ * the test if one has crashed.
  */
 public final class SharedCluster extends TypeBasedParameterResolver<LocalCluster>
     implements AfterEachCallback {
   /** These flags shorten the start on a machine with few cores. */
-  public static final List<String> JVM_FLAGS =
-      List.of("-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2");
+  public static final List<String> JVM_FLAGS = List.of("-Xmx512m", "-XX:ActiveProcessorCount=2");
 
   @Override
   public LocalCluster resolveParameter(ParameterContext parameter, ExtensionContext context) {
@@ -45,19 +44,17 @@ public final class SharedCluster extends TypeBasedParameterResolver<LocalCluster
   }
 
   private static LocalCluster getCluster(ExtensionContext context) {
-    return context
-        .getRoot()
-        .getStore(Namespace.GLOBAL)
-        .computeIfAbsent(SharedCluster.class, key -> startCluster(), LocalCluster.class);
-  }
-
-  private static LocalCluster startCluster() {
-    try {
-      return LocalCluster.builder(3)
-          .configureBrokers(broker -> broker.addJvmFlags(JVM_FLAGS))
-          .start();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    if (context.getTestMethod().isPresent()) {
+      return getCluster(context.getParent().orElseThrow());
     }
+    ClusterPool pool =
+        context
+            .getRoot()
+            .getStore(Namespace.GLOBAL)
+            .computeIfAbsent(ClusterPool.class, key -> new ClusterPool(), ClusterPool.class);
+    return context
+        .getStore(Namespace.GLOBAL)
+        .computeIfAbsent(Reservation.class, key -> pool.reserveCluster(), Reservation.class)
+        .cluster();
   }
 }

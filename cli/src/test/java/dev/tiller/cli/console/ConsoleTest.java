@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import dev.tiller.cli.SharedCluster;
 import dev.tiller.cli.http.HttpCaller;
 import dev.tiller.cli.security.SecuredCluster;
+import dev.tiller.cli.security.UsesSecuredCluster;
 import dev.tiller.client.Message;
 import dev.tiller.client.Producer;
 import dev.tiller.client.ReceiveOptions;
@@ -27,7 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /** Uses the console in a real browser, and saves screenshots in {@code target/screenshots}. */
-@ExtendWith({SharedCluster.class, SecuredCluster.Resolver.class})
+@ExtendWith(SharedCluster.class)
+@UsesSecuredCluster
 class ConsoleTest {
   private static final String MARKUP = "<b>bold</b><img alt=x>";
   private static final QueueOptions SINGLE_ATTEMPT =

@@ -39,10 +39,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Clients at the limits cannot end a broker with 1 GiB of heap, or starve a small client. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Isolated("A flood saturates the CPUs")
 class FloodTest {
   private static final Duration FLOOD_DURATION =
       Duration.ofSeconds(Long.getLong("flood.seconds", 5));

@@ -29,12 +29,11 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@ExtendWith(SecuredCluster.Resolver.class)
+@UsesSecuredCluster
 class AuthenticationTest {
   private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(2);
 

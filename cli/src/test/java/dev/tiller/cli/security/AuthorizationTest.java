@@ -27,9 +27,8 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 
-@ExtendWith(SecuredCluster.Resolver.class)
+@UsesSecuredCluster
 class AuthorizationTest {
   private static final ReceiveOptions WAITING =
       ReceiveOptions.DEFAULT.withWaitTime(Duration.ofSeconds(20));

@@ -10,10 +10,9 @@ import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.TokenGrant;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 
 /** Checks which names of queues and principals a response contains. */
-@ExtendWith(SecuredCluster.Resolver.class)
+@UsesSecuredCluster
 class DisclosureTest {
   private final String tokenName = "token-" + UUID.randomUUID();
   private final String ownQueue = "own-" + UUID.randomUUID();

@@ -13,10 +13,9 @@ import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.TokenGrant;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 
 /** Follows the procedures of docs/security.md that give a producer another token. */
-@ExtendWith(SecuredCluster.Resolver.class)
+@UsesSecuredCluster
 class ProducerOwnershipTest {
   private final String name = "owned-" + UUID.randomUUID();
   private final SecuredCluster secured;

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.extension.support.TypeBasedParameterResolver;
 public record SecuredCluster(LocalCluster cluster, SecurityFiles files, TillerClient root)
     implements AutoCloseable {
   /** Injects one instance into all tests of this module. */
-  public static final class Resolver extends TypeBasedParameterResolver<SecuredCluster> {
+  static final class Resolver extends TypeBasedParameterResolver<SecuredCluster> {
     @Override
     public SecuredCluster resolveParameter(ParameterContext parameter, ExtensionContext context) {
       return context

@@ -25,10 +25,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 
 /** Runs clients that can connect to only one broker, which does not lead the controller. */
-@ExtendWith(SecuredCluster.Resolver.class)
+@UsesSecuredCluster
 class TlsRelayTest {
   private static final int TIMEOUT_MS = 30_000;
   private static final int SEND_BUFFER_BYTES = 8 << 20;

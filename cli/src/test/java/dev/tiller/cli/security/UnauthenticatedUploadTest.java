@@ -12,9 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 
-@ExtendWith(SecuredCluster.Resolver.class)
+@UsesSecuredCluster
 class UnauthenticatedUploadTest {
   @Test
   void stalledUploadsWithAnInvalidTokenAreRefusedEarlyAndHoldNoMemory(SecuredCluster secured)

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.cli.security.SecuredCluster;
+import dev.tiller.cli.security.UsesSecuredCluster;
 import dev.tiller.client.admin.QueueStats;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
 
-@ExtendWith(SecuredCluster.Resolver.class)
+@UsesSecuredCluster
 class InterfaceTrialsTest {
   @Test
   void measuresEveryInterfaceOverTls(SecuredCluster secured) throws Exception {
