@@ -48,7 +48,8 @@ public final class VouchCommand extends DestructiveCommand {
   protected void runCommand(TillerClient client) {
     AdminClient admin = client.getAdminClient();
     BrokerDescription description = admin.describeBroker(resolveAddress(admin)).join();
-    if (description.replicas().isEmpty()) {
+    // A vote request makes an emptied broker create a stateless replica, which has no membership.
+    if (description.replicas().stream().allMatch(replica -> replica.replicaIds().isEmpty())) {
       throw new IllegalStateException("broker " + broker + " holds no replica to vouch for");
     }
     List<Integer> unverifiedIds =

@@ -105,6 +105,14 @@ class DamagedDiskTest {
     assertThat(result.exitCode()).as(result.text()).isNotZero();
     assertThat(result.text()).contains("still wait", "broker 1", "broker 3", "majority");
     assertThat(runVouchCommand(1).text()).contains("holds no replica");
+    try (TillerClient client = cluster.connect()) {
+      String address = cluster.getAddress(1);
+      Waiting.requireWithin(
+          "a stateless replica on broker 1",
+          TIMEOUT,
+          () -> !client.getAdminClient().describeBroker(address).join().replicas().isEmpty());
+    }
+    assertThat(runVouchCommand(1).text()).contains("holds no replica");
   }
 
   private void sendMessages(int bodyBytes) {
