@@ -74,15 +74,7 @@ public final class Tiller {
           "warning: ignoring the unknown environment variable "
               + TerminalText.escapeText(variable));
     }
-    // Building the parsers of all commands would take a large part of a short command's time.
-    List<Class<?>> named =
-        SUBCOMMANDS.stream()
-            .filter(
-                type ->
-                    arguments.length > 0
-                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
-            .toList();
-    System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
+    System.exit(createCommandLine(arguments.length == 0 ? "" : arguments[0]).execute(arguments));
   }
 
   /**
@@ -90,6 +82,18 @@ public final class Tiller {
    */
   public static CommandLine createCommandLine() {
     return createCommandLine(SUBCOMMANDS);
+  }
+
+  /**
+   * Creates a parser of only the command {@code commandName}, or of all if none has that name.
+   * Building the parsers of all commands would take a large part of a short command's time.
+   */
+  static CommandLine createCommandLine(String commandName) {
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(type -> type.getAnnotation(Command.class).name().equals(commandName))
+            .toList();
+    return createCommandLine(named.isEmpty() ? SUBCOMMANDS : named);
   }
 
   private static CommandLine createCommandLine(List<Class<?>> subcommands) {

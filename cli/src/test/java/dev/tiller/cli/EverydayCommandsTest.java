@@ -411,7 +411,7 @@ class EverydayCommandsTest {
     StringWriter output = new StringWriter();
     StringWriter error = new StringWriter();
     int exitCode =
-        Tiller.createCommandLine()
+        Tiller.createCommandLine(arguments.split(" ")[0])
             .setOut(new PrintWriter(output))
             .setErr(new PrintWriter(error))
             .execute((arguments + " --bootstrap " + cluster.getBootstrap()).split(" "));
