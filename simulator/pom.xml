@@ -12,7 +12,7 @@
 
   <properties>
     <!-- These tests allocate on every core. -->
-    <argLine>-XX:+UseParallelGC -XX:+UseTransparentHugePages</argLine>
+    <argLine>-XX:+UseParallelGC -Xmn256m</argLine>
   </properties>
 
   <dependencies>
