@@ -106,15 +106,21 @@ class ElectionTest {
   @Test
   void transferOutlastsAnElectionTimeoutWhileItsTargetCatchesUp() {
     long timeoutMs = (long) TICK_MS * cluster.settings.electionTicks();
-    for (long flushMs : new long[] {timeoutMs * 3 / 4, timeoutMs * 3 / 2}) {
-      cluster.diskDelayMs = () -> flushMs;
-      cluster.getReplica(1).proposeEntry("flushed after " + flushMs + " ms");
-      cluster.advanceTime(5);
+    cluster.delayFilter = envelope -> envelope.message().getSenderId() == 3;
+    for (String payload : new String[] {"x", "y"}) {
+      cluster.getReplica(1).proposeEntry(payload);
+      cluster.advanceTime(10);
     }
-    cluster.diskDelayMs = () -> 2;
-
+    long lastIndex = cluster.getNode(1).getLastIndex();
     assertThat(cluster.getNode(1).transferLeadership(3)).isTrue();
-    cluster.advanceTime(2 * timeoutMs);
+
+    cluster.advanceTime(timeoutMs * 2 / 3);
+    cluster.releaseMessages(
+        envelope -> envelope.message().getAppendResponse().getDurableIndex() < lastIndex);
+    cluster.advanceTime(timeoutMs * 2 / 3);
+    cluster.delayFilter = envelope -> false;
+    cluster.releaseMessages(envelope -> true);
+    cluster.advanceTime(TICK_MS);
 
     assertThat(cluster.waitForLeader().id).isEqualTo(3);
   }
