@@ -80,7 +80,7 @@ Each ran once on the same brokers, on a busy machine, to see whether it shows it
 | `steady-drain`, without the last tenth of the backlog | 82-120% of the mean; 78-121% with one stage and four queues | 75-125% |
 
 `overloaded-shard` first required 90% of the offered 92,000/s. A queue that was split in advance committed 61,000/s under that load, so the
-criterion is now three times one shard's capacity.
+criterion became three times one shard's capacity. It has since been [made stricter](splits.md#the-criterion).
 
 `steady-drain` passed because it ignored the end of the drain. With the same load in `tiller bench`, 07bf5f9 committed 101,000-132,000/s for 17 s,
 and then 89, 80, 62, 43, 39 and 46 thousand. The scenario now judges those seconds too. We saw no swing from 15,000 to 130,000 in successive seconds.
