@@ -62,7 +62,19 @@ which gave 95 ms against 67.
 Heartbeats are held for 500 ms but pings were due after 300, and every router asked the first broker for routing after a change. Both are
 fixed. Neither gain was measured alone.
 
+## 200 machines
+
+The declared queues were placed with 69 splits and 195 moves, and the first 50 s of traffic had four changes. The step at 800,000 commits/s
+then had 82, and two minutes at 1.2 million about 800. About 70% were evacuations of stalled brokers. Near saturation an overloaded broker
+looks stalled, its peers were allowed to exceed their capacity for it, and they stalled in turn. Now only a peer with measured spare capacity
+may. That change has not run on real machines at this size.
+
+A `queue-spread` run on oversubscribed cores ended with one broker at 2.4 times the mean, probably because all loops were 80% busy and so no
+broker had spare capacity. A broker that has never been saturated or stalled may now always lead the mean load.
+
 ## Open
 
+- In the simulator at 1,200 sends/s, three seeds made 9, 36 and 47 changes in the minute after the ramp, and ended with p99 of 1.0, 2.1 and 9.5 s.
+- Followers are balanced by count of operations, not by capacity.
 - A replica cannot change its loop, so a transfer must choose among two loops.
 - Within a few percent of the cluster's capacity, placement takes minutes: 20 to 40 changes a minute on 20 simulated brokers.
