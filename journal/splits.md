@@ -70,8 +70,21 @@ still on the first broker. Nor is 90% of the offered rate unreachable: step 1 co
 140 µs per commit, five times the capacity takes 14 of the 15 cores, so that criterion would measure the cluster's peak. The scenario now
 also requires that no broker leads over a fifth of the queue, and only reports the time to 90%.
 
+## Results
+
+`overloaded-shard` met the new criterion after 6 s in both runs, and 90% of the offered rate after 7 and 12 s.
+
+| `queue-ramp`, target p99 200 ms | p50 ms | p99 ms | Flushes per 1,000 commits | Splits, moves, transfers while measured |
+|---|---|---|---|---|
+| Step 1 | 33 | 141 | 211 | 0, 0, 4 |
+| Step 4 | 31 | 139 | 191 | 0, 0, 0 |
+| With later changes to flow control, delivery and placement | 76 | 219 | 86 | 0, 1, 0 |
+| The same | 78 | 367 | 87 | 2, 2, 0 |
+
 ## Open
 
+- The last two runs miss. Their slowest messages waited for loops (90% and 47%) and flushes (8% and 37%). The median rose too, which
+  splits cannot explain. The responsible change was not identified, and no remedy was tried.
 - In step 1, about a third of the children had no leader for one election timeout. The cause was not found.
 - A large shard's parts are not throttled while they move, so their snapshots compete with the overload.
 - A named producer has one session, so its home shard forwards all its sends after a split.
