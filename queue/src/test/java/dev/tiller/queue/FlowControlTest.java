@@ -87,9 +87,9 @@ class FlowControlTest {
   }
 
   @Test
-  void writePressureWithholdsNoOrdinaryGrant() {
+  void pressureThatSlowsSendsWithholdsNoOrdinaryGrant() {
     cluster.sendToKeys(DISPATCH, "k", 100, 0);
-    cluster.getShard(DISPATCH).store.setWritePressure(1);
+    cluster.getShard(DISPATCH).store.setWritePressure(0.6);
     TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
 
     for (int count = 0; count < 100; count++) {

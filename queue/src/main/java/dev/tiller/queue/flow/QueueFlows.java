@@ -12,6 +12,9 @@ final class QueueFlows {
    */
   static final int DESTINATION_GAIN = 4;
 
+  /** Write pressure slows ordinary deliveries only once it has nearly stopped the sends. */
+  private static final double DELIVERY_PRESSURE_OFFSET = 0.5;
+
   /** The sends of producers. */
   final Flow sends;
 
@@ -31,6 +34,8 @@ final class QueueFlows {
 
   /** A commit has cost much more than its grant, so deliveries add to the work that waits. */
   boolean amplifying;
+
+  boolean hasOutputs;
 
   QueueFlows(FlowScheduler scheduler, RowStore store, EventLoop loop) {
     this.store = store;
@@ -56,8 +61,8 @@ final class QueueFlows {
   }
 
   private double getDeliveryPressure() {
-    return Math.max(
-        amplifying ? store.getWritePressure() : 0, DESTINATION_GAIN * outputPressure.getPressure());
+    double writePressure = store.getWritePressure() - (amplifying ? 0 : DELIVERY_PRESSURE_OFFSET);
+    return Math.max(hasOutputs ? writePressure : 0, DESTINATION_GAIN * outputPressure.getPressure());
   }
 
   private double getSendPressure() {

@@ -47,7 +47,7 @@ public final class ShardFlows {
     return getFlows(queueId).deliveries;
   }
 
-  /** Makes the write pressure slow a queue's deliveries, until the queue is idle. */
+  /** Makes the write pressure slow a queue's deliveries in full, until the queue is idle. */
   public void onAmplifyingCommit(int queueId) {
     getFlows(queueId).amplifying = true;
   }
@@ -58,6 +58,7 @@ public final class ShardFlows {
       return;
     }
     QueueFlows source = getFlows(sourceQueueId);
+    source.hasOutputs = true;
     for (int index = 0; index < outputs.size(); index++) {
       OutgoingMessage output = outputs.get(index);
       QueueFlows destination = getFlows(RouteKeys.getQueueId(output.getRouteKey()));
