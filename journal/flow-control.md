@@ -83,7 +83,7 @@ trade, but was not kept: by reasoning it leaves a cold disk idle and slows the r
 | Each session's window of batches, the retry budget | One window per client and shard |
 | The commit window, by latency | 4 MiB of cost. The broker now orders large commits. |
 | The recall timeout, by response time | 80 ms. Adapting had shown no gain (`packets.md`). |
-| The flush interval, by write rate | 1 ms, its former value under load |
+| The flush interval, by write rate | 0.2 ms, not timed. 1 ms is suspected of raising the p50 of `queue-ramp` from 32 to 77 ms. |
 | RocksDB's tuned write rate | 384 MiB/s |
 
 The client's window and the first three constants were timed only together with the rest.

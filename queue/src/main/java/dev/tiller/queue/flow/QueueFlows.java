@@ -62,7 +62,8 @@ final class QueueFlows {
 
   private double getDeliveryPressure() {
     double writePressure = store.getWritePressure() - (amplifying ? 0 : DELIVERY_PRESSURE_OFFSET);
-    return Math.max(hasOutputs ? writePressure : 0, DESTINATION_GAIN * outputPressure.getPressure());
+    return Math.max(
+        hasOutputs ? writePressure : 0, DESTINATION_GAIN * outputPressure.getPressure());
   }
 
   private double getSendPressure() {
