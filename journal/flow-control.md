@@ -32,7 +32,8 @@ Case A of `simulated-fleet.md` at 1-80 ms, with 4,500 sends/s offered. The simul
   1.2 to 6.1 s. One loop was saturated in all these runs, and with placement by capacity p99 is 1.4 to 3.0 s.
 - **Following the slowest destination.** On 24 real brokers, one slow shard held back the grants of every queue that fed it for 18 to 23 s, while
   their sends were admitted. A source now follows the mean. Write pressure also withheld grants on a broker with a degraded network, which grew
-  its backlog; it now spares them.
+  its backlog; it now spares them up to 0.5.
+  Sparing them entirely let a two-stage drain pause replication for 3 to 7 s. The offset was not timed.
 - **A rate limit for each queue** did not bind a load on 100 queues. They now share it. Checkpoint pressure still peaks above 1 in a bulk load,
   by reasoning because a follower's pressure does not reach its leaders before it stops acknowledging.
 - **Charging a delivery from disk four times** left the live p99 beside a drain at 225 ms. Under overload it let a backlog grow to 112,000 messages
@@ -57,6 +58,26 @@ otherwise idle machine, without the read-back of states. The two groups are diff
 
 Small rounds buy latency only by leaving cores idle: at 256 KiB, the limiting loop exhausted every round at 69% CPU. **Shards of their own did not help
 the quiet queues.** With three brokers, every replica shares the cores and write buffers, and the attribution names those.
+
+## The main job
+
+07bf5f9 and 506b3540, which also has other work, alternated three times on an idle machine: `freight.json`, three brokers of 4 cores, 6 s per rate.
+
+| Commits/s offered | Measure | 07bf5f9 | 506b3540 |
+|---|---|---|---|
+| 100,000 | p99, ms | 74, 67, 62 | 68, 68, 66 |
+| | CPU per commit, µs | 82, 79, 79 | 78, 77, 75 |
+| 160,000 | Thousand commits/s | 149, 161, 164 | 158, 131, 159 |
+| | p99, s | 1.6, 0.16, 0.22 | **4.2, 6.2, 3.2** |
+
+Larger rounds did not restore the tail: 6.0 and 2.7 s with 1 MiB, and 3.3 s with 2 MiB. In those runs, the slowest 1% all waited in the client's
+window for one shard, so that window is the next suspect.
+
+## Many outputs
+
+`many-outputs` had no error in any run. On a shared machine, quiet p99 was 125, 84 and 82 ms, against 1.9 s before; the miss was mostly loop lag.
+On an idle one it was 67 ms with rounds of 256 KiB and 159 ms with 1 MiB, in one run each. `fan-out.json` with 200,000 commits/s offered held
+112,000 and then 106,000, in one run.
 
 ## Loading and draining
 
