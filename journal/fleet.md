@@ -144,3 +144,46 @@ The sources are the brokers' debug and GC logs, and their metrics at intervals o
   survivors had to send. The commit rate was 5-16% low for six seconds in run 1, and 10% low for one second in run 2.
 
 Not tried: counting a broker's backlog growth or commit latency as load, repeating vote requests, and a longer log retention.
+
+## Flow control by waiting work, and placement by capacity
+
+The designs are in `flow-control.md`, `placement-by-capacity.md` and `splits.md`. Every run below verified every effect.
+
+### 24 brokers
+
+Three clusters, each with 13 load machines, ran four configurations in this order on the same machines, for 25 s per rate after a ramp of 50 s.
+The order was not alternated, so a drift of the hosts is not excluded. A cell has one figure per cluster.
+
+| Build | p99 at 144,000 commits/s, s | p99 at 200,000, s | Thousand commits/s of 250,000 offered | Controller changes at 144,000 |
+|---|---|---|---|---|
+| dd00a7c, with the old throttles | 8.8, 7.3, 4.7 | 24, 41, 21 | 219, 224, 232 | 0, 0, 0 |
+| 94315721, both new designs | 0.58, 0.46, 0.65 | 3.7, 44, 8.5 | 193, 155, 241 | 0, 1, 4 |
+| d0c51044, which gives no load to saturated peers | 3.0, 1.0, 0.80 | 3.0, 12, 17 | 194, 198, 181 | 18, 8, 6 |
+| The same, with balancing off during the ramp and after it | 1.1, 6.1, 11 | 4.8, 52, 30 | 229, 184, 198 | 0, 0, 0 |
+
+- The old tail was 90 to 100% `admission` at the lowest rate. **The new flow control alone does not remove it:** without balancing, the same
+  wait reappears as `dispatch`. The gain needs placement too.
+- **Past saturation the new code is about 15% slower,** also without balancing in two clusters of three. It admits nearly all sends, the backlog
+  reaches the checkpoints, and a commit then costs 17 to 18 KB of disk writes and 209 to 240 µs, against 13 KB and 159 to 174 µs. The old throttle
+  kept that backlog in the clients.
+- Machines differ more than builds do. On other machines dd00a7c had p99 0.39 s at 144,000, so runs on different machines compare nothing.
+
+Two earlier single runs each found a wrong guess:
+
+| Build | Guess | Result |
+|---|---|---|
+| ee7749e | Time on the CPU and in the run queue measures saturation. | It was 72 to 88% on healthy brokers, and the controller made 8 and 17 transfers in 25 s. |
+| bc68e157 | An overloaded broker has worse loops than the median one. | One machine lost half a core to its host and its network slowed while its loops looked normal. It kept its shards for two minutes, and p99 was 38 s at 144,000. |
+
+### 200 brokers
+
+One run of 1c8ea932; `docs/performance.md` has the figures. 07bf5f9 had p99 9 to 20 s at 800,000 commits/s, and 28 to 48 s at a saturation of 1.05
+million, on other machines. Now p99 is 1.3 s and 67 to 95 s, and the saturation is the same.
+
+- The commit rate was level within two seconds of the step to 1.2 million, so the limit is not a slow collapse.
+- The median broker machine had 1.1 cores in user code, 1.8 in the kernel and its interrupts, 0.2 stolen and 0.8 idle. The eight least idle had 0.5 stolen.
+- A broker sent 1.3 frames per commit and received as many.
+- The slowest 1% waited for `dispatch` or in `send_window`, a quarter to a half of it on one broker whose reads took up to 11 s.
+- The controller made 793 changes in two minutes, most of them between neighbours that share replicas. A slow broker keeps its follower work.
+
+Not tried at this size: d0c51044's placement, a frame spacing above 40 ms, fewer loops, moving followers off slow brokers, and assigning workers to shards.
