@@ -71,7 +71,12 @@ the quiet queues.** With three brokers, every replica shares the cores and write
 | | p99, s | 1.6, 0.16, 0.22 | **4.2, 6.2, 3.2** |
 
 Larger rounds did not restore the tail: 6.0 and 2.7 s with 1 MiB, and 3.3 s with 2 MiB. In those runs, the slowest 1% all waited in the client's
-window for one shard, so that window is the next suspect.
+window for one shard.
+
+**Wrong guess:** that the window causes this. Halving it only for refusals (`send-window-refusals-only.patch`, on 67dd0fca) gave p99 4.9, 5.3 and 3.0 s
+against 7.8, 6.2 and 5.6 s, and 145, 144 and 154 thousand commits/s against 92, 138 and 145. The host withheld more CPU from each run without the patch, so
+that is no clear gain, and it was not kept. The wait only moved to `admission`, and was on the same broker in all six runs. The next suspect is that
+a saturated loop's equal shares put its whole deficit on its busiest queue.
 
 ## Many outputs
 
