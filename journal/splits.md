@@ -80,10 +80,17 @@ also requires that no broker leads over a fifth of the queue, and only reports t
 | Step 4 | 31 | 139 | 191 | 0, 0, 0 |
 | With later changes to flow control, delivery and placement | 76 | 219 | 86 | 0, 1, 0 |
 | The same | 78 | 367 | 87 | 2, 2, 0 |
+| e25c3554, with flushes 0.2 ms apart, on another machine whose host withheld 248 CPU seconds | 70 | 5,865 | 127 | 0, 2, 0 |
+| The same, 8 CPU seconds withheld | 39 | 1,532 | 173 | 0, 0, 0 |
+| The same, 1 CPU second withheld | 55 | 4,391 | 148 | 0, 0, 0 |
+
+On that machine `overloaded-shard` spread after 9 s.
 
 ## Open
 
-- The last two runs miss. Their slowest messages waited for loops (90% and 47%) and flushes (8% and 37%). The median rose too, which
+- The runs of e25c3554 miss by far, and two did not reach the offered rate. The queue had only 16 to 18 shards on 12 brokers and the
+  controller hardly acted, so an uneven spread is the first suspect. Their attribution was not kept.
+- The third and fourth runs miss too. Their slowest messages waited for loops (90% and 47%) and flushes (8% and 37%). The median rose too, which
   splits cannot explain. The responsible change was not identified, and no remedy was tried.
 - In step 1, about a third of the children had no leader for one election timeout. The cause was not found.
 - A large shard's parts are not throttled while they move, so their snapshots compete with the overload.
