@@ -21,3 +21,14 @@ still in the log: `StateTtlTest.commitThatTheSweepCannotReadYetKeepsTheState` fa
 
 On three brokers, 200,000 states got a TTL of 10 s while 2,000 of their keys counted one message a second and the queue was split from 9
 to 36 shards. After 40 s exactly those 2,000 remained, each with the right count. 25 s later none did.
+
+## Delayed messages of data format 1
+
+Splits left these rows in the left half, so a sweep cannot see a key's delayed message until another shard has migrated it.
+
+| Option | Result |
+|---|---|
+| Delete nothing while the shard's own legacy count is not 0 | The first design, and wrong: the right half of a split has a count of 0, and deleted the state. |
+| Add the legacy counts of the queue's shards | Not built. A purge clears them shard by shard, so an interrupted one leaves a sum that never reaches 0. |
+| The controller refuses a TTL until all shards have migrated | Not built. It needs a report from every shard, and gives users a new error. |
+| **Before its first sweep, a shard queries the shards below it** | Chosen (`LegacyDelayBarrier`). The result is a flag in the shard row, which splits inherit and a new cluster starts with. An unavailable shard postpones the first sweep of those above it. |

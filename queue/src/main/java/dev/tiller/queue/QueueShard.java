@@ -22,6 +22,7 @@ import dev.tiller.queue.admin.StateLister;
 import dev.tiller.queue.delivery.RunLoader;
 import dev.tiller.queue.delivery.Subscriptions;
 import dev.tiller.queue.enqueue.GrowthLimiter;
+import dev.tiller.queue.enqueue.LegacyDelayBarrier;
 import dev.tiller.queue.enqueue.MessageWriter;
 import dev.tiller.queue.enqueue.SendAdmission;
 import dev.tiller.queue.enqueue.TransferReceiver;
@@ -63,6 +64,7 @@ final class QueueShard implements KeyListener {
   private final GrowthLimiter growth;
   private final TransferSources sources;
   private final MessageWriter writer;
+  private final LegacyDelayBarrier legacyDelays;
   private final SendAdmission admission;
   private final BodyStager stager;
   private final StagedBodyReceiver stagedBodies;
@@ -93,12 +95,21 @@ final class QueueShard implements KeyListener {
     sources = new TransferSources(runtime);
     HoldTracker holds = new HoldTracker(runtime, outbox, sources);
     writer = new MessageWriter(runtime, metadata, keys, editor, outbox, growth);
+    legacyDelays = new LegacyDelayBarrier(runtime, metadata);
     admission = new SendAdmission(runtime, keys.getQueues(), outbox);
     stager = new BodyStager(runtime, outbox);
     stagedBodies = new StagedBodyReceiver(runtime, metadata);
     transferReceiver =
         new TransferReceiver(
-            runtime, sources, outbox, writer, admission, stager, stagedBodies, growth);
+            runtime,
+            sources,
+            outbox,
+            writer,
+            admission,
+            stager,
+            stagedBodies,
+            growth,
+            legacyDelays);
     producers = new Producers(runtime, metadata, outbox, writer, admission, stager);
 
     leases = new LeaseTable(runtime, metadata, keys, editor, growth);
@@ -107,6 +118,7 @@ final class QueueShard implements KeyListener {
     stateSweeps =
         new StateSweepScheduler(
             runtime,
+            legacyDelays,
             new StateSweeper(
                 runtime, metadata, keys, states, writer.getDelayedMessages(), activity));
     commitHandler =
@@ -147,7 +159,7 @@ final class QueueShard implements KeyListener {
     sources.recoverWatermarks(recovery::resolveDependency);
     recovery.start(
         () -> {
-          writer.startDelayedMessages();
+          writer.startDelayedMessages(legacyDelays);
           keys.resumeTimers();
           tickTimer.scheduleWithin(runtime.timing.tickMs());
           onRecovered.run();

@@ -4,12 +4,21 @@ import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.TINY_SIZES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Nack;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.TransferRecord;
+import dev.tiller.queue.rows.ShardRow;
+import dev.tiller.queue.runtime.RowCodec;
+import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.testsupport.InMemoryRowStore;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StateTtlTest {
   private static final long TTL_MS = 20_000;
@@ -96,6 +105,49 @@ class StateTtlTest {
     assertThat(countRows(Tables.STATE)).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedMessageOfFormat1InAnotherShardKeepsTheState(boolean splitsAfterUpgrade) {
+    writeStates(1);
+    long routeKey = TestCluster.getRouteKey(DISPATCH, KEY);
+    // The source has no part of the queue, and another shard separates it from the key's shard.
+    assertThat(cluster.splitShard(RouteKeys.getQueueStart(DISPATCH), routeKey - 1)).isTrue();
+    TestShard source = cluster.findShard(0);
+    cluster.findShard(routeKey).setReachable(false);
+    restartWithLegacyMessage(source, 10 * TTL_MS);
+    // The next leader finds the message in its outbox, and no legacy row.
+    source.stopLeader();
+    if (splitsAfterUpgrade) {
+      assertThat(cluster.splitShard(routeKey)).isTrue();
+      cluster.findShard(routeKey).setReachable(false);
+    }
+    source.startLeader();
+
+    setTtl(TTL_MS);
+    cluster.loop.advanceMs(3 * TTL_MS);
+    assertThat(hasState()).isTrue();
+
+    cluster.shards.forEach(shard -> shard.setReachable(true));
+    cluster.loop.advanceMs(8 * TTL_MS);
+    assertThat(hasState()).isTrue();
+
+    assertThat(cluster.subscribeWorker(DISPATCH, 1).drainMessages()).containsExactly("legacy");
+    cluster.loop.advanceMs(2 * TTL_MS);
+    assertThat(hasState()).isFalse();
+  }
+
+  @Test
+  void statesOfANewClusterExpireWhileALowerShardIsUnreachable() {
+    writeStates(1);
+    assertThat(cluster.splitShard(TestCluster.getRouteKey(DISPATCH, KEY))).isTrue();
+    cluster.findShard(0).setReachable(false);
+
+    setTtl(TTL_MS);
+    cluster.loop.advanceMs(2 * TTL_MS);
+
+    assertThat(hasState()).isFalse();
+  }
+
   @Test
   void ttlThatIsSetAgainCountsFromThen() {
     setTtl(TTL_MS);
@@ -129,6 +181,30 @@ class StateTtlTest {
     cluster.loop.advanceMs(TTL_MS - 1);
 
     assertThat(hasState()).isTrue();
+  }
+
+  /** Restarts all shards with rows of data format 1, including a delayed message for KEY. */
+  private void restartWithLegacyMessage(TestShard source, long delayMs) {
+    cluster.shards.forEach(TestShard::stopLeader);
+    OutgoingMessage message = TestCluster.createMessage(DISPATCH, KEY, "legacy");
+    TransferRecord record =
+        TransferRecord.newBuilder().setMessage(message).setDelayedNumber(1).build();
+    ByteString dueTime =
+        ByteString.copyFrom(Longs.toByteArray(cluster.loop.getWallClockMs() + delayMs));
+    source.rows.put(
+        Tables.createKey(Tables.LEGACY_DELAYED, source.range.start(), dueTime, 1),
+        RowCodec.encodeRow(record, message.getBody()));
+    for (TestShard shard : cluster.shards) {
+      shard.rows.computeIfPresent(
+          ShardMetadata.getRowKey(shard.range.start()),
+          (key, value) ->
+              RowCodec.parseRow(ShardRow.parser(), value).toBuilder()
+                  .clearLegacyDelaysMigrated()
+                  .build()
+                  .toByteString());
+      shard.startLeader();
+    }
+    cluster.loop.runUntilIdle();
   }
 
   /** Successive leaders can have different settings until the shard has confirmed a change. */

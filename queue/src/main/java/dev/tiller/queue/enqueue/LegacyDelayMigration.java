@@ -19,15 +19,23 @@ final class LegacyDelayMigration {
   private final ShardRuntime runtime;
   private final MessageWriter writer;
   private final Outbox outbox;
+  private final RowKey owner;
 
   LegacyDelayMigration(ShardRuntime runtime, MessageWriter writer, Outbox outbox) {
     this.runtime = runtime;
     this.writer = writer;
     this.outbox = outbox;
+    owner = RowKey.of(Tables.LEGACY_DELAYED, runtime.range.start());
   }
 
-  void startMigration() {
-    TableScan.scanTable(runtime, Tables.LEGACY_DELAYED, runtime.range, this::migratePage, () -> {});
+  /** Runs {@code onFinished} once all messages are stored, those of earlier leaders included. */
+  void startMigration(Runnable onFinished) {
+    TableScan.scanTable(
+        runtime,
+        Tables.LEGACY_DELAYED,
+        runtime.range,
+        this::migratePage,
+        () -> outbox.runWhenStored(owner, onFinished));
   }
 
   private void migratePage(List<Row> rows, Runnable continuation) {
@@ -48,7 +56,6 @@ final class LegacyDelayMigration {
               batch.storeRecord(index, records.get(index));
             }
           }
-          RowKey owner = RowKey.of(Tables.LEGACY_DELAYED, runtime.range.start());
           batch.forwardMessages(owner);
           batch.close();
           runtime.store.afterCommit(() -> outbox.runWhenStored(owner, continuation));

@@ -46,9 +46,10 @@ public final class MessageWriter {
   }
 
   /** Starts to store delayed messages as they become due. */
-  public void startDelayedMessages() {
+  public void startDelayedMessages(LegacyDelayBarrier barrier) {
     delayedMessages.resumeQueues();
-    new LegacyDelayMigration(runtime, this, outbox).startMigration();
+    new LegacyDelayMigration(runtime, this, outbox)
+        .startMigration(barrier::onLocalMigrationFinished);
   }
 
   public DelayedMessages getDelayedMessages() {

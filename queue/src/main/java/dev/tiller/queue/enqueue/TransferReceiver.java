@@ -30,6 +30,7 @@ public final class TransferReceiver {
   private final SendAdmission admission;
   private final BodyStager stager;
   private final StagedBodyReceiver stagedBodies;
+  private final LegacyDelayBarrier legacyDelays;
 
   /** Creates a receiver. */
   public TransferReceiver(
@@ -40,7 +41,8 @@ public final class TransferReceiver {
       SendAdmission admission,
       BodyStager stager,
       StagedBodyReceiver stagedBodies,
-      GrowthLimiter growth) {
+      GrowthLimiter growth,
+      LegacyDelayBarrier legacyDelays) {
     this.runtime = runtime;
     this.growth = growth;
     this.sources = sources;
@@ -49,6 +51,7 @@ public final class TransferReceiver {
     this.admission = admission;
     this.stager = stager;
     this.stagedBodies = stagedBodies;
+    this.legacyDelays = legacyDelays;
   }
 
   /** Handles a {@link TransferRequest}. */
@@ -64,6 +67,8 @@ public final class TransferReceiver {
       case CHECK_QUEUE_ID -> onCheckQueue(call, request.getCheckQueueId());
       case STAGE_BODIES -> stagedBodies.onStageBodies(call, request.getStageBodies());
       case FENCE_STAGING -> stager.onFenceStaging(call);
+      case CHECK_MIGRATION_KEY ->
+          legacyDelays.onCheckMigration(call, request.getCheckMigrationKey());
       case BODY_NOT_SET -> call.fail(FailureCode.INVALID_REQUEST, "the transfer has no body");
     }
   }

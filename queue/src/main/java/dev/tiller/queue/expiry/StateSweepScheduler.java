@@ -2,6 +2,7 @@ package dev.tiller.queue.expiry;
 
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.queue.enqueue.LegacyDelayBarrier;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
@@ -23,13 +24,16 @@ public final class StateSweepScheduler {
   private static final long PAGE_PAUSE_MS = 50;
 
   private final ShardRuntime runtime;
+  private final LegacyDelayBarrier legacyDelays;
   private final StateSweeper sweeper;
   private final Map<Integer, Long> sweepStartMsByQueueId = new HashMap<>();
   private boolean sweeping;
 
   /** Creates an idle scheduler. */
-  public StateSweepScheduler(ShardRuntime runtime, StateSweeper sweeper) {
+  public StateSweepScheduler(
+      ShardRuntime runtime, LegacyDelayBarrier legacyDelays, StateSweeper sweeper) {
     this.runtime = runtime;
+    this.legacyDelays = legacyDelays;
     this.sweeper = sweeper;
   }
 
@@ -52,7 +56,8 @@ public final class StateSweepScheduler {
         maxOverdueMs = overdueMs;
       }
     }
-    if (maxOverdueMs >= 0) {
+    // A sweep cannot see a delayed message that is not yet migrated.
+    if (maxOverdueMs >= 0 && legacyDelays.pollCompletion()) {
       sweeping = true;
       sweepStartMsByQueueId.put(selectedId, runtime.loop.getMonotonicMs());
       sweepPages(RowKey.of(Tables.STATE, runtime.getQueueRange(selectedId).start()));

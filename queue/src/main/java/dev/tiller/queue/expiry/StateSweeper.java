@@ -157,9 +157,7 @@ public final class StateSweeper {
     }
 
     private boolean isUnused(KeyEntry entry) {
-      return entry.getMessageCount() == 0
-          && !changedRouteKeys.contains(entry.rowKey.routeKey())
-          && entry.queue.getCounts().getLegacyDelayedCount() == 0;
+      return entry.getMessageCount() == 0 && !changedRouteKeys.contains(entry.rowKey.routeKey());
     }
 
     private void deleteState(KeyEntry entry) {

@@ -120,6 +120,7 @@ public final class ShardMetadata {
         .setTokenHorizon(1)
         .setNextTokenHorizon(1)
         .setNextOutboxPosition(1)
+        .setLegacyDelaysMigrated(true)
         .setSecretHigh(random.nextLong())
         .setSecretLow(random.nextLong());
   }
