@@ -12,6 +12,8 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Registers the meters of the process and its sockets. */
 final class ProcessMetrics {
+  private static final HeapAllocation ALLOCATION = new HeapAllocation();
+
   private ProcessMetrics() {}
 
   static void registerMeters(MeterRegistry registry, TrafficCounters traffic) {
@@ -19,6 +21,9 @@ final class ProcessMetrics {
     new ProcessorMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);
     new UptimeMetrics().bindTo(registry);
+    FunctionCounter.builder(
+            "tiller.heap.allocated.bytes", ALLOCATION, HeapAllocation::sampleTotalBytes)
+        .register(registry);
     Map.of(
             "tiller.network.sent.bytes", traffic.sentBytes(),
             "tiller.network.sent.frames", traffic.sentFrames(),

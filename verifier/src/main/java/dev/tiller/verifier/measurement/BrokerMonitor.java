@@ -1,9 +1,11 @@
 package dev.tiller.verifier.measurement;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.BrokerMetrics;
 import dev.tiller.verifier.Futures;
 import dev.tiller.verifier.workload.Schedule;
+import java.lang.management.ManagementFactory;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -69,6 +71,7 @@ public final class BrokerMonitor implements AutoCloseable {
     if (closed) {
       return;
     }
+    sampleOwnCpuTime();
     Futures.addCallback(
         admin.getBrokerAddresses(),
         (addresses, failure) -> {
@@ -77,6 +80,15 @@ public final class BrokerMonitor implements AutoCloseable {
           }
           Futures.runAfterDelay(SAMPLE_INTERVAL_US, this::pollBrokers);
         });
+  }
+
+  private synchronized void sampleOwnCpuTime() {
+    double cpuNanos =
+        (double)
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
+    Map<String, Double> values = Map.of(MetricNames.CLIENT_CPU_TIME_NS, cpuNanos);
+    long nowUs = clock.getElapsedUs();
+    accumulators.forEach(accumulator -> accumulator.addSample("client", nowUs, values));
   }
 
   private synchronized void requestSamples(Collection<String> addresses) {

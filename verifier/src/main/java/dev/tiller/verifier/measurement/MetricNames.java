@@ -5,6 +5,7 @@ import java.util.List;
 /** The broker metrics from which results are computed. */
 public final class MetricNames {
   public static final String CPU_TIME_NS = "process.cpu.time";
+  public static final String ALLOCATED_BYTES = "tiller.heap.allocated.bytes";
   public static final String WAL_BYTES = "tiller.wal.bytes";
   public static final String WAL_FLUSHES = "tiller.wal.flushes";
   public static final String CHECKPOINT_BYTES = "tiller.checkpoint.bytes";
@@ -19,9 +20,14 @@ public final class MetricNames {
   public static final String ACTIVE_LEASES = "tiller.leases.active";
   public static final String JVM_MEMORY_BYTES = "jvm.memory.used";
 
+  /** The CPU time of the process that samples the brokers. */
+  static final String CLIENT_CPU_TIME_NS = "client.cpu.time";
+
   static final List<String> COUNTERS =
       List.of(
           CPU_TIME_NS,
+          ALLOCATED_BYTES,
+          CLIENT_CPU_TIME_NS,
           WAL_BYTES,
           WAL_FLUSHES,
           CHECKPOINT_BYTES,
