@@ -32,6 +32,12 @@ if its cache lacks the version and it reaches neither the controller nor a broke
 A change of settings first reported success at the barrier's timeout, and its retry, which changes nothing, at once. The queue now records
 the version of its last change. Waiting for the current version instead would fail every `PUT` of an unchanged queue during an outage.
 
+## Answers that no shard gives
+
+A broker without a shard's majority logs nothing, and described itself to a revoked token for as long as it was cut off. It now needs a
+heartbeat reply from the last 10 s, or the root token. Asking the controller for each request would fail the console in every election.
+Routing cannot have that limit without making sends depend on the controller, so a queue lookup no longer includes the settings.
+
 ## A deleted ID in a client
 
 Asking another broker after a refusal still failed the first request with a false `QUEUE_NOT_FOUND`. The client now repeats it with the

@@ -41,6 +41,7 @@ class QueueCatalogTest {
 
     for (FakeBroker broker : cluster.brokers) {
       assertThat(cluster.lookUpQueue(broker, "orders").getQueue().getQueueId()).isEqualTo(queueId);
+      assertThat(cluster.lookUpQueue(broker, "orders").getQueue().hasSettings()).isFalse();
       assertThat(cluster.lookUpQueue(broker, "absent").getFailure().getCode())
           .isEqualTo(FailureCode.QUEUE_NOT_FOUND);
     }

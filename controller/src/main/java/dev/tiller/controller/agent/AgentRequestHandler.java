@@ -13,6 +13,7 @@ import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.LocalReplica;
 import dev.tiller.protocol.wire.LookupQueue;
+import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.ShardRoute;
@@ -91,7 +92,13 @@ final class AgentRequestHandler {
     String name = request.getName();
     QueueRecord queue = context.metadata().getQueues().get(name);
     if (queue != null && (refreshFailure == null || !request.getVerify())) {
-      call.respond(Response.newBuilder().setQueue(queue.getQueue()));
+      // The cache may accept a revoked token, so the answer has only what routing needs.
+      call.respond(
+          Response.newBuilder()
+              .setQueue(
+                  QueueDescriptor.newBuilder()
+                      .setName(name)
+                      .setQueueId(queue.getQueue().getQueueId())));
     } else if (refreshFailure != null) {
       call.fail(refreshFailure);
     } else {

@@ -97,12 +97,14 @@ public final class ControlAgent implements AutoCloseable {
 
   /**
    * Runs {@code action}, or fails {@code call} if its token may have been revoked before this
-   * broker started or, for vouching, at any time. Requests to shards need no such check, because
-   * each shard logs revocations.
+   * broker started, since it lost the controller or, for vouching, at any time. Requests to shards
+   * need no such check, because each shard logs revocations.
    */
   public void runIfTokenValid(Call call, Runnable action) {
     boolean cacheSuffices =
-        synchronizer.isVerified() && !call.getRequest().getAgent().hasVouchForDisk();
+        synchronizer.isVerified()
+            && heartbeats.isCacheFresh()
+            && !call.getRequest().getAgent().hasVouchForDisk();
     if (cacheSuffices || !(call.getPrincipal() instanceof TokenPrincipal)) {
       finishTokenCheck(call, null, action);
     } else {

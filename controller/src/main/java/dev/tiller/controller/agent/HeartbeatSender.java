@@ -31,6 +31,9 @@ import org.slf4j.LoggerFactory;
 final class HeartbeatSender {
   private static final Logger LOGGER = LoggerFactory.getLogger(HeartbeatSender.class);
 
+  /** Longer than an election of the controller. */
+  private static final int MAX_CACHE_AGE_MS = 10_000;
+
   private final AgentContext context;
   private final LocalView localView;
   private final MetadataSynchronizer synchronizer;
@@ -43,6 +46,7 @@ final class HeartbeatSender {
   private boolean controllerReachable = true;
   private boolean receivedReply;
   private boolean stopping;
+  private volatile long cacheFreshUntilMs = Long.MIN_VALUE;
 
   HeartbeatSender(AgentContext context, LocalView localView, MetadataSynchronizer synchronizer) {
     this.context = context;
@@ -63,6 +67,11 @@ final class HeartbeatSender {
 
   boolean isStopping() {
     return stopping;
+  }
+
+  /** Returns whether the cache has the reply to a recently sent heartbeat. Thread-safe. */
+  boolean isCacheFresh() {
+    return context.getLoop().getMonotonicMs() < cacheFreshUntilMs;
   }
 
   boolean wasLastHeartbeatAnswered() {
@@ -109,13 +118,14 @@ final class HeartbeatSender {
         };
     reportedRoutes = extractRoutes(reports);
     long version = context.metadata().getVersion();
+    long sentAtMs = context.getLoop().getMonotonicMs();
     Heartbeat.Builder heartbeat =
         Heartbeat.newBuilder()
             .setClusterId(context.getClusterId())
             .setBrokerId(context.membership().getBrokerId())
             .setZone(context.configuration().zone())
             .setMetadataVersion(version)
-            .setSampledAtMs(context.getLoop().getMonotonicMs())
+            .setSampledAtMs(sentAtMs)
             .addAllReplicas(reports.stream().map(this::addLoopIndex).toList())
             .addAllSplitFailures(unreportedFailures)
             .setStopping(stopping)
@@ -130,7 +140,7 @@ final class HeartbeatSender {
         .getController()
         .sendRequest(
             InternalRequest.newBuilder().setHeartbeat(heartbeat),
-            response -> onReply(response.getHeartbeatReply(), version, sendNext),
+            response -> onReply(response.getHeartbeatReply(), version, sentAtMs, sendNext),
             failure -> onFailure(failure, sendNext));
   }
 
@@ -139,7 +149,8 @@ final class HeartbeatSender {
     return report.toBuilder().setLoopIndex(loopIndex).build();
   }
 
-  private void onReply(HeartbeatReply reply, long reportedVersion, Runnable sendNext) {
+  private void onReply(
+      HeartbeatReply reply, long reportedVersion, long sentAtMs, Runnable sendNext) {
     receivedReply = true;
     if (!controllerReachable) {
       controllerReachable = true;
@@ -157,6 +168,7 @@ final class HeartbeatSender {
       }
       context.membership().applyUpdate(update);
     }
+    cacheFreshUntilMs = Math.max(cacheFreshUntilMs, sentAtMs + MAX_CACHE_AGE_MS);
     reply.getDownBrokerIdsList().forEach(synchronizer::offerMetadata);
     List<ShardLoad> loads =
         reply.getPlannedShardsList().stream().map(HeartbeatSender::toShardLoad).toList();

@@ -243,6 +243,20 @@ class StaleMetadataScenarioTest {
   }
 
   @Test
+  void aBrokerThatLostTheControllerDescribesItselfOnlyToTheRootToken() {
+    String address = addIsolatedBroker() + ":1";
+    AdminClient tokenHolder = application.getAdminClient();
+    cluster.awaitResult(tokenHolder.describeBroker(address));
+    cluster.awaitResult(admin.revokeToken("token"));
+    scheduler.runForMs(5000);
+
+    assertThat(awaitSuccess(tokenHolder.describeBroker(address))).isFalse();
+    assertThat(awaitSuccess(tokenHolder.getBrokerMetrics(address))).isFalse();
+    assertThat(awaitSuccess(admin.describeBroker(address))).isTrue();
+    assertThat(awaitSuccess(admin.getBrokerMetrics(address))).isTrue();
+  }
+
+  @Test
   void aChangeOfSettingsSucceedsOnlyOnceEveryShardHasConfirmedIt() {
     int shardId = moveQueueToNewBrokers();
     isolateNewBrokers(HOUR_MS);
