@@ -7,6 +7,7 @@ import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.queue.admin.AdminHandler;
 import dev.tiller.queue.admin.CatalogBarrier;
 import dev.tiller.queue.admin.DeletedQueueCleaner;
@@ -31,6 +32,7 @@ import dev.tiller.queue.expiry.StateSweepScheduler;
 import dev.tiller.queue.expiry.StateSweeper;
 import dev.tiller.queue.lease.CommitHandler;
 import dev.tiller.queue.lease.DeadLetterMover;
+import dev.tiller.queue.lease.IsolationLocks;
 import dev.tiller.queue.lease.LeaseHandler;
 import dev.tiller.queue.lease.LeaseTable;
 import dev.tiller.queue.lease.StateReader;
@@ -72,6 +74,7 @@ final class QueueShard implements KeyListener {
   private final Producers producers;
   private final LeaseTable leases;
   private final LeaseHandler leaseHandler;
+  private final IsolationLocks isolationLocks;
   private final CommitHandler commitHandler;
   private final StateReader stateReader;
   private final StateSweepScheduler stateSweeps;
@@ -114,6 +117,7 @@ final class QueueShard implements KeyListener {
 
     leases = new LeaseTable(runtime, metadata, keys, editor, growth);
     leaseHandler = new LeaseHandler(runtime, keys, leases);
+    isolationLocks = new IsolationLocks(runtime, keys, leases.getIsolatedAttempts());
     KeyActivity activity = new KeyActivity(runtime);
     stateSweeps =
         new StateSweepScheduler(
@@ -176,7 +180,7 @@ final class QueueShard implements KeyListener {
     switch (bodyCase) {
       case COMMIT -> commitHandler.onCommit(call);
       case UPDATE_SUBSCRIPTION -> subscriptions.onUpdateSubscription(call);
-      case TRANSFER -> transferReceiver.onTransfer(call);
+      case TRANSFER -> handleTransfer(call);
       case NACK -> leaseHandler.onNack(call);
       case RENEW -> leaseHandler.onRenew(call);
       case SUBSCRIBE -> subscriptions.onSubscribe(call);
@@ -247,6 +251,19 @@ final class QueueShard implements KeyListener {
   @Override
   public void onKeyParked(KeyEntry entry) {
     deadLetterMover.onKeyParked(entry);
+  }
+
+  private void handleTransfer(Call call) {
+    TransferRequest request = call.getRequest().getTransfer();
+    if (!call.getPrincipal().isBroker()) {
+      call.fail(FailureCode.PERMISSION_DENIED, "only a broker may make a transfer");
+    } else if (request.hasAcquireIsolationLock()) {
+      isolationLocks.onAcquireLock(call, request.getAcquireIsolationLock());
+    } else if (request.hasCheckIsolationClaim()) {
+      isolationLocks.onCheckClaim(call, request.getCheckIsolationClaim());
+    } else {
+      transferReceiver.onTransfer(call);
+    }
   }
 
   private QueueState getSplitQueue(long splitKey) {

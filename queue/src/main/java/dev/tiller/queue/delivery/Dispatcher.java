@@ -4,9 +4,11 @@ import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.queue.flow.Flow;
+import dev.tiller.queue.lease.IsolatedAttempts;
 import dev.tiller.queue.lease.LeaseTable;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
+import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -213,11 +215,24 @@ final class Dispatcher {
 
   private void startGrant(Attachment attachment) {
     Subscription subscription = attachment.subscription;
-    KeyEntry entry = keys.takeReadyKey(attachment.subscribers.queue);
-    grantProbe.onKeyTaken(attachment.subscribers);
+    QueueState queue = attachment.subscribers.queue;
+    IsolatedAttempts isolation = leases.getIsolatedAttempts();
+    KeyEntry entry =
+        isolation.hasClaim(queue)
+            ? isolation.takeClaimedKey(queue, subscription.getCaller())
+            : null;
+    if (entry == null) {
+      entry = keys.takeReadyKey(queue);
+      grantProbe.onKeyTaken(attachment.subscribers);
+    }
     lowDiskPacer.onGrantStarted();
     subscription.credit--;
     subscription.reservedCredit++;
+    loadGrant(attachment, entry);
+  }
+
+  private void loadGrant(Attachment attachment, KeyEntry entry) {
+    Subscription subscription = attachment.subscription;
     long estimatedBytes = loader.estimateRunBytes(entry, subscription.maxRunLength);
     subscription.byteLimit.addLoadingBytes(estimatedBytes);
     loader.loadRun(
@@ -229,19 +244,47 @@ final class Dispatcher {
             activateSubscription(subscription);
           }
           subscription.byteLimit.addLoadingBytes(-estimatedBytes);
-          finishGrant(subscription, entry, run);
+          if (run != null && needsTurn(subscription, entry)) {
+            runtime.deliveryMemory.releaseBytes(run.heapBytes);
+            requestTurn(attachment, entry);
+          } else {
+            finishGrant(subscription, entry, run);
+          }
           activateQueue(attachment.subscribers);
+        });
+  }
+
+  private boolean needsTurn(Subscription subscription, KeyEntry entry) {
+    IsolatedAttempts isolation = leases.getIsolatedAttempts();
+    return isolation.isIsolated(entry)
+        && !subscription.confirmsIsolation
+        && !subscription.closed
+        && !isolation.hasTurn(entry, subscription.getCaller());
+  }
+
+  /** The credit stays reserved meanwhile, so that a receive without a wait time gets the grant. */
+  private void requestTurn(Attachment attachment, KeyEntry entry) {
+    Subscription subscription = attachment.subscription;
+    IsolatedAttempts isolation = leases.getIsolatedAttempts();
+    String caller = subscription.getCaller();
+    isolation.requestTurn(
+        entry,
+        caller,
+        () -> {
+          KeyEntry claimed =
+              subscription.closed ? null : isolation.takeClaimedKey(entry.queue, caller);
+          if (claimed != null) {
+            loadGrant(attachment, claimed);
+          } else {
+            finishGrant(subscription, entry, null);
+            activateQueue(attachment.subscribers);
+          }
         });
   }
 
   private void finishGrant(Subscription subscription, KeyEntry entry, RunLoader.@Nullable Run run) {
     subscription.reservedCredit--;
-    boolean deferred =
-        run != null
-            && !subscription.confirmsIsolation
-            && leases.getIsolatedAttempts().deferGrant(entry);
-    if (run == null || deferred) {
-      runtime.deliveryMemory.releaseBytes(run == null ? 0 : run.heapBytes);
+    if (run == null) {
       subscription.credit++;
       activateSubscription(subscription);
       return;

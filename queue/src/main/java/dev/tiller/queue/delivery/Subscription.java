@@ -108,6 +108,11 @@ final class Subscription {
         .anyMatch(attachment -> attachment.subscribers.queue.queueId == queueId);
   }
 
+  /** Returns what the receives of one process have in common. */
+  String getCaller() {
+    return call.getPrincipal().getName() + "@" + host;
+  }
+
   WorkerGroup describeWorker() {
     return WorkerGroup.newBuilder()
         .setHost(host)

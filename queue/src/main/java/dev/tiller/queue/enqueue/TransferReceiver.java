@@ -54,13 +54,9 @@ public final class TransferReceiver {
     this.legacyDelays = legacyDelays;
   }
 
-  /** Handles a {@link TransferRequest}. */
+  /** Handles a broker's {@link TransferRequest} that concerns messages. */
   public void onTransfer(Call call) {
     TransferRequest request = call.getRequest().getTransfer();
-    if (!call.getPrincipal().isBroker()) {
-      call.fail(FailureCode.PERMISSION_DENIED, "only a broker may make a transfer");
-      return;
-    }
     switch (request.getBodyCase()) {
       case STORE_RECORDS -> onStoreRecords(call, request.getStoreRecords());
       case AWAIT_COMPLETION -> outbox.onAwaitCompletion(call, request.getAwaitCompletion());
@@ -69,7 +65,7 @@ public final class TransferReceiver {
       case FENCE_STAGING -> stager.onFenceStaging(call);
       case CHECK_MIGRATION_KEY ->
           legacyDelays.onCheckMigration(call, request.getCheckMigrationKey());
-      case BODY_NOT_SET -> call.fail(FailureCode.INVALID_REQUEST, "the transfer has no body");
+      default -> call.fail(FailureCode.INVALID_REQUEST, "the transfer has no body");
     }
   }
 

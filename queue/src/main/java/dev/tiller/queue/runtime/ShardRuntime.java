@@ -110,6 +110,20 @@ public final class ShardRuntime {
         });
   }
 
+  /** Repeats {@link #sendTransfer} until it has a final result or {@code timeoutMs} has passed. */
+  public void callTransfer(
+      long routeKey, TransferRequest.Builder request, long timeoutMs, ResponseHandler handler) {
+    router.callKey(
+        routeKey,
+        Request.newBuilder().setTransfer(request),
+        timeoutMs,
+        (response, earlierOutcomeUnknown) -> {
+          if (!stopped) {
+            handler.onResponse(response);
+          }
+        });
+  }
+
   /** Sends a response that depends on replicated state. */
   public void respondAfterCommit(Call call, Response.Builder response) {
     store.afterCommit(() -> call.respond(response));

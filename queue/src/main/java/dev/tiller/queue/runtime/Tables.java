@@ -65,6 +65,9 @@ public final class Tables {
   /** Since when a key with a state has had no commit, by route key and ordering key. */
   public static final int IDLE_STATE = 17;
 
+  /** The last claim of each lock for isolated attempts, by route key. */
+  public static final int ISOLATION_LOCK = 18;
+
   private Tables() {}
 
   /** Returns a key whose suffix is a number. */

@@ -13,6 +13,7 @@ import dev.tiller.client.ReceivedMessage;
 import dev.tiller.client.StateChange;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.StoredMessage;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.simulator.scenario.Pipeline.Application;
 import java.time.Duration;
 import java.util.List;
@@ -65,7 +66,33 @@ class CrashingHandlerScenarioTest {
     restartUntilDrained(
         pipeline,
         application ->
-            IntStream.range(0, CONCURRENCY).forEach(index -> receiveInLoop(pipeline, application)));
+            IntStream.range(0, CONCURRENCY)
+                .forEach(index -> receiveInLoop(pipeline, application, INPUT)));
+
+    assertThat(listDeadLetterKeys(pipeline)).containsExactly(POISON);
+    assertThat(crashCount).isEqualTo(MAX_ATTEMPTS);
+  }
+
+  @ScenarioTest
+  void receivesFromSeveralShardsAndQueuesDeadLetterOnlyTheCrashingMessage(Pipeline pipeline) {
+    configureQueues(pipeline);
+    int queueId = pipeline.awaitResult(pipeline.getAdmin().getQueue(INPUT)).id();
+    pipeline.awaitResult(
+        pipeline
+            .getAdmin()
+            .splitShard(pipeline.findShard(INPUT).shardId(), RouteKeys.ofHash(queueId, 1 << 31)));
+    pipeline.runForMs(Pipeline.LEASE_MS);
+    pipeline.saveMessage(Pipeline.createMessage(POISON, POISON));
+    pipeline.saveOnManyKeys(CONCURRENCY - 1);
+    pipeline.saveMessage(Message.of(OUTPUT, "healthy", new byte[0]));
+
+    restartUntilDrained(
+        pipeline,
+        application -> {
+          receiveInLoop(pipeline, application, OUTPUT);
+          IntStream.range(0, CONCURRENCY)
+              .forEach(index -> receiveInLoop(pipeline, application, INPUT));
+        });
 
     assertThat(listDeadLetterKeys(pipeline)).containsExactly(POISON);
     assertThat(crashCount).isEqualTo(MAX_ATTEMPTS);
@@ -98,17 +125,17 @@ class CrashingHandlerScenarioTest {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The loop continues after either outcome.
-  private void receiveInLoop(Pipeline pipeline, Application application) {
+  private void receiveInLoop(Pipeline pipeline, Application application, String queue) {
     LowLevelClient requests = application.getRequests();
     requests
-        .receive(INPUT, ReceiveOptions.DEFAULT.withWaitTime(Duration.ofHours(1)))
+        .receive(queue, ReceiveOptions.DEFAULT.withWaitTime(Duration.ofHours(1)))
         .thenApply(deliveries -> deliveries.get(0))
         .thenCompose(
             delivery ->
                 handleMessage(pipeline, application, delivery)
                     .thenCompose(
                         unused -> requests.commit(delivery.lease(), StateChange.KEEP, List.of())))
-        .whenComplete((receipt, failure) -> receiveInLoop(pipeline, application));
+        .whenComplete((receipt, failure) -> receiveInLoop(pipeline, application, queue));
   }
 
   private CompletableFuture<Void> handleMessage(
