@@ -16,7 +16,13 @@ The rejected options were not built.
 | Oldest age | An index by time costs two mutations per message. A histogram of times cannot be divided in a split. | Lower bounds per segment of spilled keys, raised by reads when statistics are requested |
 
 A commit does not know when the key's next message was stored, so the key row holds only a lower bound until that message is read.
-If many keys have such bounds, one search cannot verify them all, and it reports the oldest message that it has seen.
+If many keys have such bounds, one search cannot verify them all. At first it then reported the oldest message that it had seen,
+which was too low and could silence an alert. Searching to the end may read a message of every key. It now reports the lowest remaining
+bound with a flag; unscanned segments take the bound in the queue's row, which splits inherit. In a ranking a bound displaces no exact age.
+
+Two races also made the age too low. A ranking and a statistics request scanned one segment at once, and the second result gave the unread
+rest the first page's bound; scans of a queue now run one at a time. A key whose first message was committed during the read was skipped;
+it is now read again.
 
 ## Measurement
 

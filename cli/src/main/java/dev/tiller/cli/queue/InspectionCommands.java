@@ -47,7 +47,7 @@ final class InspectionCommands {
               .addRow("Leased:", stats.leased())
               .addRow("Delayed:", stats.delayed())
               .addRow("Parked keys:", stats.parkedKeys())
-              .addRow("Oldest:", Durations.formatRounded(stats.oldestAge()))
+              .addRow("Oldest:", QueueFormats.formatOldestAge(stats))
               .addRow("Outbox lag:", Durations.formatRounded(stats.outboxLag()))
               .addRow("Workers:", stats.workers())
               .addRow(

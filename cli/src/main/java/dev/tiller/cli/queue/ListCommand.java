@@ -200,7 +200,7 @@ final class ListCommand extends ClientCommand {
           stats.leased(),
           stats.delayed(),
           stats.parkedKeys(),
-          Durations.formatRounded(stats.oldestAge()),
+          QueueFormats.formatOldestAge(stats),
           stats.workers());
     }
     printTable(table);

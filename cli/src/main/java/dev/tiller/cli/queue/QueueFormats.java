@@ -3,10 +3,15 @@ package dev.tiller.cli.queue;
 import dev.tiller.cli.common.Durations;
 import dev.tiller.cli.common.Table;
 import dev.tiller.client.admin.QueueInfo;
+import dev.tiller.client.admin.QueueStats;
 
-/** The text and JSON forms of a queue's settings. */
+/** The text forms of a queue's settings and statistics. */
 final class QueueFormats {
   private QueueFormats() {}
+
+  static String formatOldestAge(QueueStats stats) {
+    return (stats.oldestAgeExact() ? "" : "<=") + Durations.formatRounded(stats.oldestAge());
+  }
 
   static Table addSettings(Table table, QueueInfo queue) {
     String exhaustedAction =

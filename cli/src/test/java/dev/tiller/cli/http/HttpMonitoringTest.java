@@ -42,7 +42,10 @@ class HttpMonitoringTest extends HttpFixture {
 
     assertThat(http.get("/v1/queue-ranking" + filter).expectSuccess().findValuesAsText("ready"))
         .containsExactly("2", "1");
+    assertThat(http.get("/v1/queues/" + queue).expectSuccess().findValuesAsText("oldest_age_exact"))
+        .containsExactly("true");
     assertThat(http.get("/v1/queue-metrics" + filter).body())
+        .contains("tiller_queue_oldest_age_exact{queue=\"" + queue + "\"} 1\n")
         .contains("tiller_queue_stored_total{queue=\"" + queue + "-b\"} 1\n");
     assertThat(http.get("/v1/queue-metrics" + filter + "&limit=1").body())
         .contains("tiller_queue_ready_messages{queue=\"" + queue + "\"} 2\n")

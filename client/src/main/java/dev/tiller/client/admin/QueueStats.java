@@ -9,9 +9,11 @@ import java.time.Duration;
  * @param storedTotal messages stored since the queue was created
  * @param committedTotal messages committed since then
  * @param failedAttemptTotal nacks and expired leases since then
- * @param oldestAge the age of the oldest message that is due
+ * @param oldestAge the age of the oldest message that is due; see {@code oldestAgeExact}
  * @param workers subscribed workers and waiting receives
  * @param outboxLag the age of the oldest output, on the queue's shards, that is not yet stored
+ * @param oldestAgeExact false if the search for the oldest message reached a limit. {@code
+ *     oldestAge} is then an upper bound, and the next request continues the search.
  */
 public record QueueStats(
     long ready,
@@ -23,4 +25,31 @@ public record QueueStats(
     long failedAttemptTotal,
     Duration oldestAge,
     int workers,
-    Duration outboxLag) {}
+    Duration outboxLag,
+    boolean oldestAgeExact) {
+  /** Creates counts whose {@code oldestAge} is exact. */
+  public QueueStats(
+      long ready,
+      long leased,
+      long delayed,
+      long parkedKeys,
+      long storedTotal,
+      long committedTotal,
+      long failedAttemptTotal,
+      Duration oldestAge,
+      int workers,
+      Duration outboxLag) {
+    this(
+        ready,
+        leased,
+        delayed,
+        parkedKeys,
+        storedTotal,
+        committedTotal,
+        failedAttemptTotal,
+        oldestAge,
+        workers,
+        outboxLag,
+        true);
+  }
+}

@@ -28,8 +28,12 @@ final class QueueExposition {
               QueueStats::parkedKeys),
           new Family(
               "tiller_queue_oldest_age_seconds",
-              "The age of the oldest message that is due",
+              "The age of the oldest message that is due, or an upper bound on it",
               stats -> stats.oldestAge().toMillis() / 1e3),
+          new Family(
+              "tiller_queue_oldest_age_exact",
+              "0 if tiller_queue_oldest_age_seconds is only an upper bound, otherwise 1",
+              stats -> stats.oldestAgeExact() ? 1 : 0),
           new Family("tiller_queue_workers", "Subscribed and polling workers", QueueStats::workers),
           new Family(
               "tiller_queue_stored_total",

@@ -5,7 +5,7 @@ export const COUNT_RENDERERS = {
   Ready: (queue) => formatNumber(queue.ready),
   Leased: (queue) => formatNumber(queue.leased),
   "Parked keys": (queue) => highlightCount(queue.parked_keys, queue.parked_keys && "error"),
-  "Oldest message": (queue) => formatDuration(queue.oldest_age_ms),
+  "Oldest message": (queue) => (queue.oldest_age_exact ? "" : "≤ ") + formatDuration(queue.oldest_age_ms),
   Workers: (queue) => highlightCount(queue.workers, queue.ready && !queue.workers && "warning"),
 };
 

@@ -181,8 +181,12 @@ public final class QueueRanker {
           () ->
               finder.findOldestTime(
                   queue,
-                  storedAtMs -> {
-                    addRank(candidate.bound().toBuilder().setValue(invertTime(storedAtMs)).build());
+                  oldest -> {
+                    addRank(
+                        candidate.bound().toBuilder()
+                            .setValue(invertTime(oldest.storedAtMs()))
+                            .setUpperBound(!oldest.exact())
+                            .build());
                     onFound.run();
                   }));
     }

@@ -10,6 +10,7 @@ import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.queue.delivery.Subscriptions;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.OldestMessageFinder;
+import dev.tiller.queue.ordering.OldestMessageFinder.OldestTime;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.rows.QueueRowOrBuilder;
@@ -81,13 +82,13 @@ public final class QueueStatistics {
 
   private void reportQueues(AdminCall call, List<QueueState> queues) {
     Operation operation = new Operation();
-    Map<QueueState, Long> oldestTimes = new HashMap<>();
+    Map<QueueState, OldestTime> oldestTimes = new HashMap<>();
     for (QueueState queue : new LinkedHashSet<>(queues)) {
       operation.addDependency();
       oldestMessages.findOldestTime(
           queue,
-          storedAtMs -> {
-            oldestTimes.put(queue, storedAtMs);
+          oldest -> {
+            oldestTimes.put(queue, oldest);
             operation.resolveDependency();
           });
     }
@@ -106,7 +107,7 @@ public final class QueueStatistics {
     return queue != null && principal.canSeeQueue(queue.getName());
   }
 
-  private ShardQueueStats describeQueue(QueueState queue, long storedAtMs) {
+  private ShardQueueStats describeQueue(QueueState queue, OldestTime oldest) {
     QueueRowOrBuilder counts = queue.getCounts();
     return ShardQueueStats.newBuilder()
         .setQueueId(queue.queueId)
@@ -117,7 +118,8 @@ public final class QueueStatistics {
         .setStoredTotal(counts.getStoredTotal())
         .setCommittedTotal(counts.getCommittedTotal())
         .setFailedAttemptTotal(counts.getFailedAttemptTotal())
-        .setOldestAgeMs(Math.max(0, runtime.loop.getWallClockMs() - storedAtMs))
+        .setOldestAgeMs(Math.max(0, runtime.loop.getWallClockMs() - oldest.storedAtMs()))
+        .setOldestAgeUpperBound(!oldest.exact())
         .setWorkerCount(subscriptions.countWorkers(queue.queueId))
         .setOutboxLagMs(outbox.getLagMs())
         .build();

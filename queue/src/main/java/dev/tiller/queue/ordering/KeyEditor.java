@@ -91,7 +91,7 @@ public final class KeyEditor {
             + message.getHeadersCount() * DecodedSize.HEADER_BYTES;
     entry.maxMessageBytes = Math.max(entry.maxMessageBytes, sizeBytes);
     QueueRow.Builder counts = editCounts(entry);
-    if (counts.getMessageCount() == 0 || header.getStoredAtMs() < counts.getMinStoredAtMs()) {
+    if (header.getStoredAtMs() < entry.queue.getMinStoredAtMs()) {
       counts.setMinStoredAtMs(header.getStoredAtMs());
     }
     if (!header.getSourceQueue().isEmpty()) {

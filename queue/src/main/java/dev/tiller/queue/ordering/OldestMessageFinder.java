@@ -1,6 +1,7 @@
 package dev.tiller.queue.ordering;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.MinMaxPriorityQueue;
 import dev.tiller.queue.ordering.SpilledKeyTimes.Bound;
@@ -13,7 +14,7 @@ import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import java.util.ArrayDeque;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +22,18 @@ import org.jspecify.annotations.Nullable;
  * of the other keys have lower bounds. A search reads the key or the segment with the lowest bound
  * until no bound is below the oldest message seen.
  *
- * <p>A search that reaches its limits reports the oldest message seen. The bounds that it has
+ * <p>A search that reaches its limits reports the lowest remaining bound. The bounds that it has
  * raised are kept, so the next search continues its work.
  */
 public final class OldestMessageFinder {
+  /**
+   * The result of a search.
+   *
+   * @param storedAtMs the wall clock time of the oldest message, or Long.MAX_VALUE if there is none
+   * @param exact false if {@code storedAtMs} is only a lower bound
+   */
+  public record OldestTime(long storedAtMs, boolean exact) {}
+
   private static final int PAGES_PER_SCAN = 8;
   private static final int MAX_SCANS = 1024;
 
@@ -50,11 +59,8 @@ public final class OldestMessageFinder {
     timer = runtime.createTimer(this::runNextStep);
   }
 
-  /**
-   * Passes the wall clock time at which the oldest message of a loaded queue was stored, or
-   * Long.MAX_VALUE if it has none, to {@code callback}, which may run inline.
-   */
-  public void findOldestTime(QueueState queue, LongConsumer callback) {
+  /** Searches a loaded queue, and passes the result to {@code callback}, which may run inline. */
+  public void findOldestTime(QueueState queue, Consumer<OldestTime> callback) {
     Search search = new Search(queue, callback);
     if (search.spilledKeyTimes == null && search.residentBounds.isEmpty()) {
       search.reportResult();
@@ -76,8 +82,11 @@ public final class OldestMessageFinder {
     }
   }
 
-  /** Passes the time of a key's first message to {@code callback}, and corrects its row's bound. */
-  private void readHeadTime(RowKey key, LongConsumer callback) {
+  /**
+   * Passes the time of a key's first message to {@code callback}, and corrects its row's bound. The
+   * time is not exact if that message was deleted during the read.
+   */
+  private void readHeadTime(RowKey key, Consumer<OldestTime> callback) {
     Operation operation = new Operation();
     KeyEntry entry = keys.acquireKey(key.routeKey(), key.suffix(), operation);
     operation.start(
@@ -92,7 +101,10 @@ public final class OldestMessageFinder {
                   keys.markDirty(entry);
                 }
                 keys.releaseKey(entry);
-                callback.accept(entry.headTimeExact ? entry.headStoredAtMs : QueueState.NEVER);
+                callback.accept(
+                    entry.messageCount == 0
+                        ? new OldestTime(QueueState.NEVER, true)
+                        : new OldestTime(entry.headStoredAtMs, entry.headTimeExact));
               });
         });
   }
@@ -110,20 +122,23 @@ public final class OldestMessageFinder {
   private final class Search {
     private final QueueState queue;
     private final long startedAtMs = runtime.loop.getWallClockMs();
-    private final LongConsumer callback;
+    private final Consumer<OldestTime> callback;
     private final @Nullable SpilledKeyTimes spilledKeyTimes;
     private final long deadlineMs;
 
-    /** The lowest bounds of the keys in memory whose first message has not been read. */
+    /**
+     * The lowest bounds of the keys in memory whose first message has not been read. It holds one
+     * more than a search reads, which bounds the keys that did not fit.
+     */
     private final MinMaxPriorityQueue<Bound> residentBounds =
-        MinMaxPriorityQueue.orderedBy(Bound.BY_TIME).maximumSize(MAX_KEY_READS).create();
+        MinMaxPriorityQueue.orderedBy(Bound.BY_TIME).maximumSize(MAX_KEY_READS + 1).create();
 
     private long oldestMs = QueueState.NEVER;
     private int scanCount;
     private int keyReadCount;
     private int residentReadCount;
 
-    Search(QueueState queue, LongConsumer callback) {
+    Search(QueueState queue, Consumer<OldestTime> callback) {
       this.queue = queue;
       this.callback = callback;
       spilledKeyTimes = queue.spilledKeyTimes;
@@ -143,32 +158,39 @@ public final class OldestMessageFinder {
      */
     boolean startRead() {
       boolean timedOut = runtime.loop.getMonotonicMs() >= deadlineMs;
-      Bound residentBound = residentBounds.poll();
+      Bound residentBound = residentBounds.peek();
       if (residentBound != null
           && residentBound.storedAtMs() < oldestMs
+          && residentReadCount < MAX_KEY_READS
           && (!timedOut || oldestMs == QueueState.NEVER)) {
         residentReadCount++;
-        readHeadTime(requireNonNull(residentBound.key()), this::onHeadTimeRead);
+        RowKey key = requireNonNull(residentBounds.remove().key());
+        readHeadTime(key, headTime -> onHeadTimeRead(key, headTime));
         return true;
       }
       return spilledKeyTimes != null && startSegmentRead(spilledKeyTimes, timedOut);
     }
 
-    /** A search that reached no limit also raises the queue's bound. */
     void reportResult() {
-      if (runtime.loop.getMonotonicMs() < deadlineMs
-          && scanCount < MAX_SCANS
-          && Math.max(keyReadCount, residentReadCount) < MAX_KEY_READS) {
-        raiseBound(Math.min(oldestMs, startedAtMs));
+      long boundMs = Math.min(oldestMs, getUnreadBoundMs());
+      if (boundMs != QueueState.NEVER) {
+        raiseBound(Math.min(boundMs, startedAtMs));
       }
-      callback.accept(oldestMs);
+      callback.accept(new OldestTime(boundMs, boundMs == oldestMs));
+    }
+
+    /** Returns a lower bound on the times of the messages that this search has not read. */
+    private long getUnreadBoundMs() {
+      long boundMs = requireNonNullElse(residentBounds.peek(), Bound.EMPTY).storedAtMs();
+      if (spilledKeyTimes != null) {
+        boundMs = Math.min(boundMs, spilledKeyTimes.getLowestBoundMs());
+      }
+      return Math.max(boundMs, queue.getMinStoredAtMs());
     }
 
     /** The bound is stored, so that a later leader need not repeat the search. */
     private void raiseBound(long boundMs) {
-      if (oldestMs != QueueState.NEVER
-          && boundMs > queue.counts.getMinStoredAtMs()
-          && !runtime.catalog.isDeleted(queue.queueId)) {
+      if (boundMs > queue.counts.getMinStoredAtMs() && !runtime.catalog.isDeleted(queue.queueId)) {
         keys.getQueues().editCounts(queue).setMinStoredAtMs(boundMs);
       }
     }
@@ -197,16 +219,21 @@ public final class OldestMessageFinder {
       keyReadCount++;
       readHeadTime(
           key,
-          storedAtMs -> {
-            if (key.equals(segment.bound.key()) && storedAtMs > segment.bound.storedAtMs()) {
+          headTime -> {
+            if (key.equals(segment.bound.key())
+                && headTime.storedAtMs() > segment.bound.storedAtMs()) {
               segment.bound = new Bound(segment.bound.storedAtMs(), null);
             }
-            onHeadTimeRead(storedAtMs);
+            onHeadTimeRead(key, headTime);
           });
     }
 
     private void scanSegment(SpilledKeyTimes times, Segment segment) {
       scanCount++;
+      if (times.isScanning()) {
+        times.runAfterScan(() -> timer.scheduleWithin(0));
+        return;
+      }
       runtime.store.scan(
           segment.start,
           times.startScan(segment),
@@ -223,8 +250,12 @@ public final class OldestMessageFinder {
           });
     }
 
-    private void onHeadTimeRead(long storedAtMs) {
-      oldestMs = Math.min(oldestMs, storedAtMs);
+    private void onHeadTimeRead(RowKey key, OldestTime headTime) {
+      if (headTime.exact()) {
+        oldestMs = Math.min(oldestMs, headTime.storedAtMs());
+      } else {
+        residentBounds.add(new Bound(headTime.storedAtMs(), key));
+      }
       timer.scheduleWithin(0);
     }
   }

@@ -142,10 +142,19 @@ public final class QueueState {
     spilledInCycle = true;
   }
 
-  /** Learns the error of the message count if the queue is known to be empty. */
+  /** Returns a lower bound on the wall clock times at which the due messages were stored. */
+  long getMinStoredAtMs() {
+    // The count of a part of a queue is an estimate.
+    return counts.getMessageCount() == 0 && getRangeShare() == 1
+        ? NEVER
+        : counts.getMinStoredAtMs();
+  }
+
+  /** If the queue is known to be empty, learns its count's error and resets its time bound. */
   void calibrateDepth() {
     if (hasNoKeys()) {
       messageCountError = counts.getMessageCount();
+      counts.setMinStoredAtMs(NEVER);
     }
   }
 }

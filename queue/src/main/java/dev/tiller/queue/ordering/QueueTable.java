@@ -80,6 +80,7 @@ public final class QueueTable {
         QueueRow.newBuilder()
             .setMessageCount(Math.round(counts.getMessageCount() * fraction))
             .setLeasedCount(Math.round(counts.getLeasedCount() * fraction))
+            .setMinStoredAtMs(counts.getMinStoredAtMs())
             .setHasStates(counts.getHasStates())
             .setHasIdleStates(counts.getHasIdleStates())
             .setHasDeadLetters(counts.getHasDeadLetters())

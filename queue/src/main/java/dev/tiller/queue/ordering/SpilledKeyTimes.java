@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -50,6 +52,9 @@ final class SpilledKeyTimes {
   private final KeyRange range;
   private final NavigableMap<RowKey, Segment> segments = new TreeMap<>();
 
+  /** Non-null while a scan runs. Searches of different requests share these bounds. */
+  private @Nullable List<Runnable> scanWaiters;
+
   SpilledKeyTimes(KeyRange range, Bound bound) {
     this.range = range;
     addSegment(RowKey.of(Tables.KEY, range.start()), bound);
@@ -70,10 +75,23 @@ final class SpilledKeyTimes {
         .min(Comparator.comparing(segment -> segment.bound, Bound.BY_TIME));
   }
 
+  long getLowestBoundMs() {
+    return findLowestSegment(bound -> true).orElseThrow().bound.storedAtMs();
+  }
+
+  boolean isScanning() {
+    return scanWaiters != null;
+  }
+
+  void runAfterScan(Runnable action) {
+    requireNonNull(scanWaiters).add(action);
+  }
+
   /**
    * Returns the exclusive end of {@code segment}. No other scan may start before this one finishes.
    */
   RowKey startScan(Segment segment) {
+    scanWaiters = new ArrayList<>();
     segment.recentBound = Bound.EMPTY;
     RowKey nextStart = segments.higherKey(segment.start);
     return nextStart != null ? nextStart : RowKey.of(Tables.KEY, range.end());
@@ -91,6 +109,9 @@ final class SpilledKeyTimes {
     if (segment.bound.equals(Bound.EMPTY) && !segment.start.equals(segments.firstKey())) {
       segments.remove(segment.start);
     }
+    List<Runnable> waiters = requireNonNull(scanWaiters);
+    scanWaiters = null;
+    waiters.forEach(Runnable::run);
   }
 
   private void addSegment(RowKey start, Bound bound) {

@@ -24,6 +24,10 @@ import dev.tiller.protocol.RouteKeys;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class QueueReportScenarioTest {
   private static final String PARKING = "parking";
@@ -67,6 +71,33 @@ class QueueReportScenarioTest {
     assertThat(rankQueues(pipeline, new RankingQuery(QueueOrder.RATE, 1))).containsExactly(PARKING);
     pipeline.awaitResult(pipeline.getAdmin().deleteQueue(PARKING));
     assertThat(rankQueues(pipeline, new RankingQuery(QueueOrder.AGE, 1))).containsExactly(INPUT);
+  }
+
+  static Stream<Pipeline> createPipelinesWithoutSpilling() {
+    return Pipeline.createConfiguredPipelines(
+        Map.of("queue-memory-bytes", "10000000", "queue.sizes.max-ready-keys", "1000"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("createPipelinesWithoutSpilling")
+  void upperBoundOfAnAgeIsMarkedAndDisplacesNoOlderQueue(Pipeline pipeline) {
+    LowLevelClient requests = pipeline.startApplication().getRequests();
+    // Three searches are needed to read the second message of each key.
+    int keyCount = 150;
+    pipeline.saveOnManyKeys(keyCount);
+    pipeline.runForMs(5000);
+    saveMessages(pipeline, OUTPUT, 1);
+    pipeline.runForMs(5000);
+    pipeline.saveOnManyKeys(keyCount);
+    Stream.generate(() -> receiveLease(pipeline, requests, INPUT))
+        .limit(keyCount)
+        .toList()
+        .forEach(
+            lease -> pipeline.awaitResult(requests.commit(lease, StateChange.KEEP, List.of())));
+
+    assertThat(pipeline.getStats(INPUT).oldestAgeExact()).isFalse();
+    assertThat(rankQueues(pipeline, new RankingQuery(QueueOrder.AGE, 1))).containsExactly(OUTPUT);
+    assertThat(pipeline.getStats(INPUT).oldestAgeExact()).isTrue();
   }
 
   @ScenarioTest

@@ -30,7 +30,7 @@ final class RankingOperation {
   private final QueueReports reports;
   private final RankingQuery query;
   private final TopQueues topQueues;
-  private final Map<String, Long> partialValues = new HashMap<>();
+  private final Map<String, QueueRank> partialRanks = new HashMap<>();
   private volatile boolean complete = true;
 
   RankingOperation(ClientContext context, QueueReports reports, RankingQuery query) {
@@ -66,25 +66,32 @@ final class RankingOperation {
 
   private void addRank(QueueRank rank) {
     if (rank.getPartial()) {
-      partialValues.merge(
-          rank.getName(), rank.getValue(), query.order() == QueueOrder.AGE ? Long::max : Long::sum);
+      partialRanks.merge(rank.getName(), rank, this::mergeParts);
     } else {
       topQueues.addRank(rank);
     }
   }
 
+  private QueueRank mergeParts(QueueRank first, QueueRank second) {
+    if (query.order() == QueueOrder.AGE) {
+      return first.getValue() >= second.getValue() ? first : second;
+    }
+    return first.toBuilder().setValue(first.getValue() + second.getValue()).build();
+  }
+
   private List<QueueRank> mergeRanks() {
-    partialValues.forEach(
-        (name, value) ->
-            topQueues.addRank(QueueRank.newBuilder().setName(name).setValue(value).build()));
+    partialRanks.values().forEach(topQueues::addRank);
     return topQueues.listRanks();
   }
 
   private CompletableFuture<QueueRanking> readQueues(List<QueueRank> ranks) {
     List<CompletableFuture<Optional<RankedQueue>>> reads =
         ranks.stream().map(rank -> readQueue(rank.getName())).toList();
+    boolean exactOrder = ranks.stream().noneMatch(QueueRank::getUpperBound);
     return CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new))
-        .thenApply(unused -> createRanking(reads.stream().flatMap(read -> read.join().stream())));
+        .thenApply(
+            unused ->
+                createRanking(reads.stream().flatMap(read -> read.join().stream()), exactOrder));
   }
 
   /** The result is empty if the queue has been deleted or is unavailable. */
@@ -114,18 +121,23 @@ final class RankingOperation {
     return true;
   }
 
-  private QueueRanking createRanking(Stream<RankedQueue> queues) {
+  private QueueRanking createRanking(Stream<RankedQueue> queues, boolean exactOrder) {
+    Comparator<RankedQueue> lowestFirst =
+        exactOrder
+            ? Comparator.comparingLong(this::getValue)
+            : Comparator.comparing(queue -> queue.stats().oldestAge());
     return new QueueRanking(
         queues
             .filter(queue -> getValue(queue) > 0)
-            .sorted(Comparator.comparingLong(this::getValue).reversed())
+            .sorted(lowestFirst.reversed())
+            .limit(query.maxCount())
             .toList(),
         complete);
   }
 
   /**
    * Counts may have changed since the selection. Ages were read at different times, so they keep
-   * the selection's order.
+   * the selection's order unless that used an upper bound.
    */
   private long getValue(RankedQueue queue) {
     return switch (query.order()) {

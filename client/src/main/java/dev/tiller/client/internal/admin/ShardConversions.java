@@ -64,6 +64,9 @@ final class ShardConversions {
 
   static QueueStats sumStats(List<ShardQueueStats> parts) {
     long leasedCount = sumCounts(parts, ShardQueueStats::getLeasedCount);
+    long oldestAgeMs = findMaximum(parts, ShardQueueStats::getOldestAgeMs);
+    long exactAgeMs =
+        findMaximum(parts, part -> part.getOldestAgeUpperBound() ? 0 : part.getOldestAgeMs());
     return new QueueStats(
         sumCounts(parts, ShardQueueStats::getReadyCount),
         leasedCount,
@@ -72,11 +75,12 @@ final class ShardConversions {
         sumCounts(parts, ShardQueueStats::getStoredTotal),
         sumCounts(parts, ShardQueueStats::getCommittedTotal),
         sumCounts(parts, ShardQueueStats::getFailedAttemptTotal),
-        Duration.ofMillis(findMaximum(parts, ShardQueueStats::getOldestAgeMs)),
+        Duration.ofMillis(oldestAgeMs),
         // A new leader knows a polling worker's leases before it sees the worker.
         (int)
             Math.max(Long.signum(leasedCount), findMaximum(parts, ShardQueueStats::getWorkerCount)),
-        Duration.ofMillis(findMaximum(parts, ShardQueueStats::getOutboxLagMs)));
+        Duration.ofMillis(findMaximum(parts, ShardQueueStats::getOutboxLagMs)),
+        exactAgeMs == oldestAgeMs);
   }
 
   static KeyInfo toKeyInfo(KeyDescription key) {
