@@ -1,0 +1,162 @@
+package dev.tiller.transport.buffer;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bounded slab allocator of direct memory. A slab is divided into slots of one power-of-two size
+ * while any of them is in use. Slabs are never freed, so a stale view cannot crash the JVM. A
+ * buffer that is larger than a slab, or that finds the pool exhausted, is allocated on the heap.
+ * Thread-safe.
+ */
+public final class BufferPool {
+  /** The size of a slab and of the largest pooled buffer. */
+  public static final int SLAB_BYTES = 1 << 20;
+
+  private static final int MIN_SLOT_SHIFT = 8;
+  private static final boolean POISONS_SLOTS = Boolean.getBoolean("tiller.poisonBuffers");
+
+  /** The pool of {@link SharedBuffer#allocate}, limited to an eighth of the maximum heap size. */
+  public static final BufferPool DEFAULT = new BufferPool(Runtime.getRuntime().maxMemory() / 8);
+
+  private final long maxSlabCount;
+  private final List<SizeClass> sizeClasses = new ArrayList<>();
+  private final ArrayDeque<ByteBuffer> idleSlabs = new ArrayDeque<>();
+  private final LongAdder heapAllocatedBytes = new LongAdder();
+  private int slabCount;
+
+  BufferPool(long maxBytes) {
+    maxSlabCount = maxBytes / SLAB_BYTES;
+    for (int slotBytes = 1 << MIN_SLOT_SHIFT; slotBytes <= SLAB_BYTES; slotBytes *= 2) {
+      sizeClasses.add(new SizeClass(slotBytes));
+    }
+  }
+
+  /** Returns the size of the slot for {@code length} bytes, or {@code length} if there is none. */
+  public static int getSlotBytes(int length) {
+    return length > SLAB_BYTES ? length : 1 << (MIN_SLOT_SHIFT + getSizeClassIndex(length));
+  }
+
+  /** Returns the total size of the slots that are in use. */
+  public long getUsedBytes() {
+    return sizeClasses.stream().mapToLong(SizeClass::getUsedBytes).sum();
+  }
+
+  /** Returns the total size of the buffers that were ever allocated on the heap instead. */
+  public long getHeapAllocatedBytes() {
+    return heapAllocatedBytes.sum();
+  }
+
+  SharedBuffer allocate(int length) {
+    Slot slot = length > SLAB_BYTES ? null : sizeClasses.get(getSizeClassIndex(length)).takeSlot();
+    if (slot == null) {
+      heapAllocatedBytes.add(length);
+      return SharedBuffer.wrap(new byte[length]);
+    }
+    return new SharedBuffer(slot, slot.index * slot.capacity, length);
+  }
+
+  private static int getSizeClassIndex(int length) {
+    return Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(0, length - 1) >> MIN_SLOT_SHIFT);
+  }
+
+  private synchronized @Nullable ByteBuffer takeSlab() {
+    if (idleSlabs.isEmpty() && slabCount < maxSlabCount) {
+      slabCount++;
+      return ByteBuffer.allocateDirect(SLAB_BYTES);
+    }
+    return idleSlabs.pollLast();
+  }
+
+  private synchronized void returnSlab(ByteBuffer memory) {
+    idleSlabs.addLast(memory);
+  }
+
+  /** The slabs of one slot size. The slot that was freed last, and may be cached, is used first. */
+  private final class SizeClass {
+    private final int slotBytes;
+    private final ArrayDeque<Slab> slabsWithFreeSlots = new ArrayDeque<>();
+    private long usedBytes;
+
+    SizeClass(int slotBytes) {
+      this.slotBytes = slotBytes;
+    }
+
+    synchronized long getUsedBytes() {
+      return usedBytes;
+    }
+
+    synchronized @Nullable Slot takeSlot() {
+      Slab slab = slabsWithFreeSlots.peekLast();
+      if (slab == null) {
+        ByteBuffer memory = takeSlab();
+        if (memory == null) {
+          return null;
+        }
+        slab = new Slab(this, memory);
+        slabsWithFreeSlots.addLast(slab);
+      }
+      int index = slab.freeIndexes[--slab.freeCount];
+      if (slab.freeCount == 0) {
+        slabsWithFreeSlots.removeLast();
+      }
+      usedBytes += slotBytes;
+      return new Slot(slab, index);
+    }
+
+    synchronized void returnSlot(Slab slab, int index) {
+      usedBytes -= slotBytes;
+      slab.freeIndexes[slab.freeCount++] = (short) index;
+      if (slab.freeCount == 1) {
+        slabsWithFreeSlots.addLast(slab);
+      }
+      if (slab.freeCount == slab.freeIndexes.length && slabsWithFreeSlots.size() > 1) {
+        slabsWithFreeSlots.removeLastOccurrence(slab);
+        returnSlab(slab.memory);
+      }
+    }
+  }
+
+  private static final class Slab {
+    final SizeClass sizeClass;
+    final ByteBuffer memory;
+    final short[] freeIndexes;
+    int freeCount;
+
+    Slab(SizeClass sizeClass, ByteBuffer memory) {
+      this.sizeClass = sizeClass;
+      this.memory = memory;
+      freeIndexes = new short[SLAB_BYTES / sizeClass.slotBytes];
+      for (; freeCount < freeIndexes.length; freeCount++) {
+        freeIndexes[freeCount] = (short) freeCount;
+      }
+    }
+  }
+
+  private static final class Slot extends Allocation {
+    final Slab slab;
+    final int index;
+
+    Slot(Slab slab, int index) {
+      super(slab.memory, slab.sizeClass.slotBytes);
+      this.slab = slab;
+      this.index = index;
+    }
+
+    @Override
+    void freeMemory(ByteBuffer releasedMemory) {
+      if (POISONS_SLOTS) {
+        int start = index * capacity;
+        releasedMemory.put(start, POISON);
+        for (int filledBytes = 1; filledBytes < capacity; filledBytes *= 2) {
+          releasedMemory.put(start + filledBytes, releasedMemory, start, filledBytes);
+        }
+      }
+      slab.sizeClass.returnSlot(slab, index);
+    }
+  }
+}
