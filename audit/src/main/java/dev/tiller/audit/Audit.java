@@ -45,13 +45,13 @@ public final class Audit {
   }
 
   /**
-   * A fourth broker allows replica moves and drains. With default settings, a load this light is
-   * rarely staged and never refused.
+   * A fourth broker allows replica moves and drains. With default settings, a load this light
+   * rarely makes a prepared commit fall back, and is never refused.
    */
   private static List<String> chooseOptions(long seed) {
     List<String> options = new ArrayList<>(List.of("--brokers=" + (seed % 2 == 0 ? 4 : 3)));
-    if (seed % 3 != 0) {
-      options.add("--set=queue.staging.min-bytes-per-s=0");
+    if (seed % 3 == 0) {
+      options.add("--set=queue.prepares.timeout-ms=10");
     }
     if (seed % 4 < 2) {
       options.add("--set=max-pending-commit-bytes=262144");

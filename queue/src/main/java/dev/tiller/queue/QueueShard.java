@@ -31,6 +31,7 @@ import dev.tiller.queue.expiry.KeyActivity;
 import dev.tiller.queue.expiry.StateSweepScheduler;
 import dev.tiller.queue.expiry.StateSweeper;
 import dev.tiller.queue.lease.CommitHandler;
+import dev.tiller.queue.lease.CommitWriter;
 import dev.tiller.queue.lease.DeadLetterMover;
 import dev.tiller.queue.lease.IsolationLocks;
 import dev.tiller.queue.lease.LeaseHandler;
@@ -51,8 +52,6 @@ import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
-import dev.tiller.queue.staging.BodyStager;
-import dev.tiller.queue.staging.StagedBodyReceiver;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.KeyRange;
 import java.util.List;
@@ -68,13 +67,12 @@ final class QueueShard implements KeyListener {
   private final MessageWriter writer;
   private final LegacyDelayBarrier legacyDelays;
   private final SendAdmission admission;
-  private final BodyStager stager;
-  private final StagedBodyReceiver stagedBodies;
   private final TransferReceiver transferReceiver;
   private final Producers producers;
   private final LeaseTable leases;
   private final LeaseHandler leaseHandler;
   private final IsolationLocks isolationLocks;
+  private final CommitWriter commitWriter;
   private final CommitHandler commitHandler;
   private final StateReader stateReader;
   private final StateSweepScheduler stateSweeps;
@@ -100,23 +98,12 @@ final class QueueShard implements KeyListener {
     writer = new MessageWriter(runtime, metadata, keys, editor, outbox, growth);
     legacyDelays = new LegacyDelayBarrier(runtime, metadata);
     admission = new SendAdmission(runtime, keys.getQueues(), outbox);
-    stager = new BodyStager(runtime, outbox);
-    stagedBodies = new StagedBodyReceiver(runtime, metadata);
     transferReceiver =
-        new TransferReceiver(
-            runtime,
-            sources,
-            outbox,
-            writer,
-            admission,
-            stager,
-            stagedBodies,
-            growth,
-            legacyDelays);
-    producers = new Producers(runtime, metadata, outbox, writer, admission, stager);
+        new TransferReceiver(runtime, sources, outbox, writer, admission, growth, legacyDelays);
+    producers = new Producers(runtime, metadata, outbox, writer, admission);
 
     leases = new LeaseTable(runtime, metadata, keys, editor, growth);
-    leaseHandler = new LeaseHandler(runtime, keys, leases);
+    leaseHandler = new LeaseHandler(runtime, keys, leases, outbox.getPrepares());
     isolationLocks = new IsolationLocks(runtime, keys, leases.getIsolatedAttempts());
     KeyActivity activity = new KeyActivity(runtime);
     stateSweeps =
@@ -125,22 +112,29 @@ final class QueueShard implements KeyListener {
             legacyDelays,
             new StateSweeper(
                 runtime, metadata, keys, states, writer.getDelayedMessages(), activity));
-    commitHandler =
-        new CommitHandler(runtime, keys, states, activity, leases, writer, outbox, stager, growth);
+    commitWriter = new CommitWriter(keys, states, activity, leases, outbox.getPrepares());
+    commitHandler = new CommitHandler(runtime, keys, leases, commitWriter, writer, outbox, growth);
     stateReader = new StateReader(runtime, outbox);
     deadLetterMover = new DeadLetterMover(runtime, keys, editor, writer, growth);
     RunLoader loader = new RunLoader(runtime, keys, states, outbox, holds);
     subscriptions = new Subscriptions(runtime, keys, leases, loader);
 
     QueuePurger purger =
-        new QueuePurger(runtime, writer.getDelayedMessages(), keys, editor, leases, growth);
+        new QueuePurger(
+            runtime,
+            writer.getDelayedMessages(),
+            keys,
+            editor,
+            leases,
+            growth,
+            outbox.getPrepares());
     cleaner = new DeletedQueueCleaner(runtime, keys.getQueues(), purger, subscriptions);
     adminHandler =
         new AdminHandler(
             runtime,
             new QueueStatistics(runtime, keys, outbox, subscriptions),
             new QueueRanker(runtime, keys),
-            new MessagePeeker(runtime, keys, holds),
+            new MessagePeeker(runtime, keys, holds, outbox.getPrepares()),
             new KeyInspector(runtime, metadata, keys, outbox, holds, writer.getDelayedMessages()),
             new StateLister(runtime, outbox),
             new KeyResolver(runtime, keys, editor),
@@ -158,12 +152,12 @@ final class QueueShard implements KeyListener {
   void recoverState(Runnable onRecovered) {
     Operation recovery = new Operation();
     recovery.addDependency();
-    outbox.recoverRecords(recovery::resolveDependency);
+    outbox.recoverRecords(() -> commitWriter.recoverPreparedCommits(recovery::resolveDependency));
     recovery.addDependency();
     sources.recoverWatermarks(recovery::resolveDependency);
     recovery.start(
         () -> {
-          writer.startDelayedMessages(legacyDelays);
+          writer.startBackgroundTasks(legacyDelays);
           keys.resumeTimers();
           tickTimer.scheduleWithin(runtime.timing.tickMs());
           onRecovered.run();
@@ -279,8 +273,6 @@ final class QueueShard implements KeyListener {
     runtime.flows.onTick();
     producers.trimmer.onTick();
     growth.onTick();
-    stager.onTick();
-    stagedBodies.onTick();
     deadLetterMover.onTick();
     cleaner.onTick();
     stateSweeps.startDueSweep();

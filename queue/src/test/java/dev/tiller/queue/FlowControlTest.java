@@ -26,7 +26,7 @@ class FlowControlTest {
           new QueueServiceSettings(
               TestCluster.TIMING,
               QueueServiceSettings.DEFAULT.sizes(),
-              TestCluster.STAGING,
+              TestCluster.PREPARES,
               new FlowSettings(64_000, 10_000)),
           64 << 20);
 

@@ -59,8 +59,8 @@ final class TestCluster {
       new QueueServiceSettings.Timing(
           500, 500, 60_000, 120_000, QueueServiceSettings.DEFAULT.timing().splitTimeoutMs());
 
-  static final QueueServiceSettings.Staging STAGING =
-      new QueueServiceSettings.Staging(200, 0, 2000, 500);
+  static final QueueServiceSettings.Prepares PREPARES =
+      new QueueServiceSettings.Prepares(200, 1 << 20, 2000);
 
   /** Sizes at which a few messages need paging and several transfers. */
   static final QueueServiceSettings.Sizes TINY_SIZES =
@@ -85,7 +85,7 @@ final class TestCluster {
 
   TestCluster(QueueServiceSettings.Sizes sizes, long memoryBytes) {
     this(
-        new QueueServiceSettings(TIMING, sizes, STAGING, QueueServiceSettings.DEFAULT.flow()),
+        new QueueServiceSettings(TIMING, sizes, PREPARES, QueueServiceSettings.DEFAULT.flow()),
         memoryBytes);
   }
 

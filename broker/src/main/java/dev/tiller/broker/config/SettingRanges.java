@@ -66,6 +66,7 @@ public final class SettingRanges {
       case "queue.sizes.page-bytes",
           "queue.sizes.max-run-bytes",
           "queue.sizes.max-transfer-bytes",
+          "queue.prepares.max-bytes",
           "replication.raft.max-append-bytes",
           "replication.max-batch-bytes",
           "replication.snapshots.chunk-bytes" ->
@@ -75,9 +76,7 @@ public final class SettingRanges {
           "store.cache-bytes",
           "store.memtable-bytes" ->
           new Range(MIB, MAX_BYTES);
-      case "queue.staging.min-body-bytes",
-          "queue.staging.min-bytes-per-s",
-          "replication.disk.reserve-bytes" ->
+      case "queue.prepares.min-saved-bytes", "replication.disk.reserve-bytes" ->
           new Range(0, MAX_BYTES);
       case "store.min-blob-bytes", "replication.deferral-bytes-per-second" ->
           new Range(1, MAX_BYTES);
@@ -88,7 +87,7 @@ public final class SettingRanges {
       case "replication.tick-ms",
           "queue.timing.tick-ms",
           "queue.timing.split-timeout-ms",
-          "queue.staging.timeout-ms",
+          "queue.prepares.timeout-ms",
           "control.heartbeat-interval-ms",
           "router.ping-interval-ms" ->
           new Range(10, MINUTE_MS);

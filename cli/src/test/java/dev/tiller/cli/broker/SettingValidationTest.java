@@ -51,7 +51,7 @@ class SettingValidationTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "queue.staging.min-bytes-per-s",
+        "queue.prepares.min-saved-bytes",
         "router.frame-spacing.max-interval-ms",
         "control.planner.repair-delay-ms"
       })

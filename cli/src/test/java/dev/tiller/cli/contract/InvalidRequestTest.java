@@ -13,6 +13,7 @@ import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.RequestFrame;
@@ -49,6 +50,15 @@ class InvalidRequestTest extends ContractFixture {
         .isEqualTo(FailureCode.INVALID_REQUEST);
     assertThat(exchangeBytes(cluster.getBroker(0), oversizedHeader))
         .isEqualTo(FailureCode.TOO_LARGE);
+  }
+
+  /** As a leader, such a broker would redeliver the message of a prepared commit. */
+  @Test
+  void refusesABrokerOfProtocolVersion1() throws IOException {
+    Hello.Builder hello = Hello.newBuilder().setMinVersion(1).setMaxVersion(1).setFromBroker(true);
+
+    assertThat(exchangeBytes(cluster.getBroker(0), hello, new byte[0]))
+        .isEqualTo(FailureCode.UNSUPPORTED_VERSION);
   }
 
   @Test
@@ -127,11 +137,14 @@ class InvalidRequestTest extends ContractFixture {
 
   /** Writes a valid hello and then {@code bytes}, and returns the code of the first answer. */
   private static FailureCode exchangeBytes(LocalBroker broker, byte[] bytes) throws IOException {
+    return exchangeBytes(broker, ProtocolVersion.createHello(""), bytes);
+  }
+
+  private static FailureCode exchangeBytes(LocalBroker broker, Hello.Builder hello, byte[] bytes)
+      throws IOException {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), broker.getPort())) {
       socket.setSoTimeout((int) TIMEOUT.toMillis());
-      socket
-          .getOutputStream()
-          .write(encodeFrame(ProtocolVersion.createHello("").build().toByteArray()));
+      socket.getOutputStream().write(encodeFrame(hello.build().toByteArray()));
       socket.getOutputStream().write(bytes);
       DataInputStream input = new DataInputStream(socket.getInputStream());
       while (true) {

@@ -10,6 +10,7 @@ import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.MessageReader;
 import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.outbox.HoldTracker;
+import dev.tiller.queue.outbox.PreparedOutputs;
 import dev.tiller.queue.runtime.AdminCall;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -22,17 +23,24 @@ public final class MessagePeeker {
   private final ShardRuntime runtime;
   private final KeyTable keys;
   private final HoldTracker holds;
+  private final PreparedOutputs prepares;
   private final MessageReader reader;
 
   /** Creates a peeker. */
-  public MessagePeeker(ShardRuntime runtime, KeyTable keys, HoldTracker holds) {
+  public MessagePeeker(
+      ShardRuntime runtime, KeyTable keys, HoldTracker holds, PreparedOutputs prepares) {
     this.runtime = runtime;
     this.keys = keys;
     this.holds = holds;
+    this.prepares = prepares;
     reader = new MessageReader(runtime.store);
   }
 
   void peekMessages(AdminCall call, PeekMessages request) {
+    prepares.answerWhenQueueDecided(call.getQueueId(), call.call, () -> readPage(call, request));
+  }
+
+  private void readPage(AdminCall call, PeekMessages request) {
     int maxCount = call.getPageCount(request.getMaxCount());
     if (request.getKey().isEmpty()) {
       KeyPage.acquirePage(

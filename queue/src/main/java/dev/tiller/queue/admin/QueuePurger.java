@@ -10,6 +10,7 @@ import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.MessageReader;
 import dev.tiller.queue.ordering.StoredMessage;
+import dev.tiller.queue.outbox.PreparedOutputs;
 import dev.tiller.queue.runtime.AdminCall;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -41,6 +42,7 @@ public final class QueuePurger {
   private final KeyEditor editor;
   private final LeaseTable leases;
   private final GrowthLimiter growth;
+  private final PreparedOutputs prepares;
   private final MessageReader reader;
   private final LongLinkedOpenHashSet nonces = new LongLinkedOpenHashSet(1);
 
@@ -51,13 +53,15 @@ public final class QueuePurger {
       KeyTable keys,
       KeyEditor editor,
       LeaseTable leases,
-      GrowthLimiter growth) {
+      GrowthLimiter growth,
+      PreparedOutputs prepares) {
     this.runtime = runtime;
     this.delayedMessages = delayedMessages;
     this.keys = keys;
     this.editor = editor;
     this.leases = leases;
     this.growth = growth;
+    this.prepares = prepares;
     reader = new MessageReader(runtime.store);
   }
 
@@ -79,7 +83,8 @@ public final class QueuePurger {
 
   /** Purges delayed messages or keys, depending on the table of {@code from}. */
   void purgePage(RowKey from, Consumer<Progress> callback) {
-    growth.recordPurge(RouteKeys.getQueueId(from.routeKey()));
+    int queueId = RouteKeys.getQueueId(from.routeKey());
+    growth.recordPurge(queueId);
     if (from.table() == Tables.DELAYED_MESSAGE) {
       delayedMessages.purgePage(
           from,
@@ -87,7 +92,11 @@ public final class QueuePurger {
           (purgedCount, nextKey) -> callback.accept(new Progress(purgedCount, nextKey)));
     } else {
       KeyPage.acquirePage(
-          runtime, keys, from, runtime.sizes.pageRows(), page -> purgeKeys(page, callback));
+          runtime,
+          keys,
+          from,
+          runtime.sizes.pageRows(),
+          page -> prepares.runWhenQueueDecided(queueId, () -> purgeKeys(page, callback)));
     }
   }
 
@@ -140,7 +149,8 @@ public final class QueuePurger {
     }
     return () -> {
       int deletedCount = entry.hasBodyRows() ? messages.size() : count;
-      if (deletedCount == 0 || entry.getHeadSequence() != headSequence) {
+      // The next step returns to a key that has changed or been prepared meanwhile.
+      if (deletedCount == 0 || entry.getHeadSequence() != headSequence || entry.isPrepared()) {
         return 0;
       }
       if (entry.getLease() != null) {

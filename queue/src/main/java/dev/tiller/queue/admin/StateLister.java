@@ -24,6 +24,12 @@ public final class StateLister {
   }
 
   void listStates(AdminCall call, ListStates request) {
+    outbox
+        .getPrepares()
+        .answerWhenQueueDecided(call.getQueueId(), call.call, () -> readPage(call, request));
+  }
+
+  private void readPage(AdminCall call, ListStates request) {
     runtime.store.afterCommit(
         () ->
             TableScan.scanPage(

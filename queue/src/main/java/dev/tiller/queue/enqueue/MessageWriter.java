@@ -13,8 +13,6 @@ import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
-import dev.tiller.queue.staging.BodyStager;
-import dev.tiller.queue.staging.StagedOutputs;
 import dev.tiller.shard.RowKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,11 +43,12 @@ public final class MessageWriter {
     delayedMessages = new DelayedMessages(runtime, metadata, keys.getQueues(), this);
   }
 
-  /** Starts to store delayed messages as they become due. */
-  public void startDelayedMessages(LegacyDelayBarrier barrier) {
+  /** Starts to store delayed messages as they become due, and to convert rows of data format 1. */
+  public void startBackgroundTasks(LegacyDelayBarrier barrier) {
     delayedMessages.resumeQueues();
     new LegacyDelayMigration(runtime, this, outbox)
         .startMigration(barrier::onLocalMigrationFinished);
+    new LegacyBodyCleaner(runtime).startCleaning();
   }
 
   public DelayedMessages getDelayedMessages() {
@@ -79,21 +78,10 @@ public final class MessageWriter {
     private final @Nullable KeyEntry[] entries;
     private final List<TransferRecord.Builder> remoteRecords = new ArrayList<>(0);
     private boolean hasRemoteMessages;
-    private @Nullable StagedOutputs staged;
 
     private Batch(List<OutgoingMessage> messages) {
       this.messages = messages;
       entries = new KeyEntry[messages.size()];
-    }
-
-    /** Returns whether a message belongs to another shard. */
-    public boolean hasRemoteMessages() {
-      return hasRemoteMessages;
-    }
-
-    /** Makes {@code operation} wait until the bodies that are worth staging are staged. */
-    public void stageBodies(BodyStager stager, Operation operation) {
-      staged = stager.stageBodies(messages, operation);
     }
 
     /** Stores all messages so that none is delivered before each has its position. */
@@ -103,21 +91,14 @@ public final class MessageWriter {
         recordGrowth(index);
         // Whether a remote output needs a hold depends on the transfer that carries it.
         storeMessage(
-            entries[index],
-            messages.get(index),
-            entries[index] == null ? null : hold,
-            findStagedBody(index));
+            entries[index], messages.get(index), entries[index] == null ? null : hold, null);
       }
       forwardRemoteMessages(owner, true);
     }
 
     /** Stores one message of a send. {@link #forwardMessages} must follow. */
     public void storeMessage(int index) {
-      storeMessage(entries[index], messages.get(index), null, findStagedBody(index));
-    }
-
-    private @Nullable StagedBody findStagedBody(int index) {
-      return staged == null ? null : staged.findBody(index);
+      storeMessage(entries[index], messages.get(index), null, null);
     }
 
     private void storeMessage(
@@ -126,11 +107,7 @@ public final class MessageWriter {
         @Nullable Hold hold,
         @Nullable StagedBody stagedBody) {
       if (entry == null) {
-        TransferRecord.Builder record = createRecord(message, hold);
-        if (stagedBody != null) {
-          record.setStagedBody(stagedBody).setMessage(message.toBuilder().clearBody());
-        }
-        remoteRecords.add(record);
+        remoteRecords.add(createRecord(message, hold));
       } else if (message.getDelayMs() > 0) {
         delayedMessages.addMessage(entry.queue, createRecord(message, hold).build());
       } else {

@@ -3,6 +3,7 @@ package dev.tiller.queue.enqueue;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.QueryWatermark;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.StoreRecords;
 import dev.tiller.protocol.wire.TransferRecord;
@@ -14,8 +15,6 @@ import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
-import dev.tiller.queue.staging.BodyStager;
-import dev.tiller.queue.staging.StagedBodyReceiver;
 import dev.tiller.shard.Call;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,8 +27,6 @@ public final class TransferReceiver {
   private final Outbox outbox;
   private final MessageWriter writer;
   private final SendAdmission admission;
-  private final BodyStager stager;
-  private final StagedBodyReceiver stagedBodies;
   private final LegacyDelayBarrier legacyDelays;
 
   /** Creates a receiver. */
@@ -39,8 +36,6 @@ public final class TransferReceiver {
       Outbox outbox,
       MessageWriter writer,
       SendAdmission admission,
-      BodyStager stager,
-      StagedBodyReceiver stagedBodies,
       GrowthLimiter growth,
       LegacyDelayBarrier legacyDelays) {
     this.runtime = runtime;
@@ -49,8 +44,6 @@ public final class TransferReceiver {
     this.outbox = outbox;
     this.writer = writer;
     this.admission = admission;
-    this.stager = stager;
-    this.stagedBodies = stagedBodies;
     this.legacyDelays = legacyDelays;
   }
 
@@ -61,8 +54,8 @@ public final class TransferReceiver {
       case STORE_RECORDS -> onStoreRecords(call, request.getStoreRecords());
       case AWAIT_COMPLETION -> outbox.onAwaitCompletion(call, request.getAwaitCompletion());
       case CHECK_QUEUE_ID -> onCheckQueue(call, request.getCheckQueueId());
-      case STAGE_BODIES -> stagedBodies.onStageBodies(call, request.getStageBodies());
-      case FENCE_STAGING -> stager.onFenceStaging(call);
+      case QUERY_WATERMARK -> onQueryWatermark(call, request.getQueryWatermark());
+      case AWAIT_OUTBOX -> outbox.runWhenAllStored(() -> call.respond(Response.newBuilder()));
       case CHECK_MIGRATION_KEY ->
           legacyDelays.onCheckMigration(call, request.getCheckMigrationKey());
       default -> call.fail(FailureCode.INVALID_REQUEST, "the transfer has no body");
@@ -76,6 +69,26 @@ public final class TransferReceiver {
     }
     // The answer is only a hint, and polls must not grow the log of a full disk.
     call.respond(Response.newBuilder().setTransfer(response));
+  }
+
+  private void onQueryWatermark(Call call, QueryWatermark query) {
+    TransferSources.Source source = sources.getSource(query.getSourceStartKey());
+    if (!runtime.range.contains(query.getMinRouteKey())
+        || !runtime.range.contains(query.getMaxRouteKey())) {
+      call.fail(runtime.createWrongShard());
+    } else if (source.isFenced(query.getSourceEpoch())) {
+      refuseEpoch(call, query.getSourceEpoch());
+    } else {
+      sources.fenceEarlierEpochs(source, query.getSourceEpoch());
+      runtime.respondAfterCommit(
+          call,
+          Response.newBuilder()
+              .setTransfer(TransferResponse.newBuilder().setWatermark(source.getWatermark())));
+    }
+  }
+
+  private static void refuseEpoch(Call call, long epoch) {
+    call.fail(FailureCode.FENCED_EPOCH, "source_epoch " + epoch + " belongs to a deposed leader");
   }
 
   private void onStoreRecords(Call call, StoreRecords transfer) {
@@ -99,7 +112,10 @@ public final class TransferReceiver {
     MessageWriter.Batch batch = writer.prepareBatch(messages, operation);
     operation.start(
         () -> {
-          if (transfer.getAfterPosition() > source.getWatermark()) {
+          if (source.isFenced(transfer.getSourceEpoch())) {
+            // Even a duplicate is refused: its position may be a dropped one below the watermark.
+            refuseEpoch(call, transfer.getSourceEpoch());
+          } else if (transfer.getAfterPosition() > source.getWatermark()) {
             call.fail(
                 FailureCode.SEQUENCE_GAP,
                 "after_position %d is above the watermark %d"
@@ -130,7 +146,7 @@ public final class TransferReceiver {
             .build();
     records.set(index, redirected);
     if (record.hasStagedBody()) {
-      // The body row becomes an orphan. It is missing only if the record is a duplicate.
+      // LegacyBodyCleaner deletes the body row. It is missing only if the record is a duplicate.
       operation.addDependency();
       runtime.store.get(
           Tables.createKey(Tables.BODY, routeKey, record.getStagedBody().getNumber()),

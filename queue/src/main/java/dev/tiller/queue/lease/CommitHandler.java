@@ -11,37 +11,29 @@ import dev.tiller.protocol.wire.LeaseHandle;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.queue.enqueue.GrowthLimiter;
 import dev.tiller.queue.enqueue.MessageWriter;
-import dev.tiller.queue.expiry.KeyActivity;
 import dev.tiller.queue.ordering.KeyEntry;
-import dev.tiller.queue.ordering.KeyStates;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
-import dev.tiller.queue.staging.BodyStager;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
 import dev.tiller.shard.RowKey;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Decides commits: the acknowledgement, the new state and the outputs go into one batch, and the
- * reply waits until every output is stored.
- */
+/** Accepts or refuses commits. The reply to an accepted one waits until every output is stored. */
 public final class CommitHandler {
   private static final int LATENCY_SAMPLE_INTERVAL = 61;
 
   private final ShardRuntime runtime;
   private final GrowthLimiter growth;
   private final KeyTable keys;
-  private final KeyStates states;
-  private final KeyActivity activity;
   private final LeaseTable leases;
+  private final CommitWriter commitWriter;
   private final MessageWriter writer;
   private final Outbox outbox;
-  private final BodyStager stager;
   private final CommitAdmission admission;
   private long commitCount;
 
@@ -49,22 +41,18 @@ public final class CommitHandler {
   public CommitHandler(
       ShardRuntime runtime,
       KeyTable keys,
-      KeyStates states,
-      KeyActivity activity,
       LeaseTable leases,
+      CommitWriter commitWriter,
       MessageWriter writer,
       Outbox outbox,
-      BodyStager stager,
       GrowthLimiter growth) {
     this.runtime = runtime;
     this.growth = growth;
     this.keys = keys;
-    this.states = states;
-    this.activity = activity;
     this.leases = leases;
+    this.commitWriter = commitWriter;
     this.writer = writer;
     this.outbox = outbox;
-    this.stager = stager;
     admission = new CommitAdmission(runtime, leases);
   }
 
@@ -80,7 +68,10 @@ public final class CommitHandler {
     Operation operation = new Operation();
     KeyEntry entry = keys.acquireKey(handle.getRouteKey(), handle.getKey(), operation);
     if (commit.getFirstIndex() > 0) {
-      awaitEarlierOutputs(entry, operation);
+      // An output of a later part of a run would reveal an earlier part that is still incomplete.
+      entry.appendWait(operation, outbox::runWhenStoredOrOverdue);
+    } else if (entry.mayBecomePrepared()) {
+      entry.appendWait(operation, outbox.getPrepares()::runWhenDecidedOrOverdue);
     }
     entry.appendOperation(operation);
     admission.admitCommit(entry, commit, () -> startCommit(call, entry, operation));
@@ -89,31 +80,12 @@ public final class CommitHandler {
   private void startCommit(Call call, KeyEntry entry, Operation operation) {
     Commit commit = call.getRequest().getCommit();
     MessageWriter.Batch outputs = writer.prepareBatch(commit.getOutputsList(), operation);
-    if (canStageOutputs(call, entry)) {
-      outputs.stageBodies(stager, operation);
-    }
     operation.start(
         () -> {
           executeCommit(call, entry, outputs);
           outputs.close();
           keys.releaseKey(entry);
         });
-  }
-
-  /** Returns whether the commit is likely to be accepted even after a staging timeout. */
-  private boolean canStageOutputs(Call call, KeyEntry entry) {
-    Commit commit = call.getRequest().getCommit();
-    return commit.getOutputsCount() > 0
-        && leases.getRemainingMs(entry, commit.getLease()) > runtime.staging.timeoutMs()
-        && checkOutputQueues(call.getPrincipal(), commit) == null;
-  }
-
-  /** An output of a later part of a run would reveal an earlier part that is still incomplete. */
-  private void awaitEarlierOutputs(KeyEntry entry, Operation operation) {
-    Operation barrier = new Operation();
-    entry.appendOperation(barrier);
-    operation.addDependency();
-    barrier.start(() -> outbox.runWhenStoredOrOverdue(entry.rowKey, operation::resolveDependency));
   }
 
   private @Nullable Failure checkRequest(Principal principal, Commit commit) {
@@ -130,6 +102,10 @@ public final class CommitHandler {
   }
 
   private void executeCommit(Call call, KeyEntry entry, MessageWriter.Batch outputs) {
+    if (entry.isPrepared()) {
+      call.fail(LeaseHandler.UNDECIDED_COMMIT);
+      return;
+    }
     Commit commit = call.getRequest().getCommit();
     int endIndex = commit.getFirstIndex() + commit.getMessageCount();
     Lease lease = leases.findLiveLease(entry, commit.getLease());
@@ -163,14 +139,7 @@ public final class CommitHandler {
       return;
     }
     growth.recordCommit(entry, lease, commit);
-    leases.commitMessages(entry, lease, commit.getMessageCount());
-    if (commit.hasState()) {
-      states.writeState(entry, commit.getState());
-    } else if (commit.getDeleteState() && !entry.isUnkeyed()) {
-      states.writeState(entry, null);
-    }
-    activity.recordCommit(entry);
-    outputs.storeOutputs(entry.rowKey);
+    commitWriter.writeCommit(entry, lease, commit, outputs);
     runtime.flows.onOutputsStored(entry.queue.queueId, commit.getOutputsList());
     outbox.answerWhenCommittedAndStored(entry.rowKey, call, createReply(call));
   }

@@ -13,6 +13,7 @@ import dev.tiller.protocol.wire.Response;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.Lease;
+import dev.tiller.queue.outbox.PreparedOutputs;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
@@ -21,15 +22,23 @@ import java.util.function.BiFunction;
 
 /** Handles nacks and renewals. */
 public final class LeaseHandler {
+  static final Failure UNDECIDED_COMMIT =
+      Failures.create(
+          FailureCode.OUTCOME_UNKNOWN,
+          "an earlier commit of the key is undecided until the shard of its outputs answers");
+
   private final ShardRuntime runtime;
   private final KeyTable keys;
   private final LeaseTable leases;
+  private final PreparedOutputs prepares;
 
   /** Creates a handler. */
-  public LeaseHandler(ShardRuntime runtime, KeyTable keys, LeaseTable leases) {
+  public LeaseHandler(
+      ShardRuntime runtime, KeyTable keys, LeaseTable leases, PreparedOutputs prepares) {
     this.runtime = runtime;
     this.keys = keys;
     this.leases = leases;
+    this.prepares = prepares;
   }
 
   /** Handles a {@link Nack}, after the commits of its key that arrived before it. */
@@ -76,13 +85,18 @@ public final class LeaseHandler {
     Operation operation = new Operation();
     KeyEntry entry = keys.acquireKey(handle.getRouteKey(), handle.getKey(), operation);
     if (ordered) {
+      entry.appendWait(operation, prepares::runWhenDecidedOrOverdue);
       entry.appendOperation(operation);
     }
     operation.start(
         () -> {
-          Lease lease = leases.findLiveLease(entry, handle);
-          runtime.respondAfterCommit(
-              call, lease == null ? createLeaseExpired(handle) : handler.apply(entry, lease));
+          if (ordered && entry.isPrepared()) {
+            call.fail(UNDECIDED_COMMIT);
+          } else {
+            Lease lease = leases.findLiveLease(entry, handle);
+            runtime.respondAfterCommit(
+                call, lease == null ? createLeaseExpired(handle) : handler.apply(entry, lease));
+          }
           keys.releaseKey(entry);
         });
   }

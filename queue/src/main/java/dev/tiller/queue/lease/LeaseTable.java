@@ -1,5 +1,6 @@
 package dev.tiller.queue.lease;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -124,6 +125,7 @@ public final class LeaseTable {
   /** Ends a key's lease without counting an attempt. */
   public void revokeLease(KeyEntry entry) {
     Lease lease = requireNonNull(entry.getLease());
+    checkState(!lease.prepared, "the lease has a prepared commit");
     revocations.recordRevocation(entry.rowKey.routeKey(), lease);
     countLeasedMessages(-lease.getUncommittedCount());
     removeFromIndex(lease);
@@ -148,7 +150,9 @@ public final class LeaseTable {
   public void revokeLostGrant(long workerId, long firstToken) {
     Long2ObjectMap<KeyEntry> leases = leasesByWorker.get(workerId);
     KeyEntry entry = leases == null ? null : leases.get(firstToken);
-    if (entry != null) {
+    if (entry != null && entry.isPrepared()) {
+      requireNonNull(entry.getLease()).revocationDeferred = true;
+    } else if (entry != null) {
       revokeLease(entry);
       keys.reindexKey(entry);
     }
@@ -157,7 +161,7 @@ public final class LeaseTable {
   /** Ends a key's lease as a failed attempt if its deadline has passed. */
   public void expireLeaseIfDue(KeyEntry entry) {
     Lease lease = entry.getLease();
-    if (lease != null && lease.getDeadlineMs() <= metadata.getClockMs()) {
+    if (lease != null && !lease.prepared && lease.getDeadlineMs() <= metadata.getClockMs()) {
       runtime.metrics.expiredLeases.increment();
       if (lease.isAwaitingStart()) {
         revokeLease(entry);
@@ -206,7 +210,9 @@ public final class LeaseTable {
   /** Returns the lease that {@code handle} names, or null if it has ended or ends now. */
   @Nullable Lease findLiveLease(KeyEntry entry, LeaseHandle handle) {
     expireLeaseIfDue(entry);
-    if (entry.getLease() != null && runtime.catalog.isDeleted(entry.queue.queueId)) {
+    if (entry.getLease() != null
+        && !entry.isPrepared()
+        && runtime.catalog.isDeleted(entry.queue.queueId)) {
       revokeLease(entry);
     }
     Lease lease = entry.getLease();

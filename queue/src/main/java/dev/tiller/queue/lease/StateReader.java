@@ -40,12 +40,16 @@ public final class StateReader {
       call.fail(failure);
       return;
     }
-    RowKey stateKey = new RowKey(Tables.STATE, request.getRouteKey(), request.getKey());
     RowKey owner = new RowKey(Tables.KEY, request.getRouteKey(), request.getKey());
+    // The outputs of a prepared commit may already be visible.
+    outbox.getPrepares().answerWhenDecided(owner, call, () -> readState(call, owner));
+  }
+
+  private void readState(Call call, RowKey owner) {
     runtime.store.afterCommit(
         () ->
             runtime.store.get(
-                stateKey,
+                owner.withTable(Tables.STATE),
                 state -> outbox.answerWhenStored(owner, call, () -> sendState(call, state))));
   }
 

@@ -6,6 +6,7 @@ import dev.tiller.queue.runtime.MemoryBudget;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.shard.RowKey;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,6 +130,27 @@ public final class KeyEntry {
   public void appendOperation(Operation operation) {
     operation.runAfter(lastOperation);
     lastOperation = operation;
+  }
+
+  /**
+   * Makes {@code operation}, which must be appended next, wait until {@code wait} runs its second
+   * argument. That starts with the key's row key once the earlier operations have run.
+   */
+  public void appendWait(Operation operation, BiConsumer<RowKey, Runnable> wait) {
+    Operation barrier = new Operation();
+    appendOperation(barrier);
+    operation.addDependency();
+    barrier.start(() -> wait.accept(rowKey, operation::resolveDependency));
+  }
+
+  /** Returns whether the key has a prepared commit that is undecided. */
+  public boolean isPrepared() {
+    return lease != null && lease.prepared;
+  }
+
+  /** Returns whether the key may be prepared once its appended operations have run. */
+  public boolean mayBecomePrepared() {
+    return isPrepared() || (lastOperation != null && !lastOperation.isFinished());
   }
 
   /** Returns whether the first message has failed. */

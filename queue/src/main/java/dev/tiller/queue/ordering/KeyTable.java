@@ -154,7 +154,8 @@ public final class KeyTable {
     if (entry.retryAtMs != 0 && entry.retryAtMs <= metadata.getClockMs()) {
       entry.retryAtMs = 0;
     }
-    timers.setTimer(entry, entry.lease != null ? entry.lease.deadlineMs : entry.retryAtMs);
+    long dueMs = entry.lease != null ? entry.lease.deadlineMs : entry.retryAtMs;
+    timers.setTimer(entry, entry.isPrepared() ? 0 : dueMs);
     if (entry.isReady() && !entry.inReadyList) {
       if (pager.admitReadyKey(entry)) {
         addReadyKey(entry);

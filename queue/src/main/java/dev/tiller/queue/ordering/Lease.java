@@ -27,6 +27,12 @@ public final class Lease {
   /** The stored size of the key's state. 0 if {@link #messageBytes} is null. */
   public int stateBytes;
 
+  /** A commit is prepared and undecided, so nothing may end the lease. */
+  public boolean prepared;
+
+  /** The worker has reconnected without the lease, which ends after the decision. */
+  public boolean revocationDeferred;
+
   /** Creates a lease with no committed message. */
   public Lease(
       long firstToken,

@@ -1,15 +1,19 @@
 package dev.tiller.queue.outbox;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.routing.ShardLocation;
 import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Hold;
+import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.protocol.wire.Wait;
 import dev.tiller.queue.rows.OutboxRow;
+import dev.tiller.queue.rows.PreparedCommit;
 import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.Operation;
@@ -26,7 +30,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +43,7 @@ public final class Outbox {
   private final ShardRuntime runtime;
   private final ShardRow.Builder shardRow;
   private final TransferSender sender;
+  private final PreparedOutputs prepares;
   private final WaitingReplies waitingReplies;
   private final CoalescingTimer deletionTimer;
   private final Long2ObjectLinkedOpenHashMap<OutputGroup> incompleteGroups =
@@ -59,8 +63,10 @@ public final class Outbox {
   public Outbox(ShardRuntime runtime, ShardMetadata metadata) {
     this.runtime = runtime;
     shardRow = metadata.getRow();
+    shardRow.setEpoch(shardRow.getEpoch() + 1);
     sender = new TransferSender(runtime, this);
     waitingReplies = new WaitingReplies(runtime);
+    prepares = new PreparedOutputs(runtime, this, sender, waitingReplies);
     deletionTimer = runtime.createTimer(this::deleteStoredRows);
     runtime.addStopAction(() -> runtime.metrics.outboxRecords.add(-recordCount));
     runtime.waits.addProbe(
@@ -86,6 +92,10 @@ public final class Outbox {
         });
   }
 
+  public PreparedOutputs getPrepares() {
+    return prepares;
+  }
+
   /** Returns the hold that ends when the next group to be added is complete. */
   public Hold createNextHold() {
     return createHold(shardRow.getNextOutboxPosition());
@@ -98,21 +108,18 @@ public final class Outbox {
    */
   public void addGroup(
       @Nullable RowKey owner, List<TransferRecord.Builder> records, boolean atomic) {
-    long position = shardRow.getNextOutboxPosition();
-    OutputGroup group = openGroup(position, atomic ? records.size() : 0, owner);
-    List<OutboxRecord> batchRecords = openRecords;
-    if (batchRecords.isEmpty()) {
-      runtime.store.afterCommit(() -> sender.sendRecords(batchRecords));
-    }
+    long position = allocatePositions(records.size());
+    OutputGroup group = new OutputGroup(position, atomic ? records.size() : 0, owner);
+    openGroup(group);
+    long byteCount = 0;
     for (TransferRecord.Builder builder : records) {
       TransferRecord content = builder.setPosition(position++).build();
       ByteString value = OutboxRecord.encodeRow(content, group);
       runtime.store.insert(OutboxRecord.getRowKey(runtime.range, content.getPosition()), value);
-      OutboxRecord record = addRecord(content, value.size(), group);
-      record.content = content;
-      batchRecords.add(record);
+      addOpenRecord(content, group);
+      byteCount += OutboxRecord.measureMessage(content.getMessage());
     }
-    shardRow.setNextOutboxPosition(position);
+    runtime.metrics.outboxBytes.increment((double) byteCount);
   }
 
   /** Returns whether a record of {@code owner} is not yet stored. */
@@ -130,18 +137,9 @@ public final class Outbox {
     OutputGroup group = lastGroupsByOwner.get(owner);
     if (group == null || group.overdue) {
       action.run();
-      return;
+    } else {
+      group.runWhenComplete(waitingReplies.limitWait(group, action));
     }
-    // The action runs once, and the timer does not retain it afterwards.
-    AtomicReference<Runnable> pendingAction = new AtomicReference<>(action);
-    Runnable finishWait = () -> pendingAction.getAndSet(() -> {}).run();
-    group.runWhenComplete(finishWait);
-    runtime.scheduleTask(
-        WaitingReplies.TIMEOUT_MS,
-        () -> {
-          group.overdue = true;
-          finishWait.run();
-        });
   }
 
   /** Runs {@code action} once all present records are stored, which may be now. */
@@ -220,6 +218,33 @@ public final class Outbox {
     }
   }
 
+  /** Returns the number that distinguishes this leader from the shard's earlier ones. */
+  long getEpoch() {
+    return shardRow.getEpoch();
+  }
+
+  /** Returns the first of {@code count} consecutive new positions. */
+  long allocatePositions(int count) {
+    long position = shardRow.getNextOutboxPosition();
+    shardRow.setNextOutboxPosition(position + count);
+    return position;
+  }
+
+  /** Adds a record that is transferred once the open batch has committed. */
+  void addOpenRecord(TransferRecord content, OutputGroup group) {
+    List<OutboxRecord> batchRecords = openRecords;
+    if (batchRecords.isEmpty()) {
+      runtime.store.afterCommit(() -> sender.sendRecords(batchRecords));
+    }
+    OutboxRecord record = addRecord(content, group);
+    record.content = content;
+    batchRecords.add(record);
+  }
+
+  @Nullable OutputGroup findLastGroup(RowKey owner) {
+    return lastGroupsByOwner.get(owner);
+  }
+
   Hold createHold(long position) {
     return Hold.newBuilder().setSourceStartKey(runtime.range.start()).setPosition(position).build();
   }
@@ -244,13 +269,17 @@ public final class Outbox {
     }
   }
 
-  void onRecordsStored(List<OutboxRecord> records) {
+  /** Removes records that are stored, or whose prepared commit was dropped. */
+  void removeRecords(List<OutboxRecord> records) {
     long completedBelow = getCompletedBelow();
     countRecords(-records.size());
     for (OutboxRecord record : records) {
-      storedPositions.add(record.position);
-      record.stored = true;
       OutputGroup group = record.group;
+      if (group.state != OutputGroup.State.PREPARED || record.position == group.position) {
+        storedPositions.add(record.position);
+      }
+      record.stored = true;
+      record.content = null;
       while (group != null && --group.dependencyCount == 0) {
         completeGroup(group);
         group = group.successor;
@@ -288,41 +317,57 @@ public final class Outbox {
     if (group.owner != null && group.successor == null) {
       lastGroupsByOwner.remove(group.owner);
     }
+    if (group instanceof PreparedGroup prepared) {
+      prepares.onGroupComplete(prepared);
+    }
     group.waiters.forEach(Runnable::run);
   }
 
   private OutboxRecord recoverRecord(ByteString value) {
     OutboxRow row = RowCodec.parseHeader(OutboxRow.parser(), value);
+    RowKey owner =
+        row.getOwnerTable() == 0
+            ? null
+            : new RowKey(row.getOwnerTable(), row.getOwnerRouteKey(), row.getOwnerSuffix());
+    if (row.hasPreparedCommit()) {
+      PreparedCommit commit = row.getPreparedCommit();
+      OutputGroup group =
+          prepares.recoverGroup(row.getGroupPosition(), requireNonNull(owner), commit);
+      return addRecord(new OutboxRecord(group.position, commit.getOutputRouteKey(), 0, group));
+    }
     OutputGroup group = incompleteGroups.get(row.getGroupPosition());
     if (group == null) {
-      RowKey owner =
-          row.getOwnerTable() == 0
-              ? null
-              : new RowKey(row.getOwnerTable(), row.getOwnerRouteKey(), row.getOwnerSuffix());
-      group = openGroup(row.getGroupPosition(), row.getAtomicCount(), owner);
+      group = new OutputGroup(row.getGroupPosition(), row.getAtomicCount(), owner);
+      openGroup(group);
     }
-    return addRecord(row.getRecord(), value.size(), group);
+    return addRecord(row.getRecord(), group);
   }
 
-  private OutputGroup openGroup(long position, int atomicCount, @Nullable RowKey owner) {
+  void openGroup(OutputGroup group) {
     if (isEmpty()) {
       lastProgressMs = runtime.loop.getMonotonicMs();
     }
-    OutputGroup group = new OutputGroup(position, atomicCount, owner);
-    incompleteGroups.put(position, group);
-    OutputGroup predecessor = owner == null ? null : lastGroupsByOwner.put(owner, group);
+    incompleteGroups.put(group.position, group);
+    OutputGroup predecessor =
+        group.owner == null ? null : lastGroupsByOwner.put(group.owner, group);
     if (predecessor != null) {
       predecessor.successor = group;
       group.dependencyCount++;
     }
-    return group;
   }
 
-  private OutboxRecord addRecord(TransferRecord record, int rowBytes, OutputGroup group) {
-    group.dependencyCount++;
+  private OutboxRecord addRecord(TransferRecord content, OutputGroup group) {
+    OutgoingMessage message = content.getMessage();
+    int messageBytes = OutboxRecord.measureMessage(message);
+    return addRecord(
+        new OutboxRecord(content.getPosition(), message.getRouteKey(), messageBytes, group));
+  }
+
+  private OutboxRecord addRecord(OutboxRecord record) {
+    record.group.dependencyCount++;
+    record.group.lastRecord = record;
     countRecords(1);
-    group.lastRecord = new OutboxRecord(record, rowBytes, group);
-    return group.lastRecord;
+    return record;
   }
 
   private void countRecords(int count) {

@@ -10,7 +10,19 @@ import org.jspecify.annotations.Nullable;
  * The outbox records of one commit or send. It is complete once their destinations have stored them
  * and the previous group of the same owner is complete.
  */
-final class OutputGroup {
+sealed class OutputGroup permits PreparedGroup {
+  /** What a stream may do with the records. Only a {@link PreparedGroup} changes its state. */
+  enum State {
+    /** They have rows, and may be sent in any number of transfers. */
+    WRITTEN,
+    /** They are only in memory, and must be sent in one transfer. */
+    PREPARED,
+    /** Neither they nor later records of their streams may be sent. */
+    BLOCKING,
+    /** They are stored or dropped, so a stream skips them. */
+    FINISHED
+  }
+
   /** The position of the first record. */
   final long position;
 
@@ -20,6 +32,7 @@ final class OutputGroup {
   final @Nullable RowKey owner;
   final List<Runnable> waiters = new ArrayList<>(1);
   int dependencyCount;
+  State state = State.WRITTEN;
 
   /** A wait for this group has timed out, so later ones end at once. */
   boolean overdue;

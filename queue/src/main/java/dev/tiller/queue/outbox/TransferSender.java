@@ -2,6 +2,7 @@ package dev.tiller.queue.outbox;
 
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.ShardLocation;
+import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.ShardRuntime;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -17,6 +18,7 @@ final class TransferSender {
   private final ShardRuntime runtime;
   private final Outbox outbox;
   private final CoalescingTimer routingTimer;
+  private final CoalescingTimer resumeTimer;
   private final Int2ObjectMap<TransferStream> streamsByShard = new Int2ObjectOpenHashMap<>();
   private final List<OutboxRecord> unroutedRecords = new ArrayList<>();
 
@@ -24,6 +26,7 @@ final class TransferSender {
     this.runtime = runtime;
     this.outbox = outbox;
     routingTimer = runtime.createTimer(this::refreshRouting);
+    resumeTimer = runtime.createTimer(this::resumeStreams);
     Runnable rangeListener = this::onRangesChanged;
     runtime.router.addRangeListener(rangeListener);
     runtime.addStopAction(() -> runtime.router.removeRangeListener(rangeListener));
@@ -45,7 +48,33 @@ final class TransferSender {
     }
     idleStreams.forEach(TransferStream::sendTransfers);
     // A record that has to wait must not keep its request's frame reachable.
-    records.forEach(record -> record.content = null);
+    for (OutboxRecord record : records) {
+      if (record.group.state != OutputGroup.State.PREPARED) {
+        record.content = null;
+      }
+    }
+  }
+
+  /** Returns whether all {@code messages} are for one other shard whose stream has no backlog. */
+  boolean canSendTogether(List<OutgoingMessage> messages) {
+    long routeKey = messages.get(0).getRouteKey();
+    TransferStream stream = runtime.range.contains(routeKey) ? null : findStream(routeKey);
+    if (stream == null || stream.hasBacklog()) {
+      return false;
+    }
+    for (int index = 1; index < messages.size(); index++) {
+      routeKey = messages.get(index).getRouteKey();
+      if (runtime.range.contains(routeKey) || !stream.containsKey(routeKey)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Ends the state {@code BLOCKING} of a group. */
+  void unblockGroup(OutputGroup group, OutputGroup.State newState) {
+    group.state = newState;
+    resumeTimer.scheduleWithin(0);
   }
 
   boolean isRefusingSends(long routeKey) {
@@ -79,6 +108,7 @@ final class TransferSender {
   private void onRangesChanged() {
     List<OutboxRecord> records = new ArrayList<>(unroutedRecords);
     unroutedRecords.clear();
+    int streamCount = streamsByShard.size();
     for (Iterator<TransferStream> streams = streamsByShard.values().iterator();
         streams.hasNext(); ) {
       TransferStream stream = streams.next();
@@ -87,8 +117,16 @@ final class TransferSender {
         streams.remove();
       }
     }
+    if (streamsByShard.size() < streamCount) {
+      // The outputs of a prepared commit may no longer belong to one shard.
+      outbox.getPrepares().listUndecidedGroups().forEach(outbox.getPrepares()::fallBack);
+    }
     records.sort(Comparator.comparingLong(record -> record.position));
     sendRecords(records);
+  }
+
+  private void resumeStreams() {
+    List.copyOf(streamsByShard.values()).forEach(TransferStream::sendTransfers);
   }
 
   private void refreshRouting() {

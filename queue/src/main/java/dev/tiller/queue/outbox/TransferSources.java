@@ -21,6 +21,7 @@ public final class TransferSources {
     private final long startKey;
     private long watermark;
     private long completedBelow;
+    private long minEpoch;
     private @Nullable Operation lastOperation;
 
     private Source(long startKey) {
@@ -30,6 +31,11 @@ public final class TransferSources {
     /** Returns the position up to which the source's records for this shard are stored. */
     public long getWatermark() {
       return watermark;
+    }
+
+    /** Returns whether a later leader of the source has queried the watermark. */
+    public boolean isFenced(long epoch) {
+      return epoch < minEpoch;
     }
 
     /** Orders {@code operation} after those passed here before. */
@@ -76,9 +82,15 @@ public final class TransferSources {
     writeRow(runtime.range.start(), source);
   }
 
+  /** Stores in the open batch that the source's epochs below {@code epoch} are refused. */
+  public void fenceEarlierEpochs(Source source, long epoch) {
+    source.minEpoch = epoch;
+    writeRow(runtime.range.start(), source);
+  }
+
   /**
-   * Copies the watermarks for the shard that starts at {@code splitKey}, and tells it that this
-   * shard's commits below {@code nextOutboxPosition} are complete.
+   * Copies the watermarks and fences for the shard that starts at {@code splitKey}, and tells it
+   * that this shard's commits below {@code nextOutboxPosition} are complete.
    */
   public void writeChildRows(long splitKey, long nextOutboxPosition) {
     getSource(runtime.range.start()).advanceCompletion(nextOutboxPosition);
@@ -90,6 +102,7 @@ public final class TransferSources {
     Source source = getSource(Tables.getLeadingNumber(row.key()));
     source.watermark = watermark.getPosition();
     source.completedBelow = watermark.getCompletedBelow();
+    source.minEpoch = watermark.getMinEpoch();
   }
 
   private void writeRow(long shardStartKey, Source source) {
@@ -97,6 +110,7 @@ public final class TransferSources {
         WatermarkRow.newBuilder()
             .setPosition(source.watermark)
             .setCompletedBelow(source.completedBelow)
+            .setMinEpoch(source.minEpoch)
             .build();
     runtime.store.put(
         Tables.createKey(Tables.WATERMARK, shardStartKey, source.startKey), row.toByteString());

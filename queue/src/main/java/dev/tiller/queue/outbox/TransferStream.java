@@ -81,6 +81,14 @@ final class TransferStream {
         || (runtime.store.isDiskFull() && unsentBytes + sentBytes >= maxBytes);
   }
 
+  boolean hasBacklog() {
+    return !unsentRecords.isEmpty() || failureCount > 0;
+  }
+
+  boolean containsKey(long routeKey) {
+    return routeKey >= destination.getStartKey() && routeKey < endKey;
+  }
+
   boolean hasStaleRange() {
     return destination.getEndKey() != endKey;
   }
@@ -95,9 +103,26 @@ final class TransferStream {
   void sendTransfers() {
     // A destination that has failed is probed with one transfer at a time.
     long windowBytes = failureCount == 0 ? runtime.sizes.maxWindowBytes() : 1;
-    while (!paused && !unsentRecords.isEmpty() && sentBytes < windowBytes) {
+    while (!paused && hasSendableRecord() && sentBytes < windowBytes) {
       startTransfer();
     }
+  }
+
+  /** A recovered prepare is skipped here, so no {@code after_position} names it. */
+  private boolean hasSendableRecord() {
+    while (!unsentRecords.isEmpty()) {
+      OutputGroup.State state = unsentRecords.getFirst().group.state;
+      if (state != OutputGroup.State.FINISHED) {
+        return state != OutputGroup.State.BLOCKING;
+      }
+      unsentBytes -= unsentRecords.remove().rowBytes;
+    }
+    return false;
+  }
+
+  private boolean isInsidePreparedGroup() {
+    OutboxRecord record = unsentRecords.getFirst();
+    return record.group.state == OutputGroup.State.PREPARED && record.previousInGroup != null;
   }
 
   private void startTransfer() {
@@ -127,7 +152,7 @@ final class TransferStream {
         isDeferred || runtime.store.isDiskFull()
             ? Math.min(MAX_LOW_RESERVE_BYTES, runtime.sizes.maxTransferBytes())
             : runtime.sizes.maxTransferBytes();
-    while (!unsentRecords.isEmpty() && byteCount < maxBytes) {
+    while (hasSendableRecord() && (byteCount < maxBytes || isInsidePreparedGroup())) {
       OutboxRecord record = unsentRecords.remove();
       records.add(record);
       sentRecords.add(record);
@@ -162,6 +187,7 @@ final class TransferStream {
     StoreRecords.Builder transfer =
         StoreRecords.newBuilder()
             .setSourceStartKey(runtime.range.start())
+            .setSourceEpoch(outbox.getEpoch())
             .setEndKey(endKey)
             .setAfterPosition(afterPosition)
             .setCompletedBelow(outbox.getCompletedBelow())
@@ -198,6 +224,7 @@ final class TransferStream {
         end++;
       }
       if (end - start < group.atomicCount) {
+        checkState(group.state == OutputGroup.State.WRITTEN, "a prepared commit was divided");
         Hold hold = outbox.createHold(group.position);
         for (int index = start; index < end; index++) {
           contents[index] = contents[index].toBuilder().setHold(hold).build();
@@ -223,11 +250,12 @@ final class TransferStream {
       recordSpace(queueId, response);
     }
     sendTransfers();
-    outbox.onRecordsStored(records);
+    outbox.removeRecords(records);
   }
 
   private void onTransferFailed() {
     runtime.metrics.transferRetries.increment();
+    List<OutboxRecord> failedRecords = List.copyOf(sentRecords);
     rewindStream();
     int expectedGeneration = generation;
     runtime.scheduleTask(
@@ -237,6 +265,11 @@ final class TransferStream {
             resumeStream();
           }
         });
+    for (OutboxRecord record : failedRecords) {
+      if (record.group instanceof PreparedGroup group) {
+        outbox.getPrepares().fallBack(group);
+      }
+    }
   }
 
   private void resumeStream() {

@@ -5,6 +5,7 @@ import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
 import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * others.
  */
 final class WaitingReplies {
-  static final long TIMEOUT_MS = 5000;
+  private static final long TIMEOUT_MS = 5000;
 
   private final ShardRuntime runtime;
   private final CoalescingTimer timer;
@@ -36,6 +37,20 @@ final class WaitingReplies {
       timer.scheduleWithin(TIMEOUT_MS);
     }
     return reply;
+  }
+
+  /** Returns a waiter of {@code group} that runs {@code action}, as the timeout otherwise does. */
+  Runnable limitWait(OutputGroup group, Runnable action) {
+    // The action runs once, and the timer does not retain it afterwards.
+    AtomicReference<Runnable> pendingAction = new AtomicReference<>(action);
+    Runnable finishWait = () -> pendingAction.getAndSet(() -> {}).run();
+    runtime.scheduleTask(
+        TIMEOUT_MS,
+        () -> {
+          group.overdue = true;
+          finishWait.run();
+        });
+    return finishWait;
   }
 
   private void expireReplies() {

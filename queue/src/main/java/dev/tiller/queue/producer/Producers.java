@@ -6,7 +6,6 @@ import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.ProducerNameMetrics;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
-import dev.tiller.queue.staging.BodyStager;
 
 /** The parts of a shard that deal with producer sessions, over one session cache. */
 public final class Producers {
@@ -21,15 +20,14 @@ public final class Producers {
       ShardMetadata metadata,
       Outbox outbox,
       MessageWriter writer,
-      SendAdmission admission,
-      BodyStager stager) {
+      SendAdmission admission) {
     SessionTable sessions = new SessionTable(runtime, metadata);
     int maxNameCount = runtime.sizes.maxNamedProducers();
     ProducerNameMetrics.Usage usage = runtime.metrics.producerNames.addShard(maxNameCount);
     runtime.addStopAction(() -> runtime.metrics.producerNames.removeShard(usage));
     NameLifecycle names = new NameLifecycle(metadata, maxNameCount, usage);
     sessionHandler = new SessionHandler(runtime, metadata, sessions, names, outbox);
-    sendHandler = new SendHandler(runtime, sessions, outbox, writer, admission, stager);
+    sendHandler = new SendHandler(runtime, sessions, outbox, writer, admission);
     admin = new ProducerAdmin(runtime, sessions, names, outbox);
     trimmer = new SessionTrimmer(runtime, metadata, sessions);
   }

@@ -15,7 +15,6 @@ import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.rows.SessionRow;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
-import dev.tiller.queue.staging.BodyStager;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
 import dev.tiller.shard.RowKey;
@@ -35,21 +34,18 @@ public final class SendHandler {
   private final Outbox outbox;
   private final MessageWriter writer;
   private final SendAdmission admission;
-  private final BodyStager stager;
 
   SendHandler(
       ShardRuntime runtime,
       SessionTable sessions,
       Outbox outbox,
       MessageWriter writer,
-      SendAdmission admission,
-      BodyStager stager) {
+      SendAdmission admission) {
     this.runtime = runtime;
     this.sessions = sessions;
     this.outbox = outbox;
     this.writer = writer;
     this.admission = admission;
-    this.stager = stager;
   }
 
   /** Handles a {@link Send}, and runs {@code onReleased} once its messages have left memory. */
@@ -64,9 +60,6 @@ public final class SendHandler {
     Operation operation = new Operation();
     MessageWriter.Batch batch = writer.prepareBatch(send.getMessagesList(), operation);
     RowKey sessionKey = Session.getRowKey(send.getSession());
-    if (batch.hasRemoteMessages() && isLikelyToBeStored(call, sessions.findCachedRow(sessionKey))) {
-      batch.stageBodies(stager, operation);
-    }
     sessions.runOperation(
         sessionKey,
         operation,
@@ -98,17 +91,6 @@ public final class SendHandler {
       }
     }
     return failure;
-  }
-
-  /** The staged bodies of a duplicate or refused send would occupy disk until the orphan scan. */
-  private boolean isLikelyToBeStored(Call call, @Nullable SessionRow row) {
-    Send send = call.getRequest().getSend();
-    return row != null
-        && send.getFirstSequence() > row.getLastSequence()
-        && send.getEpoch() == row.getEpoch()
-        && SessionHandler.checkOwner(call, row) == null
-        && send.getMessagesList().stream()
-            .allMatch(message -> admission.findRefusalReason(message.getRouteKey()) == null);
   }
 
   private Response.Builder executeSend(Call call, Session session, MessageWriter.Batch batch) {

@@ -11,7 +11,6 @@ import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The cache of session rows, which evicts the least recently used. */
 final class SessionTable {
@@ -41,11 +40,6 @@ final class SessionTable {
           body.accept(session);
           unpinAfterCommit(session);
         });
-  }
-
-  @Nullable SessionRow findCachedRow(RowKey rowKey) {
-    Session session = sessions.get(rowKey);
-    return session == null ? null : session.row;
   }
 
   /** Saves the read of a key that has never been used. An operation on it must follow. */

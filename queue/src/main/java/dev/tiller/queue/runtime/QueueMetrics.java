@@ -1,7 +1,6 @@
 package dev.tiller.queue.runtime;
 
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -28,13 +27,15 @@ public final class QueueMetrics {
   public final Counter transferRetries;
   public final Counter openedSessions;
   public final Counter expiredSessions;
-  public final Counter stagedBodies;
-  public final Counter orphanedBodies;
+  public final Counter preparedBytes;
+  public final Counter fallbackBytes;
+  public final Counter outboxBytes;
+  public final Counter recoveredPrepares;
+  public final Counter droppedPrepares;
   public final Timer commitLatency;
   public final ProducerNameMetrics producerNames;
   public final LongAdder activeLeases = new LongAdder();
   public final LongAdder currentParkedKeys = new LongAdder();
-  public final LongAdder remoteOutputBytes = new LongAdder();
   public final LongAdder outboxRecords = new LongAdder();
 
   /** Registers the meters. */
@@ -57,10 +58,11 @@ public final class QueueMetrics {
     openedSessions = registry.counter("tiller.sessions.opened");
     expiredSessions = registry.counter("tiller.sessions.expired");
     producerNames = new ProducerNameMetrics(registry);
-    stagedBodies = registry.counter("tiller.bodies.staged");
-    orphanedBodies = registry.counter("tiller.bodies.orphaned");
-    FunctionCounter.builder("tiller.outputs.remote.bytes", remoteOutputBytes, LongAdder::sum)
-        .register(registry);
+    preparedBytes = registry.counter("tiller.outbox.prepared.bytes");
+    fallbackBytes = registry.counter("tiller.outbox.fallback.bytes");
+    outboxBytes = registry.counter("tiller.outbox.written.bytes");
+    recoveredPrepares = registry.counter("tiller.prepares.recovered");
+    droppedPrepares = registry.counter("tiller.prepares.dropped");
     commitLatency =
         Timer.builder("tiller.commit.latency")
             .description("From the arrival of a commit to its reply, for a sample of commits")

@@ -3,12 +3,13 @@ package dev.tiller.queue.runtime;
 import dev.tiller.queue.flow.FlowSettings;
 
 /** The intervals and sizes of the queue service. */
-public record QueueServiceSettings(Timing timing, Sizes sizes, Staging staging, FlowSettings flow) {
+public record QueueServiceSettings(
+    Timing timing, Sizes sizes, Prepares prepares, FlowSettings flow) {
   public static final QueueServiceSettings DEFAULT =
       new QueueServiceSettings(
           new Timing(500, 500, 600_000, 3_600_000, 1000),
           new Sizes(256, 1 << 20, 100_000, 1 << 20, 1 << 20, 8 << 20, 16 << 10, 2_000_000),
-          new Staging(768, 24 << 20, 500, 60_000),
+          new Prepares(256, 8 << 20, 1000),
           FlowSettings.DEFAULT);
 
   /**
@@ -53,15 +54,11 @@ public record QueueServiceSettings(Timing timing, Sizes sizes, Staging staging, 
       int maxNamedProducers) {}
 
   /**
-   * When the bodies of remote outputs are written only at their destination. That saves a fifth of
-   * the disk writes but adds a third or more to the latency, so it is off at low rates. Lower
-   * {@code minBytesPerS} if the disk saturates first. See journal/staged-outputs.md.
+   * The limits of commits whose outputs are written only at their destination.
    *
-   * @param minBodyBytes the size from which a body is staged
-   * @param minBytesPerS the broker's rate of remote output bytes at which staging starts
-   * @param timeoutMs how long a commit waits for a destination before it keeps its bodies
-   * @param orphanScanIntervalMs how often a shard looks for staged bodies without a message
+   * @param minSavedBytes by how much a commit's outputs must exceed its state
+   * @param maxBytes the outputs and states of one shard's undecided commits
+   * @param timeoutMs how long a commit waits for its destination before it writes to the outbox
    */
-  public record Staging(
-      int minBodyBytes, long minBytesPerS, long timeoutMs, long orphanScanIntervalMs) {}
+  public record Prepares(int minSavedBytes, int maxBytes, long timeoutMs) {}
 }

@@ -39,7 +39,7 @@ public final class ShardRuntime {
   public final ShardRouter router;
   public final QueueServiceSettings.Timing timing;
   public final QueueServiceSettings.Sizes sizes;
-  public final QueueServiceSettings.Staging staging;
+  public final QueueServiceSettings.Prepares prepares;
   public final ShardFlows flows;
   public final RandomGenerator random;
   public final QueueMetrics metrics;
@@ -64,7 +64,7 @@ public final class ShardRuntime {
     router = dependencies.router();
     timing = dependencies.settings().timing();
     sizes = dependencies.settings().sizes();
-    staging = dependencies.settings().staging();
+    prepares = dependencies.settings().prepares();
     flows = new ShardFlows(context, dependencies.flowScheduler());
     addStopAction(flows::close);
     random = dependencies.random();

@@ -45,7 +45,7 @@ public final class Tables {
    */
   public static final int LEGACY_DELAYED = 11;
 
-  /** Staged bodies, by route key and number. */
+  /** Staged bodies of data format 1, by route key and number. */
   public static final int BODY = 12;
 
   /**

@@ -32,10 +32,9 @@ final class RandomSettings {
 
   private void drawQueueSettings() {
     drawSetting("queue-memory-bytes", 20_000, 60_000, 1_000_000);
-    drawSetting("queue.staging.min-body-bytes", 0, 40);
-    drawSetting("queue.staging.min-bytes-per-s", 0, 0, 200, Integer.MAX_VALUE);
-    drawSetting("queue.staging.timeout-ms", 10, 90, 500);
-    drawSetting("queue.staging.orphan-scan-interval-ms", 1, 1000);
+    drawSetting("queue.prepares.min-saved-bytes", 0, 0, 0, 40, Integer.MAX_VALUE);
+    drawSetting("queue.prepares.max-bytes", 300, 1 << 20, 1 << 20);
+    drawSetting("queue.prepares.timeout-ms", 10, 90, 1000, 10_000);
     drawSetting("queue.flow.round-bytes", 1024, 8192, 512 << 10);
     drawSetting("queue.flow.min-bytes-per-s", 256 << 10, 4 << 20);
     drawSetting("queue.timing.revocation-retention-ms", 1000, 600_000);

@@ -58,7 +58,7 @@ public final class FaultInjector {
 
   /** Injects faults for {@code durationMs}, then runs until the last one has ended. */
   public void injectFaults(int durationMs) {
-
+    network.setTransferListener(new SourceDeposer(cluster)::onTransferSent);
     long endMs = scheduler.getNowMs() + durationMs;
     int maxGapMs = scheduler.drawValue(400, 1200, 2500);
     cluster.listBrokers().forEach(broker -> broker.getDisk().takeBackup());
@@ -76,6 +76,7 @@ public final class FaultInjector {
         injectFault(fault, broker, faultMs);
       }
     }
+    network.setTransferListener(request -> 0);
     scheduler.runForMs(Math.max(0, lastRepairMs - scheduler.getNowMs()));
   }
 

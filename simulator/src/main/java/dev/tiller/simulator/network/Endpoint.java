@@ -60,6 +60,9 @@ final class Endpoint implements Connection {
     if (closed) {
       return;
     }
+    if (frame instanceof RequestFrame requests) {
+      reportTransfers(requests);
+    }
     if (frame instanceof Hello || frame instanceof ResponseFrame || !network.drawFrameFault()) {
       transmit(createDelivery(frame));
     } else if (frame instanceof RequestFrame requests) {
@@ -94,7 +97,8 @@ final class Endpoint implements Connection {
   }
 
   void delayTransmissions(int delayMs) {
-    lastArrivalNanos = scheduler.getNowNanos() + delayMs * Scheduler.NANOS_PER_MS;
+    lastArrivalNanos =
+        Math.max(lastArrivalNanos, scheduler.getNowNanos() + delayMs * Scheduler.NANOS_PER_MS);
   }
 
   void resetConnection() {
@@ -135,6 +139,14 @@ final class Endpoint implements Connection {
     scheduler.addCount(repeated ? "fault.repeated-frame" : "fault.delayed-frame", 1);
     if (repeated) {
       transmit(createDelivery(frame));
+    }
+  }
+
+  private void reportTransfers(RequestFrame frame) {
+    for (Request request : frame.getRequestsList()) {
+      if (request.hasTransfer()) {
+        delayTransmissions(network.reportTransfer(request.getTransfer()));
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tiller.simulator.network;
 
+import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.SimulatedProcess;
 import dev.tiller.simulator.runtime.SimulatedThread;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 
 /**
  * TCP between simulated hosts. A partition holds frames back, so they arrive late unless their
@@ -41,6 +43,7 @@ public final class SimulatedNetwork implements Network {
   private final Map<List<String>, Path> paths = new HashMap<>();
   private final Set<Endpoint> openEndpoints = new LinkedHashSet<>();
   private final Map<String, Integer> sendDelaysMs = new HashMap<>();
+  private ToIntFunction<TransferRequest> transferListener = request -> 0;
   private int connectDelayMs;
   private double frameFaultProbability;
 
@@ -89,6 +92,15 @@ public final class SimulatedNetwork implements Network {
   /** Sets how often a frame is dropped, repeated or delayed, where its protocol must allow that. */
   public void setFrameFaultProbability(double probability) {
     frameFaultProbability = probability;
+  }
+
+  /** Sets what sees each request between shards, and returns a delay for its connection in ms. */
+  public void setTransferListener(ToIntFunction<TransferRequest> listener) {
+    transferListener = listener;
+  }
+
+  int reportTransfer(TransferRequest request) {
+    return transferListener.applyAsInt(request);
   }
 
   /** Resets one connection, which loses its frames in flight. */

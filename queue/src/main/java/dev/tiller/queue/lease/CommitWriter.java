@@ -1,0 +1,126 @@
+package dev.tiller.queue.lease;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.protocol.wire.Commit;
+import dev.tiller.queue.enqueue.MessageWriter;
+import dev.tiller.queue.expiry.KeyActivity;
+import dev.tiller.queue.ordering.KeyEntry;
+import dev.tiller.queue.ordering.KeyStates;
+import dev.tiller.queue.ordering.KeyTable;
+import dev.tiller.queue.ordering.Lease;
+import dev.tiller.queue.outbox.PreparedGroup;
+import dev.tiller.queue.outbox.PreparedOutputs;
+import dev.tiller.queue.rows.PreparedCommit;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.shard.RowKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes accepted commits. The acknowledgement, the state and the outputs go into one batch, unless
+ * the commit can be prepared. Then its key and lease stay as they are until the decision.
+ */
+public final class CommitWriter {
+  private final KeyTable keys;
+  private final KeyStates states;
+  private final KeyActivity activity;
+  private final LeaseTable leases;
+  private final PreparedOutputs prepares;
+
+  /** Creates a writer. */
+  public CommitWriter(
+      KeyTable keys,
+      KeyStates states,
+      KeyActivity activity,
+      LeaseTable leases,
+      PreparedOutputs prepares) {
+    this.keys = keys;
+    this.states = states;
+    this.activity = activity;
+    this.leases = leases;
+    this.prepares = prepares;
+  }
+
+  /** Loads the keys of the outbox's recovered prepares, then runs {@code onRecovered}. */
+  public void recoverPreparedCommits(Runnable onRecovered) {
+    Operation recovery = new Operation();
+    for (PreparedGroup group : prepares.listUndecidedGroups()) {
+      recovery.addDependency();
+      recoverPreparedCommit(group, recovery::resolveDependency);
+    }
+    recovery.start(
+        () -> {
+          prepares.decideRecoveredGroups();
+          onRecovered.run();
+        });
+  }
+
+  void writeCommit(KeyEntry entry, Lease lease, Commit commit, MessageWriter.Batch outputs) {
+    if (prepares.canPrepare(commit.getOutputsList(), commit.getState().size())) {
+      PreparedCommit prepared = createPreparedCommit(lease, commit);
+      awaitDecision(entry, prepares.prepareGroup(entry.rowKey, prepared, commit.getOutputsList()));
+    } else {
+      ByteString state = commit.hasState() ? commit.getState() : null;
+      applyCommit(entry, commit.getMessageCount(), state, commit.getDeleteState());
+      outputs.storeOutputs(entry.rowKey);
+    }
+  }
+
+  private void recoverPreparedCommit(PreparedGroup group, Runnable onRecovered) {
+    RowKey owner = group.getOwner();
+    Operation load = new Operation();
+    KeyEntry entry = keys.acquireKey(owner.routeKey(), owner.suffix(), load);
+    load.start(
+        () -> {
+          awaitDecision(entry, group);
+          keys.releaseKey(entry);
+          onRecovered.run();
+        });
+  }
+
+  /** The lease cannot end meanwhile, so it keeps {@code entry} in memory. */
+  private void awaitDecision(KeyEntry entry, PreparedGroup group) {
+    PreparedCommit commit = group.getCommit();
+    Lease lease = requireNonNull(entry.getLease(), "a prepared commit's key has no lease");
+    checkState(
+        lease.firstToken == commit.getFirstToken() && !lease.prepared,
+        "the lease with token %s does not match its prepared commit",
+        lease.firstToken);
+    lease.prepared = true;
+    group.setDecisionHandler(committed -> finishCommit(entry, commit, committed));
+  }
+
+  private void finishCommit(KeyEntry entry, PreparedCommit commit, boolean committed) {
+    Lease lease = requireNonNull(entry.getLease());
+    lease.prepared = false;
+    if (committed) {
+      ByteString state = commit.hasState() ? commit.getState() : null;
+      applyCommit(entry, commit.getMessageCount(), state, commit.getDeleteState());
+    }
+    if (lease.revocationDeferred && entry.getLease() != null) {
+      leases.revokeLease(entry);
+    }
+    keys.reindexKey(entry);
+  }
+
+  private void applyCommit(
+      KeyEntry entry, int messageCount, @Nullable ByteString newState, boolean deletesState) {
+    leases.commitMessages(entry, requireNonNull(entry.getLease()), messageCount);
+    if (newState != null || (deletesState && !entry.isUnkeyed())) {
+      states.writeState(entry, newState);
+    }
+    activity.recordCommit(entry);
+  }
+
+  private static PreparedCommit createPreparedCommit(Lease lease, Commit commit) {
+    PreparedCommit.Builder prepared =
+        PreparedCommit.newBuilder()
+            .setOutputRouteKey(commit.getOutputs(0).getRouteKey())
+            .setFirstToken(lease.firstToken)
+            .setMessageCount(commit.getMessageCount())
+            .setDeleteState(commit.getDeleteState());
+    return (commit.hasState() ? prepared.setState(commit.getState()) : prepared).build();
+  }
+}

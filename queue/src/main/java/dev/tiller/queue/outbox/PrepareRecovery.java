@@ -1,0 +1,82 @@
+package dev.tiller.queue.outbox;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tiller.protocol.routing.ShardLocation;
+import dev.tiller.protocol.wire.QueryWatermark;
+import dev.tiller.protocol.wire.TransferRequest;
+import dev.tiller.queue.runtime.ShardRuntime;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Decides the commits that earlier leaders prepared, by asking each destination for its watermark.
+ * A commit at or below it has happened. One above it never will, because the query fences those
+ * leaders, so it is dropped.
+ *
+ * <p>Each blocks its stream until its decision has committed. Otherwise: (1) position 5 is not
+ * stored; (2) position 6 raises the watermark; (3) this leader or the next finds 5 below the
+ * watermark, and its outputs are lost.
+ */
+final class PrepareRecovery {
+  private final ShardRuntime runtime;
+  private final Outbox outbox;
+  private final TransferSender sender;
+
+  PrepareRecovery(ShardRuntime runtime, Outbox outbox, TransferSender sender) {
+    this.runtime = runtime;
+    this.outbox = outbox;
+    this.sender = sender;
+  }
+
+  void startQueries(List<PreparedGroup> groups) {
+    if (!groups.isEmpty()) {
+      // Until a batch has committed this leader's epoch, the next leader may get the same one.
+      runtime.store.afterCommit(() -> queryDestinations(groups, 0));
+    }
+  }
+
+  private void queryDestinations(List<PreparedGroup> groups, int failureCount) {
+    groups.stream()
+        .collect(Collectors.groupingBy(this::findDestinationId, TreeMap::new, Collectors.toList()))
+        .values()
+        .forEach(destinationGroups -> queryDestination(destinationGroups, failureCount));
+  }
+
+  private int findDestinationId(PreparedGroup group) {
+    ShardLocation shard = runtime.router.getTable().findShard(group.commit.getOutputRouteKey());
+    return shard == null ? 0 : shard.getShardId();
+  }
+
+  private void queryDestination(List<PreparedGroup> groups, int failureCount) {
+    LongSummaryStatistics routeKeys =
+        groups.stream().mapToLong(group -> group.commit.getOutputRouteKey()).summaryStatistics();
+    QueryWatermark.Builder query =
+        QueryWatermark.newBuilder()
+            .setSourceStartKey(runtime.range.start())
+            .setSourceEpoch(outbox.getEpoch())
+            .setMinRouteKey(routeKeys.getMin())
+            .setMaxRouteKey(routeKeys.getMax());
+    runtime.sendTransfer(
+        routeKeys.getMin(),
+        TransferRequest.newBuilder().setQueryWatermark(query),
+        response -> {
+          if (response.hasFailure()) {
+            long delayMs = runtime.router.getSettings().getRetryDelayMs(failureCount + 1);
+            runtime.scheduleTask(delayMs, () -> queryDestinations(groups, failureCount + 1));
+          } else {
+            long watermark = response.getTransfer().getWatermark();
+            groups.forEach(group -> decideGroup(group, group.position <= watermark));
+          }
+        });
+  }
+
+  private void decideGroup(PreparedGroup group, boolean committed) {
+    (committed ? runtime.metrics.recoveredPrepares : runtime.metrics.droppedPrepares).increment();
+    runtime.store.afterCommit(() -> sender.unblockGroup(group, OutputGroup.State.FINISHED));
+    group.dropped = !committed;
+    outbox.removeRecords(List.of(requireNonNull(group.lastRecord)));
+  }
+}

@@ -1,0 +1,221 @@
+package dev.tiller.queue.outbox;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.TransferRecord;
+import dev.tiller.queue.outbox.OutputGroup.State;
+import dev.tiller.queue.rows.PreparedCommit;
+import dev.tiller.queue.runtime.CoalescingTimer;
+import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.Call;
+import dev.tiller.shard.RowKey;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outputs that are written only at their destination, whose write decides their commit. Until
+ * then they are in this leader's memory. If that takes long or a transfer fails, the commit falls
+ * back: its outputs become ordinary outbox rows, which also decides it. See {@code
+ * model/one_write_commit.pml}.
+ */
+public final class PreparedOutputs {
+  private final ShardRuntime runtime;
+  private final Outbox outbox;
+  private final TransferSender sender;
+  private final WaitingReplies waitingReplies;
+  private final CoalescingTimer fallbackTimer;
+  private final Long2ObjectLinkedOpenHashMap<PreparedGroup> undecidedGroups =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private long heapBytes;
+
+  PreparedOutputs(
+      ShardRuntime runtime, Outbox outbox, TransferSender sender, WaitingReplies waitingReplies) {
+    this.runtime = runtime;
+    this.outbox = outbox;
+    this.sender = sender;
+    this.waitingReplies = waitingReplies;
+    fallbackTimer = runtime.createTimer(this::fallBackOverdueGroups);
+  }
+
+  /**
+   * Returns whether a commit's outputs can go to one other shard in one transfer without waiting,
+   * and outweigh its state, which a prepared commit writes twice.
+   */
+  public boolean canPrepare(List<OutgoingMessage> outputs, int stateBytes) {
+    long outputBytes = measureOutputs(outputs);
+    long newHeapBytes = heapBytes + outputBytes + stateBytes;
+    return !outputs.isEmpty()
+        && outputBytes - stateBytes >= runtime.prepares.minSavedBytes()
+        && (outputs.size() == 1 || outputBytes <= runtime.sizes.maxTransferBytes())
+        && newHeapBytes <= runtime.prepares.maxBytes()
+        && !runtime.pinnedMemory.isShareExhausted(newHeapBytes)
+        // A fallback cannot be refused for lack of space.
+        && !runtime.store.isDiskFull()
+        && sender.canSendTogether(outputs);
+  }
+
+  /** Writes the prepare row of a commit, and transfers its outputs once that has committed. */
+  public PreparedGroup prepareGroup(
+      RowKey owner, PreparedCommit commit, List<OutgoingMessage> outputs) {
+    long position = outbox.allocatePositions(outputs.size());
+    PreparedGroup group =
+        openGroup(new PreparedGroup(position, outputs.size(), owner, commit, State.PREPARED));
+    for (int index = 0; index < outputs.size(); index++) {
+      OutgoingMessage output = outputs.get(index);
+      outbox.addOpenRecord(
+          TransferRecord.newBuilder().setPosition(position + index).setMessage(output).build(),
+          group);
+    }
+    runtime.store.insert(
+        OutboxRecord.getRowKey(runtime.range, position), OutboxRecord.encodePrepareRow(group));
+    group.heapBytes = measureOutputs(outputs) + commit.getState().size();
+    addHeapBytes(group.heapBytes);
+    group.fallbackDueMs = runtime.loop.getMonotonicMs() + runtime.prepares.timeoutMs();
+    fallbackTimer.scheduleWithin(runtime.prepares.timeoutMs());
+    return group;
+  }
+
+  /** Returns the undecided groups in position order. During recovery, all are recovered ones. */
+  public List<PreparedGroup> listUndecidedGroups() {
+    return List.copyOf(undecidedGroups.values());
+  }
+
+  /** Starts to decide the recovered groups, which must have their handlers by now. */
+  public void decideRecoveredGroups() {
+    new PrepareRecovery(runtime, outbox, sender).startQueries(listUndecidedGroups());
+  }
+
+  /** Runs {@code action} once {@code owner} has no prepared commit, or that commit is overdue. */
+  public void runWhenDecidedOrOverdue(RowKey owner, Runnable action) {
+    PreparedGroup group = findUndecidedGroup(owner);
+    if (group == null || group.overdue) {
+      action.run();
+    } else {
+      group.decisionWaiters.add(waitingReplies.limitWait(group, action));
+    }
+  }
+
+  /**
+   * Runs {@code answer} once the present prepared commit of {@code owner}, if any, is decided. If
+   * the wait is long, {@code call} fails with {@code OUTCOME_UNKNOWN} instead.
+   */
+  public void answerWhenDecided(RowKey owner, Call call, Runnable answer) {
+    PreparedGroup group = findUndecidedGroup(owner);
+    if (group == null) {
+      answer.run();
+    } else {
+      group.decisionWaiters.add(waitingReplies.addReply(call, answer));
+    }
+  }
+
+  /** Like {@link #answerWhenDecided} for all keys of a queue. */
+  public void answerWhenQueueDecided(int queueId, Call call, Runnable answer) {
+    runWhenQueueDecided(
+        queueId, undecidedGroups.isEmpty() ? answer : waitingReplies.addReply(call, answer));
+  }
+
+  /** Runs {@code action} once the present prepared commits of a queue are decided. */
+  public void runWhenQueueDecided(int queueId, Runnable action) {
+    Operation operation = new Operation();
+    for (PreparedGroup group : undecidedGroups.values()) {
+      if (RouteKeys.getQueueId(group.getOwner().routeKey()) == queueId) {
+        operation.addDependency();
+        group.decisionWaiters.add(operation::resolveDependency);
+      }
+    }
+    operation.start(action);
+  }
+
+  /** Opens a group for one record without content, which stands for all outputs. */
+  PreparedGroup recoverGroup(long position, RowKey owner, PreparedCommit commit) {
+    return openGroup(new PreparedGroup(position, 1, owner, commit, State.BLOCKING));
+  }
+
+  /** Decides the commit of {@code group}, unless it is decided. */
+  void onGroupComplete(PreparedGroup group) {
+    if (group.state == State.PREPARED) {
+      group.state = State.FINISHED;
+      runtime.metrics.preparedBytes.increment(getOutputBytes(group));
+    }
+    if (group.handler != null) {
+      decideGroup(group);
+    }
+  }
+
+  /** Writes the outputs of {@code group} to the outbox if they are only in memory. */
+  void fallBack(PreparedGroup group) {
+    if (group.state != State.PREPARED) {
+      return;
+    }
+    for (OutboxRecord record = group.lastRecord; record != null; record = record.previousInGroup) {
+      // Not an insert: a deletion after an insert leaves no tombstone for a checkpointed prepare.
+      runtime.store.put(
+          OutboxRecord.getRowKey(runtime.range, record.position),
+          OutboxRecord.encodeRow(requireNonNull(record.content), group));
+      record.content = null;
+    }
+    // Otherwise: (1) half of a split destination stores the first output; (2) this batch is lost;
+    // (3) the next leader finds the prepare stored, and the other outputs are gone.
+    group.state = State.BLOCKING;
+    runtime.store.afterCommit(() -> sender.unblockGroup(group, State.WRITTEN));
+    runtime.metrics.fallbackBytes.increment(getOutputBytes(group));
+    decideGroup(group);
+  }
+
+  private void decideGroup(PreparedGroup group) {
+    undecidedGroups.remove(group.position);
+    addHeapBytes(-group.heapBytes);
+    PreparedGroup.DecisionHandler handler = requireNonNull(group.handler);
+    group.handler = null;
+    group.commit = PreparedCommit.getDefaultInstance();
+    handler.onDecided(!group.dropped);
+    group.decisionWaiters.forEach(Runnable::run);
+    group.decisionWaiters.clear();
+  }
+
+  private PreparedGroup openGroup(PreparedGroup group) {
+    outbox.openGroup(group);
+    checkState(group.dependencyCount == 0, "the key of a prepared commit has earlier outputs");
+    undecidedGroups.put(group.position, group);
+    return group;
+  }
+
+  private void fallBackOverdueGroups() {
+    long nowMs = runtime.loop.getMonotonicMs();
+    for (PreparedGroup group : listUndecidedGroups()) {
+      if (group.state == State.PREPARED && group.fallbackDueMs > nowMs) {
+        fallbackTimer.scheduleWithin(group.fallbackDueMs - nowMs);
+        return;
+      }
+      fallBack(group);
+    }
+  }
+
+  private @Nullable PreparedGroup findUndecidedGroup(RowKey owner) {
+    return outbox.findLastGroup(owner) instanceof PreparedGroup group && group.handler != null
+        ? group
+        : null;
+  }
+
+  private void addHeapBytes(long byteCount) {
+    heapBytes += byteCount;
+    runtime.pinnedMemory.addBytes(byteCount);
+  }
+
+  private static double getOutputBytes(PreparedGroup group) {
+    return (double) group.heapBytes - group.commit.getState().size();
+  }
+
+  private static long measureOutputs(List<OutgoingMessage> outputs) {
+    long byteCount = 0;
+    for (int index = 0; index < outputs.size(); index++) {
+      byteCount += OutboxRecord.measureMessage(outputs.get(index));
+    }
+    return byteCount;
+  }
+}
