@@ -30,6 +30,7 @@ class SimulationTest {
             "client.revoke-token.OK",
             "client.resend.SESSION_EXPIRED",
             "client.send.FENCED_EPOCH",
+            "client.state-expired",
             "tiller.keys.held",
             "tiller.keys.spilled",
             "tiller.outbox.prepared.bytes",

@@ -8,6 +8,7 @@ import dev.tiller.simulator.runtime.SimulatedProcess;
 import dev.tiller.simulator.runtime.SimulatedThread;
 import dev.tiller.verifier.recording.RecordedEvent;
 import dev.tiller.verifier.verification.Item;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ public final class Workload {
   private final Traffic traffic;
   private final RemovalHistory removals;
   private final RevocationActor revocation;
+  private final boolean usesStateTtl;
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
 
   /** Creates the queues and starts the clients. */
@@ -42,6 +44,12 @@ public final class Workload {
     TillerClient client = cluster.createRandomClient(cluster.createClientThread("operator"));
     new RemovalActor(traffic, removals, cluster.getAdmin(), client).startSteps();
     new RedriveActor(traffic, cluster.getOperatorClient()).startSteps();
+    usesStateTtl = scheduler.drawChance(0.3);
+    if (usesStateTtl) {
+      cluster.awaitResult(
+          cluster.getAdmin().createQueue(StateTtlActor.QUEUE, StateTtlActor.OPTIONS));
+      new StateTtlActor(traffic, client).startSteps();
+    }
     revocation.startSteps();
     operator.startSteps();
     for (int number = 1; number <= CLIENT_COUNT; number++) {
@@ -84,6 +92,13 @@ public final class Workload {
     }
     traffic.stopSteps();
     removals.checkDrainedQueue();
+    if (usesStateTtl) {
+      // Each sweep writes a log entry, and the comparison of replicas needs idle shards.
+      cluster.awaitResult(
+          cluster
+              .getAdmin()
+              .putQueue(StateTtlActor.QUEUE, StateTtlActor.OPTIONS.withStateTtl(Duration.ZERO)));
+    }
   }
 
   /** Checks that every broker of the healthy cluster refuses the revoked token. */
