@@ -82,3 +82,18 @@ cores nearly saturated; the hosts and their load differed, so only the miss itse
 The first stage's outputs fill the write buffers faster than checkpoints empty them. A trace of the second variant showed the pressure
 swinging between 0 and about 0.8 with each checkpoint, roughly once a second, and the commits with it. Without that limit, replication
 pauses instead. In the last second of that trace, two of the three brokers had nothing left to deliver.
+
+## Clock jumps
+
+The suspicion was that a forward jump of the wall clock delays ready keys. It does not, but a backward jump did, as the correction of a forward one
+is: new keys ranked before nearly all older ones in the ready list. That list is now first in, first out while its last rank is above the clock.
+
+The longest wait in `BacklogOrderTest`, with a backlog of 1,000 ms and jumps of one hour:
+
+| Jump | Backlog beyond memory | In memory, before the change |
+|---|---|---|
+| Forward | 1,810 ms | Under 1,750 ms |
+| Forward, then back | 1,990 ms | 5,000 ms, which is until the sends ended |
+| Backward | 2,350 ms | 5,500 ms, likewise |
+
+All six cases now stay under 2,500 ms.

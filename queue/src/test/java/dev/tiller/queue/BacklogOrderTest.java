@@ -14,6 +14,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The order of delivery across keys while messages arrive as fast as they are committed. */
@@ -39,6 +40,28 @@ class BacklogOrderTest {
     runSteps(4 * BACKLOG_STEPS);
 
     drainAndCheckWaits();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "100, 3600000, 0",
+    "100, 3600000, -3600000",
+    "100, -3600000, 0",
+    "10000, 3600000, 0",
+    "10000, 3600000, -3600000",
+    "10000, -3600000, 0"
+  })
+  void wallClockJumpsStarveNoKey(int maxReadyKeys, long firstJumpMs, long secondJumpMs) {
+    loadBacklog(maxReadyKeys, MEMORY_BYTES);
+    runSteps(BACKLOG_STEPS);
+
+    cluster.loop.shiftWallClock(firstJumpMs);
+    runSteps(BACKLOG_STEPS / 2);
+    cluster.loop.shiftWallClock(secondJumpMs);
+    runSteps(4 * BACKLOG_STEPS);
+
+    // A cycle after a jump loads keys in key order, so a key can wait for two cycles.
+    drainAndCheckWaits(BACKLOG_MS * 5 / 2);
   }
 
   @Test
@@ -127,10 +150,14 @@ class BacklogOrderTest {
   }
 
   private void drainAndCheckWaits() {
+    drainAndCheckWaits(BACKLOG_MS * 7 / 4);
+  }
+
+  private void drainAndCheckWaits(long maxWaitMs) {
     while (waitsMs.getCount() < sentCount) {
       commitUntil(Math.min(sentCount, waitsMs.getCount() + MESSAGES_PER_STEP));
     }
-    assertThat(waitsMs.getMax()).isLessThan(BACKLOG_MS * 7 / 4);
+    assertThat(waitsMs.getMax()).isLessThan(maxWaitMs);
   }
 
   private void sendMessages() {

@@ -14,6 +14,7 @@ public final class ManualEventLoop implements EventLoop {
       new TreeSet<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::sequence));
   private long nowNanos;
   private long nextSequence;
+  private long wallClockOffsetMs;
 
   @Override
   public void execute(Runnable task) {
@@ -34,7 +35,12 @@ public final class ManualEventLoop implements EventLoop {
 
   @Override
   public long getWallClockMs() {
-    return WALL_CLOCK_ORIGIN_MS + getMonotonicMs();
+    return WALL_CLOCK_ORIGIN_MS + wallClockOffsetMs + getMonotonicMs();
+  }
+
+  /** Adds {@code deltaMs} to the wall clock only. */
+  public void shiftWallClock(long deltaMs) {
+    wallClockOffsetMs += deltaMs;
   }
 
   /** Runs tasks until none is due. */

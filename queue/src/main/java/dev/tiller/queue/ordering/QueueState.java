@@ -9,6 +9,7 @@ import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One queue's part of the shard: its counts, its ready keys and the state of its paging. */
@@ -22,7 +23,7 @@ public final class QueueState {
 
   public final QueueRate rate = new QueueRate();
 
-  final ReadyList readyKeys = new ReadyList();
+  final ReadyList readyKeys;
   final AgeCutoff ageCutoff = new AgeCutoff();
   final QueueRow.Builder counts = QueueRow.newBuilder();
 
@@ -52,9 +53,10 @@ public final class QueueState {
   /** The grants after which a page is read even if many keys are ready. */
   long grantsUntilPage;
 
-  QueueState(int queueId, KeyRange range) {
+  QueueState(int queueId, KeyRange range, LongSupplier wallClock) {
     this.queueId = queueId;
     this.range = range;
+    readyKeys = new ReadyList(wallClock);
     spilledKeyTimes = new SpilledKeyTimes(range, SpilledKeyTimes.Bound.UNKNOWN);
   }
 

@@ -111,7 +111,8 @@ public final class QueueTable {
   }
 
   private QueueState loadQueue(int queueId) {
-    QueueState queue = new QueueState(queueId, runtime.getQueueRange(queueId));
+    QueueState queue =
+        new QueueState(queueId, runtime.getQueueRange(queueId), runtime.loop::getWallClockMs);
     queues.put(queueId, queue);
     runtime.store.get(getRowKey(queue), value -> onRowRead(queue, value));
     return queue;

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,15 +21,26 @@ final class ReadyList {
   /** The keys that were older than the last one when they joined. */
   private final PriorityQueue<KeyEntry> insertedKeys = new PriorityQueue<>(1, BY_RANK);
 
+  private final LongSupplier wallClock;
+
+  ReadyList(LongSupplier wallClock) {
+    this.wallClock = wallClock;
+  }
+
   int size() {
     return appendedKeys.size() + insertedKeys.size();
   }
 
-  /** A key whose first message has failed goes last, so retries cannot starve new messages. */
+  /**
+   * A key whose first message has failed goes last, so retries cannot starve new messages. So does
+   * every key while a rank is above the wall clock: after a backward clock jump, new keys would
+   * otherwise overtake all older ones.
+   */
   void addKey(KeyEntry entry) {
     long lastRankMs = appendedKeys.isEmpty() ? Long.MIN_VALUE : appendedKeys.getLast().readyRankMs;
     if (entry.headStoredAtMs >= lastRankMs
         || entry.isStuck()
+        || lastRankMs > wallClock.getAsLong()
         || appendedKeys.getFirst().readyRankMs == lastRankMs) {
       entry.readyRankMs = Math.max(entry.headStoredAtMs, lastRankMs);
       appendedKeys.add(entry);
