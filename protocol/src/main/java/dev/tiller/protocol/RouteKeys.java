@@ -1,6 +1,8 @@
 package dev.tiller.protocol;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.transport.buffer.SharedBuffer;
+import java.nio.charset.StandardCharsets;
 
 /**
  * Route keys: a 31-bit queue ID above a 32-bit hash of the ordering key. The hash is part of the
@@ -40,6 +42,11 @@ public final class RouteKeys {
 
   /** Returns the route key of an ordering key. */
   public static long ofKey(int queueId, ByteString key) {
+    return ofKey(queueId, SharedBuffer.copyOf(key));
+  }
+
+  /** Returns the route key of an ordering key. */
+  public static long ofKey(int queueId, SharedBuffer key) {
     return ofHash(queueId, (int) computeHash(key));
   }
 
@@ -50,7 +57,8 @@ public final class RouteKeys {
 
   /** Returns the route key that selects a named producer's home shard. */
   public static long ofProducerName(String name) {
-    return Long.remainderUnsigned(computeHash(ByteString.copyFromUtf8(name)), END_KEY);
+    return Long.remainderUnsigned(
+        computeHash(SharedBuffer.wrap(name.getBytes(StandardCharsets.UTF_8))), END_KEY);
   }
 
   /** Returns the queue ID within a route key. */
@@ -69,10 +77,10 @@ public final class RouteKeys {
   }
 
   /** Computes 64-bit FNV-1a, then mixes it so that similar keys spread over a queue's range. */
-  private static long computeHash(ByteString bytes) {
+  private static long computeHash(SharedBuffer bytes) {
     long hash = 0xcbf29ce484222325L;
-    for (int index = 0; index < bytes.size(); index++) {
-      hash = (hash ^ (bytes.byteAt(index) & 0xff)) * 0x100000001b3L;
+    for (int index = 0; index < bytes.getLength(); index++) {
+      hash = (hash ^ (bytes.getByte(index) & 0xff)) * 0x100000001b3L;
     }
     hash = (hash ^ (hash >>> 32)) * 0x9e3779b97f4a7c15L;
     return hash ^ (hash >>> 32);

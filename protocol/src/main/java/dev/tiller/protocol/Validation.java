@@ -1,5 +1,9 @@
 package dev.tiller.protocol;
 
+import dev.tiller.protocol.packed.CommitView;
+import dev.tiller.protocol.packed.MessageContent;
+import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
@@ -145,5 +149,88 @@ public final class Validation {
             FailureCode.CONFLICT,
             "queue \"" + queue.getName() + "\" has deletion_protection; set it to false first")
         : null;
+  }
+
+  /** Checks the sizes and the delay of a message. */
+  public static @Nullable Failure checkContent(
+      int bodyBytes, int keyBytes, int headerCount, long headerBytes, long delayMs) {
+    if (bodyBytes > Limits.MAX_BODY_BYTES) {
+      return createTooLarge("body size in bytes", bodyBytes, Limits.MAX_BODY_BYTES);
+    }
+    if (keyBytes > Limits.MAX_KEY_BYTES) {
+      return createTooLarge("key size in bytes", keyBytes, Limits.MAX_KEY_BYTES);
+    }
+    if (headerCount > Limits.MAX_HEADER_COUNT) {
+      return createTooLarge("header count", headerCount, Limits.MAX_HEADER_COUNT);
+    }
+    if (headerBytes > Limits.MAX_HEADER_BYTES) {
+      return createTooLarge("header size in bytes", headerBytes, Limits.MAX_HEADER_BYTES);
+    }
+    return checkRange("delay_ms", delayMs, 0, Limits.MAX_DELAY_MS);
+  }
+
+  /** Checks a send's sequences and messages. */
+  public static @Nullable Failure checkSend(SendView send) {
+    List<MessageView> messages = send.messages();
+    if (messages.size() > Limits.MAX_MESSAGES_PER_SEND) {
+      return createTooLarge("message count", messages.size(), Limits.MAX_MESSAGES_PER_SEND);
+    }
+    int headerCount = 0;
+    for (int index = 0; index < messages.size(); index++) {
+      headerCount += messages.get(index).content().getHeaderCount();
+    }
+    if (headerCount > Limits.MAX_HEADERS_PER_SEND) {
+      return createTooLarge("header count of the send", headerCount, Limits.MAX_HEADERS_PER_SEND);
+    }
+    Failure failure = checkRange("first_sequence", send.firstSequence(), 1, Limits.MAX_SEQUENCE);
+    return failure != null ? failure : checkMessages(messages, send.getSizeBytes());
+  }
+
+  /** Checks a commit's state and outputs. */
+  public static @Nullable Failure checkCommit(CommitView commit) {
+    if (commit.getStateBytes() > Limits.MAX_STATE_BYTES) {
+      return createTooLarge("state size in bytes", commit.getStateBytes(), Limits.MAX_STATE_BYTES);
+    }
+    if (commit.outputs().size() > Limits.MAX_OUTPUTS_PER_COMMIT) {
+      return createTooLarge("output count", commit.outputs().size(), Limits.MAX_OUTPUTS_PER_COMMIT);
+    }
+    if (commit.state() != null && commit.lease().unkeyed()) {
+      return Failures.create(FailureCode.INVALID_REQUEST, "an unkeyed message cannot have state");
+    }
+    return checkMessages(commit.outputs(), commit.getSizeBytes());
+  }
+
+  private static @Nullable Failure checkMessages(List<MessageView> messages, long requestBytes) {
+    for (int index = 0; index < messages.size(); index++) {
+      Failure failure = checkMessage(messages.get(index));
+      if (failure != null) {
+        return failure;
+      }
+    }
+    return requestBytes > Limits.MAX_REQUEST_BYTES
+        ? createTooLarge("request size in bytes", requestBytes, Limits.MAX_REQUEST_BYTES)
+        : null;
+  }
+
+  private static @Nullable Failure checkMessage(MessageView message) {
+    MessageContent content = message.content();
+    Failure failure =
+        checkContent(
+            content.getBodyBytes(),
+            message.key().getLength(),
+            content.getHeaderCount(),
+            content.getHeaderTextBytes(),
+            message.delayMs());
+    return failure != null || hasValidRouteKey(message)
+        ? failure
+        : Failures.create(
+            FailureCode.INVALID_REQUEST,
+            "route_key " + message.routeKey() + " does not match the message's key");
+  }
+
+  private static boolean hasValidRouteKey(MessageView message) {
+    int queueId = RouteKeys.getQueueId(message.routeKey());
+    return queueId >= RouteKeys.MISSING_QUEUE_ID
+        && (message.isUnkeyed() || message.routeKey() == RouteKeys.ofKey(queueId, message.key()));
   }
 }

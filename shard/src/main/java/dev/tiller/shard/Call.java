@@ -1,10 +1,16 @@
 package dev.tiller.shard;
 
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.Responses;
+import dev.tiller.protocol.packed.CommitView;
+import dev.tiller.protocol.packed.LeaseView;
+import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.transport.buffer.SharedBuffer;
 
 /**
  * A request and the way to answer it, owned by the loop that handles it. A response is sent at
@@ -13,6 +19,30 @@ import dev.tiller.protocol.wire.Response;
 public interface Call {
   /** Returns the request. Its {@code bytes} fields are slices of a whole frame. */
   Request getRequest();
+
+  /** Returns a commit, whose buffers are valid until {@link #releaseRequest} or the call's end. */
+  default CommitView getCommit() {
+    dev.tiller.protocol.wire.Commit commit = getRequest().getCommit();
+    return new CommitView(
+        commit.getOutputsList().stream().map(MessageView::copyOf).toList(),
+        LeaseView.copyOf(commit.getLease()),
+        commit.getFirstIndex(),
+        commit.getMessageCount(),
+        commit.getChainedState(),
+        commit.getDeleteState(),
+        commit.hasState() ? SharedBuffer.copyOf(commit.getState()) : null);
+  }
+
+  /** Returns a send, whose buffers are valid until {@link #releaseRequest} or the call's end. */
+  default SendView getSend() {
+    dev.tiller.protocol.wire.Send send = getRequest().getSend();
+    return new SendView(
+        send.getMessagesList().stream().map(MessageView::copyOf).toList(),
+        send.getSession(),
+        send.getEpoch(),
+        send.getFirstSequence(),
+        send.getWaitingCount());
+  }
 
   /**
    * Frees the request's memory before a long wait for the response. {@link #getRequest} must not be
@@ -33,6 +63,11 @@ public interface Call {
    * which responses are ignored. Every call must end, including one with request ID 0.
    */
   void respond(Response.Builder response);
+
+  /** Ends the call with a response, such as a constant of {@link Responses}. */
+  default void respond(Response response) {
+    respond(response.toBuilder());
+  }
 
   /** Returns whether the caller reads so slowly that no more deliveries should be made for now. */
   default boolean isBackPressured() {

@@ -1,0 +1,75 @@
+package dev.tiller.protocol.packed;
+
+import dev.tiller.transport.buffer.BufferReader;
+import dev.tiller.transport.buffer.BufferWriter;
+import dev.tiller.transport.buffer.SharedBuffer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes grants into a pooled buffer, each as its size (i32) and the fields of a {@link
+ * GrantView}. Not thread-safe.
+ */
+public final class GrantWriter {
+  private final BufferWriter writer = new BufferWriter();
+  private int sizeOffset;
+
+  /** Starts a grant, to which at least one message must be added. */
+  public void startGrant(
+      LeaseView lease, int leaseMs, int attempt, boolean isolated, @Nullable SharedBuffer state) {
+    sizeOffset = writer.reserveBytes(Integer.BYTES);
+    lease.writeTo(writer);
+    writer.writeInt(leaseMs);
+    writer.writeInt(attempt);
+    Fields.writeBoolean(writer, isolated);
+    Fields.writeOptionalSlice(writer, state);
+  }
+
+  /** Adds a message to the last grant. */
+  public void addMessage(int originShardId, long number, long storedAtMs, MessageContent content) {
+    writeIdentity(originShardId, number, storedAtMs);
+    content.writeTo(writer);
+    updateGrantSize();
+  }
+
+  /** Adds a message without headers to the last grant. */
+  public void addMessage(int originShardId, long number, long storedAtMs, SharedBuffer body) {
+    writeIdentity(originShardId, number, storedAtMs);
+    writer.writeInt(MessageContent.PREFIX_BYTES + body.getLength());
+    writer.writeInt(0);
+    writer.writeBytes(body);
+    updateGrantSize();
+  }
+
+  public int getSizeBytes() {
+    return writer.getPosition();
+  }
+
+  public boolean isEmpty() {
+    return writer.getPosition() == 0;
+  }
+
+  /** Returns the grants, which the caller must release, and empties this writer. */
+  public SharedBuffer finish() {
+    return isEmpty() ? SharedBuffer.EMPTY : writer.finish();
+  }
+
+  /** Passes the lease of each grant in the result of {@link #finish} to {@code visitor}. */
+  public static void forEachLease(SharedBuffer grants, Consumer<LeaseView> visitor) {
+    BufferReader reader = new BufferReader().reset(grants);
+    while (reader.hasRemaining()) {
+      SharedBuffer grant = reader.readSlice(reader.readInt());
+      visitor.accept(LeaseView.readFrom(new BufferReader().reset(grant)));
+    }
+  }
+
+  private void writeIdentity(int originShardId, long number, long storedAtMs) {
+    writer.writeInt(originShardId);
+    writer.writeLong(number);
+    writer.writeLong(storedAtMs);
+  }
+
+  private void updateGrantSize() {
+    writer.setInt(sizeOffset, writer.getPosition() - sizeOffset - Integer.BYTES);
+  }
+}

@@ -1,0 +1,16 @@
+package dev.tiller.protocol.packed;
+
+import dev.tiller.transport.buffer.BufferWriter;
+
+/**
+ * A request without its request ID and shard ID. The buffers of a decoded one are slices of its
+ * frame.
+ */
+public interface RequestBody {
+  RequestType getType();
+
+  /** Returns the number of bytes that {@link #writeTo} writes. */
+  long getSizeBytes();
+
+  void writeTo(BufferWriter writer);
+}
