@@ -1,6 +1,5 @@
 package dev.tiller.controller;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.wire.Request;
@@ -11,6 +10,7 @@ import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 
@@ -28,15 +28,15 @@ final class MeteredConnection implements ConnectionHandler {
   }
 
   @Override
-  public void onFrame(ByteString frame) {
-    cluster.countFrame(frame.size());
+  public void onFrame(SharedBuffer frame) {
+    cluster.countFrame(frame.getLength());
     if (!helloReceived) {
       helloReceived = true;
       sendFrame(ResponseFrame.newBuilder().setVersion(ProtocolVersion.MAX).build());
       return;
     }
     try {
-      for (Request request : RequestFrame.parseFrom(frame).getRequestsList()) {
+      for (Request request : RequestFrame.parseFrom(frame.copyToByteString()).getRequestsList()) {
         Call call =
             new RecordingCall(
                 request,

@@ -1,11 +1,10 @@
 package dev.tiller.testsupport;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.Network;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -66,10 +65,15 @@ public final class InMemoryNetwork implements Network {
     }
 
     @Override
-    public void send(MessageLite frame) {
+    public void send(List<SharedBuffer> parts) {
       Endpoint receiver = peer;
       if (!closed && receiver != null) {
-        receiver.loop.execute(() -> receiver.receiveFrame(frame.toByteString()));
+        SharedBuffer frame = SharedBuffer.concatenate(parts);
+        receiver.loop.execute(
+            () -> {
+              receiver.receiveFrame(frame);
+              frame.release();
+            });
       }
     }
 
@@ -94,12 +98,12 @@ public final class InMemoryNetwork implements Network {
       }
     }
 
-    private void receiveFrame(ByteString frame) {
+    private void receiveFrame(SharedBuffer frame) {
       if (closed) {
         return;
       }
-      if (frame.size() > maxIncomingFrameBytes) {
-        handler.onOversizedFrame(frame.size(), maxIncomingFrameBytes);
+      if (frame.getLength() > maxIncomingFrameBytes) {
+        handler.onOversizedFrame(frame.getLength(), maxIncomingFrameBytes);
         close();
       } else {
         handler.onFrame(frame);

@@ -1,6 +1,5 @@
 package dev.tiller.testsupport;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.wire.Hello;
@@ -13,6 +12,7 @@ import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.Network;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,15 +41,17 @@ public final class MockBroker implements ConnectionHandler {
   }
 
   @Override
-  public void onFrame(ByteString frame) {
+  public void onFrame(SharedBuffer frame) {
     try {
       if (principal == null) {
         principal =
-            Hello.parseFrom(frame).getFromBroker() ? TestPrincipal.BROKER : TestPrincipal.ADMIN;
+            Hello.parseFrom(frame.copyToByteString()).getFromBroker()
+                ? TestPrincipal.BROKER
+                : TestPrincipal.ADMIN;
         connection.send(ResponseFrame.newBuilder().setVersion(ProtocolVersion.MAX).build());
         return;
       }
-      for (Request request : RequestFrame.parseFrom(frame).getRequestsList()) {
+      for (Request request : RequestFrame.parseFrom(frame.copyToByteString()).getRequestsList()) {
         RecordingCall call = new RecordingCall(request, principal, this::sendResponse);
         calls.add(call);
         callHandler.accept(call);

@@ -1,6 +1,9 @@
 package dev.tiller.transport;
 
 import com.google.protobuf.MessageLite;
+import dev.tiller.transport.buffer.BufferWriter;
+import dev.tiller.transport.buffer.SharedBuffer;
+import java.util.List;
 
 /**
  * An ordered, reliable stream of frames. A frame is lost only together with all later frames. Every
@@ -18,8 +21,25 @@ public interface Connection {
     return "";
   }
 
-  /** Writes one frame, or buffers it while connecting. Does nothing on a closed connection. */
-  void send(MessageLite frame);
+  /**
+   * Writes one frame that consists of {@code parts}, or buffers it while connecting. Does nothing
+   * on a closed connection. The list and the parts are borrowed, and their bytes must not change
+   * any more.
+   */
+  void send(List<SharedBuffer> parts);
+
+  /** Writes a frame of one borrowed part. */
+  default void send(SharedBuffer frame) {
+    send(List.of(frame));
+  }
+
+  /** Writes the encoding of {@code message} as a frame. */
+  default void send(MessageLite message) {
+    BufferWriter writer = new BufferWriter();
+    writer.writeMessage(message);
+    send(writer.getWritten());
+    writer.discard();
+  }
 
   /** Returns false while so much is buffered that the caller should stop sending. */
   boolean isWritable();

@@ -1,11 +1,11 @@
 package dev.tiller.transport;
 
-import com.google.protobuf.ByteString;
+import dev.tiller.transport.buffer.SharedBuffer;
 
 /** Receives a connection's events on its loop, never from inside a call to the connection. */
 public interface ConnectionHandler {
-  /** Receives one frame, whose bytes are never reused. */
-  void onFrame(ByteString frame);
+  /** Borrows one frame, which pins less than twice its length, or 256 bytes. */
+  void onFrame(SharedBuffer frame);
 
   /** Reports a frame above the limit. The handler may send a last frame before the close. */
   default void onOversizedFrame(long frameBytes, int maxBytes) {}

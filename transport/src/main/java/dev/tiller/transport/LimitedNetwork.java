@@ -1,7 +1,6 @@
 package dev.tiller.transport;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -59,10 +58,10 @@ public final class LimitedNetwork implements Network {
     }
 
     @Override
-    public void send(MessageLite frame) {
+    public void send(List<SharedBuffer> parts) {
       if (slot != null && delegate != null) {
         slot.recordActivity(loop.getMonotonicMs());
-        delegate.send(frame);
+        delegate.send(parts);
       }
     }
 
@@ -86,7 +85,7 @@ public final class LimitedNetwork implements Network {
     }
 
     @Override
-    public void onFrame(ByteString frame) {
+    public void onFrame(SharedBuffer frame) {
       handler.onFrame(frame);
     }
 

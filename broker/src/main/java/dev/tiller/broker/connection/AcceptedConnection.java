@@ -1,6 +1,5 @@
 package dev.tiller.broker.connection;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.ProtocolVersion;
@@ -11,6 +10,8 @@ import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
 import dev.tiller.transport.ConnectionSlots;
 import dev.tiller.transport.EventLoop;
+import dev.tiller.transport.buffer.MalformedBufferException;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -109,7 +110,7 @@ public final class AcceptedConnection implements ConnectionHandler {
   }
 
   @Override
-  public void onFrame(ByteString frame) {
+  public void onFrame(SharedBuffer frame) {
     try {
       if (receiver != null) {
         for (ConnectionSlots.Slot slot : slots) {
@@ -117,14 +118,14 @@ public final class AcceptedConnection implements ConnectionHandler {
         }
         receiver.onFrame(frame);
       } else if (version == 0) {
-        onHello(Hello.parseFrom(frame));
+        onHello(Hello.parseFrom(frame.copyToByteString()));
       } else {
         closeWithFailure(
             FailureCode.INVALID_REQUEST, "a frame arrived before the Hello was accepted");
       }
     } catch (FrameSize.ExcessException exception) {
       closeWithFailure(FailureCode.TOO_LARGE, String.valueOf(exception.getMessage()));
-    } catch (InvalidProtocolBufferException exception) {
+    } catch (InvalidProtocolBufferException | MalformedBufferException exception) {
       closeWithFailure(FailureCode.INVALID_REQUEST, "malformed frame: " + exception.getMessage());
     }
   }

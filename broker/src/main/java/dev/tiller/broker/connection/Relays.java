@@ -1,17 +1,14 @@
 package dev.tiller.broker.connection;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Hello;
-import dev.tiller.protocol.wire.RequestFrame;
-import dev.tiller.protocol.wire.ResponseFrame;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
 import dev.tiller.transport.EventLoop;
-import dev.tiller.transport.Frames;
 import dev.tiller.transport.MemoryPool;
 import dev.tiller.transport.Network;
+import dev.tiller.transport.buffer.SharedBuffer;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Semaphore;
@@ -89,13 +86,12 @@ public final class Relays {
     }
 
     @Override
-    public void onFrame(ByteString frame) throws InvalidProtocolBufferException {
+    public void onFrame(SharedBuffer frame) throws InvalidProtocolBufferException {
       if (!established) {
-        // The connection to the target would hold it in decoded form, outside every limit.
+        // The connection to the target would buffer it outside every limit.
         throw new InvalidProtocolBufferException("it arrived before the Hello was accepted");
       }
-      FrameSize.measureFrame(frame);
-      target.send(Frames.parseAliased(RequestFrame.parser(), frame));
+      target.send(frame);
     }
 
     @Override
@@ -107,14 +103,10 @@ public final class Relays {
 
     private final class TargetHandler implements ConnectionHandler {
       @Override
-      public void onFrame(ByteString frame) {
+      public void onFrame(SharedBuffer frame) {
         connectTimer.cancel();
         established = true;
-        try {
-          caller.getConnection().send(Frames.parseAliased(ResponseFrame.parser(), frame));
-        } catch (InvalidProtocolBufferException exception) {
-          onClosed("malformed frame: " + exception.getMessage());
-        }
+        caller.getConnection().send(frame);
       }
 
       @Override

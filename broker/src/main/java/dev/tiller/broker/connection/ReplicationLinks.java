@@ -1,6 +1,5 @@
 package dev.tiller.broker.connection;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.tiller.protocol.routing.HedgedConnection;
@@ -13,6 +12,7 @@ import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.Network;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -118,11 +118,11 @@ public final class ReplicationLinks implements PeerLink {
     }
 
     @Override
-    public void onFrame(ByteString frame) {
+    public void onFrame(SharedBuffer frame) {
       established = true;
       confirmationDeadlineMs = Long.MAX_VALUE;
       try {
-        ResponseFrame response = ResponseFrame.parseFrom(frame);
+        ResponseFrame response = ResponseFrame.parseFrom(frame.copyToByteString());
         refusalCount = response.hasConnectionFailure() ? refusalCount + 1 : 0;
         if (refusalCount == REFUSALS_BEFORE_WARNING) {
           LOG.warn(

@@ -1,10 +1,10 @@
 package dev.tiller.broker.connection;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.protocol.wire.ResponseFrame;
 import dev.tiller.replication.ReplicaHost;
 import dev.tiller.transport.Connection;
+import dev.tiller.transport.buffer.SharedBuffer;
 
 /** The receiving end of one of a peer's {@link ReplicationLinks}. */
 public final class ReplicationReceiver implements FrameReceiver {
@@ -20,8 +20,8 @@ public final class ReplicationReceiver implements FrameReceiver {
   }
 
   @Override
-  public void onFrame(ByteString frame) throws InvalidProtocolBufferException {
-    host.onPeerFrame(connection.getLoop(), peerId, frame);
+  public void onFrame(SharedBuffer frame) throws InvalidProtocolBufferException {
+    host.onPeerFrame(connection.getLoop(), peerId, frame.copyToByteString());
     long nowMs = connection.getLoop().getMonotonicMs();
     if (nowMs >= nextConfirmationMs) {
       nextConfirmationMs = nowMs + ReplicationLinks.CONFIRMATION_INTERVAL_MS;

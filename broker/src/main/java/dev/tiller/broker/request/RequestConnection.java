@@ -16,6 +16,7 @@ import dev.tiller.shard.Principal;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.Frames;
 import dev.tiller.transport.MemoryPool;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -66,7 +67,8 @@ final class RequestConnection implements FrameReceiver {
   }
 
   @Override
-  public void onFrame(ByteString frame) throws InvalidProtocolBufferException {
+  public void onFrame(SharedBuffer buffer) throws InvalidProtocolBufferException {
+    ByteString frame = buffer.copyToByteString();
     lastFrameNanos = loop.getEventLoop().getMonotonicNanos();
     if (principal.isBroker()) {
       // The windows of the sending broker bound its requests.

@@ -17,6 +17,7 @@ import dev.tiller.transport.ConnectionHandler;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.Frames;
 import dev.tiller.transport.Network;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -44,12 +45,22 @@ record InProcessNetwork(Consumer<Call> callHandler) implements Network {
     }
 
     @Override
-    public void send(MessageLite frame) {
-      if (frame instanceof Hello) {
+    public void send(MessageLite message) {
+      if (message instanceof Hello) {
         sendResponses(ResponseFrame.newBuilder().setVersion(ProtocolVersion.MAX));
       } else {
-        loop.execute(() -> receiveRequests(frame.toByteString()));
+        Connection.super.send(message);
       }
+    }
+
+    @Override
+    public void send(List<SharedBuffer> parts) {
+      SharedBuffer frame = SharedBuffer.concatenate(parts);
+      loop.execute(
+          () -> {
+            receiveRequests(frame.copyToByteString());
+            frame.release();
+          });
     }
 
     @Override
@@ -75,7 +86,7 @@ record InProcessNetwork(Consumer<Call> callHandler) implements Network {
     }
 
     private void sendResponses(ResponseFrame.Builder frame) {
-      loop.execute(() -> requester.onFrame(frame.build().toByteString()));
+      loop.execute(() -> requester.onFrame(SharedBuffer.wrap(frame.build().toByteArray())));
     }
   }
 

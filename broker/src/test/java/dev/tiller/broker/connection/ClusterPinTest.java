@@ -2,7 +2,6 @@ package dev.tiller.broker.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import dev.tiller.protocol.routing.ClusterPin;
 import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.RouterSettings;
@@ -13,6 +12,7 @@ import dev.tiller.testsupport.InMemoryNetwork;
 import dev.tiller.testsupport.ManualEventLoop;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -47,7 +47,7 @@ class ClusterPinTest {
   private ConnectionHandler acceptConnection(Connection connection, String clusterId) {
     return new ConnectionHandler() {
       @Override
-      public void onFrame(ByteString frame) {
+      public void onFrame(SharedBuffer frame) {
         frameRecipients.add(clusterId);
         connection.send(ResponseFrame.newBuilder().setClusterId(clusterId).build());
       }

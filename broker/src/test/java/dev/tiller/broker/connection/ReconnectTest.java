@@ -2,7 +2,6 @@ package dev.tiller.broker.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.protocol.wire.Hello;
@@ -13,6 +12,7 @@ import dev.tiller.testsupport.MockBroker;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
 import dev.tiller.transport.Network;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -87,7 +87,7 @@ class ReconnectTest {
     lastAttemptMs = loop.getMonotonicMs();
     return new ConnectionHandler() {
       @Override
-      public void onFrame(ByteString frame) {
+      public void onFrame(SharedBuffer frame) {
         connection.close();
       }
 

@@ -14,6 +14,7 @@ import dev.tiller.testsupport.ManualEventLoop;
 import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
+import dev.tiller.transport.buffer.SharedBuffer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,8 +121,8 @@ class RelaysTest {
     }
 
     @Override
-    public void onFrame(ByteString frame) {
-      frames.add(frame);
+    public void onFrame(SharedBuffer frame) {
+      frames.add(frame.copyToByteString());
     }
 
     @Override

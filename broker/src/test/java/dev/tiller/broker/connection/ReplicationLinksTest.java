@@ -2,14 +2,13 @@ package dev.tiller.broker.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.testsupport.ManualEventLoop;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.Network;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -26,7 +25,7 @@ class ReplicationLinksTest {
   @Test
   void closesUnwritableLinkWhoseLastConfirmationFollowedItsLastSend() {
     FakeConnection connection = openUnwritableLink();
-    connection.handler.onFrame(ByteString.EMPTY);
+    connection.handler.onFrame(SharedBuffer.EMPTY);
 
     pollForTenIntervals(() -> {});
 
@@ -37,7 +36,7 @@ class ReplicationLinksTest {
   void keepsUnwritableLinkWhileConfirmationsArrive() {
     FakeConnection connection = openUnwritableLink();
 
-    pollForTenIntervals(() -> connection.handler.onFrame(ByteString.EMPTY));
+    pollForTenIntervals(() -> connection.handler.onFrame(SharedBuffer.EMPTY));
 
     assertThat(connection.closed).isFalse();
   }
@@ -84,7 +83,7 @@ class ReplicationLinksTest {
     }
 
     @Override
-    public void send(MessageLite frame) {}
+    public void send(List<SharedBuffer> parts) {}
 
     @Override
     public boolean isWritable() {

@@ -18,6 +18,7 @@ import dev.tiller.transport.ConnectionHandler;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.Frames;
 import dev.tiller.transport.Network;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -132,7 +133,8 @@ final class BrokerConnection implements ConnectionHandler {
   }
 
   @Override
-  public void onFrame(ByteString encoded) {
+  public void onFrame(SharedBuffer buffer) {
+    ByteString encoded = buffer.copyToByteString();
     if (closeCause != null) {
       return;
     }

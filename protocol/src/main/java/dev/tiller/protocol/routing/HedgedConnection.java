@@ -1,12 +1,12 @@
 package dev.tiller.protocol.routing;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.Network;
+import dev.tiller.transport.buffer.SharedBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,8 +55,8 @@ public final class HedgedConnection implements Connection {
   }
 
   @Override
-  public void send(MessageLite frame) {
-    primary.connection.send(frame);
+  public void send(List<SharedBuffer> parts) {
+    primary.connection.send(parts);
   }
 
   @Override
@@ -108,7 +108,7 @@ public final class HedgedConnection implements Connection {
     }
 
     @Override
-    public void onFrame(ByteString frame) {
+    public void onFrame(SharedBuffer frame) {
       if (answered || tryBecomeOnlyAttempt()) {
         handler.onFrame(frame);
       }

@@ -1,16 +1,14 @@
 package dev.tiller.simulator.network;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
-import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.RequestFrame;
-import dev.tiller.protocol.wire.ResponseFrame;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.SimulatedThread;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Endpoint implements Connection {
   private static final int MAX_FRAME_DELAY_MS = 2000;
 
-  private record ArrivedFrame(Endpoint sender, ByteString encoded, FrameWork work) {}
+  private record ArrivedFrame(Endpoint sender, SentFrame content, FrameWork work) {}
 
   private final SimulatedNetwork network;
   private final Scheduler scheduler;
@@ -29,6 +27,7 @@ final class Endpoint implements Connection {
   private final int maxUnreadBytes;
   private final Queue<ArrivedFrame> socketBuffer = new ArrayDeque<>();
   private @Nullable Endpoint peer;
+  private SentFrame.Kind nextFrameKind = SentFrame.Kind.HELLO;
   private long lastArrivalNanos;
   private long unreadBytes;
   private int maxIncomingFrameBytes = MAX_FRAME_BYTES;
@@ -56,18 +55,22 @@ final class Endpoint implements Connection {
   }
 
   @Override
-  public void send(MessageLite frame) {
+  public void send(List<SharedBuffer> parts) {
     if (closed) {
       return;
     }
-    if (frame instanceof RequestFrame requests) {
-      reportTransfers(requests);
-    }
-    if (frame instanceof Hello || frame instanceof ResponseFrame || !network.drawFrameFault()) {
+
+    SentFrame frame = SentFrame.copyParts(nextFrameKind, parts);
+    nextFrameKind = frame.getNextKind();
+    reportTransfers(frame);
+    if (frame.kind() == SentFrame.Kind.HELLO
+        || frame.kind() == SentFrame.Kind.RESPONSES
+        || !network.drawFrameFault()) {
+
       transmit(createDelivery(frame));
-    } else if (frame instanceof RequestFrame requests) {
+    } else if (frame.kind() == SentFrame.Kind.REQUESTS) {
       transmit(createDelivery(frame));
-      repeatTransfers(requests);
+      repeatTransfers(frame);
     } else {
       disturbReplicationFrame(frame);
     }
@@ -91,9 +94,10 @@ final class Endpoint implements Connection {
     }
   }
 
-  void attachPeer(Endpoint other) {
-    peer = other;
-    other.peer = this;
+  void attachPeer(Endpoint accepted) {
+    peer = accepted;
+    accepted.peer = this;
+    accepted.nextFrameKind = SentFrame.Kind.RESPONSES;
   }
 
   void delayTransmissions(int delayMs) {
@@ -129,7 +133,7 @@ final class Endpoint implements Connection {
     }
   }
 
-  private void disturbReplicationFrame(MessageLite frame) {
+  private void disturbReplicationFrame(SentFrame frame) {
     if (scheduler.drawChance(1.0 / 3)) {
       scheduler.addCount("fault.dropped-frame", 1);
       return;
@@ -142,8 +146,8 @@ final class Endpoint implements Connection {
     }
   }
 
-  private void reportTransfers(RequestFrame frame) {
-    for (Request request : frame.getRequestsList()) {
+  private void reportTransfers(SentFrame frame) {
+    for (Request request : frame.parseRequests()) {
       if (request.hasTransfer()) {
         delayTransmissions(network.reportTransfer(request.getTransfer()));
       }
@@ -151,27 +155,32 @@ final class Endpoint implements Connection {
   }
 
   /** Other requests are not repeated: a client may rely on a refused attempt staying refused. */
-  private void repeatTransfers(RequestFrame frame) {
-    for (Request request : frame.getRequestsList()) {
+  private void repeatTransfers(SentFrame frame) {
+    for (Request request : frame.parseRequests()) {
       if (request.hasTransfer()) {
         scheduler.addCount("fault.repeated-transfer", 1);
         deliverLate(
-            RequestFrame.newBuilder().addRequests(request.toBuilder().setRequestId(0)).build());
+            new SentFrame(
+                frame.kind(),
+                RequestFrame.newBuilder()
+                    .addRequests(request.toBuilder().setRequestId(0))
+                    .build()
+                    .toByteString()));
       }
     }
   }
 
-  private void deliverLate(MessageLite frame) {
+  private void deliverLate(SentFrame frame) {
     long delayNanos = scheduler.getRandom().nextLong(MAX_FRAME_DELAY_MS * Scheduler.NANOS_PER_MS);
     scheduler.scheduleAt(
         Math.max(lastArrivalNanos, scheduler.getNowNanos()) + delayNanos, createDelivery(frame));
   }
 
-  private Runnable createDelivery(MessageLite frame) {
-    ByteString encoded = frame.toByteString();
+  private Runnable createDelivery(SentFrame frame) {
+
     FrameWork work = FrameWork.measureFrame(frame);
     work.chargeRunningTask(scheduler);
-    unreadBytes += encoded.size();
+    unreadBytes += work.sizeBytes();
     return () -> {
       Endpoint receiver = peer;
       if (receiver == null) {
@@ -182,7 +191,7 @@ final class Endpoint implements Connection {
         return;
       }
       scheduler.writeTrace(() -> describeFrame(frame, receiver));
-      receiver.socketBuffer.add(new ArrivedFrame(this, encoded, work));
+      receiver.socketBuffer.add(new ArrivedFrame(this, frame, work));
       receiver.readSocketBuffer();
     };
   }
@@ -190,34 +199,36 @@ final class Endpoint implements Connection {
   private void readSocketBuffer() {
     while (!socketBuffer.isEmpty() && queuedBytes < network.getLinks().getMaxReadBytes()) {
       ArrivedFrame frame = socketBuffer.remove();
-      queuedBytes += frame.encoded().size();
+      queuedBytes += frame.work().sizeBytes();
       thread.execute(
           () -> {
-            queuedBytes -= frame.encoded().size();
-            frame.sender().unreadBytes -= frame.encoded().size();
+            queuedBytes -= frame.work().sizeBytes();
+            frame.sender().unreadBytes -= frame.work().sizeBytes();
             frame.work().chargeRunningTask(scheduler);
-            receiveFrame(frame.encoded());
+            receiveFrame(frame.content());
             readSocketBuffer();
           });
     }
   }
 
-  private void receiveFrame(ByteString frame) {
+  private void receiveFrame(SentFrame frame) {
     if (closed) {
       return;
     }
-    if (frame.size() > maxIncomingFrameBytes) {
+    if (frame.bytes().size() > maxIncomingFrameBytes) {
       throw new AssertionError(
-          "a frame of " + frame.size() + " bytes exceeds the receiver's limit");
+          "a frame of " + frame.bytes().size() + " bytes exceeds the receiver's limit");
     }
-    handler.onFrame(frame);
+    SharedBuffer buffer = frame.copyToBuffer();
+    handler.onFrame(buffer);
+    buffer.release();
   }
 
-  private String describeFrame(Object frame, Endpoint receiver) {
+  private String describeFrame(SentFrame frame, Endpoint receiver) {
     return "%s > %s %s"
         .formatted(
             thread.getProcess().getHost(),
             receiver.thread.getProcess().getHost(),
-            frame.toString().replaceAll("\\s+", " "));
+            frame.describeContent());
   }
 }

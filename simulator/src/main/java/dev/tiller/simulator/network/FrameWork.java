@@ -1,30 +1,24 @@
 package dev.tiller.simulator.network;
 
-import com.google.protobuf.MessageLite;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.RequestFrame;
 import dev.tiller.protocol.wire.Response;
-import dev.tiller.protocol.wire.ResponseFrame;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.Work;
 
 /** The work that a frame causes for its sender, and again for its receiver. */
 record FrameWork(int sizeBytes, int messageCount) {
-  static FrameWork measureFrame(MessageLite frame) {
+  static FrameWork measureFrame(SentFrame frame) {
     int messageCount = 0;
-    if (frame instanceof RequestFrame requests) {
-      for (Request request : requests.getRequestsList()) {
-        messageCount += countMessages(request);
-      }
-    } else if (frame instanceof ResponseFrame responses) {
-      for (Response response : responses.getResponsesList()) {
-        for (Grant grant : response.getDeliveries().getGrantsList()) {
-          messageCount += grant.getMessagesCount();
-        }
+    for (Request request : frame.parseRequests()) {
+      messageCount += countMessages(request);
+    }
+    for (Response response : frame.parseResponses()) {
+      for (Grant grant : response.getDeliveries().getGrantsList()) {
+        messageCount += grant.getMessagesCount();
       }
     }
-    return new FrameWork(frame.getSerializedSize(), messageCount);
+    return new FrameWork(frame.bytes().size(), messageCount);
   }
 
   void chargeRunningTask(Scheduler scheduler) {

@@ -3,6 +3,7 @@ package dev.tiller.transport.buffer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -45,6 +46,25 @@ public final class SharedBuffer {
     return wrap(bytes.toByteArray());
   }
 
+  /** Returns a copy of the concatenated {@code parts}, which the caller must release. */
+  public static SharedBuffer concatenate(List<SharedBuffer> parts) {
+    SharedBuffer copy = allocate(sumLengths(parts));
+    int offset = 0;
+    for (SharedBuffer part : parts) {
+      copy.putBytes(offset, part, 0, part.length);
+      offset += part.length;
+    }
+    return copy;
+  }
+
+  public static int sumLengths(List<SharedBuffer> parts) {
+    int byteCount = 0;
+    for (int index = 0; index < parts.size(); index++) {
+      byteCount = Math.addExact(byteCount, parts.get(index).length);
+    }
+    return byteCount;
+  }
+
   /** Adds a reference and returns this buffer. */
   public SharedBuffer retain() {
     allocation.addReferences(1);
@@ -57,6 +77,10 @@ public final class SharedBuffer {
 
   public int getLength() {
     return length;
+  }
+
+  public boolean isDirect() {
+    return allocation.memory.isDirect();
   }
 
   /** Returns the size of the whole allocation, which a reference to this range keeps in use. */

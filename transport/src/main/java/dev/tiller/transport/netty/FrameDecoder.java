@@ -1,18 +1,21 @@
 package dev.tiller.transport.netty;
 
-import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
+import dev.tiller.transport.buffer.SharedBuffer;
 import io.netty.buffer.ByteBuf;
-import java.util.Arrays;
+import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits a byte stream into length-prefixed frames. Unlike Netty's cumulating decoders, it copies
- * each byte once, straight into the array that becomes the frame.
+ * Splits a byte stream into length-prefixed frames. Each frame gets a buffer of its own, so that
+ * retaining it pins no other frame.
  */
 final class FrameDecoder {
-  /** A larger frame's array grows as its bytes arrive, so a length alone reserves little memory. */
+  /**
+   * A larger frame's buffer grows as its bytes arrive, so a length alone reserves little memory.
+   */
   private static final int MAX_INITIAL_BYTES = 2 << 20;
 
   private final TrafficCounters counters;
@@ -20,7 +23,7 @@ final class FrameDecoder {
   private @Nullable InputLimiter limiter;
   private int headerByteCount;
   private long frameLength;
-  private byte @Nullable [] frame;
+  private @Nullable SharedBuffer frame;
   private int filledByteCount;
 
   FrameDecoder(TrafficCounters counters) {
@@ -44,8 +47,27 @@ final class FrameDecoder {
     return filledByteCount;
   }
 
+  /**
+   * Returns an empty view of the unfilled part of the current frame, to be read into and passed to
+   * {@link #decodeNext}, or null if that part is smaller than {@code minBytes} or on the heap.
+   */
+  @Nullable ByteBuf wrapRemainder(ByteBufAllocator allocator, int minBytes) {
+    if (frame == null || frame.getLength() - filledByteCount < minBytes || !frame.isDirect()) {
+      return null;
+    }
+    return new SharedByteBuf(allocator, frame, filledByteCount, frame.getLength() - filledByteCount)
+        .clear();
+  }
+
   /** Forgets the current frame and releases its memory. */
-  void resetFrame() {
+  void discardFrame() {
+    if (frame != null) {
+      frame.release();
+    }
+    resetFrame();
+  }
+
+  private void resetFrame() {
     frame = null;
     headerByteCount = 0;
     frameLength = 0;
@@ -71,19 +93,30 @@ final class FrameDecoder {
         handler.onOversizedFrame(frameLength, maxFrameBytes);
         return false;
       }
-      frame = new byte[chooseCapacity(input)];
-    } else if (filledByteCount == frame.length) {
-      frame = Arrays.copyOf(frame, chooseCapacity(input));
+      frame = SharedBuffer.allocate(chooseCapacity(input));
+    } else if (filledByteCount == frame.getLength()) {
+      SharedBuffer largerFrame = SharedBuffer.allocate(chooseCapacity(input));
+      largerFrame.putBytes(0, frame, 0, filledByteCount);
+      frame.release();
+      frame = largerFrame;
     }
-    int byteCount = Math.min(input.readableBytes(), frame.length - filledByteCount);
-    input.readBytes(frame, filledByteCount, byteCount);
+    int byteCount = Math.min(input.readableBytes(), frame.getLength() - filledByteCount);
+    if (!(input instanceof SharedByteBuf)) {
+      ByteBuffer source = input.internalNioBuffer(input.readerIndex(), byteCount);
+      frame.putBytes(filledByteCount, source, source.position(), byteCount);
+    }
+    input.skipBytes(byteCount);
     filledByteCount += byteCount;
     if (filledByteCount == frameLength) {
-      byte[] completeFrame = frame;
+      SharedBuffer completeFrame = frame;
       resetFrame();
       counters.receivedFrames().increment();
-      counters.receivedBytes().add(Integer.BYTES + (long) completeFrame.length);
-      handler.onFrame(UnsafeByteOperations.unsafeWrap(completeFrame));
+      counters.receivedBytes().add(Integer.BYTES + (long) completeFrame.getLength());
+      try {
+        handler.onFrame(completeFrame);
+      } finally {
+        completeFrame.release();
+      }
     }
     return true;
   }

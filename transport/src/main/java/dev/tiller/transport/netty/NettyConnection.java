@@ -1,11 +1,10 @@
 package dev.tiller.transport.netty;
 
-import com.google.protobuf.CodedOutputStream;
-import com.google.protobuf.MessageLite;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.MemoryPool;
+import dev.tiller.transport.buffer.SharedBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -13,8 +12,6 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +30,7 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
 
   private final TrafficCounters counters;
   private final FrameDecoder decoder;
-  private final List<MessageLite> earlyFrames = new ArrayList<>();
+  private final List<SharedBuffer> earlyFrames = new ArrayList<>();
   private final ConnectionHandler handler;
   private volatile NettyEventLoop loop;
   private @Nullable Channel channel;
@@ -66,27 +63,18 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   }
 
   @Override
-  public void send(MessageLite frame) {
+  public void send(List<SharedBuffer> parts) {
     if (closed) {
       return;
     }
     if (channel == null) {
-      earlyFrames.add(frame);
+      earlyFrames.add(SharedBuffer.concatenate(parts));
       return;
     }
-    int frameBytes = frame.getSerializedSize();
-    ByteBuf buffer = channel.alloc().directBuffer(Integer.BYTES + frameBytes).writeInt(frameBytes);
-    try {
-      CodedOutputStream output =
-          CodedOutputStream.newInstance(buffer.internalNioBuffer(Integer.BYTES, frameBytes));
-      frame.writeTo(output);
-      output.flush();
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
+    // A slow client must not pin more memory than its limiter counts.
+    boolean copiesAllParts = outputLimiter != null && outputLimiter.hasBacklog();
     counters.sentFrames().increment();
-    counters.sentBytes().add(Integer.BYTES + (long) frameBytes);
-    channel.writeAndFlush(buffer.writerIndex(Integer.BYTES + frameBytes), channel.voidPromise());
+    counters.sentBytes().add(FrameEncoder.writeFrame(channel, parts, copiesAllParts));
   }
 
   @Override
@@ -153,12 +141,16 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
       return;
     }
     channel = context.channel();
+    if (channel.pipeline().get(SslHandler.class) == null) {
+      channel.config().<ReadBufferAllocator>getRecvByteBufAllocator().setDecoder(decoder);
+    }
     if (limiterInstaller != null) {
       limiterInstaller.accept(channel);
     }
-    List<MessageLite> frames = List.copyOf(earlyFrames);
+    List<SharedBuffer> frames = List.copyOf(earlyFrames);
     earlyFrames.clear();
     frames.forEach(this::send);
+    frames.forEach(SharedBuffer::release);
   }
 
   @Override
@@ -211,7 +203,8 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   private void reportClosed(String reason) {
     if (!closed) {
       closed = true;
-      decoder.resetFrame();
+      decoder.discardFrame();
+      earlyFrames.forEach(SharedBuffer::release);
       earlyFrames.clear();
       loop.execute(() -> handler.onClosed(reason));
     }

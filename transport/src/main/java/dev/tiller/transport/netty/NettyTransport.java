@@ -7,7 +7,6 @@ import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.Network;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -186,10 +185,7 @@ public final class NettyTransport implements Network, AutoCloseable {
       @Override
       protected void initChannel(Channel channel) {
         channel.config().setWriteBufferWaterMark(WATER_MARK);
-        channel
-            .config()
-            .setRecvByteBufAllocator(
-                new AdaptiveRecvByteBufAllocator(16 << 10, 64 << 10, 256 << 10));
+        channel.config().setRecvByteBufAllocator(new ReadBufferAllocator());
         addHandlers.accept(channel);
       }
     };

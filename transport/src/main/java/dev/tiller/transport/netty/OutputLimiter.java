@@ -44,6 +44,11 @@ public final class OutputLimiter extends ChannelOutboundHandlerAdapter {
     return limiter;
   }
 
+  /** Returns whether earlier output is waiting for the socket. */
+  boolean hasBacklog() {
+    return markerPending;
+  }
+
   /** Returns whether the channel holds memory while that is scarce. */
   boolean isCongested() {
     return markerPending && pool.isHalfFull();

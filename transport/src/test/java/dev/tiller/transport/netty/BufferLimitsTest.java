@@ -8,6 +8,7 @@ import com.google.protobuf.BytesValue;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
 import dev.tiller.transport.MemoryPool;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -104,11 +105,11 @@ class BufferLimitsTest {
     }
 
     @Override
-    public void onFrame(ByteString frame) {
-      if (frame.isEmpty()) {
+    public void onFrame(SharedBuffer frame) {
+      if (frame.getLength() == 0) {
         connection.send(BytesValue.of(ByteString.copyFrom(new byte[FRAME_BYTES])));
       } else {
-        events.add(frame.size());
+        events.add(frame.getLength());
       }
     }
 

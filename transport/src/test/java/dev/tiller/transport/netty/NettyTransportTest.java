@@ -2,6 +2,7 @@ package dev.tiller.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
@@ -11,6 +12,8 @@ import dev.tiller.transport.ConnectionHandler;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.LimitedNetwork;
 import dev.tiller.transport.Network;
+import dev.tiller.transport.buffer.BufferPool;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -64,6 +67,45 @@ class NettyTransportTest {
       assertThat(server.events.take()).isEqualTo(frame.toByteString());
     }
     assertThat(transport.getCounters().receivedFrames().sum()).isEqualTo(frames.size());
+  }
+
+  @Test
+  void joinsCopiedAndSharedPartsAndReleasesAllBuffers() throws InterruptedException {
+    long initialUsedBytes = BufferPool.DEFAULT.getUsedBytes();
+    List<ByteString> contents =
+        Stream.of(5, 300_000, 20_000, 0, 7, 500_000)
+            .map(size -> createFrame(size).getValue())
+            .toList();
+    CompletableFuture<Connection> accepted = new CompletableFuture<>();
+    transport.listen(
+        address,
+        transport.getLoops(),
+        connection -> {
+          accepted.complete(connection);
+          return server;
+        });
+    sendFrames(List.of(createFrame(1)));
+    server.events.take();
+    Connection connection = accepted.join();
+
+    for (int count = 0; count < 20; count++) {
+      connection
+          .getLoop()
+          .execute(
+              () -> {
+                List<SharedBuffer> parts =
+                    contents.stream()
+                        .map(bytes -> SharedBuffer.concatenate(List.of(SharedBuffer.copyOf(bytes))))
+                        .toList();
+                connection.send(parts);
+                parts.forEach(SharedBuffer::release);
+              });
+    }
+
+    for (int count = 0; count < 20; count++) {
+      assertThat(client.events.take()).isEqualTo(ByteString.copyFrom(contents));
+    }
+    await().until(() -> BufferPool.DEFAULT.getUsedBytes() <= initialUsedBytes);
   }
 
   @Test
@@ -207,8 +249,8 @@ class NettyTransportTest {
     private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
 
     @Override
-    public void onFrame(ByteString frame) {
-      events.add(frame);
+    public void onFrame(SharedBuffer frame) {
+      events.add(frame.copyToByteString());
     }
 
     @Override
