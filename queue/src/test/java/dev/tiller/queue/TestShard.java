@@ -39,6 +39,7 @@ final class TestShard {
     store = new InMemoryRowStore(loop, rows);
     service = new QueueService(new ShardContext(shardId, range, store, loop), dependencies);
     store.setBeforeSeal(service::beforeSeal);
+    store.setOnBatchCommitted(service::onBatchCommitted);
   }
 
   void stopLeader() {

@@ -1,18 +1,13 @@
 package dev.tiller.replication;
 
 import com.google.common.collect.Comparators;
-import com.google.protobuf.ByteString;
 import dev.tiller.protocol.waits.WaitProbes;
 import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.Incident;
 import dev.tiller.protocol.wire.Wait;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.RaftStatus.FollowerStatus;
-import dev.tiller.replication.rows.BufferedRow;
-import dev.tiller.replication.rows.MutationEncoder;
-import dev.tiller.replication.rows.MutationType;
 import dev.tiller.replication.rows.PageScan;
-import dev.tiller.replication.rows.Split;
 import dev.tiller.shard.DiskReserve;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
@@ -20,8 +15,13 @@ import dev.tiller.shard.RowStore;
 import dev.tiller.shard.ScanResult;
 import dev.tiller.shard.ShardContext;
 import dev.tiller.shard.ShardService;
+import dev.tiller.shard.mutation.AbstractRowStore;
+import dev.tiller.shard.mutation.BufferedRow;
+import dev.tiller.shard.mutation.RowKeys;
+import dev.tiller.shard.mutation.Split;
 import dev.tiller.shard.replica.SplitResult;
 import dev.tiller.storage.CorruptionException;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * One run of a shard's service, and the {@link RowStore} that turns its writes into log entries. It
  * ends with the term or with a split. Owned by the shard's loop.
  */
-final class LeaderSession implements RowStore {
+final class LeaderSession extends AbstractRowStore {
   /**
    * While this many batches are uncommitted, a small open batch waits for the next commit. More
    * entries would cost frames and system calls, and still share the followers' next flush.
@@ -46,7 +46,7 @@ final class LeaderSession implements RowStore {
   /** How long after requests were paused a split still waits for followers that are behind. */
   private static final int SPLIT_CATCH_UP_TICKS = 5;
 
-  private record SealedBatch(ByteString payload, List<Runnable> actions, long sealedMs) {}
+  private record SealedBatch(SharedBuffer payload, List<Runnable> actions, long sealedMs) {}
 
   private record ProposedBatch(long index, int sizeBytes, List<Runnable> actions, long sealedMs) {}
 
@@ -59,19 +59,18 @@ final class LeaderSession implements RowStore {
   private final HostContext host;
   private final long term;
   private final KeyRange range;
-  private final MutationEncoder encoder = new MutationEncoder();
   private final ArrayDeque<SealedBatch> sealedBatches = new ArrayDeque<>();
   private final ArrayDeque<ProposedBatch> proposedBatches = new ArrayDeque<>();
   private final Consumer<CorruptionException> damageHandler;
   private final WaitProbes waits;
   private final ShardService service;
   private List<Runnable> openActions = new ArrayList<>();
-  private long openBatch = 1;
   private long committedBatch;
   private long sealedBytes;
   private long proposedBytes;
   private @Nullable SplitRequest splitRequest;
   private boolean isStartingSplit;
+  private boolean isCommitRequested;
   private boolean isSealScheduled;
   private boolean isSealing;
   private boolean isWritable = true;
@@ -81,6 +80,7 @@ final class LeaderSession implements RowStore {
 
   /** Creates the service, which may use this store at once. */
   LeaderSession(Replica replica, long term) {
+    super(replica.shard.loop.host.memory.getHashSeed());
     this.replica = replica;
     this.term = term;
     node = replica.node;
@@ -97,31 +97,41 @@ final class LeaderSession implements RowStore {
   }
 
   @Override
-  public void insert(RowKey key, ByteString value) {
-    addMutation(MutationType.INSERT, key, value);
+  protected void checkRouteKey(int table, long routeKey) {
+    if (!range.contains(routeKey)) {
+      throw new IllegalArgumentException(
+          "route key " + routeKey + " of table " + table + " is outside " + range);
+    }
   }
 
   @Override
-  public void put(RowKey key, ByteString value) {
-    addMutation(MutationType.PUT, key, value);
+  protected void onRowWritten(long position) {
+    requestCommit();
+    if (isStopped) {
+      releaseBuffers();
+    }
   }
 
   @Override
-  public void delete(RowKey key) {
-    addMutation(MutationType.DELETE, key, ByteString.EMPTY);
+  protected @Nullable BufferedRow findOlderRow(SharedBuffer key) {
+    return replica.rows.buffers.findRow(key);
+  }
+
+  @Override
+  public long requestCommit() {
+    if (isWritable) {
+      isCommitRequested = true;
+      scheduleSeal();
+    }
+    return getOpenBatch();
   }
 
   @Override
   public void afterCommit(Runnable action) {
     if (isWritable) {
       openActions.add(action);
-      scheduleSeal();
+      requestCommit();
     }
-  }
-
-  @Override
-  public long getOpenBatch() {
-    return openBatch;
   }
 
   @Override
@@ -131,10 +141,10 @@ final class LeaderSession implements RowStore {
 
   @Override
   public void get(RowKey key, ReadCallback callback) {
-    checkRouteKey(key);
-    BufferedRow row = replica.rows.buffers.findRow(key);
+    checkRouteKey(key.table(), key.routeKey());
+    BufferedRow row = findRow(SharedBuffer.wrap(RowKeys.encodeToArray(key)), committedBatch);
     if (row != null) {
-      callback.onRead(row.value());
+      callback.onRead(row.copyValue());
       return;
     }
     loop.readRow(
@@ -219,7 +229,7 @@ final class LeaderSession implements RowStore {
    * this is where a batch that has grown large is sealed early.
    */
   @Nullable ShardService acquireService() {
-    if (encoder.getSizeBytes() >= host.settings.maxBatchBytes()) {
+    if (batches.getOpenBytes() >= host.settings.maxBatchBytes()) {
       sealBatch(null);
     }
     return isWritable ? service : null;
@@ -248,12 +258,15 @@ final class LeaderSession implements RowStore {
         && !isSplitAwaitingFollowers()
         && !host.backPressure.shouldPauseProposals()) {
       SealedBatch batch = sealedBatches.removeFirst();
-      int sizeBytes = batch.payload().size();
+      int sizeBytes = batch.payload().getLength();
       sealedBytes -= sizeBytes;
       proposedBytes += sizeBytes;
       proposedBatches.add(
           new ProposedBatch(
-              node.proposeEntry(batch.payload()), sizeBytes, batch.actions(), batch.sealedMs()));
+              node.proposeEntry(batch.payload().copyToByteString()),
+              sizeBytes,
+              batch.actions(),
+              batch.sealedMs()));
       host.metrics.proposedEntries.increment();
       host.metrics.proposedBytes.increment(sizeBytes);
     }
@@ -266,10 +279,11 @@ final class LeaderSession implements RowStore {
       throw new IllegalStateException("applied entry " + index + ", expected " + batch.index());
     }
     proposedBytes -= batch.sizeBytes();
-    committedBatch++;
+    service.onBatchCommitted(++committedBatch);
     for (int actionIndex = 0; actionIndex < batch.actions().size(); actionIndex++) {
       batch.actions().get(actionIndex).run();
     }
+    batches.releaseBatches(committedBatch);
     if (shouldSeal()) {
       scheduleSeal();
     }
@@ -311,6 +325,7 @@ final class LeaderSession implements RowStore {
     isStopped = true;
     isWritable = false;
     service.stop();
+    releaseBuffers();
     waits.close();
     if (isSplitting()) {
       waits.recordIncident(Incident.Kind.REFUSED_SPLIT, "the leadership ended");
@@ -319,7 +334,7 @@ final class LeaderSession implements RowStore {
   }
 
   private long getUncommittedBytes() {
-    return encoder.getSizeBytes() + sealedBytes + proposedBytes;
+    return batches.getOpenBytes() + sealedBytes + proposedBytes;
   }
 
   private long getOldestSealMs() {
@@ -353,26 +368,10 @@ final class LeaderSession implements RowStore {
     }
   }
 
-  private void addMutation(MutationType type, RowKey key, ByteString value) {
-    checkRouteKey(key);
-    if (isWritable) {
-      encoder.addMutation(type, key, value);
-      scheduleSeal();
-    }
-  }
-
-  private void checkRouteKey(RowKey key) {
-    if (!range.contains(key.routeKey())) {
-      throw new IllegalArgumentException(
-          "route key " + key.routeKey() + " of table " + key.table() + " is outside " + range);
-    }
-  }
-
   private boolean shouldSeal() {
-    boolean isEmpty = encoder.getSizeBytes() == 0 && openActions.isEmpty();
-    long uncommittedCount = openBatch - 1 - committedBatch;
-    return (!isEmpty && uncommittedCount < PIPELINE_DEPTH)
-        || encoder.getSizeBytes() >= EFFICIENT_BATCH_BYTES;
+    long uncommittedCount = getOpenBatch() - 1 - committedBatch;
+    return isCommitRequested
+        && (uncommittedCount < PIPELINE_DEPTH || batches.getOpenBytes() >= EFFICIENT_BATCH_BYTES);
   }
 
   private void scheduleSeal() {
@@ -390,12 +389,12 @@ final class LeaderSession implements RowStore {
       isSealing = false;
     }
     if (isWritable) {
-      ByteString payload = encoder.finishPayload(split);
+      SharedBuffer payload = batches.sealBatch(split);
       sealedBatches.add(new SealedBatch(payload, openActions, loop.eventLoop.getMonotonicMs()));
-      sealedBytes += payload.size();
-      host.disk.recordAdmission(payload.size());
+      sealedBytes += payload.getLength();
+      host.disk.recordAdmission(payload.getLength());
       openActions = new ArrayList<>();
-      openBatch++;
+      isCommitRequested = false;
       isWritable = split == null;
     }
   }

@@ -15,11 +15,12 @@ import dev.tiller.replication.format.DiscardPermit;
 import dev.tiller.replication.format.PeerMessage;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.log.EntryPositions;
+import dev.tiller.replication.rows.ArraySlice;
 import dev.tiller.replication.rows.BufferStack;
-import dev.tiller.replication.rows.MutationDecoder;
-import dev.tiller.replication.rows.Split;
 import dev.tiller.replication.store.Records;
 import dev.tiller.replication.store.SoleCopyMarker;
+import dev.tiller.shard.mutation.MutationDecoder;
+import dev.tiller.shard.mutation.Split;
 import dev.tiller.storage.CorruptionException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -361,7 +362,7 @@ final class Replica {
     if (!entry.hasPayload()) {
       return;
     }
-    MutationDecoder decoder = new MutationDecoder(entry.getPayload());
+    MutationDecoder decoder = new MutationDecoder().reset(ArraySlice.wrapBytes(entry.getPayload()));
     rows.buffers.applyMutations(decoder);
     host.checkpoints.checkBufferSize();
     if (session != null && session.getTerm() == entry.getTerm()) {

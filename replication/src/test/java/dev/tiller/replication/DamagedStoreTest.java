@@ -8,10 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
-import dev.tiller.replication.rows.RowKeys;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -5,8 +5,8 @@ import static dev.tiller.replication.ReadBatcher.MAX_BATCH_KEYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.RouteKeys;
-import dev.tiller.replication.rows.RowKeys;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.mutation.RowKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

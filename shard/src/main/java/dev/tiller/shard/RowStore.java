@@ -1,6 +1,8 @@
 package dev.tiller.shard;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.transport.buffer.BufferWriter;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -8,13 +10,26 @@ import org.jspecify.annotations.Nullable;
  * A leader's access to its shard's replicated rows, for one period of leadership.
  *
  * <p>Writes collect in the open batch, which a later task of the loop seals into one log entry, so
- * the writes of one task are atomic. Batches commit in order. Reads see only committed batches: a
- * service keeps what it wrote in memory until {@link #getCommittedBatch} reaches that batch.
+ * the writes of one task are atomic. Batches commit in order. {@link #get} and {@link #scan} see
+ * only committed batches. {@link #readValue} and {@link #endLookup} also see uncommitted ones, and
+ * copy nothing. Their views are valid until the task ends or anything else is written to the open
+ * batch, so a value that is copied into a new row must be read immediately before the copy.
+ *
+ * <pre>{@code
+ * BufferWriter writer = store.beginRow(table, routeKey);
+ * writer.writeBytes(keySuffix);
+ * store.beginValue();
+ * writer.writeBytes(value);
+ * long position = store.endInsert();
+ * }</pre>
  *
  * <p>All methods and callbacks run on the shard's loop. No callback runs after {@link
  * ShardService#stop}.
  */
 public interface RowStore {
+  /** No write has this position. Positions increase with every mutation. */
+  long NO_POSITION = 0;
+
   /** Receives the result of a point read. */
   interface ReadCallback {
     /** Receives the row's value, or null if there is no such row. */
@@ -22,16 +37,64 @@ public interface RowStore {
   }
 
   /**
-   * Writes a row that the caller knows to be absent. If it is deleted before the next checkpoint,
-   * neither the row nor a tombstone reaches the checkpoint store.
+   * Starts a mutation in the open batch's log entry. The caller appends the key's suffix to the
+   * result, and ends the mutation before it starts another.
    */
-  void insert(RowKey key, ByteString value);
+  BufferWriter beginRow(int table, long routeKey);
 
-  /** Writes a row that may exist. */
-  void put(RowKey key, ByteString value);
+  /** Ends the key. What the caller appends next is the value. */
+  void beginValue();
+
+  /**
+   * Ends a row that the caller knows to be absent, and returns its position. If it is deleted
+   * before the next checkpoint, neither the row nor a tombstone reaches the checkpoint store.
+   */
+  long endInsert();
+
+  /** Ends a row that may exist, and returns its position. */
+  long endPut();
+
+  /** Ends the key and deletes its row, which may exist. */
+  void endDelete();
+
+  /** Writes a row that the caller knows to be absent, like {@link #endInsert}. */
+  default long insert(RowKey key, ByteString value) {
+    writeRow(key, value);
+    return endInsert();
+  }
+
+  /** Writes a row that may exist, and returns its position. */
+  default long put(RowKey key, ByteString value) {
+    writeRow(key, value);
+    return endPut();
+  }
 
   /** Deletes a row that may exist. */
-  void delete(RowKey key);
+  default void delete(RowKey key) {
+    beginRow(key.table(), key.routeKey()).writeBytes(key.suffix());
+    endDelete();
+  }
+
+  /**
+   * Returns a view of the value that was written at {@code position}, even if it has been replaced,
+   * or null if its entry has been released. No entry is released before its batch's callbacks ran.
+   */
+  @Nullable SharedBuffer readValue(long position);
+
+  /** Starts a lookup in memory. The caller appends the key's suffix to the result. */
+  BufferWriter beginLookup(int table, long routeKey);
+
+  /** Finds the newest state of the row, committed or not, without reading the disk. */
+  RowLookup endLookup();
+
+  /** Returns a view of the value that the last lookup found. */
+  SharedBuffer getFoundValue();
+
+  /**
+   * Makes the open batch a log entry even if it has no writes, and returns the number that {@link
+   * ShardService#onBatchCommitted} will report.
+   */
+  long requestCommit();
 
   /**
    * Runs {@code action} once the open batch is committed and applied, in order of registration.
@@ -86,4 +149,11 @@ public interface RowStore {
    * full, or 0 if none is.
    */
   long getDrainBytesPerMs();
+
+  private void writeRow(RowKey key, ByteString value) {
+    BufferWriter writer = beginRow(key.table(), key.routeKey());
+    writer.writeBytes(key.suffix());
+    beginValue();
+    writer.writeBytes(value);
+  }
 }

@@ -15,6 +15,9 @@ public interface ShardService {
   /** Runs just before the open batch is sealed. What it writes or registers joins that batch. */
   void beforeSeal();
 
+  /** Runs for each batch once it is committed, before its {@link RowStore#afterCommit} actions. */
+  default void onBatchCommitted(long batch) {}
+
   /** Cancels timers. The host fails the unanswered calls, and the store must not be used again. */
   void stop();
 

@@ -6,7 +6,12 @@ import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
 import dev.tiller.shard.ScanResult;
+import dev.tiller.shard.mutation.AbstractRowStore;
+import dev.tiller.shard.mutation.BufferedRow;
+import dev.tiller.shard.mutation.MutationType;
+import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.transport.EventLoop;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -16,12 +21,15 @@ import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One leader's {@link RowStore} over a map of committed rows. To model a failover, call {@link
- * #stop} and create another store over the same map. It rejects an insert of an existing row.
+ * #stop} and create another store over the same map. It rejects an insert of an existing row, and
+ * releases each batch as early as the interface allows.
  */
-public final class InMemoryRowStore implements RowStore {
+public final class InMemoryRowStore extends AbstractRowStore {
   private record Batch(List<Runnable> writes, List<Runnable> actions) {
     Batch() {
       this(new ArrayList<>(), new ArrayList<>());
@@ -34,6 +42,7 @@ public final class InMemoryRowStore implements RowStore {
   private final Queue<Batch> sealedBatches = new ArrayDeque<>();
   private Batch openBatch = new Batch();
   private Runnable beforeSeal = () -> {};
+  private LongConsumer onBatchCommitted = batch -> {};
   private long committedBatch;
   private boolean sealScheduled;
   private boolean commitsPaused;
@@ -46,6 +55,7 @@ public final class InMemoryRowStore implements RowStore {
 
   /** Creates a store that commits each batch to {@code committedRows} right after sealing it. */
   public InMemoryRowStore(EventLoop loop, NavigableMap<RowKey, ByteString> committedRows) {
+    super(0);
     this.loop = loop;
     this.committedRows = committedRows;
     writtenKeys = new HashSet<>(committedRows.keySet());
@@ -54,6 +64,11 @@ public final class InMemoryRowStore implements RowStore {
   /** Sets the service's {@code beforeSeal} method. */
   public void setBeforeSeal(Runnable beforeSeal) {
     this.beforeSeal = beforeSeal;
+  }
+
+  /** Sets the service's {@code onBatchCommitted} method. */
+  public void setOnBatchCommitted(LongConsumer onBatchCommitted) {
+    this.onBatchCommitted = onBatchCommitted;
   }
 
   /** Chooses whether point reads complete inline or, by default, in a later task. */
@@ -70,26 +85,30 @@ public final class InMemoryRowStore implements RowStore {
   /** Ends leadership: uncommitted batches are lost and no further callback runs. */
   public void stop() {
     stopped = true;
+    releaseBuffers();
   }
 
   @Override
-  public void insert(RowKey key, ByteString value) {
-    if (writtenKeys.contains(key)) {
+  protected void onRowWritten(long position) {
+    RowKey key = RowKeys.decodeKey(batches.readKey(position).copyToByteString());
+    ByteString value = new BufferedRow(readValue(position)).copyValue();
+    if (value == null) {
+      writtenKeys.remove(key);
+    } else if (!writtenKeys.add(key) && batches.getType(position) == MutationType.INSERT) {
       throw new IllegalStateException("insert of the existing row " + key);
     }
-    put(key, value);
+    useOpenBatch()
+        .writes()
+        .add(value == null ? () -> committedRows.remove(key) : () -> committedRows.put(key, value));
   }
 
   @Override
-  public void put(RowKey key, ByteString value) {
-    writtenKeys.add(key);
-    useOpenBatch().writes().add(() -> committedRows.put(key, value));
-  }
-
-  @Override
-  public void delete(RowKey key) {
-    writtenKeys.remove(key);
-    useOpenBatch().writes().add(() -> committedRows.remove(key));
+  protected @Nullable BufferedRow findOlderRow(SharedBuffer key) {
+    if (!inlineReads) {
+      return null;
+    }
+    ByteString value = committedRows.get(RowKeys.decodeKey(key.copyToByteString()));
+    return new BufferedRow(value == null ? null : SharedBuffer.copyOf(value));
   }
 
   @Override
@@ -98,8 +117,9 @@ public final class InMemoryRowStore implements RowStore {
   }
 
   @Override
-  public long getOpenBatch() {
-    return committedBatch + sealedBatches.size() + 1;
+  public long requestCommit() {
+    useOpenBatch();
+    return getOpenBatch();
   }
 
   @Override
@@ -192,6 +212,7 @@ public final class InMemoryRowStore implements RowStore {
   private void sealBatch() {
     beforeSeal.run();
     sealScheduled = false;
+    batches.sealBatch(null);
     sealedBatches.add(openBatch);
     openBatch = new Batch();
     runLater(this::commitBatches);
@@ -202,7 +223,9 @@ public final class InMemoryRowStore implements RowStore {
       Batch batch = sealedBatches.remove();
       committedBatch++;
       batch.writes().forEach(Runnable::run);
+      onBatchCommitted.accept(committedBatch);
       batch.actions().forEach(this::runUnlessStopped);
+      batches.releaseBatches(committedBatch);
     }
   }
 

@@ -46,6 +46,11 @@ public final class HostedService implements ShardService {
   }
 
   @Override
+  public void onBatchCommitted(long batch) {
+    delegate.onBatchCommitted(batch);
+  }
+
+  @Override
   public long getOperationCount() {
     return delegate.getOperationCount();
   }

@@ -159,7 +159,7 @@ public final class LeaderWarmup {
             .addBrokers(BrokerRoute.newBuilder().setBrokerId(1).setAddress(ADDRESS))
             .addShards(route)
             .build());
-    RowStore store = new VolatileRowStore(loop, () -> getService(queueId).beforeSeal());
+    RowStore store = new VolatileRowStore(loop, () -> getService(queueId));
     services.put(
         queueId, new QueueService(new ShardContext(queueId, range, store, loop), dependencies));
     Subscribe.Builder subscribe =

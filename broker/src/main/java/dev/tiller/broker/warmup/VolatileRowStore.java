@@ -4,46 +4,49 @@ import com.google.protobuf.ByteString;
 import dev.tiller.shard.DiskReserve;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
-import dev.tiller.shard.RowStore;
 import dev.tiller.shard.ScanResult;
+import dev.tiller.shard.ShardService;
+import dev.tiller.shard.mutation.AbstractRowStore;
+import dev.tiller.shard.mutation.BufferedRow;
+import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.transport.EventLoop;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Rows in memory, with a commit at the end of each loop iteration. Owned by one loop. */
-final class VolatileRowStore implements RowStore {
+final class VolatileRowStore extends AbstractRowStore {
   private final EventLoop loop;
-  private final Runnable beforeSeal;
+  private final Supplier<ShardService> service;
   private final NavigableMap<RowKey, ByteString> rows = new TreeMap<>();
   private final List<Runnable> openWrites = new ArrayList<>();
   private List<Runnable> openActions = new ArrayList<>();
   private long committedBatch;
   private boolean commitScheduled;
 
-  VolatileRowStore(EventLoop loop, Runnable beforeSeal) {
+  VolatileRowStore(EventLoop loop, Supplier<ShardService> service) {
+    super(0);
     this.loop = loop;
-    this.beforeSeal = beforeSeal;
+    this.service = service;
   }
 
   @Override
-  public void insert(RowKey key, ByteString value) {
-    put(key, value);
-  }
-
-  @Override
-  public void put(RowKey key, ByteString value) {
-    openWrites.add(() -> rows.put(key, value));
+  protected void onRowWritten(long position) {
+    RowKey key = RowKeys.decodeKey(batches.readKey(position).copyToByteString());
+    ByteString value = new BufferedRow(readValue(position)).copyValue();
+    openWrites.add(() -> rows.compute(key, (unusedKey, oldValue) -> value));
     scheduleCommit();
   }
 
   @Override
-  public void delete(RowKey key) {
-    openWrites.add(() -> rows.remove(key));
-    scheduleCommit();
+  protected @Nullable BufferedRow findOlderRow(SharedBuffer key) {
+    return null;
   }
 
   @Override
@@ -53,8 +56,9 @@ final class VolatileRowStore implements RowStore {
   }
 
   @Override
-  public long getOpenBatch() {
-    return committedBatch + 1;
+  public long requestCommit() {
+    scheduleCommit();
+    return getOpenBatch();
   }
 
   @Override
@@ -108,13 +112,15 @@ final class VolatileRowStore implements RowStore {
   }
 
   private void commitBatch() {
-    beforeSeal.run();
+    service.get().beforeSeal();
+    batches.sealBatch(null);
     openWrites.forEach(Runnable::run);
     openWrites.clear();
     List<Runnable> actions = openActions;
     openActions = new ArrayList<>();
     commitScheduled = false;
-    committedBatch++;
+    service.get().onBatchCommitted(++committedBatch);
     actions.forEach(Runnable::run);
+    batches.releaseBatches(committedBatch);
   }
 }

@@ -7,10 +7,11 @@ import dev.tiller.replication.format.HardState;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.format.WalRecord;
 import dev.tiller.replication.log.EntryPositions;
+import dev.tiller.replication.rows.ArraySlice;
 import dev.tiller.replication.rows.BufferMemory;
 import dev.tiller.replication.rows.BufferStack;
-import dev.tiller.replication.rows.MutationDecoder;
 import dev.tiller.replication.store.Records;
+import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.storage.CorruptionException;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -213,7 +214,8 @@ public final class RecoveredShard {
       Entry entry = unappliedEntries.removeFirst();
       unappliedBytes -= entry.getSerializedSize();
       if (entry.hasPayload()) {
-        MutationDecoder decoder = new MutationDecoder(entry.getPayload());
+        MutationDecoder decoder =
+            new MutationDecoder().reset(ArraySlice.wrapBytes(entry.getPayload()));
         if (decoder.getSplit() != null) {
           stopApplying();
           return;

@@ -24,6 +24,7 @@ import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.file.FileSystem;
 import dev.tiller.storage.wal.RecordHandler;
 import dev.tiller.storage.wal.WriteAheadLog;
+import dev.tiller.transport.buffer.MalformedBufferException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -76,7 +77,7 @@ public final class Recovery implements RecordHandler {
     for (int attempt = 1; attempt <= ATTEMPT_COUNT; attempt++) {
       try {
         return new Recovery(hashSeed, maxUnappliedBytes).openData(storage);
-      } catch (CorruptionException e) {
+      } catch (CorruptionException | MalformedBufferException e) {
         LOG.error("Attempt {} of {} to open the data found damage", attempt, ATTEMPT_COUNT, e);
       }
     }

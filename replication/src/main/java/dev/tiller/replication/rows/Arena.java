@@ -1,5 +1,7 @@
 package dev.tiller.replication.rows;
 
+import dev.tiller.shard.mutation.ByteArrays;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.Arrays;
 
 /**
@@ -25,6 +27,7 @@ final class Arena {
   /** Index 0 stays unused, so that no address is zero. */
   private byte[][] chunks = new byte[4][];
 
+  private SharedBuffer[] chunkViews = new SharedBuffer[4];
   private int chunkCount = 1;
   private int[] freeListHeads = {};
   private int nextAddress;
@@ -43,6 +46,10 @@ final class Arena {
 
   byte[] getChunk(int address) {
     return chunks[address >>> OFFSET_BITS];
+  }
+
+  SharedBuffer getChunkView(int address) {
+    return chunkViews[address >>> OFFSET_BITS];
   }
 
   /** Returns the size of all chunks, including their free blocks. */
@@ -88,8 +95,10 @@ final class Arena {
     }
     if (chunkCount == chunks.length) {
       chunks = Arrays.copyOf(chunks, 2 * chunkCount);
+      chunkViews = Arrays.copyOf(chunkViews, 2 * chunkCount);
     }
     chunks[chunkCount] = new byte[chunkBytes];
+    chunkViews[chunkCount] = SharedBuffer.wrap(chunks[chunkCount]);
     sizeBytes += chunkBytes;
     return chunkCount++ << OFFSET_BITS;
   }

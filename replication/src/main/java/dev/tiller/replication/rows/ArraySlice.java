@@ -3,6 +3,7 @@ package dev.tiller.replication.rows;
 import com.google.protobuf.ByteOutput;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -11,7 +12,7 @@ import java.nio.ByteBuffer;
  * Read-only access to the bytes of a {@link ByteString} as part of an array. Protobuf reveals a
  * backing array only to a {@link ByteOutput}; a string that has no single one is copied.
  */
-final class ArraySlice extends ByteOutput {
+public final class ArraySlice extends ByteOutput {
   private static final byte[] NO_BYTES = {};
 
   private byte[] array = NO_BYTES;
@@ -29,12 +30,9 @@ final class ArraySlice extends ByteOutput {
     }
   }
 
-  byte[] getArray() {
-    return array;
-  }
-
-  int getOffset() {
-    return offset;
+  public static SharedBuffer wrapBytes(ByteString bytes) {
+    ArraySlice slice = new ArraySlice(bytes);
+    return SharedBuffer.wrap(slice.array).slice(slice.offset, slice.length);
   }
 
   @Override

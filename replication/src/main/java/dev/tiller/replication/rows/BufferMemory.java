@@ -12,6 +12,11 @@ public final class BufferMemory {
     this.hashSeed = hashSeed;
   }
 
+  /** Returns the secret seed of the hashes of row keys. */
+  public long getHashSeed() {
+    return hashSeed;
+  }
+
   /** Returns the size of the buffers that still take mutations. */
   public long getActiveBytes() {
     return activeBytes.get();

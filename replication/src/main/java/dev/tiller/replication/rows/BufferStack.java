@@ -2,6 +2,9 @@ package dev.tiller.replication.rows;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.mutation.BufferedRow;
+import dev.tiller.shard.mutation.MutationDecoder;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +35,7 @@ public final class BufferStack {
   }
 
   /** Returns a row's buffered state, or null if the checkpoint store determines it. */
-  public @Nullable BufferedRow findRow(RowKey key) {
-    byte[] encodedKey = RowKeys.encodeToArray(key);
+  public @Nullable BufferedRow findRow(SharedBuffer encodedKey) {
     for (int index = 0; index < buffers.size(); index++) {
       BufferedRow row = buffers.get(index).findRow(encodedKey);
       if (row != null) {

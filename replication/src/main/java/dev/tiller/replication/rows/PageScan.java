@@ -5,7 +5,9 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.ScanResult;
+import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.storage.checkpoint.CheckpointReader;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -81,7 +83,7 @@ public final class PageScan {
         truncateAt(key);
         break;
       }
-      ByteString value = Objects.requireNonNull(buffer.findRow(key)).value();
+      ByteString value = Objects.requireNonNull(buffer.findRow(SharedBuffer.wrap(key))).copyValue();
       olderVersions.add(new Version(key, value));
       if (value != null) {
         rowCount++;

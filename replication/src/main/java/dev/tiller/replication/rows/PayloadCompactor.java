@@ -1,8 +1,11 @@
 package dev.tiller.replication.rows;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import dev.tiller.shard.mutation.MutationDecoder;
+import dev.tiller.shard.mutation.MutationEncoder;
+import dev.tiller.transport.buffer.BufferWriter;
+import dev.tiller.transport.buffer.SharedBuffer;
+import java.util.BitSet;
 
 /**
  * Empties the values that an entry writes to rows which a committed entry has since deleted.
@@ -18,34 +21,32 @@ final class PayloadCompactor {
 
   /** Compacts a payload that has been applied to {@code buffer}. */
   static ByteString compactPayload(ByteString payload, WriteBuffer buffer) {
-    MutationDecoder decoder = new MutationDecoder(payload);
-    // The start and end offset of each omitted value, including its length.
-    IntArrayList omittedBounds = new IntArrayList();
-    int sizeBytes = payload.size();
-    while (decoder.readMutation()) {
+    SharedBuffer source = ArraySlice.wrapBytes(payload);
+    MutationDecoder decoder = new MutationDecoder().reset(source);
+    BufferWriter writer = new BufferWriter();
+    BitSet emptiedIndexes = new BitSet();
+    MutationEncoder.beginPayload(writer);
+    for (int index = 0; decoder.readMutation(); index++) {
+      writer.writeBytes(source, decoder.getKeyOffset(), decoder.getKeyLength());
       if (decoder.getValueLength() >= MIN_VALUE_BYTES && !buffer.containsRow(decoder)) {
-        int startOffset = decoder.getKeyOffset() + decoder.getKeyLength();
-        int endOffset = decoder.getValueOffset() + decoder.getValueLength();
-        omittedBounds.add(startOffset);
-        omittedBounds.add(endOffset);
-        sizeBytes -= endOffset - startOffset - 1;
+        emptiedIndexes.set(index);
+      } else {
+        writer.writeBytes(source, decoder.getValueOffset(), decoder.getValueLength());
       }
     }
-    if (omittedBounds.isEmpty()) {
+    if (emptiedIndexes.isEmpty()) {
+      writer.discard();
       return payload;
     }
-    byte[] compacted = new byte[sizeBytes];
-    int sourceOffset = decoder.getEndOffset() - payload.size();
-    int targetOffset = 0;
-    for (int index = 0; index < omittedBounds.size(); index += 2) {
-      int keptBytes = omittedBounds.getInt(index) - sourceOffset;
-      System.arraycopy(decoder.getArray(), sourceOffset, compacted, targetOffset, keptBytes);
-      // The skipped byte is zero, which is the length of an empty value.
-      targetOffset += keptBytes + 1;
-      sourceOffset = omittedBounds.getInt(index + 1);
+    int splitOffset = MutationEncoder.writeSplit(writer, decoder.reset(source).getSplit());
+    for (int index = 0; decoder.readMutation(); index++) {
+      int valueLength = emptiedIndexes.get(index) ? 0 : decoder.getValueLength();
+      MutationEncoder.writeDescriptor(
+          writer, decoder.getType(), decoder.getKeyLength(), valueLength, decoder.getDistance());
     }
-    System.arraycopy(
-        decoder.getArray(), sourceOffset, compacted, targetOffset, sizeBytes - targetOffset);
-    return UnsafeByteOperations.unsafeWrap(compacted);
+    SharedBuffer compacted = MutationEncoder.finishPayload(writer, splitOffset);
+    ByteString copy = compacted.copyToByteString();
+    compacted.release();
+    return copy;
   }
 }

@@ -2,6 +2,10 @@ package dev.tiller.replication.rows;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.tiller.shard.mutation.ByteArrays;
+import dev.tiller.shard.mutation.MutationDecoder;
+import dev.tiller.shard.mutation.MutationType;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.Arrays;
 
 /**
@@ -36,9 +40,9 @@ final class RowRecords {
     ByteArrays.putUnsignedShort(chunk, offset + KEY_LENGTH_OFFSET, keyLength);
     chunk[offset + TYPE_OFFSET] = type.getCode();
     int keyOffset = offset + HEADER_BYTES;
-    byte[] source = mutation.getArray();
-    System.arraycopy(source, mutation.getKeyOffset(), chunk, keyOffset, keyLength);
-    System.arraycopy(source, mutation.getValueOffset(), chunk, keyOffset + keyLength, valueLength);
+    SharedBuffer payload = mutation.getPayload();
+    payload.getBytes(mutation.getKeyOffset(), chunk, keyOffset, keyLength);
+    payload.getBytes(mutation.getValueOffset(), chunk, keyOffset + keyLength, valueLength);
   }
 
   /** Returns whether {@link #overwriteRecord} may put the current mutation into this record. */
@@ -56,8 +60,10 @@ final class RowRecords {
     return arena.getChunk(address)[Arena.getOffset(address) + TYPE_OFFSET] == type.getCode();
   }
 
-  boolean hasKey(int address, byte[] key, int keyOffset, int keyLength) {
-    return compareKey(address, key, keyOffset, keyLength) == 0;
+  boolean hasKey(int address, SharedBuffer key, int keyOffset, int keyLength) {
+    int offset = Arena.getOffset(address) + HEADER_BYTES;
+    return getKeyLength(address) == keyLength
+        && arena.getChunkView(address).rangeEquals(offset, key, keyOffset, keyLength);
   }
 
   int compareKeys(int address, int otherAddress) {
@@ -92,6 +98,12 @@ final class RowRecords {
     int offset = Arena.getOffset(address) + HEADER_BYTES + getKeyLength(address);
     return UnsafeByteOperations.unsafeWrap(
         arena.getChunk(address), offset, getValueLength(address));
+  }
+
+  /** Returns a view of the value that is valid until the record changes. */
+  SharedBuffer sliceValue(int address) {
+    int offset = Arena.getOffset(address) + HEADER_BYTES + getKeyLength(address);
+    return arena.getChunkView(address).slice(offset, getValueLength(address));
   }
 
   private int getKeyLength(int address) {

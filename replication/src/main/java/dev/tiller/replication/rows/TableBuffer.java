@@ -1,7 +1,11 @@
 package dev.tiller.replication.rows;
 
+import dev.tiller.shard.mutation.BufferedRow;
+import dev.tiller.shard.mutation.MutationDecoder;
+import dev.tiller.shard.mutation.MutationType;
+import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
-import dev.tiller.transport.Frames;
+import dev.tiller.transport.buffer.SharedBuffer;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class TableBuffer {
   private static final int INITIAL_SLOT_COUNT = 8;
-  private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
   private static final long EMPTY_SLOT = 0;
 
   private final long hashSeed;
@@ -69,20 +72,25 @@ final class TableBuffer {
     return records.getSizeBytes() + (long) (slots.length - INITIAL_SLOT_COUNT) * Long.BYTES;
   }
 
-  @Nullable BufferedRow findRow(byte[] key) {
-    long slot = slots[findSlotIndex(computeHash(key, 0, key.length), key, 0, key.length)];
+  @Nullable BufferedRow findRow(SharedBuffer key) {
+    long slot =
+        slots[
+            findSlotIndex(
+                RowKeys.computeHash(hashSeed, key, 0, key.getLength()), key, 0, key.getLength())];
     if (slot == EMPTY_SLOT) {
       return null;
     }
     int address = (int) slot;
     boolean isDeleted = records.hasType(address, MutationType.DELETE);
-    return new BufferedRow(isDeleted ? null : Frames.copySlice(records.viewValue(address)));
+    return new BufferedRow(isDeleted ? null : records.sliceValue(address));
   }
 
   boolean containsRow(MutationDecoder mutation) {
-    byte[] array = mutation.getArray();
-    int hash = computeHash(array, mutation.getKeyOffset(), mutation.getKeyLength());
-    long slot = slots[findSlotIndex(hash, array, mutation.getKeyOffset(), mutation.getKeyLength())];
+    SharedBuffer payload = mutation.getPayload();
+    int hash =
+        RowKeys.computeHash(hashSeed, payload, mutation.getKeyOffset(), mutation.getKeyLength());
+    long slot =
+        slots[findSlotIndex(hash, payload, mutation.getKeyOffset(), mutation.getKeyLength())];
     return slot != EMPTY_SLOT && !records.hasType((int) slot, MutationType.DELETE);
   }
 
@@ -97,9 +105,10 @@ final class TableBuffer {
 
   /** A record keeps the type INSERT for as long as no older version of its row exists anywhere. */
   void applyMutation(MutationDecoder mutation) {
-    byte[] array = mutation.getArray();
-    int hash = computeHash(array, mutation.getKeyOffset(), mutation.getKeyLength());
-    int slotIndex = findSlotIndex(hash, array, mutation.getKeyOffset(), mutation.getKeyLength());
+    SharedBuffer payload = mutation.getPayload();
+    int hash =
+        RowKeys.computeHash(hashSeed, payload, mutation.getKeyOffset(), mutation.getKeyLength());
+    int slotIndex = findSlotIndex(hash, payload, mutation.getKeyOffset(), mutation.getKeyLength());
     if (slots[slotIndex] == EMPTY_SLOT) {
       addRow(slotIndex, hash, mutation);
       return;
@@ -162,7 +171,7 @@ final class TableBuffer {
   }
 
   /** Returns the index of the key's slot, or of the empty slot at which the key belongs. */
-  private int findSlotIndex(int hash, byte[] key, int keyOffset, int keyLength) {
+  private int findSlotIndex(int hash, SharedBuffer key, int keyOffset, int keyLength) {
     int mask = slots.length - 1;
     for (int index = hash & mask; ; index = (index + 1) & mask) {
       long slot = slots[index];
@@ -186,20 +195,6 @@ final class TableBuffer {
       }
     }
     slots = grown;
-  }
-
-  /** Every key is longer than eight bytes, so its last word can overlap the previous one. */
-  private int computeHash(byte[] key, int keyOffset, int keyLength) {
-    int lastWordOffset = keyOffset + keyLength - Long.BYTES;
-    long hash = hashSeed + keyLength;
-    for (int offset = keyOffset; offset < lastWordOffset; offset += Long.BYTES) {
-      hash = mixBits(hash ^ ByteArrays.getLong(key, offset));
-    }
-    return Long.hashCode(mixBits(hash ^ ByteArrays.getLong(key, lastWordOffset)));
-  }
-
-  private static long mixBits(long value) {
-    return (value * HASH_MULTIPLIER) ^ Math.multiplyHigh(value, HASH_MULTIPLIER);
   }
 
   private static long createSlot(int hash, int address) {

@@ -1,7 +1,10 @@
 package dev.tiller.replication.rows;
 
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.mutation.BufferedRow;
+import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,11 +43,8 @@ public final class WriteBuffer {
   /** Applies those mutations of {@code decoder} whose keys precede {@code endKey}. */
   public void applyMutationsBefore(MutationDecoder decoder, byte[] endKey) {
     while (decoder.readMutation()) {
-      int keyOffset = decoder.getKeyOffset();
-      int keyEndOffset = keyOffset + decoder.getKeyLength();
-      if (Arrays.compareUnsigned(
-              decoder.getArray(), keyOffset, keyEndOffset, endKey, 0, endKey.length)
-          < 0) {
+      byte[] key = decoder.getPayload().copyToArray(decoder.getKeyOffset(), decoder.getKeyLength());
+      if (Arrays.compareUnsigned(key, endKey) < 0) {
         applyMutation(decoder);
       }
     }
@@ -57,7 +57,10 @@ public final class WriteBuffer {
   }
 
   private void applyMutation(MutationDecoder mutation) {
-    int tableNumber = mutation.getArray()[mutation.getKeyOffset()];
+    if (mutation.isOmitted()) {
+      return;
+    }
+    int tableNumber = mutation.readTable();
     TableBuffer table = tables[tableNumber];
     if (table == null) {
       table = new TableBuffer(hashSeed);
@@ -69,14 +72,14 @@ public final class WriteBuffer {
   }
 
   /** Returns a copy of a row, or null if this buffer does not determine it. */
-  @Nullable BufferedRow findRow(byte[] key) {
-    TableBuffer table = tables[key[0]];
+  @Nullable BufferedRow findRow(SharedBuffer key) {
+    TableBuffer table = tables[key.getByte(0)];
     return table == null ? null : table.findRow(key);
   }
 
   /** Returns whether this buffer holds a value for the key of the decoder's current mutation. */
   boolean containsRow(MutationDecoder mutation) {
-    TableBuffer table = tables[mutation.getArray()[mutation.getKeyOffset()]];
+    TableBuffer table = tables[mutation.readTable()];
     return table != null && table.containsRow(mutation);
   }
 

@@ -1,9 +1,9 @@
 package dev.tiller.replication.store;
 
 import com.google.protobuf.ByteString;
-import dev.tiller.replication.rows.RowKeys;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.checkpoint.ScanResult;
 import java.util.concurrent.Executor;

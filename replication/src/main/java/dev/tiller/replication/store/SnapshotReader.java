@@ -5,11 +5,12 @@ import dev.tiller.raft.Entry;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.format.SnapshotChunk;
 import dev.tiller.replication.format.SnapshotRow;
-import dev.tiller.replication.rows.MutationDecoder;
-import dev.tiller.replication.rows.RowKeys;
+import dev.tiller.replication.rows.ArraySlice;
 import dev.tiller.replication.rows.WriteBuffer;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.mutation.MutationDecoder;
+import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.checkpoint.CheckpointSnapshot;
 import dev.tiller.storage.checkpoint.KeyValue;
@@ -66,7 +67,8 @@ public final class SnapshotReader implements AutoCloseable {
     byte[] endKey = nextKey.toByteArray();
     for (Entry entry : entries) {
       if (entry.hasPayload()) {
-        changes.applyMutationsBefore(new MutationDecoder(entry.getPayload()), endKey);
+        changes.applyMutationsBefore(
+            new MutationDecoder().reset(ArraySlice.wrapBytes(entry.getPayload())), endKey);
       }
     }
     return changes.getSizeBytes() < maxBufferedBytes ? List.of() : takeChanges();

@@ -1,8 +1,8 @@
 package dev.tiller.replication.store;
 
-import dev.tiller.replication.rows.RowKeys;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import java.util.OptionalLong;

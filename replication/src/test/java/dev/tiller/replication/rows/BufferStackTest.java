@@ -7,6 +7,11 @@ import dev.tiller.replication.fixture.MemoryStore;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.ScanResult;
+import dev.tiller.shard.mutation.BufferedRow;
+import dev.tiller.shard.mutation.MutationDecoder;
+import dev.tiller.shard.mutation.MutationType;
+import dev.tiller.shard.mutation.RecentBatches;
+import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -142,14 +147,14 @@ class BufferStackTest {
   }
 
   private void applyMutation(MutationType type, RowKey key, ByteString value) {
-    MutationEncoder encoder = new MutationEncoder();
-    encoder.addMutation(type, key, value);
-    buffers.applyMutations(new MutationDecoder(encoder.finishPayload(null)));
+    RecentBatches batches = new RecentBatches(1);
+    Payloads.addMutation(batches, type, key, value);
+    buffers.applyMutations(new MutationDecoder().reset(Payloads.takePayload(batches, null)));
   }
 
   private ByteString readRow(RowKey key) {
-    BufferedRow row = buffers.findRow(key);
-    return row != null ? row.value() : store.multiGet(List.of(RowKeys.encodeKey(key))).get(0);
+    BufferedRow row = buffers.findRow(Payloads.encodeKey(key));
+    return row != null ? row.copyValue() : store.multiGet(List.of(RowKeys.encodeKey(key))).get(0);
   }
 
   private List<Row> scanRows(RowKey from, RowKey to, int maxRows, int maxBytes) {

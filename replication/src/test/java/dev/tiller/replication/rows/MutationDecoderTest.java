@@ -3,12 +3,15 @@ package dev.tiller.replication.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.replication.fixture.Mutator;
 import dev.tiller.shard.RowKey;
-import dev.tiller.storage.CorruptionException;
+import dev.tiller.shard.mutation.MutationDecoder;
+import dev.tiller.shard.mutation.MutationType;
+import dev.tiller.shard.mutation.RecentBatches;
+import dev.tiller.shard.mutation.Split;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
-import java.nio.ByteBuffer;
+import dev.tiller.transport.buffer.MalformedBufferException;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -21,34 +24,24 @@ class MutationDecoderTest {
   private final BufferStack buffers = new BufferStack(new BufferMemory(1));
 
   @Test
-  void payloadDecodesFromAnyKindOfByteString() {
-    ByteString payload = createPayload();
-    ByteString slice = ByteString.copyFrom(VALUE.concat(payload).toByteArray()).substring(200);
-    ByteString rope = payload.substring(0, 130).concat(payload.substring(130));
-    ByteBuffer direct = ByteBuffer.allocateDirect(payload.size()).put(0, payload.toByteArray());
+  void splitEntryDecodes() {
+    MutationDecoder decoder = createDecoder(createPayload());
+    buffers.applyMutations(decoder);
 
-    for (ByteString encoded : List.of(slice, rope, UnsafeByteOperations.unsafeWrap(direct))) {
-      MutationDecoder decoder = new MutationDecoder(encoded);
-      buffers.applyMutations(decoder);
-
-      assertThat(decoder.getSplit()).isEqualTo(SPLIT);
-      assertThat(buffers.findRow(KEY)).isEqualTo(new BufferedRow(VALUE));
-      buffers.releaseBuffer(buffers.freezeBuffer());
-    }
+    assertThat(decoder.getSplit()).isEqualTo(SPLIT);
+    assertThat(buffers.findRow(Payloads.encodeKey(KEY)).copyValue()).isEqualTo(VALUE);
   }
 
   @Test
   void splitEntryOfFormat1Decodes() {
     String split = "02" + "00000009" + "0000010000000000";
-    MutationEncoder encoder = new MutationEncoder();
-    encoder.addMutation(MutationType.INSERT, KEY, VALUE);
-    ByteString mutations = encoder.finishPayload(null).substring(1);
+    String mutation = "01" + "000f" + "037fffffffffffffff737566666978" + "c801";
 
-    MutationDecoder decoder = new MutationDecoder(ByteString.fromHex(split).concat(mutations));
+    MutationDecoder decoder = createDecoder(ByteString.fromHex(split + mutation).concat(VALUE));
     buffers.applyMutations(decoder);
 
     assertThat(decoder.getSplit()).isEqualTo(new Split(9, List.of(1L << 40)));
-    assertThat(buffers.findRow(KEY)).isEqualTo(new BufferedRow(VALUE));
+    assertThat(buffers.findRow(Payloads.encodeKey(KEY)).copyValue()).isEqualTo(VALUE);
   }
 
   @Test
@@ -58,8 +51,8 @@ class MutationDecoderTest {
     for (int run = 0; run < 20_000; run++) {
       ByteString payload = Mutator.mutateBytes(createPayload(), random);
       try {
-        buffers.applyMutations(new MutationDecoder(payload));
-      } catch (CorruptionException e) {
+        buffers.applyMutations(createDecoder(payload));
+      } catch (MalformedBufferException e) {
         rejectedCount++;
       }
       WriteBuffer buffer = buffers.freezeBuffer();
@@ -72,10 +65,15 @@ class MutationDecoderTest {
   }
 
   private static ByteString createPayload() {
-    MutationEncoder encoder = new MutationEncoder();
-    encoder.addMutation(MutationType.INSERT, KEY, VALUE);
-    encoder.addMutation(MutationType.PUT, RowKey.of(1, 5), ByteString.EMPTY);
-    encoder.addMutation(MutationType.DELETE, RowKey.of(RowKey.MAX_TABLE, 6), ByteString.EMPTY);
-    return encoder.finishPayload(SPLIT);
+    RecentBatches batches = new RecentBatches(1);
+    Payloads.addMutation(batches, MutationType.INSERT, KEY, VALUE);
+    Payloads.addMutation(batches, MutationType.PUT, RowKey.of(1, 5), ByteString.EMPTY);
+    Payloads.addMutation(
+        batches, MutationType.DELETE, RowKey.of(RowKey.MAX_TABLE, 6), ByteString.EMPTY);
+    return Payloads.takePayload(batches, SPLIT).copyToByteString();
+  }
+
+  private static MutationDecoder createDecoder(ByteString payload) {
+    return new MutationDecoder().reset(SharedBuffer.copyOf(payload));
   }
 }

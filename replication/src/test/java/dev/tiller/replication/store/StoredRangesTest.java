@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.protobuf.ByteString;
-import dev.tiller.replication.rows.RowKeys;
 import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.checkpoint.RocksDbCheckpointStore;

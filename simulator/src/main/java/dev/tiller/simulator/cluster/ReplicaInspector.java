@@ -2,8 +2,8 @@ package dev.tiller.simulator.cluster;
 
 import dev.tiller.broker.Broker;
 import dev.tiller.client.admin.ClusterStatus;
-import dev.tiller.replication.rows.RowKeys;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.storage.checkpoint.KeyValue;

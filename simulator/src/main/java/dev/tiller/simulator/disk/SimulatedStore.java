@@ -1,8 +1,8 @@
 package dev.tiller.simulator.disk;
 
 import com.google.protobuf.ByteString;
-import dev.tiller.replication.rows.RowKeys;
 import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.simulator.runtime.Work;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.OutOfSpaceException;

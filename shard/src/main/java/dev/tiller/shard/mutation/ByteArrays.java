@@ -1,11 +1,11 @@
-package dev.tiller.replication.rows;
+package dev.tiller.shard.mutation;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /** Bounds-checked access to big-endian integers at any offset of a byte array. */
-final class ByteArrays {
+public final class ByteArrays {
   private static final VarHandle CHARS =
       MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.BIG_ENDIAN);
   private static final VarHandle INTS =
@@ -15,27 +15,27 @@ final class ByteArrays {
 
   private ByteArrays() {}
 
-  static int getUnsignedShort(byte[] array, int offset) {
+  public static int getUnsignedShort(byte[] array, int offset) {
     return (char) CHARS.get(array, offset);
   }
 
-  static void putUnsignedShort(byte[] array, int offset, int value) {
+  public static void putUnsignedShort(byte[] array, int offset, int value) {
     CHARS.set(array, offset, (char) value);
   }
 
-  static int getInt(byte[] array, int offset) {
+  public static int getInt(byte[] array, int offset) {
     return (int) INTS.get(array, offset);
   }
 
-  static void putInt(byte[] array, int offset, int value) {
+  public static void putInt(byte[] array, int offset, int value) {
     INTS.set(array, offset, value);
   }
 
-  static long getLong(byte[] array, int offset) {
+  public static long getLong(byte[] array, int offset) {
     return (long) LONGS.get(array, offset);
   }
 
-  static void putLong(byte[] array, int offset, long value) {
+  public static void putLong(byte[] array, int offset, long value) {
     LONGS.set(array, offset, value);
   }
 }

@@ -1,9 +1,11 @@
-package dev.tiller.replication.rows;
+package dev.tiller.shard.mutation;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
+import dev.tiller.transport.buffer.BufferWriter;
+import dev.tiller.transport.buffer.SharedBuffer;
 
 /**
  * The encoding of row keys in log entries, write buffers, snapshots and the checkpoint store: the
@@ -14,6 +16,7 @@ public final class RowKeys {
 
   static final int PREFIX_BYTES = 1 + Long.BYTES;
   static final int MAX_KEY_BYTES = 0xffff;
+  private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   private RowKeys() {}
 
@@ -43,20 +46,40 @@ public final class RowKeys {
     return table >= 1 && table <= RowKey.MAX_TABLE;
   }
 
-  static int getEncodedBytes(RowKey key) {
-    return PREFIX_BYTES + key.suffix().size();
+  static void checkTable(int table) {
+    if (!isTable(table)) {
+      throw new IllegalArgumentException("invalid row key: table " + table);
+    }
   }
 
-  static byte[] encodeToArray(RowKey key) {
-    byte[] encoded = new byte[getEncodedBytes(key)];
-    writeKey(key, encoded, 0);
+  /** Returns the encoded form of {@code key} in a new array. */
+  public static byte[] encodeToArray(RowKey key) {
+    byte[] encoded = new byte[PREFIX_BYTES + key.suffix().size()];
+    encoded[0] = (byte) key.table();
+    ByteArrays.putLong(encoded, 1, key.routeKey() ^ Long.MIN_VALUE);
+    key.suffix().copyTo(encoded, PREFIX_BYTES);
     return encoded;
   }
 
-  static void writeKey(RowKey key, byte[] target, int offset) {
-    target[offset] = (byte) key.table();
-    ByteArrays.putLong(target, offset + 1, key.routeKey() ^ Long.MIN_VALUE);
-    key.suffix().copyTo(target, offset + PREFIX_BYTES);
+  static void writePrefix(BufferWriter writer, int table, long routeKey) {
+    writer.writeByte(table);
+    writer.writeLong(routeKey ^ Long.MIN_VALUE);
+  }
+
+  /**
+   * Hashes an encoded key. It exceeds eight bytes, so its last word can overlap the previous one.
+   */
+  public static int computeHash(long seed, SharedBuffer buffer, int keyOffset, int keyLength) {
+    int lastWordOffset = keyOffset + keyLength - Long.BYTES;
+    long hash = seed + keyLength;
+    for (int offset = keyOffset; offset < lastWordOffset; offset += Long.BYTES) {
+      hash = mixBits(hash ^ buffer.getLong(offset));
+    }
+    return Long.hashCode(mixBits(hash ^ buffer.getLong(lastWordOffset)));
+  }
+
+  private static long mixBits(long value) {
+    return (value * HASH_MULTIPLIER) ^ Math.multiplyHigh(value, HASH_MULTIPLIER);
   }
 
   private static long getRouteKey(ByteString encoded) {

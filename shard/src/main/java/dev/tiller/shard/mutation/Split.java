@@ -1,4 +1,4 @@
-package dev.tiller.replication.rows;
+package dev.tiller.shard.mutation;
 
 import com.google.common.collect.Comparators;
 import dev.tiller.shard.KeyRange;

@@ -1,0 +1,195 @@
+package dev.tiller.shard.mutation;
+
+import static com.google.common.base.Preconditions.checkState;
+import static dev.tiller.shard.RowStore.NO_POSITION;
+
+import dev.tiller.transport.buffer.BufferWriter;
+import dev.tiller.transport.buffer.SharedBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's open batch and its recently sealed ones, as the payloads of their log entries. Their
+ * mutations can be read in place, by position or by key. Not thread-safe.
+ */
+public final class RecentBatches {
+  private static final int NO_OFFSET = -1;
+
+  private record SealedBatch(SharedBuffer payload, long endPosition) {}
+
+  private static final SealedBatch RELEASED = new SealedBatch(SharedBuffer.EMPTY, NO_POSITION);
+
+  private final long hashSeed;
+  private final BufferWriter writer = new BufferWriter();
+  private final MutationIndex index = new MutationIndex();
+
+  /** A ring, by batch number. */
+  private SealedBatch[] sealedBatches = {RELEASED, RELEASED};
+
+  private long firstBatch = 1;
+  private long openBatch = 1;
+  private long firstOpenPosition = 1;
+  private int keyOffset = NO_OFFSET;
+  private int valueOffset = NO_OFFSET;
+
+  /** Clients choose keys, so they must not know {@code hashSeed}. */
+  public RecentBatches(long hashSeed) {
+    this.hashSeed = hashSeed;
+  }
+
+  public long getOpenBatch() {
+    return openBatch;
+  }
+
+  /** Returns about the size of the open batch, and 0 only if it has no mutation. */
+  public int getOpenBytes() {
+    return writer.getPosition();
+  }
+
+  /** Starts a mutation, and returns the writer for its key's suffix and its value. */
+  public BufferWriter beginRow(int table, long routeKey) {
+    checkState(keyOffset == NO_OFFSET, "the previous row has not ended");
+    RowKeys.checkTable(table);
+    beginPayloadIfEmpty();
+    keyOffset = writer.getPosition();
+    RowKeys.writePrefix(writer, table, routeKey);
+    return writer;
+  }
+
+  public void beginValue() {
+    valueOffset = writer.getPosition();
+  }
+
+  /** Ends the mutation and returns its position. */
+  public long endRow(MutationType type) {
+    boolean isDeletion = type == MutationType.DELETE;
+    checkState(
+        keyOffset != NO_OFFSET && isDeletion == (valueOffset < keyOffset),
+        "%s does not match the calls of beginRow and beginValue",
+        type);
+    int startOffset = keyOffset;
+    int keyLength = (isDeletion ? writer.getPosition() : valueOffset) - startOffset;
+    int valueLength = writer.getPosition() - startOffset - keyLength;
+    keyOffset = NO_OFFSET;
+    valueOffset = NO_OFFSET;
+    if (keyLength > RowKeys.MAX_KEY_BYTES) {
+      writer.truncate(startOffset);
+      throw new IllegalArgumentException("invalid row key of " + keyLength + " bytes");
+    }
+    int hash = RowKeys.computeHash(hashSeed, writer.getBuffer(), startOffset, keyLength);
+    return index.addMutation(hash, (int) openBatch, type, startOffset, keyLength, valueLength);
+  }
+
+  /** Opens the next batch. Returns the payload, which is borrowed until its batch is released. */
+  public SharedBuffer sealBatch(@Nullable Split split) {
+    checkState(keyOffset == NO_OFFSET, "the last row has not ended");
+    beginPayloadIfEmpty();
+    int splitOffset = MutationEncoder.writeSplit(writer, split);
+    long endPosition = index.getNextPosition();
+    for (long position = firstOpenPosition; position < endPosition; position++) {
+      MutationType type = index.getType(position);
+      int distance = type == MutationType.INSERT ? 0 : findDistanceToReplacedWrite(position);
+      MutationEncoder.writeDescriptor(
+          writer, type, index.getKeyLength(position), index.getValueLength(position), distance);
+    }
+    SharedBuffer payload = MutationEncoder.finishPayload(writer, splitOffset);
+    int capacity = sealedBatches.length;
+    if (openBatch - firstBatch == capacity) {
+      sealedBatches = Arrays.copyOf(sealedBatches, 2 * capacity);
+      System.arraycopy(sealedBatches, 0, sealedBatches, capacity, capacity);
+    }
+    sealedBatches[getRingIndex(openBatch++)] = new SealedBatch(payload, endPosition);
+    firstOpenPosition = endPosition;
+    return payload;
+  }
+
+  /** Releases the sealed batches up to and including {@code lastBatch}. */
+  public void releaseBatches(long lastBatch) {
+    for (; firstBatch <= lastBatch; firstBatch++) {
+      SealedBatch batch = sealedBatches[getRingIndex(firstBatch)];
+      sealedBatches[getRingIndex(firstBatch)] = RELEASED;
+      index.removeBefore(batch.endPosition());
+      batch.payload().release();
+    }
+  }
+
+  /** Releases all batches, and empties the open one. */
+  public void clear() {
+    releaseBatches(openBatch - 1);
+    writer.discard();
+    firstOpenPosition = index.getNextPosition();
+    index.removeBefore(firstOpenPosition);
+  }
+
+  /** Frees part of the index if little of it has been used since the previous call. */
+  public void trimCapacity() {
+    index.trimCapacity();
+  }
+
+  /**
+   * Returns the position of the newest mutation of an encoded key in the batches up to and
+   * including {@code lastBatch}, or {@code NO_POSITION}.
+   */
+  public long findPosition(SharedBuffer key, long lastBatch) {
+    long position = index.findNewest(RowKeys.computeHash(hashSeed, key, 0, key.getLength()));
+    while (position != NO_POSITION
+        && (index.getBatch(position) - (int) lastBatch > 0
+            || !hasKey(position, key, 0, key.getLength()))) {
+      position = index.findOlder(position);
+    }
+    return position;
+  }
+
+  /** Returns the type of a mutation whose batch has not been released. */
+  public MutationType getType(long position) {
+    return index.getType(position);
+  }
+
+  /** Returns a view of the encoded key of a mutation whose batch has not been released. */
+  public SharedBuffer readKey(long position) {
+    return getPayload(position).slice(index.getKeyOffset(position), index.getKeyLength(position));
+  }
+
+  /** Returns a view of a mutation's value, or null for a deletion or a released batch. */
+  public @Nullable SharedBuffer readValue(long position) {
+    if (!index.containsPosition(position) || index.getType(position) == MutationType.DELETE) {
+      return null;
+    }
+    int offset = index.getKeyOffset(position) + index.getKeyLength(position);
+    return getPayload(position).slice(offset, index.getValueLength(position));
+  }
+
+  private int findDistanceToReplacedWrite(long position) {
+    int offset = index.getKeyOffset(position);
+    int keyLength = index.getKeyLength(position);
+    long previous = index.findOlder(position);
+    while (previous != NO_POSITION && !hasKey(previous, writer.getBuffer(), offset, keyLength)) {
+      previous = index.findOlder(previous);
+    }
+    return previous == NO_POSITION || index.getType(previous) == MutationType.DELETE
+        ? 0
+        : (int) (position - previous);
+  }
+
+  private boolean hasKey(long position, SharedBuffer buffer, int offset, int keyLength) {
+    return index.getKeyLength(position) == keyLength
+        && getPayload(position)
+            .rangeEquals(index.getKeyOffset(position), buffer, offset, keyLength);
+  }
+
+  private SharedBuffer getPayload(long position) {
+    return position >= firstOpenPosition
+        ? writer.getBuffer()
+        : sealedBatches[getRingIndex(index.getBatch(position))].payload();
+  }
+
+  private int getRingIndex(long batch) {
+    return (int) batch & (sealedBatches.length - 1);
+  }
+
+  private void beginPayloadIfEmpty() {
+    if (writer.getPosition() == 0) {
+      MutationEncoder.beginPayload(writer);
+    }
+  }
+}
