@@ -48,7 +48,10 @@ public final class ClusterMetadata implements Catalog {
   private final Map<Integer, BrokerRecord> brokers = new ConcurrentSkipListMap<>();
   private final Map<Integer, ShardRecord> shardsById = new HashMap<>();
   private final NavigableMap<Long, ShardRecord> shardsByStartKey = new TreeMap<>();
-  private final Map<Integer, QueueDescriptor> queuesById = new ConcurrentHashMap<>();
+
+  /** Queue IDs differ only in their high bits, so they would collide in this map. */
+  private final Map<Integer, QueueDescriptor> queuesByNumber = new ConcurrentHashMap<>();
+
   private final NavigableMap<String, QueueRecord> queuesByName = new ConcurrentSkipListMap<>();
   private final Map<ByteString, TokenRecord> tokensByHash = new ConcurrentHashMap<>();
   private final NavigableMap<String, TokenRecord> tokensByName = new TreeMap<>();
@@ -196,7 +199,7 @@ public final class ClusterMetadata implements Catalog {
 
   @Override
   public @Nullable QueueDescriptor findQueue(int queueId) {
-    return queuesById.get(queueId);
+    return queuesByNumber.get(RouteKeys.toQueueNumber(queueId));
   }
 
   @Override
@@ -212,8 +215,8 @@ public final class ClusterMetadata implements Catalog {
 
   @Override
   public boolean isDeleted(int queueId) {
-    return RouteKeys.toQueueNumber(queueId) <= cluster.getLastQueueNumber()
-        && !queuesById.containsKey(queueId);
+    int queueNumber = RouteKeys.toQueueNumber(queueId);
+    return queueNumber <= cluster.getLastQueueNumber() && !queuesByNumber.containsKey(queueNumber);
   }
 
   @Override
@@ -297,7 +300,7 @@ public final class ClusterMetadata implements Catalog {
       }
       case QUEUE -> {
         QueueDescriptor queue = record.getQueue().getQueue();
-        queuesById.put(queue.getQueueId(), queue);
+        queuesByNumber.put(RouteKeys.toQueueNumber(queue.getQueueId()), queue);
         if (queue.getSettings().getStateTtlMs() > 0) {
           stateTtlQueueIds.add(queue.getQueueId());
         } else {
@@ -322,9 +325,10 @@ public final class ClusterMetadata implements Catalog {
     switch (record.getBodyCase()) {
       case BROKER -> brokers.remove(record.getBroker().getBrokerId());
       case QUEUE -> {
-        queuesById.remove(record.getQueue().getQueue().getQueueId());
-        stateTtlQueueIds.remove(record.getQueue().getQueue().getQueueId());
-        queuesByName.remove(record.getQueue().getQueue().getName());
+        QueueDescriptor queue = record.getQueue().getQueue();
+        queuesByNumber.remove(RouteKeys.toQueueNumber(queue.getQueueId()));
+        stateTtlQueueIds.remove(queue.getQueueId());
+        queuesByName.remove(queue.getName());
       }
       case TOKEN -> {
         tokensByHash.remove(record.getToken().getSecretHash());
