@@ -10,6 +10,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.LeaseHandle;
+import dev.tiller.protocol.wire.LeaseHandleOrBuilder;
 import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.QueueSettings;
@@ -108,7 +109,17 @@ public final class LeaseTable {
             .setUnkeyed(entry.isUnkeyed())
             .setFirstToken(lease.firstToken)
             .setTokenCount(count);
-    return handle.setSignature(signer.computeSignature(handle, principal)).build();
+    return handle.setSignature(computeSignature(handle, principal)).build();
+  }
+
+  private long computeSignature(LeaseHandleOrBuilder handle, Principal principal) {
+    return signer.computeSignature(
+        handle.getRouteKey(),
+        handle.getKey().toByteArray(),
+        handle.getUnkeyed(),
+        handle.getFirstToken(),
+        handle.getTokenCount(),
+        principal.getName());
   }
 
   /** Adds the lease of a key to the index. */
@@ -197,7 +208,7 @@ public final class LeaseTable {
       return runtime.createWrongShard();
     }
     if (handle.getKey().size() > Limits.MAX_KEY_BYTES
-        || handle.getSignature() != signer.computeSignature(handle, principal)) {
+        || handle.getSignature() != computeSignature(handle, principal)) {
       return Failures.create(
           FailureCode.INVALID_REQUEST, "the lease was altered or belongs to another principal");
     }
