@@ -89,7 +89,7 @@ public final class KeyInspector {
     long byteCount = 0;
     for (KeyEntry entry : page.entries()) {
       if (selected.size() == maxCount || byteCount >= runtime.sizes.pageBytes()) {
-        return new KeyPage(selected, entry.rowKey);
+        return new KeyPage(selected, entry.getRowKey());
       }
       if (stuckOnly ? entry.isStuck() : entry.getMessageCount() > 0) {
         selected.add(entry);
@@ -126,8 +126,8 @@ public final class KeyInspector {
   private void describeRow(KeyEntry entry, KeyDescription.Builder description) {
     long nowMs = metadata.getClockMs();
     description
-        .setRouteKey(entry.rowKey.routeKey())
-        .setKey(entry.rowKey.suffix())
+        .setRouteKey(entry.routeKey)
+        .setKey(entry.wrapKey())
         .setUnkeyed(entry.isUnkeyed())
         .setStatus(getStatus(entry))
         .setMessageCount(entry.getMessageCount())
@@ -168,7 +168,7 @@ public final class KeyInspector {
   }
 
   private KeyStatus getStatus(KeyEntry entry) {
-    if (outbox.hasRecords(entry.rowKey)) {
+    if (outbox.hasRecords(entry.getRowKey())) {
       return KeyStatus.KEY_STATUS_AWAITING_OUTPUTS;
     }
     if (entry.getMessageCount() == 0) {

@@ -65,7 +65,7 @@ public final class MessagePeeker {
     int remainingCount = maxCount;
     long remainingBytes = runtime.sizes.pageBytes();
     for (KeyEntry entry : entries) {
-      boolean isCursorKey = entry.rowKey.equals(call.getCursorKey(Tables.KEY));
+      boolean isCursorKey = entry.getRowKey().equals(call.getCursorKey(Tables.KEY));
       long cursorIndex = isCursorKey ? call.cursor.getSequence() - entry.getHeadSequence() : 0;
       long firstIndex = Longs.constrainToRange(cursorIndex, 0, entry.getMessageCount());
       long fittingCount =
@@ -76,7 +76,7 @@ public final class MessagePeeker {
       remainingCount -= count;
       remainingBytes -= (long) count * entry.getMaxMessageBytes();
       if (count < availableCount) {
-        call.setNextCursor(entry.rowKey, 0);
+        call.setNextCursor(entry.getRowKey(), 0);
         call.response
             .getNextCursorBuilder()
             .setSequence(entry.getHeadSequence() + firstIndex + count);
@@ -95,7 +95,7 @@ public final class MessagePeeker {
   private List<PeekedMessage> readMessages(
       KeyEntry entry, long firstIndex, int count, Operation operation) {
     List<PeekedMessage> result = new ArrayList<>();
-    ByteString key = entry.isUnkeyed() ? ByteString.EMPTY : entry.rowKey.suffix();
+    ByteString key = entry.isUnkeyed() ? ByteString.EMPTY : entry.wrapKey();
     operation.addDependency();
     reader.readMessages(
         entry,

@@ -122,7 +122,7 @@ public final class QueuePurger {
           RowKey nextKey =
               page.entries().stream()
                   .filter(entry -> entry.getMessageCount() > 0)
-                  .map(entry -> entry.rowKey)
+                  .map(entry -> entry.getRowKey())
                   .findFirst()
                   .orElse(page.nextKey());
           keys.releasePurgedKeys(page.entries());

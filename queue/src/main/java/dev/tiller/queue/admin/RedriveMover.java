@@ -233,12 +233,12 @@ public final class RedriveMover {
         boolean inUse =
             entry.getLease() != null
                 || entry.getHeadSequence() != move.headSequence
-                || outbox.hasRecords(entry.rowKey);
+                || outbox.hasRecords(entry.getRowKey());
         if (!inUse && count > 0) {
           editor.discardMessages(entry, move.messages.subList(0, count));
           if (count == move.messages.size() && entry.getMessageCount() > 0) {
             // Only the last key can have been cut short by the page's limits.
-            nextKey = move == moves.get(moves.size() - 1) ? entry.rowKey : nextKey;
+            nextKey = move == moves.get(moves.size() - 1) ? entry.getRowKey() : nextKey;
           }
           IntStream.range(batchIndex, batchIndex + count).forEach(batch::storeMessage);
           progress.setMovedCount(progress.getMovedCount() + count);

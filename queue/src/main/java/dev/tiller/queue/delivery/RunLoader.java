@@ -71,8 +71,8 @@ public final class RunLoader {
       KeyEntry entry,
       int maxRunLength,
       Consumer<@Nullable Run> callback) {
-    if (outbox.hasRecords(entry.rowKey)) {
-      outbox.runWhenStored(entry.rowKey, () -> keys.resumeKey(entry));
+    if (outbox.hasRecords(entry.getRowKey())) {
+      outbox.runWhenStored(entry.getRowKey(), () -> keys.resumeKey(entry));
       callback.accept(null);
       return;
     }

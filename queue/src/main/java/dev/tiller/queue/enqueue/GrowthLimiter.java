@@ -68,7 +68,7 @@ public final class GrowthLimiter {
         return true;
       }
     }
-    return isOutOfSpace(entry.rowKey.routeKey()) && computeGrowthBytes(entry, lease, commit) > 0;
+    return isOutOfSpace(entry.routeKey) && computeGrowthBytes(entry, lease, commit) > 0;
   }
 
   /** Returns whether {@code records}, new above {@code watermark}, must wait in their outbox. */
@@ -157,6 +157,6 @@ public final class GrowthLimiter {
   }
 
   private static int measureRow(KeyEntry entry, int contentBytes) {
-    return ROW_OVERHEAD_BYTES + entry.rowKey.suffix().size() + contentBytes;
+    return ROW_OVERHEAD_BYTES + entry.key.length + contentBytes;
   }
 }

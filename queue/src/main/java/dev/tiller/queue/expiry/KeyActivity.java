@@ -23,9 +23,9 @@ public final class KeyActivity {
   public void recordCommit(KeyEntry entry) {
     // The TTL setting cannot decide this, because another leader may have cached another value.
     if (!entry.isUnkeyed() && entry.queue.getCounts().getHasIdleStates()) {
-      runtime.store.delete(entry.rowKey.withTable(Tables.IDLE_STATE));
+      runtime.store.delete(entry.getRowKey().withTable(Tables.IDLE_STATE));
     }
-    recordChange(entry.rowKey.routeKey());
+    recordChange(entry.routeKey);
   }
 
   /** Makes a sweep skip the keys with {@code routeKey} if they are in its current page. */

@@ -157,12 +157,12 @@ public final class StateSweeper {
     }
 
     private boolean isUnused(KeyEntry entry) {
-      return entry.getMessageCount() == 0 && !changedRouteKeys.contains(entry.rowKey.routeKey());
+      return entry.getMessageCount() == 0 && !changedRouteKeys.contains(entry.routeKey);
     }
 
     private void deleteState(KeyEntry entry) {
       states.writeState(entry, null);
-      runtime.store.delete(entry.rowKey.withTable(Tables.IDLE_STATE));
+      runtime.store.delete(entry.getRowKey().withTable(Tables.IDLE_STATE));
     }
   }
 }

@@ -110,18 +110,18 @@ public final class CommitHandler {
     int endIndex = commit.getFirstIndex() + commit.getMessageCount();
     Lease lease = leases.findLiveLease(entry, commit.getLease());
     if (lease == null) {
-      runtime.store.afterCommit(() -> answerEndedLease(call, entry.rowKey, endIndex));
+      runtime.store.afterCommit(() -> answerEndedLease(call, entry.getRowKey(), endIndex));
       return;
     }
     if (endIndex <= lease.getCommittedCount()) {
-      outbox.answerWhenCommittedAndStored(entry.rowKey, call, () -> answerDuplicate(call));
+      outbox.answerWhenCommittedAndStored(entry.getRowKey(), call, () -> answerDuplicate(call));
       return;
     }
     if (isComputedFromReplacedState(commit, lease)) {
       refuseStaleState(call, entry);
       return;
     }
-    if (commit.getFirstIndex() > 0 && outbox.hasRecords(entry.rowKey)) {
+    if (commit.getFirstIndex() > 0 && outbox.hasRecords(entry.getRowKey())) {
       call.fail(FailureCode.UNAVAILABLE, "another shard has not stored the run's earlier outputs");
       return;
     }
@@ -141,7 +141,7 @@ public final class CommitHandler {
     growth.recordCommit(entry, lease, commit);
     commitWriter.writeCommit(entry, lease, commit, outputs);
     runtime.flows.onOutputsStored(entry.queue.queueId, commit.getOutputsList());
-    outbox.answerWhenCommittedAndStored(entry.rowKey, call, createReply(call));
+    outbox.answerWhenCommittedAndStored(entry.getRowKey(), call, createReply(call));
   }
 
   private static boolean isComputedFromReplacedState(Commit commit, Lease lease) {

@@ -60,11 +60,12 @@ public final class CommitWriter {
   void writeCommit(KeyEntry entry, Lease lease, Commit commit, MessageWriter.Batch outputs) {
     if (prepares.canPrepare(commit.getOutputsList(), commit.getState().size())) {
       PreparedCommit prepared = createPreparedCommit(lease, commit);
-      awaitDecision(entry, prepares.prepareGroup(entry.rowKey, prepared, commit.getOutputsList()));
+      awaitDecision(
+          entry, prepares.prepareGroup(entry.getRowKey(), prepared, commit.getOutputsList()));
     } else {
       ByteString state = commit.hasState() ? commit.getState() : null;
       applyCommit(entry, commit.getMessageCount(), state, commit.getDeleteState());
-      outputs.storeOutputs(entry.rowKey);
+      outputs.storeOutputs(entry.getRowKey());
     }
   }
 

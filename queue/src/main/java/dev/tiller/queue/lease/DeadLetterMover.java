@@ -116,7 +116,7 @@ public final class DeadLetterMover {
         () -> {
           if (entry.isParked() && entry.getHeadSequence() == headSequence) {
             editor.discardMessages(entry, messages);
-            batch.storeOutputs(entry.rowKey);
+            batch.storeOutputs(entry.getRowKey());
             runtime.metrics.deadLetteredMessages.increment();
           }
           batch.close();

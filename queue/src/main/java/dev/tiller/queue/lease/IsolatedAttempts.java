@@ -53,7 +53,7 @@ public final class IsolatedAttempts {
 
     /** A key that was resumed may have been evicted and loaded as another entry. */
     boolean isForKey(KeyEntry other) {
-      return entry.rowKey.equals(other.rowKey);
+      return entry.getRowKey().equals(other.getRowKey());
     }
   }
 
@@ -183,8 +183,8 @@ public final class IsolatedAttempts {
             .setLockKey(lockKeys.get(0))
             .setClaim(
                 IsolationClaim.newBuilder()
-                    .setRouteKey(claim.entry.rowKey.routeKey())
-                    .setKey(claim.entry.rowKey.suffix())
+                    .setRouteKey(claim.entry.routeKey)
+                    .setKey(claim.entry.wrapKey())
                     .setClaimId(claim.claimId));
     runtime.callTransfer(
         request.getLockKey(),

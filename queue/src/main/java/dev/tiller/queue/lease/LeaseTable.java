@@ -104,8 +104,8 @@ public final class LeaseTable {
     indexLease(entry);
     LeaseHandle.Builder handle =
         LeaseHandle.newBuilder()
-            .setRouteKey(entry.rowKey.routeKey())
-            .setKey(entry.rowKey.suffix())
+            .setRouteKey(entry.routeKey)
+            .setKey(entry.wrapKey())
             .setUnkeyed(entry.isUnkeyed())
             .setFirstToken(lease.firstToken)
             .setTokenCount(count);
@@ -137,7 +137,7 @@ public final class LeaseTable {
   public void revokeLease(KeyEntry entry) {
     Lease lease = requireNonNull(entry.getLease());
     checkState(!lease.prepared, "the lease has a prepared commit");
-    revocations.recordRevocation(entry.rowKey.routeKey(), lease);
+    revocations.recordRevocation(entry.routeKey, lease);
     countLeasedMessages(-lease.getUncommittedCount());
     removeFromIndex(lease);
     isolatedAttempts.releaseTurn(entry);

@@ -78,7 +78,7 @@ public final class KeyEditor {
       header.setBodyNumber(stagedBody.getNumber());
       entry.hasBodyRows = true;
       runtime.store.delete(
-          Tables.createKey(Tables.BODY_MARKER, entry.rowKey.routeKey(), stagedBody.getNumber()));
+          Tables.createKey(Tables.BODY_MARKER, entry.routeKey, stagedBody.getNumber()));
     }
     StoredMessage stored = new StoredMessage(header.build(), message.getBody());
     ByteString value = RowCodec.encodeRow(stored.header(), stored.body());
@@ -100,7 +100,7 @@ public final class KeyEditor {
     counts.setMessageCount(counts.getMessageCount() + 1);
     counts.setStoredTotal(counts.getStoredTotal() + 1);
     runtime.metrics.storedMessages.increment();
-    loadSampler.recordOperations(entry.rowKey.routeKey(), 1);
+    loadSampler.recordOperations(entry.routeKey, 1);
   }
 
   /** Leases the key's first messages. */
@@ -143,7 +143,7 @@ public final class KeyEditor {
     QueueRow.Builder counts = editCounts(entry);
     counts.setCommittedTotal(counts.getCommittedTotal() + count);
     runtime.metrics.committedMessages.increment(count);
-    loadSampler.recordOperations(entry.rowKey.routeKey(), count);
+    loadSampler.recordOperations(entry.routeKey, count);
   }
 
   /** Ends the key's lease and leaves its uncommitted messages at the head of the key. */
@@ -215,7 +215,7 @@ public final class KeyEditor {
 
   private void deleteBodyRow(KeyEntry entry, long bodyNumber) {
     if (bodyNumber != 0) {
-      runtime.store.delete(Tables.createKey(Tables.BODY, entry.rowKey.routeKey(), bodyNumber));
+      runtime.store.delete(Tables.createKey(Tables.BODY, entry.routeKey, bodyNumber));
     }
   }
 

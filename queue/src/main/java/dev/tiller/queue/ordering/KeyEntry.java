@@ -1,9 +1,11 @@
 package dev.tiller.queue.ordering;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.queue.rows.KeyRow;
 import dev.tiller.queue.runtime.MemoryBudget;
 import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -17,8 +19,15 @@ public final class KeyEntry {
   /** The heap size of an entry with its lease and index nodes, without the key's bytes. */
   static final int BASE_BYTES = 358;
 
-  public final RowKey rowKey;
+  public final long routeKey;
+
+  /** The ordering key or the synthetic key. It must not be modified. */
+  public final byte[] key;
+
   public final QueueState queue;
+
+  /** The hash in the {@link KeyIndex}. */
+  final int hash;
 
   // The contents of the row.
   boolean unkeyed;
@@ -63,14 +72,26 @@ public final class KeyEntry {
   MemoryBudget.@Nullable Account chargedAccount;
   @Nullable Operation lastOperation;
 
-  KeyEntry(RowKey rowKey, QueueState queue) {
-    this.rowKey = rowKey;
+  KeyEntry(long routeKey, byte[] key, int hash, QueueState queue) {
+    this.routeKey = routeKey;
+    this.key = key;
+    this.hash = hash;
     this.queue = queue;
+  }
+
+  /** Returns a new view of {@link #key}. */
+  public ByteString wrapKey() {
+    return UnsafeByteOperations.unsafeWrap(key);
+  }
+
+  /** Returns the key of the entry's row, as a new object. */
+  public RowKey getRowKey() {
+    return new RowKey(Tables.KEY, routeKey, wrapKey());
   }
 
   /** Returns the heap size of the entry with its lease, without its error text. */
   public int getBaseBytes() {
-    return BASE_BYTES + rowKey.suffix().size();
+    return BASE_BYTES + key.length;
   }
 
   public boolean isUnkeyed() {
@@ -140,7 +161,7 @@ public final class KeyEntry {
     Operation barrier = new Operation();
     appendOperation(barrier);
     operation.addDependency();
-    barrier.start(() -> wait.accept(rowKey, operation::resolveDependency));
+    barrier.start(() -> wait.accept(getRowKey(), operation::resolveDependency));
   }
 
   /** Returns whether the key has a prepared commit that is undecided. */

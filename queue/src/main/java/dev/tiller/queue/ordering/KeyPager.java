@@ -103,7 +103,7 @@ final class KeyPager {
     QueueState queue = entry.queue;
     Set<RowKey> evictedKeys = queue.pageRequested ? evictedKeysByQueue.get(queue.queueId) : null;
     if (evictedKeys != null) {
-      evictedKeys.add(entry.rowKey);
+      evictedKeys.add(entry.getRowKey());
     }
     if (entry.messageCount > 0) {
       runtime.metrics.spilledKeys.increment();
@@ -272,7 +272,7 @@ final class KeyPager {
     }
     queue.grantsUntilPage = 2L * Math.max(getPageRows(), admittedKeys.size());
     admittedKeys.sort(Comparator.comparingLong(ScannedKey::storedAtMs));
-    admittedKeys.forEach(key -> keys.addScannedKey(queue, key.rowKey, key.row));
+    admittedKeys.forEach(key -> keys.addScannedKey(key.rowKey, key.row));
     return firstExcessKey;
   }
 }

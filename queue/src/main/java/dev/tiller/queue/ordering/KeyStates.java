@@ -30,12 +30,12 @@ public final class KeyStates {
       callback.onRead(null);
     } else if (writes != null && writes.stateWritten) {
       callback.onRead(writes.state);
-    } else if (!runtime.stateCache.readState(cacheNamespace, entry.rowKey, callback)) {
+    } else if (!runtime.stateCache.readState(cacheNamespace, entry.getRowKey(), callback)) {
       runtime.metrics.stateCacheMisses.increment();
       runtime.store.get(
           getRowKey(entry),
           state -> {
-            runtime.stateCache.putState(cacheNamespace, entry.rowKey, state);
+            runtime.stateCache.putState(cacheNamespace, entry.getRowKey(), state);
             callback.onRead(state);
           });
     }
@@ -56,10 +56,10 @@ public final class KeyStates {
     UncommittedWrites writes = keys.markDirty(entry);
     writes.stateWritten = true;
     writes.state = state;
-    runtime.stateCache.putState(cacheNamespace, entry.rowKey, state);
+    runtime.stateCache.putState(cacheNamespace, entry.getRowKey(), state);
   }
 
   private static RowKey getRowKey(KeyEntry entry) {
-    return new RowKey(Tables.STATE, entry.rowKey.routeKey(), entry.rowKey.suffix());
+    return new RowKey(Tables.STATE, entry.routeKey, entry.wrapKey());
   }
 }

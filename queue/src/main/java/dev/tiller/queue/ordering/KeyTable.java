@@ -3,7 +3,9 @@ package dev.tiller.queue.ordering;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.queue.rows.KeyRow;
 import dev.tiller.queue.runtime.Operation;
@@ -13,9 +15,7 @@ import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +29,7 @@ public final class KeyTable {
   private final QueueTable queues;
   private final KeyPager pager;
   private final KeyTimers timers;
-  private final Map<RowKey, KeyEntry> entries = new HashMap<>();
+  private final KeyIndex index;
   private List<KeyEntry> dirtyEntries = new ArrayList<>();
 
   /** Creates an empty cache. */
@@ -37,6 +37,7 @@ public final class KeyTable {
     this.runtime = runtime;
     this.metadata = metadata;
     this.listener = listener;
+    index = new KeyIndex(runtime.random);
     pager = new KeyPager(runtime, metadata, this, listener);
     queues = new QueueTable(runtime, pager::startPaging);
     timers = new KeyTimers(runtime, metadata, this::onTimerDue);
@@ -56,17 +57,30 @@ public final class KeyTable {
    * pass the entry to {@link #releaseKey}.
    */
   public KeyEntry acquireKey(long routeKey, ByteString key, Operation operation) {
-    RowKey rowKey = new RowKey(Tables.KEY, routeKey, key);
-    KeyEntry entry = entries.get(rowKey);
-    if (entry == null) {
-      entry = addEntry(rowKey, queues.getQueue(RouteKeys.getQueueId(routeKey)));
+    return awaitKey(acquireKey(routeKey, key.toByteArray()), operation);
+  }
+
+  /**
+   * Pins a key in memory and starts to load it if necessary. The caller must pass the entry to
+   * {@link #releaseKey}, and must not modify {@code key}.
+   */
+  public KeyEntry acquireKey(long routeKey, byte[] key) {
+    int hash = index.computeHash(routeKey, key);
+    KeyEntry entry = index.findEntry(routeKey, key, hash);
+    if (entry != null) {
       entry.pinCount++;
-      if (!entry.queue.isFullyResident()) {
-        loadEntry(entry);
-      }
-    } else {
-      entry.pinCount++;
+      return entry;
     }
+    entry = addEntry(routeKey, key, hash);
+    entry.pinCount++;
+    if (!entry.queue.isFullyResident()) {
+      loadEntry(entry);
+    }
+    return entry;
+  }
+
+  /** Makes {@code operation} wait until an acquired key is loaded, and returns the key. */
+  public KeyEntry awaitKey(KeyEntry entry, Operation operation) {
     if (entry.loadWaiters != null) {
       operation.addDependency();
       entry.loadWaiters.add(operation);
@@ -80,11 +94,12 @@ public final class KeyTable {
    */
   public KeyEntry acquireSyntheticKey(long routeKey, Operation operation) {
     int queueId = RouteKeys.getQueueId(routeKey);
-    RowKey rowKey;
+    byte[] key;
     do {
-      rowKey = Tables.createKey(Tables.KEY, routeKey, metadata.allocateNumber());
-    } while (RouteKeys.ofKey(queueId, rowKey.suffix()) == routeKey);
-    KeyEntry entry = addEntry(rowKey, queues.acquireQueue(queueId, operation));
+      key = Longs.toByteArray(metadata.allocateNumber());
+    } while (RouteKeys.ofKey(queueId, UnsafeByteOperations.unsafeWrap(key)) == routeKey);
+    queues.acquireQueue(queueId, operation);
+    KeyEntry entry = addEntry(routeKey, key, index.computeHash(routeKey, key));
     entry.unkeyed = true;
     entry.pinCount++;
     return entry;
@@ -174,12 +189,12 @@ public final class KeyTable {
       }
       if (entry.messageCount == 0) {
         if (entry.rowExists) {
-          runtime.store.delete(entry.rowKey);
+          runtime.store.delete(entry.getRowKey());
         }
       } else if (entry.rowExists) {
-        runtime.store.put(entry.rowKey, entry.encodeRow());
+        runtime.store.put(entry.getRowKey(), entry.encodeRow());
       } else {
-        runtime.store.insert(entry.rowKey, entry.encodeRow());
+        runtime.store.insert(entry.getRowKey(), entry.encodeRow());
       }
       entry.rowExists = entry.messageCount > 0;
     }
@@ -188,10 +203,12 @@ public final class KeyTable {
   }
 
   /** Adds a key to the ready list if it is ready. {@code row} is null if the key is in memory. */
-  void addScannedKey(QueueState queue, RowKey rowKey, @Nullable KeyRow row) {
-    KeyEntry entry = entries.get(rowKey);
+  void addScannedKey(RowKey rowKey, @Nullable KeyRow row) {
+    byte[] key = rowKey.suffix().toByteArray();
+    int hash = index.computeHash(rowKey.routeKey(), key);
+    KeyEntry entry = index.findEntry(rowKey.routeKey(), key, hash);
     if (entry == null && row != null) {
-      entry = addEntry(rowKey, queue);
+      entry = addEntry(rowKey.routeKey(), key, hash);
       applyRow(entry, row);
     }
     if (entry != null && entry.loadWaiters == null) {
@@ -204,12 +221,13 @@ public final class KeyTable {
 
   /** Returns a key that is in memory, or null. It has no messages until it is loaded. */
   @Nullable KeyEntry findKey(RowKey rowKey) {
-    return entries.get(rowKey);
+    byte[] key = rowKey.suffix().toByteArray();
+    return index.findEntry(rowKey.routeKey(), key, index.computeHash(rowKey.routeKey(), key));
   }
 
   /** Returns a key that is in memory and loaded, or null. */
   @Nullable KeyEntry findLoadedKey(RowKey rowKey) {
-    KeyEntry entry = entries.get(rowKey);
+    KeyEntry entry = findKey(rowKey);
     return entry != null && entry.loadWaiters == null ? entry : null;
   }
 
@@ -233,7 +251,7 @@ public final class KeyTable {
   }
 
   private void writeStuckKeyRow(KeyEntry entry) {
-    RowKey rowKey = new RowKey(Tables.STUCK_KEY, entry.rowKey.routeKey(), entry.rowKey.suffix());
+    RowKey rowKey = new RowKey(Tables.STUCK_KEY, entry.routeKey, entry.wrapKey());
     entry.hasStuckKeyRow = entry.isStuck();
     if (entry.hasStuckKeyRow) {
       runtime.store.insert(rowKey, ByteString.EMPTY);
@@ -262,7 +280,7 @@ public final class KeyTable {
     } else {
       entry.chargeMemory(null);
       if (entry.pinCount == 0 && entry.uncommittedWrites == null) {
-        checkState(entries.remove(entry.rowKey) == entry, "the evicted key was not resident");
+        index.removeEntry(entry);
         entry.queue.unlinkResidentKey(entry);
         timers.setTimer(entry, 0);
         pager.onKeyEvicted(entry);
@@ -283,9 +301,10 @@ public final class KeyTable {
     }
   }
 
-  private KeyEntry addEntry(RowKey rowKey, QueueState queue) {
-    KeyEntry entry = new KeyEntry(RowCodec.copyKey(rowKey), queue);
-    entries.put(entry.rowKey, entry);
+  private KeyEntry addEntry(long routeKey, byte[] key, int hash) {
+    QueueState queue = queues.getQueue(RouteKeys.getQueueId(routeKey));
+    KeyEntry entry = new KeyEntry(routeKey, key, hash, queue);
+    index.addEntry(entry);
     queue.linkResidentKey(entry);
     return entry;
   }
@@ -294,7 +313,7 @@ public final class KeyTable {
     entry.loadWaiters = new ArrayList<>(1);
     Operation read = new Operation();
     queues.acquireQueue(entry.queue.queueId, read);
-    read.start(() -> runtime.store.get(entry.rowKey, value -> onRowRead(entry, value)));
+    read.start(() -> runtime.store.get(entry.getRowKey(), value -> onRowRead(entry, value)));
   }
 
   private void onRowRead(KeyEntry entry, @Nullable ByteString value) {

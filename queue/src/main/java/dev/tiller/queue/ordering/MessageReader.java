@@ -43,7 +43,7 @@ public final class MessageReader {
 
   /** Returns the row key of the key's message with {@code index}, where 0 is the first. */
   static RowKey getRowKey(KeyEntry entry, long index) {
-    RowKey key = entry.rowKey;
+    RowKey key = entry.getRowKey();
     return Tables.createKey(
         Tables.MESSAGE, key.routeKey(), key.suffix(), entry.headSequence + index);
   }
@@ -71,7 +71,7 @@ public final class MessageReader {
         messages[offset] = message;
       } else {
         readRow(
-            Tables.createKey(Tables.BODY, entry.rowKey.routeKey(), bodyNumber),
+            Tables.createKey(Tables.BODY, entry.routeKey, bodyNumber),
             body -> messages[offset] = new StoredMessage(message.header(), body));
       }
     }

@@ -115,7 +115,9 @@ public final class OldestMessageFinder {
       return new Bound(
           RowCodec.parseRow(KeyRow.parser(), row.value()).getHeadStoredAtMs(), row.key());
     }
-    return entry.messageCount == 0 ? Bound.EMPTY : new Bound(entry.headStoredAtMs, entry.rowKey);
+    return entry.messageCount == 0
+        ? Bound.EMPTY
+        : new Bound(entry.headStoredAtMs, entry.getRowKey());
   }
 
   /** One call of {@link #findOldestTime}. */
@@ -148,7 +150,7 @@ public final class OldestMessageFinder {
         if (entry.headTimeExact) {
           oldestMs = Math.min(oldestMs, entry.headStoredAtMs);
         } else if (entry.messageCount > 0 && entry.headStoredAtMs < oldestMs) {
-          residentBounds.add(new Bound(entry.headStoredAtMs, entry.rowKey));
+          residentBounds.add(new Bound(entry.headStoredAtMs, entry.getRowKey()));
         }
       }
     }

@@ -140,7 +140,7 @@ public final class QueueState {
     if (spilledKeyTimes == null) {
       spilledKeyTimes = new SpilledKeyTimes(range, SpilledKeyTimes.Bound.EMPTY);
     }
-    spilledKeyTimes.recordKey(entry.rowKey, entry.headStoredAtMs);
+    spilledKeyTimes.recordKey(entry.getRowKey(), entry.headStoredAtMs);
     spilledInCycle = true;
   }
 

@@ -22,8 +22,8 @@ public record StoredMessage(MessageRow header, ByteString body) {
   /** Returns a copy of a message of {@code entry} that keeps its ID when it is stored again. */
   public OutgoingMessage toOutgoingMessage(KeyEntry entry) {
     return OutgoingMessage.newBuilder()
-        .setRouteKey(entry.rowKey.routeKey())
-        .setKey(entry.isUnkeyed() ? ByteString.EMPTY : entry.rowKey.suffix())
+        .setRouteKey(entry.routeKey)
+        .setKey(entry.isUnkeyed() ? ByteString.EMPTY : entry.wrapKey())
         .setBody(body)
         .addAllHeaders(header.getHeadersList())
         .setOrigin(
