@@ -61,6 +61,7 @@ final class QueueShard implements KeyListener {
   private final ShardRuntime runtime;
   private final ShardMetadata metadata;
   private final KeyTable keys;
+  private final KeyEditor editor;
   private final Outbox outbox;
   private final GrowthLimiter growth;
   private final TransferSources sources;
@@ -88,7 +89,7 @@ final class QueueShard implements KeyListener {
     this.metadata = metadata;
     catalogBarrier = new CatalogBarrier(runtime, metadata);
     keys = new KeyTable(runtime, metadata, this);
-    KeyEditor editor = new KeyEditor(runtime, metadata, keys, loadSampler);
+    editor = new KeyEditor(runtime, metadata, keys, loadSampler);
     KeyStates states = new KeyStates(runtime, keys);
 
     outbox = new Outbox(runtime, metadata);
@@ -192,6 +193,8 @@ final class QueueShard implements KeyListener {
     keys.writeDirtyRows();
     outbox.beforeSeal();
     metadata.writeRow();
+    editor.publishMetrics();
+    leases.publishMetrics();
   }
 
   CatalogBarrier getCatalogBarrier() {

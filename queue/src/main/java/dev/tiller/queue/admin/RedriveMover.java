@@ -224,7 +224,7 @@ public final class RedriveMover {
     private void moveMessages(MessageWriter.Batch batch) {
       RowKey nextKey =
           moves.size() < page.entries().size()
-              ? page.entries().get(moves.size()).rowKey
+              ? page.entries().get(moves.size()).getRowKey()
               : page.nextKey();
       int batchIndex = 0;
       for (KeyMove move : moves) {

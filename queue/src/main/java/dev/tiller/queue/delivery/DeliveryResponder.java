@@ -9,6 +9,8 @@ import dev.tiller.protocol.wire.Response;
 import dev.tiller.queue.lease.LeaseTable;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.runtime.ShardRuntime;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -126,9 +128,9 @@ final class DeliveryResponder {
   }
 
   private void revokeGrants(Subscription subscription, List<Grant> grants) {
-    for (Grant grant : grants) {
-      leases.revokeLostGrant(subscription.workerId, grant.getLease().getFirstToken());
-    }
+    LongSet tokens =
+        LongOpenHashSet.toSet(grants.stream().mapToLong(grant -> grant.getLease().getFirstToken()));
+    leases.revokeLostGrants(subscription.workerId, lease -> tokens.contains(lease.firstToken));
   }
 
   private static boolean isLoading(Subscription subscription) {

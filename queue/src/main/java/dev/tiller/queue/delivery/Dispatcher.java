@@ -166,7 +166,7 @@ final class Dispatcher {
       return false;
     }
     // A paced queue waits for its turn even if there is memory again.
-    if (pacedQueues.contains(subscribers) || leases.isShareExhausted(subscribers.queue.queueId)) {
+    if (pacedQueues.contains(subscribers) || leases.isShareExhausted(subscribers.queue)) {
       pacedQueues.add(subscribers);
       leaseMemoryTimer.scheduleWithin(BACK_PRESSURE_POLL_MS);
       return false;

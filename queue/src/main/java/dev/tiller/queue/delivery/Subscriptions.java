@@ -86,9 +86,7 @@ public final class Subscriptions {
     responder.watchSubscription(subscription);
     dispatcher.activateSubscription(subscription);
     if (request.getReconnecting()) {
-      leases.listLeases(subscription.workerId).stream()
-          .filter(subscription::isLostGrant)
-          .forEach(lease -> leases.revokeLostGrant(lease.workerId, lease.firstToken));
+      leases.revokeLostGrants(subscription.workerId, subscription::isLostGrant);
     }
     call.setDisconnectHandler(
         () -> {

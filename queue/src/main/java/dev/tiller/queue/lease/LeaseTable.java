@@ -19,17 +19,15 @@ import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.Lease;
+import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.StoredMessage;
+import dev.tiller.queue.ordering.WorkerLeaseIndex;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Principal;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,14 +46,9 @@ public final class LeaseTable {
   private final LeaseSigner signer;
   private final IsolatedAttempts isolatedAttempts;
 
-  /** By worker ID, then by first token. */
-  private final Long2ObjectMap<Long2ObjectMap<KeyEntry>> leasesByWorker =
-      new Long2ObjectOpenHashMap<>();
-
-  /** The heap of the leases in memory, by queue ID. */
-  private final Int2LongOpenHashMap leaseBytesByQueue = new Int2LongOpenHashMap();
-
+  private final WorkerLeaseIndex index = new WorkerLeaseIndex();
   private long leasedMessageCount;
+  private long publishedMessageCount;
 
   /** Creates an empty table. */
   public LeaseTable(
@@ -72,7 +65,7 @@ public final class LeaseTable {
     revocations = new RevocationLog(runtime, metadata);
     signer = new LeaseSigner(metadata.getRow());
     isolatedAttempts = new IsolatedAttempts(runtime, keys, editor);
-    runtime.addStopAction(() -> countLeasedMessages(-leasedMessageCount));
+    runtime.addStopAction(() -> runtime.metrics.activeLeases.add(-publishedMessageCount));
   }
 
   public IsolatedAttempts getIsolatedAttempts() {
@@ -125,11 +118,9 @@ public final class LeaseTable {
   /** Adds the lease of a key to the index. */
   public void indexLease(KeyEntry entry) {
     Lease lease = requireNonNull(entry.getLease());
-    leasesByWorker
-        .computeIfAbsent(lease.workerId, unused -> new Long2ObjectOpenHashMap<>(2))
-        .put(lease.firstToken, entry);
+    index.addKey(entry);
     countLeaseBytes(entry, lease, 1);
-    countLeasedMessages(lease.getUncommittedCount());
+    leasedMessageCount += lease.getUncommittedCount();
     isolatedAttempts.onLeaseStarted(entry);
   }
 
@@ -138,34 +129,25 @@ public final class LeaseTable {
     Lease lease = requireNonNull(entry.getLease());
     checkState(!lease.prepared, "the lease has a prepared commit");
     revocations.recordRevocation(entry.routeKey, lease);
-    countLeasedMessages(-lease.getUncommittedCount());
-    removeFromIndex(lease);
-    isolatedAttempts.releaseTurn(entry);
+    leasedMessageCount -= lease.getUncommittedCount();
+    removeFromIndex(entry, lease);
     editor.endLease(entry);
-  }
-
-  /** Returns a worker's leases that are in memory, in the order of their tokens. */
-  public List<Lease> listLeases(long workerId) {
-    return leasesByWorker.getOrDefault(workerId, Long2ObjectMaps.emptyMap()).values().stream()
-        .map(entry -> requireNonNull(entry.getLease()))
-        .sorted(Comparator.comparingLong(lease -> lease.firstToken))
-        .toList();
   }
 
   /** Returns whether a worker holds a lease. */
   public boolean hasLeases(long workerId) {
-    return leasesByWorker.containsKey(workerId);
+    return index.hasLeases(workerId);
   }
 
-  /** Makes a grant that never reached its worker ready again, if it is still live. */
-  public void revokeLostGrant(long workerId, long firstToken) {
-    Long2ObjectMap<KeyEntry> leases = leasesByWorker.get(workerId);
-    KeyEntry entry = leases == null ? null : leases.get(firstToken);
-    if (entry != null && entry.isPrepared()) {
-      requireNonNull(entry.getLease()).revocationDeferred = true;
-    } else if (entry != null) {
-      revokeLease(entry);
-      keys.reindexKey(entry);
+  /** Makes the keys of a worker's live grants ready again if {@code isLost} accepts them. */
+  public void revokeLostGrants(long workerId, Predicate<Lease> isLost) {
+    for (KeyEntry entry : index.listKeys(workerId, isLost)) {
+      if (entry.isPrepared()) {
+        requireNonNull(entry.getLease()).revocationDeferred = true;
+      } else {
+        revokeLease(entry);
+        keys.reindexKey(entry);
+      }
     }
   }
 
@@ -184,18 +166,22 @@ public final class LeaseTable {
   }
 
   /** Returns whether a queue must leave the remaining memory for leases to other queues. */
-  public boolean isShareExhausted(int queueId) {
-    return runtime.pinnedMemory.isShareExhausted(leaseBytesByQueue.get(queueId));
+  public boolean isShareExhausted(QueueState queue) {
+    return runtime.pinnedMemory.isShareExhausted(queue.leaseBytes);
   }
 
   /** Deletes old revocations if that is due. */
   public void onTick() {
-    revocations.trimIfDue(
-        () ->
-            leasesByWorker.values().stream()
-                .flatMapToLong(leases -> leases.keySet().longStream())
-                .min()
-                .orElse(metadata.getRow().getNextToken()));
+    publishMetrics();
+    revocations.trimIfDue(() -> Math.min(index.findMinToken(), metadata.getRow().getNextToken()));
+  }
+
+  /** Adds the changes since the last call to the broker's meters. */
+  public void publishMetrics() {
+    if (leasedMessageCount != publishedMessageCount) {
+      runtime.metrics.activeLeases.add(leasedMessageCount - publishedMessageCount);
+      publishedMessageCount = leasedMessageCount;
+    }
   }
 
   RevocationLog getRevocations() {
@@ -242,10 +228,9 @@ public final class LeaseTable {
 
   void commitMessages(KeyEntry entry, Lease lease, int count) {
     editor.commitMessages(entry, count);
-    countLeasedMessages(-count);
+    leasedMessageCount -= count;
     if (lease.getUncommittedCount() == 0) {
-      removeFromIndex(lease);
-      isolatedAttempts.releaseTurn(entry);
+      removeFromIndex(entry, lease);
     }
   }
 
@@ -294,27 +279,16 @@ public final class LeaseTable {
     return queue == null ? QueueSettings.getDefaultInstance() : queue.getSettings();
   }
 
-  private void removeFromIndex(Lease lease) {
-    Long2ObjectMap<KeyEntry> leases = leasesByWorker.get(lease.workerId);
-    KeyEntry entry = leases.remove(lease.firstToken);
+  private void removeFromIndex(KeyEntry entry, Lease lease) {
+    index.removeLease(lease);
     countLeaseBytes(entry, lease, -1);
-    if (leases.isEmpty()) {
-      leasesByWorker.remove(lease.workerId);
-    }
+    isolatedAttempts.releaseTurn(entry);
   }
 
   /** The key's entry pays for the lease, except for the body number of each further message. */
   private void countLeaseBytes(KeyEntry entry, Lease lease, long sign) {
     long numberBytes = sign * Long.BYTES * (lease.tokenCount - 1);
     runtime.pinnedMemory.addBytes(numberBytes);
-    long byteCount = sign * entry.getBaseBytes() + numberBytes;
-    if (leaseBytesByQueue.addTo(entry.queue.queueId, byteCount) + byteCount == 0) {
-      leaseBytesByQueue.remove(entry.queue.queueId);
-    }
-  }
-
-  private void countLeasedMessages(long count) {
-    leasedMessageCount += count;
-    runtime.metrics.activeLeases.add(count);
+    entry.queue.leaseBytes += sign * entry.getBaseBytes() + numberBytes;
   }
 }

@@ -32,6 +32,8 @@ public final class KeyEditor {
   private final ShardMetadata metadata;
   private final KeyTable keys;
   private final LoadSampler loadSampler;
+  private int unpublishedStoredCount;
+  private int unpublishedCommittedCount;
 
   /** Creates an editor that reports each stored and committed message to {@code loadSampler}. */
   public KeyEditor(
@@ -99,7 +101,7 @@ public final class KeyEditor {
     }
     counts.setMessageCount(counts.getMessageCount() + 1);
     counts.setStoredTotal(counts.getStoredTotal() + 1);
-    runtime.metrics.storedMessages.increment();
+    unpublishedStoredCount++;
     loadSampler.recordOperations(entry.routeKey, 1);
   }
 
@@ -142,7 +144,7 @@ public final class KeyEditor {
     deleteMessages(entry, count);
     QueueRow.Builder counts = editCounts(entry);
     counts.setCommittedTotal(counts.getCommittedTotal() + count);
-    runtime.metrics.committedMessages.increment(count);
+    unpublishedCommittedCount += count;
     loadSampler.recordOperations(entry.routeKey, count);
   }
 
@@ -211,6 +213,20 @@ public final class KeyEditor {
     checkState(entry.lease == null, "the key has a live lease");
     messages.forEach(message -> deleteBodyRow(entry, message.header().getBodyNumber()));
     deleteMessages(entry, messages.size());
+  }
+
+  /**
+   * Adds the messages that were stored and committed since the last call to the broker's meters.
+   */
+  public void publishMetrics() {
+    if (unpublishedStoredCount > 0) {
+      runtime.metrics.storedMessages.increment(unpublishedStoredCount);
+      unpublishedStoredCount = 0;
+    }
+    if (unpublishedCommittedCount > 0) {
+      runtime.metrics.committedMessages.increment(unpublishedCommittedCount);
+      unpublishedCommittedCount = 0;
+    }
   }
 
   private void deleteBodyRow(KeyEntry entry, long bodyNumber) {

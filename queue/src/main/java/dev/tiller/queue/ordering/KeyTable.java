@@ -169,8 +169,7 @@ public final class KeyTable {
     if (entry.retryAtMs != 0 && entry.retryAtMs <= metadata.getClockMs()) {
       entry.retryAtMs = 0;
     }
-    long dueMs = entry.lease != null ? entry.lease.deadlineMs : entry.retryAtMs;
-    timers.setTimer(entry, entry.isPrepared() ? 0 : dueMs);
+    timers.updateTimer(entry);
     if (entry.isReady() && !entry.inReadyList) {
       if (pager.admitReadyKey(entry)) {
         addReadyKey(entry);
@@ -282,7 +281,7 @@ public final class KeyTable {
       if (entry.pinCount == 0 && entry.uncommittedWrites == null) {
         index.removeEntry(entry);
         entry.queue.unlinkResidentKey(entry);
-        timers.setTimer(entry, 0);
+        timers.cancelTimer(entry);
         pager.onKeyEvicted(entry);
         entry.queue.calibrateDepth();
       }

@@ -11,8 +11,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The lease deadlines and backoff ends of the keys in memory, on the shard clock. The keys of one
- * millisecond form a linked list, so most changes do not touch the sorted map.
+ * The lease deadlines and backoff ends of the keys in memory, on the shard clock. A new timer joins
+ * an unsorted list. Only those that still exist after a tick, or when one is due, are sorted.
  */
 final class KeyTimers {
   /** The keys that are due at one time, in the order of their insertion. */
@@ -31,7 +31,13 @@ final class KeyTimers {
   private final Consumer<KeyEntry> dueHandler;
   private final CoalescingTimer timer;
   private final NavigableMap<Long, Bucket> buckets = new TreeMap<>();
-  private Bucket recentBucket = new Bucket(0);
+  private final Bucket unsortedKeys = new Bucket(0);
+
+  /**
+   * When the unsorted keys are sorted at the latest, or 0 if none was added since the last sort.
+   */
+  private long sortAtMs;
+
   private long scheduledMs = Long.MAX_VALUE;
 
   KeyTimers(ShardRuntime runtime, ShardMetadata metadata, Consumer<KeyEntry> dueHandler) {
@@ -42,29 +48,41 @@ final class KeyTimers {
   }
 
   boolean isEmpty() {
-    return buckets.isEmpty();
+    return buckets.isEmpty() && unsortedKeys.first == null;
   }
 
-  /** Replaces the timer of {@code entry}. A {@code dueMs} of 0 cancels it. */
-  void setTimer(KeyEntry entry, long dueMs) {
+  /** Sets the timer of {@code entry} to {@link KeyEntry#getDueMs}. */
+  void updateTimer(KeyEntry entry) {
+    long dueMs = entry.getDueMs();
     Bucket bucket = entry.timerBucket;
-    if (bucket != null) {
-      if (bucket.dueMs == dueMs) {
-        return;
+    if (dueMs == 0) {
+      cancelTimer(entry);
+    } else if (bucket == null || bucket.dueMs != dueMs) {
+      if (bucket != unsortedKeys) {
+        cancelTimer(entry);
+        linkEntry(entry, unsortedKeys);
       }
-      unlinkEntry(entry, bucket);
-    }
-    if (dueMs != 0) {
-      linkEntry(entry, getBucket(dueMs));
-      scheduleTimer(dueMs);
+      if (sortAtMs == 0) {
+        sortAtMs = metadata.getClockMs() + runtime.timing.tickMs();
+      }
+      scheduleTimer(Math.min(dueMs, sortAtMs));
     }
   }
 
-  private Bucket getBucket(long dueMs) {
-    if (recentBucket.dueMs != dueMs || recentBucket.first == null) {
-      recentBucket = buckets.computeIfAbsent(dueMs, Bucket::new);
+  void cancelTimer(KeyEntry entry) {
+    if (entry.timerBucket != null) {
+      unlinkEntry(entry, entry.timerBucket);
     }
-    return recentBucket;
+  }
+
+  private void sortKeys() {
+    sortAtMs = 0;
+    for (KeyEntry entry = unsortedKeys.first; entry != null; entry = unsortedKeys.first) {
+      cancelTimer(entry);
+      if (entry.getDueMs() != 0) {
+        linkEntry(entry, buckets.computeIfAbsent(entry.getDueMs(), Bucket::new));
+      }
+    }
   }
 
   private static void linkEntry(KeyEntry entry, Bucket bucket) {
@@ -94,7 +112,7 @@ final class KeyTimers {
     entry.timerBucket = null;
     entry.previousInBucket = null;
     entry.nextInBucket = null;
-    if (bucket.first == null) {
+    if (bucket.first == null && bucket != unsortedKeys) {
       buckets.remove(bucket.dueMs);
     }
   }
@@ -108,6 +126,7 @@ final class KeyTimers {
 
   /** Handles one page of keys per commit, so that a mass expiry leaves room for other work. */
   private void fireDueTimers() {
+    sortKeys();
     long nowMs = metadata.getClockMs();
     for (int count = 0; !buckets.isEmpty() && buckets.firstKey() <= nowMs; count++) {
       if (count == runtime.sizes.pageRows()) {
@@ -115,7 +134,7 @@ final class KeyTimers {
         return;
       }
       KeyEntry entry = requireNonNull(buckets.firstEntry().getValue().first);
-      setTimer(entry, 0);
+      cancelTimer(entry);
       dueHandler.accept(entry);
     }
     scheduledMs = Long.MAX_VALUE;

@@ -18,6 +18,10 @@ public final class Lease {
   boolean awaitingStart;
   private int grantedDurationMs;
 
+  // The neighbours in the worker's list, which {@link WorkerLeaseIndex} maintains.
+  @Nullable KeyEntry previousOfWorker;
+  @Nullable KeyEntry nextOfWorker;
+
   /** Lets a commit delete body rows without a read. Null if the key has none. */
   long @Nullable [] bodyNumbers;
 

@@ -23,6 +23,9 @@ public final class QueueState {
 
   public final QueueRate rate = new QueueRate();
 
+  /** The heap of the queue's leases in memory. */
+  public long leaseBytes;
+
   final ReadyList readyKeys;
   final AgeCutoff ageCutoff = new AgeCutoff();
   final QueueRow.Builder counts = QueueRow.newBuilder();
