@@ -12,8 +12,6 @@ import picocli.CommandLine.Option;
 
 /** The options for the main job and the flood on a simulated fleet. */
 final class FleetLoadOptions {
-  private static final int PRODUCER_COUNT = 24;
-
   @Option(
       names = "--rate",
       split = ",",
@@ -61,6 +59,18 @@ final class FleetLoadOptions {
       paramLabel = "N",
       description = "The workers of each stage. Default: 48.")
   private int workerCount = 48;
+
+  @Option(
+      names = "--concurrency",
+      paramLabel = "N",
+      description = "The concurrency of each worker. Default: 16.")
+  private int concurrency = 16;
+
+  @Option(
+      names = "--producers",
+      paramLabel = "N",
+      description = "The number of producers. Default: 24.")
+  private int producerCount = 24;
 
   @Option(names = "--no-presplit", description = "Create the queues without their expected rates.")
   private boolean noPresplit;
@@ -116,9 +126,9 @@ final class FleetLoadOptions {
     return new WorkloadBuilder(name)
         .setField("seed", seed)
         .setField("keys.zipf", keyZipf)
-        .setField("producers.count", PRODUCER_COUNT)
+        .setField("producers.count", producerCount)
         .setStageField("workers", workerCount)
-        .setStageField("concurrency", 16)
+        .setStageField("concurrency", concurrency)
         .setStageField("lease_ms", 10_000)
         .setHandlerTime(3, 20);
   }

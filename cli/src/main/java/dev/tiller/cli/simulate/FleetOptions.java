@@ -58,6 +58,12 @@ final class FleetOptions {
       description = "The clients that share the producers and workers. Default: 12.")
   private int clientCount = 12;
 
+  @Option(
+      names = "--parts",
+      paramLabel = "N",
+      description = "Divide the load and the clients as tiller bench --parts does. Default: 1.")
+  private int partCount = 1;
+
   @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for the brokers.")
   private Map<String, String> settings = new LinkedHashMap<>();
 
@@ -71,6 +77,7 @@ final class FleetOptions {
         minRoundTripMs,
         maxRoundTripMs,
         clientCount,
+        partCount,
         settings);
   }
 }

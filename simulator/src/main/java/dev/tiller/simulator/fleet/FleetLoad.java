@@ -16,6 +16,7 @@ import dev.tiller.verifier.measurement.Event;
 import dev.tiller.verifier.measurement.RunClock;
 import dev.tiller.verifier.verification.EffectSummary;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -27,65 +28,88 @@ final class FleetLoad {
 
   private final Scheduler scheduler;
   private final Fleet fleet;
-  private final RunContext context;
-  private final LoadTraffic traffic;
-  private boolean scheduleEnded;
+  private final LoadPlan plan;
+  private final RunClock clock;
+  private final List<LoadTraffic> parts = new ArrayList<>();
+  private int sendingPartCount;
 
   /** Starts the clients and creates the queues. */
-  FleetLoad(Scheduler scheduler, Fleet fleet, LoadPlan plan, int clientCount) {
+  FleetLoad(Scheduler scheduler, Fleet fleet, LoadPlan plan, FleetSpec spec) {
     this.scheduler = scheduler;
     this.fleet = fleet;
-    context = RunContext.create(plan, Part.WHOLE_RUN, new RunClock(scheduler::getNowNanos));
-    List<LoadClient> clients = IntStream.range(0, clientCount).mapToObj(this::startClient).toList();
-    new RunQueues(clients.get(0).client().getAdminClient(), context)
-        .createQueues(fleet::runRequests);
-    traffic = new LoadTraffic(context, clients);
+    this.plan = plan;
+    clock = new RunClock(scheduler::getNowNanos);
+    int partCount = spec.partCount();
+    for (int index = 0; index < partCount; index++) {
+      RunContext context = RunContext.create(plan, new Part(index, partCount), clock);
+      List<LoadClient> clients =
+          IntStream.range(
+                  spec.clientCount() * index / partCount,
+                  spec.clientCount() * (index + 1) / partCount)
+              .mapToObj(clientIndex -> startClient(context, clientIndex))
+              .toList();
+      new RunQueues(clients.get(0).client().getAdminClient(), context)
+          .createQueues(fleet::runRequests);
+      parts.add(new LoadTraffic(context, clients));
+    }
   }
 
   void startTraffic() {
-    context.clock().setStartAfter(Duration.ZERO);
-    traffic.startWorkers();
-    sendDueMessages();
+    clock.setStartAfter(Duration.ZERO);
+    sendingPartCount = parts.size();
+    parts.forEach(LoadTraffic::startWorkers);
+    parts.forEach(this::sendDueMessages);
   }
 
   /** Runs until every message is committed or commits stop, and verifies every effect. */
   LoadResult finishAndVerify() {
     long deadlineMs = scheduler.getNowMs() + SimulatedCluster.PROGRESS_TIMEOUT_MS;
-    while (!scheduleEnded || (!isDrained() && scheduler.getNowMs() < deadlineMs)) {
-      long commitCount = traffic.countEvents(Event.COMMIT);
-      boolean wasSending = !scheduleEnded;
+    while (sendingPartCount > 0 || (!isDrained() && scheduler.getNowMs() < deadlineMs)) {
+      long commitCount = countCommits();
+      boolean wasSending = sendingPartCount > 0;
       scheduler.runForMs(100);
-      if (wasSending || traffic.countEvents(Event.COMMIT) > commitCount) {
+      if (wasSending || countCommits() > commitCount) {
         deadlineMs = scheduler.getNowMs() + SimulatedCluster.PROGRESS_TIMEOUT_MS;
       }
     }
     // An output can be committed before its own commit is answered, which also equals the counts.
-    fleet.awaitResult(traffic.closeWorkers(CLOSE_TIMEOUT));
-    EffectSummary readBack =
-        traffic.readStates(traffic.listCreatedKeys().toArray(), fleet::runRequests);
+    parts.stream()
+        .map(part -> part.closeWorkers(CLOSE_TIMEOUT))
+        .toList()
+        .forEach(fleet::awaitResult);
+    return LoadResult.mergeParts(parts.stream().map(this::summarizePart).toList());
+  }
+
+  private PartSummary summarizePart(LoadTraffic part) {
+    EffectSummary readBack = part.readStates(part.listCreatedKeys().toArray(), fleet::runRequests);
     PartSummary summary =
-        traffic.createSummary(
+        part.createSummary(
             Collections.nCopies(
-                context.plan().schedule().steps().size(), new BrokerUsage(Map.of(), Map.of(), 0)));
+                plan.schedule().steps().size(), new BrokerUsage(Map.of(), Map.of(), 0)));
     summary.effects().addAll(readBack);
-    return LoadResult.mergeParts(List.of(summary));
+    return summary;
+  }
+
+  private long countCommits() {
+    return parts.stream().mapToLong(part -> part.countEvents(Event.COMMIT)).sum();
   }
 
   private boolean isDrained() {
-    return traffic.areSendsResolved()
-        && traffic.countEvents(Event.COMMIT) >= traffic.countCreatedMessages();
+    return parts.stream().allMatch(LoadTraffic::areSendsResolved)
+        && countCommits() >= parts.stream().mapToLong(LoadTraffic::countCreatedMessages).sum();
   }
 
-  private void sendDueMessages() {
-    long waitUs = traffic.sendDueMessages();
-    scheduleEnded = waitUs == 0;
-    if (!scheduleEnded) {
-      scheduler.scheduleAt(scheduler.getNowNanos() + 1000 * waitUs, this::sendDueMessages);
+  private void sendDueMessages(LoadTraffic part) {
+    long waitUs = part.sendDueMessages();
+    if (waitUs == 0) {
+      sendingPartCount--;
+    } else {
+      scheduler.scheduleAt(scheduler.getNowNanos() + 1000 * waitUs, () -> sendDueMessages(part));
     }
   }
 
-  private LoadClient startClient(int index) {
-    SimulatedThread thread = fleet.createClientThread(context.plan().runId() + index);
+  private LoadClient startClient(RunContext context, int index) {
+    SimulatedThread thread = fleet.createClientThread(plan.runId() + index);
     return LoadClient.create(
         fleet.createClient(thread),
         context,

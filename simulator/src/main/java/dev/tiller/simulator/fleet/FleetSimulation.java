@@ -55,9 +55,7 @@ public final class FleetSimulation {
     JitteryLinks links = new JitteryLinks(scheduler, spec);
     Fleet fleet = new Fleet(scheduler, spec, links);
     List<FleetLoad> loads =
-        plans.stream()
-            .map(plan -> new FleetLoad(scheduler, fleet, plan, spec.clientCount()))
-            .toList();
+        plans.stream().map(plan -> new FleetLoad(scheduler, fleet, plan, spec)).toList();
     scheduler.runForMs(SETUP_MS);
     loadStartMs = scheduler.getNowMs();
     links.startJitter();

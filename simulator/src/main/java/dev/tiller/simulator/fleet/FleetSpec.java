@@ -9,6 +9,7 @@ import java.util.Map;
  *     rates that one thread can simulate
  * @param speedRatio the speed of the fastest broker's cores divided by that of the slowest
  * @param clientCount the number of clients of each load
+ * @param partCount the number of parts among which the clients of a load are divided
  * @param settings overrides of the brokers' default settings, which are then scaled
  */
 public record FleetSpec(
@@ -20,6 +21,7 @@ public record FleetSpec(
     double minRoundTripMs,
     double maxRoundTripMs,
     int clientCount,
+    int partCount,
     Map<String, String> settings) {
 
   public FleetSpec {
@@ -30,6 +32,7 @@ public record FleetSpec(
     requireRange("the minimum round trip", minRoundTripMs, 0, 1000);
     requireRange("the maximum round trip", maxRoundTripMs, minRoundTripMs, 1000);
     requireRange("the number of clients", clientCount, 1, 1000);
+    requireRange("the number of parts", partCount, 1, clientCount);
   }
 
   long divideByScale(long realValue) {

@@ -26,7 +26,7 @@ class FleetSimulationTest {
     Workload workload =
         new WorkloadBuilder("main").setLoad(100, 0, 1).setField("queues.count", 4).build();
     LoadPlan plan = new LoadPlan("main", workload, Schedule.create(workload), true);
-    return new FleetSimulation(new FleetSpec(1, 3, 4, 40, 2, 3, 40, 2, Map.of()))
+    return new FleetSimulation(new FleetSpec(1, 3, 4, 40, 2, 3, 40, 2, 1, Map.of()))
         .runLoads(List.of(plan), null);
   }
 }
