@@ -115,7 +115,7 @@ class BacklogOrderTest {
 
     worker.addCredit(1);
 
-    assertThat(worker.getLastDeliveries().getBacklogAgeS()).isEqualTo(3);
+    assertThat(worker.getLastDeliveries().getBacklogAgeMs()).isBetween(3000L, 3999L);
   }
 
   private OutgoingMessage createTimedMessage(String key) {

@@ -39,6 +39,7 @@ public final class ClientContext {
   private final HandlerIsolation handlerIsolation;
   private final StampedLock stopLock = new StampedLock();
   private boolean stopped;
+  private long lastWorkerId;
 
   ClientContext(ClientEnvironment environment, ClientSettings settings, Interceptor interceptor) {
     this.environment = environment;
@@ -64,6 +65,15 @@ public final class ClientContext {
 
   public RandomGenerator getRandom() {
     return environment.random();
+  }
+
+  /**
+   * Returns consecutive IDs, so that this client's workers are assigned to the same shards. Call it
+   * on the loop.
+   */
+  public long createWorkerId() {
+    lastWorkerId = lastWorkerId == 0 ? getRandom().nextLong() : lastWorkerId + 1;
+    return lastWorkerId;
   }
 
   public Executor getHandlerExecutor() {

@@ -8,10 +8,23 @@ package dev.tiller.queue.delivery;
 final class Attachment {
   final Subscription subscription;
   final QueueSubscribers subscribers;
+  private boolean assigned = true;
 
   Attachment(Subscription subscription, QueueSubscribers subscribers) {
     this.subscription = subscription;
     this.subscribers = subscribers;
+  }
+
+  /** Returns whether the worker serves this shard of the queue. See {@link WorkerAssignment}. */
+  boolean isAssigned() {
+    return assigned;
+  }
+
+  void setAssigned(boolean newAssigned) {
+    if (assigned != newAssigned) {
+      assigned = newAssigned;
+      subscription.unassignedQueueCount += assigned ? -1 : 1;
+    }
   }
 
   boolean hasReadyKeys() {

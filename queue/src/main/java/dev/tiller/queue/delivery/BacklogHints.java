@@ -6,8 +6,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Tells workers without credit on this shard that keys are waiting. The first round reaches at most
- * one worker per key, and each further round twice as many, for as long as the keys wait.
+ * Tells assigned workers without credit on this shard that keys are waiting. The first round
+ * reaches at most one worker per key, and each further round twice as many, for as long as the keys
+ * wait.
  */
 final class BacklogHints {
   private static final long ROUND_INTERVAL_MS = 2;
@@ -16,15 +17,18 @@ final class BacklogHints {
 
   private final DeliveryResponder responder;
   private final CoalescingTimer timer;
+  private final StandbyHints standbyHints;
   private List<QueueSubscribers> starvedQueues = new ArrayList<>();
 
   BacklogHints(ShardRuntime runtime, DeliveryResponder responder) {
     this.responder = responder;
     timer = runtime.createTimer(this::sendNextRounds);
+    standbyHints = new StandbyHints(runtime.store, responder, runtime::createTimer);
   }
 
   /** Reports that a queue has ready keys and no subscription with credit. */
   void onQueueStarved(QueueSubscribers subscribers) {
+    standbyHints.onQueueStarved(subscribers);
     if (subscribers.nextHintCount == 0) {
       sendRound(subscribers, Math.min(MAX_FIRST_ROUND_SIZE, subscribers.queue.getReadyKeyCount()));
     }
@@ -47,7 +51,7 @@ final class BacklogHints {
     int remainingCount = hintCount;
     while (remainingCount > 0 && !subscribers.hintCandidates.isEmpty()) {
       Subscription subscription = subscribers.hintCandidates.removeFirst().subscription;
-      if (subscription.credit == 0 && !subscription.hinted) {
+      if (subscription.credit == 0 && !subscription.hinted && !subscription.isStandby()) {
         responder.requestResponse(subscription);
         remainingCount--;
       }

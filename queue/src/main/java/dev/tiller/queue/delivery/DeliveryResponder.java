@@ -1,7 +1,6 @@
 package dev.tiller.queue.delivery;
 
 import com.google.common.collect.Iterables;
-import com.google.common.primitives.Ints;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.wire.Deliveries;
 import dev.tiller.protocol.wire.Grant;
@@ -16,7 +15,6 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 
 /** Sends each subscription its grants, once they are durable, and its backlog. */
 final class DeliveryResponder {
@@ -35,7 +33,7 @@ final class DeliveryResponder {
     this.leases = leases;
   }
 
-  /** Sends the first response once the subscription's backlog is known. */
+  /** Sends the first response once the backlog is known, or a later one once it has ended. */
   void watchSubscription(Subscription subscription) {
     watchedSubscriptions.add(subscription);
   }
@@ -74,6 +72,14 @@ final class DeliveryResponder {
   /** Sends {@code deliveries} with the subscription's pending grants and its backlog. */
   void sendDeliveries(Subscription subscription, Deliveries.Builder deliveries) {
     int backlog = countBacklog(subscription);
+    if (subscription.isStandby()) {
+      deliveries.setStandby(true);
+      backlog = computeStandbyShare(subscription, backlog);
+      if (backlog == 0 && subscription.credit > 0) {
+        deliveries.setReturnedCredit(deliveries.getReturnedCredit() + subscription.credit);
+        subscription.credit = 0;
+      }
+    }
     if (backlog > 0 && subscription.credit + subscription.reservedCredit > 0) {
       watchedSubscriptions.add(subscription);
     } else {
@@ -81,7 +87,7 @@ final class DeliveryResponder {
     }
     deliveries.addAllGrants(subscription.grants).setBacklog(backlog);
     if (backlog > 0) {
-      deliveries.setBacklogAgeS(estimateBacklogAgeS(subscription));
+      deliveries.setBacklogAgeMs(estimateBacklogAgeMs(subscription));
     }
     // The first response may say that the queues are empty, which only a leader knows.
     boolean needsCommit = !subscription.answered || !subscription.grants.isEmpty();
@@ -138,14 +144,23 @@ final class DeliveryResponder {
     return subscription.reservedCredit > 0 || (queue != null && queue.getReadyKeyCount() == 0);
   }
 
-  private int estimateBacklogAgeS(Subscription subscription) {
+  /**
+   * If every standby answered the whole backlog, their own shards would lose all credit. The share
+   * doubles with each response, in case few of them answer.
+   */
+  private static int computeStandbyShare(Subscription subscription, int backlog) {
+    int workerCount = subscription.attachments.get(0).subscribers.subscriptionCount;
+    return Math.min(backlog, Math.max(1 + backlog / workerCount, 2 * subscription.grants.size()));
+  }
+
+  private long estimateBacklogAgeMs(Subscription subscription) {
     long nowMs = runtime.loop.getWallClockMs();
     long oldestMs = nowMs;
     for (Attachment attachment :
         Iterables.limit(subscription.waitingAttachments, BACKLOG_SAMPLE_SIZE)) {
       oldestMs = Math.min(oldestMs, attachment.subscribers.queue.getOldestStoredAtMs());
     }
-    return Ints.saturatedCast(TimeUnit.MILLISECONDS.toSeconds(nowMs - oldestMs));
+    return nowMs - oldestMs;
   }
 
   private static int countBacklog(Subscription subscription) {

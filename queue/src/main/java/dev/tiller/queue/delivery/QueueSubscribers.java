@@ -3,6 +3,8 @@ package dev.tiller.queue.delivery;
 import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.queue.ordering.QueueState;
 import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The subscriptions of one queue. */
 final class QueueSubscribers {
@@ -14,6 +16,12 @@ final class QueueSubscribers {
 
   /** Those that have run out of credit since they were last considered for a hint. */
   final ReferenceLinkedOpenHashSet<Attachment> hintCandidates = new ReferenceLinkedOpenHashSet<>(1);
+
+  /** The workers that are assigned to other shards of the queue. Some may have closed since. */
+  final List<Subscription> unassignedSubscriptions = new ArrayList<>();
+
+  /** The one among them that is next considered for a hint. */
+  int nextUnassignedIndex;
 
   int subscriptionCount;
 

@@ -33,6 +33,7 @@ final class Subscription {
   PollingWorkers.@Nullable Poller poller;
   int credit;
   int maxRunLength;
+  int unassignedQueueCount;
 
   /** The credits taken by grants that are waiting for reads. */
   int reservedCredit;
@@ -101,6 +102,11 @@ final class Subscription {
       }
     }
     return null;
+  }
+
+  /** Returns whether the worker is assigned to this shard for none of its queues. */
+  boolean isStandby() {
+    return unassignedQueueCount > 0 && unassignedQueueCount == attachments.size();
   }
 
   boolean hasQueue(int queueId) {

@@ -37,6 +37,7 @@ public final class Subscriptions {
   private final LeaseTable leases;
   private final DeliveryResponder responder;
   private final Dispatcher dispatcher;
+  private final WorkerAssignment assignment;
   private final SubscriptionMemory memory;
   private final PollingWorkers pollingWorkers;
   private final Long2ObjectMap<Subscription> subscriptionsByWorker = new Long2ObjectOpenHashMap<>();
@@ -52,6 +53,7 @@ public final class Subscriptions {
     pollingWorkers = new PollingWorkers(runtime, leases);
     responder = new DeliveryResponder(runtime, leases);
     dispatcher = new Dispatcher(runtime, keys, leases, loader, responder, this::failSubscription);
+    assignment = new WorkerAssignment(runtime.range, responder, dispatcher, runtime::createTimer);
   }
 
   /** Handles a {@link Subscribe}. */
@@ -209,6 +211,7 @@ public final class Subscriptions {
     subscription.attachments.add(attachment);
     subscribers.availableAttachments.add(attachment);
     subscribers.subscriptionCount++;
+    assignment.addAttachment(attachment);
     dispatcher.activateQueue(subscribers);
   }
 
@@ -224,6 +227,9 @@ public final class Subscriptions {
       int addedCredit = limitUnsigned(update.getAddedCredit(), Limits.MAX_CREDIT);
       subscription.credit = Math.min(Limits.MAX_CREDIT, subscription.credit + addedCredit);
       subscription.hinted = false;
+      if (subscription.isStandby()) {
+        responder.watchSubscription(subscription);
+      }
       dispatcher.activateSubscription(subscription);
     }
     if (update.getRecalledCredit() != 0) {
@@ -261,6 +267,7 @@ public final class Subscriptions {
       QueueSubscribers subscribers = attachment.subscribers;
       subscribers.availableAttachments.remove(attachment);
       subscribers.hintCandidates.remove(attachment);
+      assignment.removeAttachment(attachment);
       if (--subscribers.subscriptionCount == 0) {
         subscribersByQueue.remove(subscribers.queue.queueId);
       }

@@ -12,6 +12,12 @@ public final class CreditAccount {
   /** The shard has a subscription that can take credit. */
   boolean active;
 
+  /** The consumer is assigned to other shards, so this one gets credit only for its demand. */
+  boolean standby;
+
+  /** The standby has had its turn, and its demand now waits for that of all other shards. */
+  boolean deferred;
+
   /** Given to the shard, and not yet reported as used or returned. */
   int credit;
 
@@ -21,8 +27,8 @@ public final class CreditAccount {
   /** The reported backlog that {@link #credit} does not cover. */
   int demand;
 
-  /** The reported age of the backlog, or 0 while there is no {@link #demand}. */
-  long backlogAgeS;
+  /** The reported age of the backlog. */
+  long backlogAgeMs;
 
   /** The portions of credit that the shard has received in its current turn. */
   int portionCount;

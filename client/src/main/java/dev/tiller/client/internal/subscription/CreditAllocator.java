@@ -13,6 +13,9 @@ import java.util.Set;
  * shard that released it, where the update shares a frame with the commit. Credit is recalled, from
  * the shard that has been idle longest, only for a backlog that free capacity cannot cover. An idle
  * consumer therefore sends nothing.
+ *
+ * <p>A shard to which the consumer is not assigned gets one turn for each hint. After that it gets
+ * only capacity for which no other shard has a backlog, unless its own backlog is much older.
  */
 final class CreditAllocator {
   /**
@@ -27,23 +30,30 @@ final class CreditAllocator {
    */
   private static final int OLD_BACKLOG_PORTIONS = 4;
 
+  /** A standby's backlog is much older if it exceeds the assigned shards' by a quarter and this. */
+  private static final int AGE_MARGIN_MS = 250;
+
   private final int capacity;
   private final long recallDelayMs;
-  private final Set<CreditAccount> activeAccounts = new LinkedHashSet<>();
+  private final Set<CreditAccount> assignedAccounts = new LinkedHashSet<>();
 
   /** Accounts with demand, in the order in which they are served. */
   private final Set<CreditAccount> backloggedAccounts = new LinkedHashSet<>();
 
+  /** Accounts whose demand is served when {@link #backloggedAccounts} is empty. */
+  private final Set<CreditAccount> deferredAccounts = new LinkedHashSet<>();
+
   /** Accounts with credit, least recently used first. */
   private final Set<CreditAccount> creditedAccounts = new LinkedHashSet<>();
 
-  /** Accounts with neither credit nor an occupied slot that would bring some back. */
+  /** Assigned accounts with neither credit nor an occupied slot that would bring some back. */
   private final Set<CreditAccount> emptyAccounts = new LinkedHashSet<>();
 
   private final List<CreditAccount> releasingAccounts = new ArrayList<>();
   private final List<CreditAccount> unsentAccounts = new ArrayList<>();
 
-  private long totalBacklogAgeS;
+  /** The sum over {@link #backloggedAccounts}. */
+  private long totalBacklogAgeMs;
 
   /** Capacity that is neither credit nor occupied. */
   private int freeCapacity;
@@ -62,7 +72,9 @@ final class CreditAllocator {
   /** Starts to allocate to an account, and returns the credit for its subscribe request. */
   int activateAccount(CreditAccount account, int accountCount) {
     account.active = true;
-    activeAccounts.add(account);
+    account.standby = false;
+    account.deferred = false;
+    assignedAccounts.add(account);
     changeCredit(
         account, Math.max(0, Math.min(freeCapacity, Math.max(1, capacity / accountCount))));
     return account.credit;
@@ -71,7 +83,7 @@ final class CreditAllocator {
   /** Stops allocating to an account. It keeps its credit until its subscription has ended. */
   void deactivateAccount(CreditAccount account) {
     account.active = false;
-    activeAccounts.remove(account);
+    assignedAccounts.remove(account);
     emptyAccounts.remove(account);
     setDemand(account, 0);
   }
@@ -94,18 +106,36 @@ final class CreditAllocator {
     changeCredit(account, -Math.min(account.credit, returnedCredit));
   }
 
-  void onBacklogReported(CreditAccount account, long backlog, long ageS, long nowMs) {
+  /** Call it before {@link #onBacklogReported} for a response that has only a backlog. */
+  void onHint(CreditAccount account) {
+    account.deferred = false;
+  }
+
+  /** Call it before {@link #onBacklogReported}. */
+  void setStandby(CreditAccount account, boolean standby) {
+    if (account.active && account.standby != standby) {
+      account.standby = standby;
+      account.deferred = false;
+      setMember(assignedAccounts, account, !standby);
+      updateMembership(account);
+    }
+  }
+
+  void onBacklogReported(CreditAccount account, long backlog, long ageMs, long nowMs) {
     account.protectedUntilMs = backlog > 0 ? nowMs + recallDelayMs : Long.MIN_VALUE;
     if (account.active) {
+      if (backloggedAccounts.contains(account)) {
+        totalBacklogAgeMs += ageMs - account.backlogAgeMs;
+      }
+      account.backlogAgeMs = ageMs;
       setDemand(account, (int) Math.max(0, Math.min(backlog, capacity) - account.credit));
-      setBacklogAge(account, ageS);
     }
   }
 
   void releaseSlot(CreditAccount origin) {
     freeCapacity++;
     origin.occupiedSlotCount--;
-    if (origin.releasedSlotCount++ == 0) {
+    if (!origin.standby && origin.releasedSlotCount++ == 0) {
       releasingAccounts.add(origin);
     }
   }
@@ -116,8 +146,9 @@ final class CreditAllocator {
    * @return whether to call again after the recall delay even if nothing else happens
    */
   boolean allocateCredit(long nowMs) {
-    serveBacklogs();
-    int share = Math.max(1, capacity / Math.max(1, activeAccounts.size()));
+    serveBacklogs(backloggedAccounts);
+    serveBacklogs(deferredAccounts);
+    int share = Math.max(1, capacity / Math.max(1, assignedAccounts.size()));
     // With less than two units per shard, topping up an idle shard only causes the next recall.
     if (share >= 2) {
       for (CreditAccount account : releasingAccounts) {
@@ -142,19 +173,28 @@ final class CreditAllocator {
     return recallIdleCredit(nowMs);
   }
 
-  private void serveBacklogs() {
-    while (freeCapacity > 0 && !backloggedAccounts.isEmpty()) {
-      int portion = divideRoundingUp(freeCapacity, backloggedAccounts.size());
-      CreditAccount account = backloggedAccounts.iterator().next();
+  private void serveBacklogs(Set<CreditAccount> accounts) {
+    while (freeCapacity > 0 && !accounts.isEmpty()) {
+      int portion = divideRoundingUp(freeCapacity, accounts.size());
+      CreditAccount account = accounts.iterator().next();
       int amount = Math.min(portion, account.demand);
       addCredit(account, amount);
-      boolean old = account.backlogAgeS * backloggedAccounts.size() > totalBacklogAgeS;
+      account.deferred |= account.standby && !isMuchOlderThanAssigned(account);
+      boolean old = account.backlogAgeMs * backloggedAccounts.size() > totalBacklogAgeMs;
       if (!old || ++account.portionCount == OLD_BACKLOG_PORTIONS) {
         account.portionCount = 0;
-        backloggedAccounts.remove(account);
+        accounts.remove(account);
+        accounts.add(account);
       }
       setDemand(account, account.demand - amount);
     }
+  }
+
+  private boolean isMuchOlderThanAssigned(CreditAccount account) {
+    return backloggedAccounts.stream()
+        .allMatch(
+            other ->
+                other.standby || account.backlogAgeMs > other.backlogAgeMs * 5 / 4 + AGE_MARGIN_MS);
   }
 
   /** Places capacity that has no origin, such as the credit of a subscription that failed. */
@@ -165,14 +205,19 @@ final class CreditAllocator {
     }
     // The rest is not worth a frame of its own. It stays free for the next backlog or commit.
     for (int index = 0; index < unsentAccounts.size() && freeCapacity > 0; index++) {
-      addCredit(
-          unsentAccounts.get(index), divideRoundingUp(freeCapacity, unsentAccounts.size() - index));
+      CreditAccount account = unsentAccounts.get(index);
+      if (!account.standby) {
+        addCredit(account, divideRoundingUp(freeCapacity, unsentAccounts.size() - index));
+      }
     }
   }
 
   private boolean recallIdleCredit(long nowMs) {
     long deficit = 0;
     for (CreditAccount account : backloggedAccounts) {
+      deficit += account.demand;
+    }
+    for (CreditAccount account : deferredAccounts) {
       deficit += account.demand;
     }
     boolean retryNeeded = false;
@@ -220,19 +265,20 @@ final class CreditAllocator {
     setMember(
         emptyAccounts,
         account,
-        account.active && account.credit == 0 && account.occupiedSlotCount == 0);
+        account.active
+            && !account.standby
+            && account.credit == 0
+            && account.occupiedSlotCount == 0);
   }
 
   private void setDemand(CreditAccount account, int demand) {
     account.demand = demand;
-    setMember(backloggedAccounts, account, demand > 0);
-    setBacklogAge(account, account.backlogAgeS);
-  }
-
-  private void setBacklogAge(CreditAccount account, long ageS) {
-    totalBacklogAgeS -= account.backlogAgeS;
-    account.backlogAgeS = account.demand > 0 ? ageS : 0;
-    totalBacklogAgeS += account.backlogAgeS;
+    setMember(deferredAccounts, account, demand > 0 && account.deferred);
+    if (demand > 0 && !account.deferred) {
+      totalBacklogAgeMs += backloggedAccounts.add(account) ? account.backlogAgeMs : 0;
+    } else {
+      totalBacklogAgeMs -= backloggedAccounts.remove(account) ? account.backlogAgeMs : 0;
+    }
   }
 
   private static void setMember(Set<CreditAccount> set, CreditAccount account, boolean member) {

@@ -151,14 +151,17 @@ final class ShardSubscription {
     backlogReported = deliveries.getBacklog() != 0;
     if (deliveries.getGrantsCount() > 0) {
       allocator.onGrants(account, deliveries.getGrantsCount());
+    } else if (!deliveries.hasReturnedCredit()) {
+      allocator.onHint(account);
     }
+    allocator.setStandby(account, deliveries.getStandby());
     if (deliveries.hasReturnedCredit()) {
       allocator.onRecallAnswered(account, deliveries.getReturnedCredit());
     }
     allocator.onBacklogReported(
         account,
         Integer.toUnsignedLong(deliveries.getBacklog()),
-        Integer.toUnsignedLong(deliveries.getBacklogAgeS()),
+        deliveries.getBacklogAgeMs(),
         context.getMonotonicMs());
     deliveries.getGrantsList().forEach(grant -> owner.onGrant(grant, account));
   }

@@ -80,7 +80,7 @@ public final class SubscriptionSet {
 
   /** Subscribes to distinct, valid queue names. Call it once. */
   public void subscribeQueues(Collection<String> names) {
-    workerId = context.getRandom().nextLong();
+    workerId = polling ? context.getRandom().nextLong() : context.createWorkerId();
     context.getRouter().addRangeListener(rangeListener);
     names.forEach(name -> resolveQueue(name, false));
   }

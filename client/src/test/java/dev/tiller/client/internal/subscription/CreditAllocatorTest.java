@@ -139,6 +139,51 @@ class CreditAllocatorTest {
     }
   }
 
+  @Test
+  void standbyWithABacklogOfSimilarAgeGetsOneTurnPerHint() {
+    ModelShard standby = startBacklogsWithStandby(10, 12);
+
+    finishMessages(50);
+    assertThat(standby.readyCount).isEqualTo(99);
+
+    standby.hinted = false;
+    finishMessages(50);
+    assertThat(standby.readyCount).isEqualTo(98);
+
+    shards.get(0).readyCount = 0;
+    finishMessages(98);
+    assertThat(standby.readyCount).isZero();
+  }
+
+  @Test
+  void standbyWithAMuchOlderBacklogGetsMostOfTheCredit() {
+    ModelShard standby = startBacklogsWithStandby(10, 13);
+
+    finishMessages(100);
+
+    assertThat(standby.readyCount).isEqualTo(20);
+  }
+
+  private ModelShard startBacklogsWithStandby(int assignedAgeS, int standbyAgeS) {
+    startAllocator(8, 2);
+    ModelShard standby = shards.get(1);
+    allocator.setStandby(standby.account, true);
+    shards.get(0).readyCount = 1_000_000;
+    shards.get(0).backlogAgeS = assignedAgeS;
+    advanceMs(CONVERGENCE_MS);
+    standby.readyCount = 100;
+    standby.backlogAgeS = standbyAgeS;
+    advanceMs(1);
+    return standby;
+  }
+
+  private void finishMessages(int messageCount) {
+    for (int count = 0; count < messageCount; count++) {
+      releaseSlots(1);
+      advanceMs(CONVERGENCE_MS);
+    }
+  }
+
   private void startAllocator(int newCapacity, int shardCount) {
     capacity = newCapacity;
     allocator = new CreditAllocator(capacity, RECALL_DELAY_MS);
@@ -204,6 +249,8 @@ class CreditAllocatorTest {
       if (grantCount > 0) {
         allocator.onGrants(account, grantCount);
         occupiedSlots.addAll(Collections.nCopies(grantCount, account));
+      } else if (recalledCredit == 0) {
+        allocator.onHint(account);
       }
       if (recalledCredit > 0) {
         int returnedCredit = Math.min(credit, recalledCredit);
@@ -212,7 +259,7 @@ class CreditAllocatorTest {
         allocator.onRecallAnswered(account, returnedCredit);
       }
       hinted = readyCount > 0;
-      allocator.onBacklogReported(account, readyCount, backlogAgeS, nowMs);
+      allocator.onBacklogReported(account, readyCount, 1000L * backlogAgeS, nowMs);
       return true;
     }
   }
