@@ -13,7 +13,6 @@ import dev.tiller.queue.ordering.MessageReader;
 import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
-import dev.tiller.queue.rows.MessageRow;
 import dev.tiller.queue.runtime.AdminCall;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardMetadata;
@@ -146,15 +145,15 @@ public final class KeyInspector {
 
   private void describeHead(
       KeyEntry entry, StoredMessage message, KeyDescription.Builder description) {
-    MessageRow head = message.header();
+
     description
-        .setHeadOriginShardId(head.getOriginShardId())
-        .setHeadNumber(head.getNumber())
+        .setHeadOriginShardId(message.originShardId())
+        .setHeadNumber(message.number())
         .setHeadArrivalNumber(message.getArrivalNumber())
-        .setHeadAgeMs(Math.max(0, runtime.loop.getWallClockMs() - head.getStoredAtMs()));
+        .setHeadAgeMs(Math.max(0, runtime.loop.getWallClockMs() - message.storedAtMs()));
     if (description.getStatus() == KeyStatus.KEY_STATUS_READY
         && entry.isSuspended()
-        && holds.isHeld(head)) {
+        && holds.isHeld(message.attributes())) {
       description.setStatus(KeyStatus.KEY_STATUS_HELD);
     }
   }

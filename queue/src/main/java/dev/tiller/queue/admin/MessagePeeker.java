@@ -103,9 +103,9 @@ public final class MessagePeeker {
         count,
         messages -> {
           for (StoredMessage message : messages) {
-            if (holds.isHeld(message.header())) {
+            if (holds.isHeld(message.attributes())) {
               operation.addDependency();
-              holds.runWhenReleased(message.header().getHold(), operation::resolveDependency);
+              holds.runWhenReleased(message.attributes().getHold(), operation::resolveDependency);
             }
             result.add(
                 PeekedMessage.newBuilder()

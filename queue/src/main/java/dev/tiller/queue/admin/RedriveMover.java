@@ -9,6 +9,7 @@ import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.RedriveMessages;
 import dev.tiller.protocol.wire.RedriveProgress;
 import dev.tiller.queue.enqueue.DeadLetterMessages;
+import dev.tiller.queue.enqueue.KeyPins;
 import dev.tiller.queue.enqueue.MessageWriter;
 import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
@@ -17,7 +18,6 @@ import dev.tiller.queue.ordering.MessageReader;
 import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
-import dev.tiller.queue.rows.MessageRow;
 import dev.tiller.queue.runtime.AdminCall;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -28,7 +28,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -141,7 +140,7 @@ public final class RedriveMover {
       Stream<String> sourceNames =
           moves.stream()
               .flatMap(move -> move.messages.stream())
-              .map(message -> message.header().getSourceQueue());
+              .map(message -> message.attributes().getSourceQueue());
       if (targetQueueId != 0
           || sourceNames.allMatch(
               name -> name.isEmpty() || runtime.catalog.findQueueByName(name) != null)) {
@@ -160,10 +159,10 @@ public final class RedriveMover {
       }
       moves.forEach(this::createCopies);
       Operation operation = new Operation();
-      MessageWriter.Batch batch =
-          writer.prepareBatch(
+      KeyPins pins =
+          writer.pinKeysOfCopies(
               moves.stream().flatMap(move -> move.copies.stream()).toList(), operation);
-      operation.start(() -> moveMessages(batch));
+      operation.start(() -> moveMessages(pins));
     }
 
     private void createCopies(KeyMove move) {
@@ -172,9 +171,7 @@ public final class RedriveMover {
           return;
         }
         OptionalInt queueId =
-            holds.isHeld(message.header())
-                ? OptionalInt.empty()
-                : findDestination(message.header());
+            holds.isHeld(message.attributes()) ? OptionalInt.empty() : findDestination(message);
         if (queueId.isEmpty()) {
           move.blocked = true;
           return;
@@ -185,10 +182,12 @@ public final class RedriveMover {
       }
     }
 
-    private OptionalInt findDestination(MessageRow message) {
+    private OptionalInt findDestination(StoredMessage message) {
       int queueId = targetQueueId;
       if (queueId == 0) {
-        String name = DeadLetterMessages.getSourceName(message, call.getQueueId(), runtime.catalog);
+        String name =
+            DeadLetterMessages.getSourceName(
+                message.attributes(), call.getQueueId(), runtime.catalog);
         if (name.isEmpty()) {
           return recordRefusal(
               message,
@@ -210,23 +209,23 @@ public final class RedriveMover {
           : recordRefusal(message, failure.getCode(), failure.getDetail());
     }
 
-    private OptionalInt recordRefusal(MessageRow message, FailureCode code, String reason) {
+    private OptionalInt recordRefusal(StoredMessage message, FailureCode code, String reason) {
       if (!progress.hasRefusal()) {
         progress.setRefusal(
             Failures.create(
                 code,
                 "message %d-%d was not moved: %s"
-                    .formatted(message.getOriginShardId(), message.getNumber(), reason)));
+                    .formatted(message.originShardId(), message.number(), reason)));
       }
       return OptionalInt.empty();
     }
 
-    private void moveMessages(MessageWriter.Batch batch) {
+    private void moveMessages(KeyPins pins) {
       RowKey nextKey =
           moves.size() < page.entries().size()
               ? page.entries().get(moves.size()).getRowKey()
               : page.nextKey();
-      int batchIndex = 0;
+
       for (KeyMove move : moves) {
         KeyEntry entry = move.entry;
         int count = move.copies.size();
@@ -240,17 +239,16 @@ public final class RedriveMover {
             // Only the last key can have been cut short by the page's limits.
             nextKey = move == moves.get(moves.size() - 1) ? entry.getRowKey() : nextKey;
           }
-          IntStream.range(batchIndex, batchIndex + count).forEach(batch::storeMessage);
+          move.copies.forEach(writer::storeCopy);
           progress.setMovedCount(progress.getMovedCount() + count);
         }
         if (inUse || move.blocked) {
           progress.setSkippedCount(progress.getSkippedCount() + entry.getMessageCount());
         }
-        batchIndex += count;
       }
-      batch.forwardMessages(RedriveHandler.createReceiptKey(call.cursor));
+      writer.forwardMessages(RedriveHandler.createReceiptKey(call.cursor));
       keys.releasePurgedKeys(page.entries());
-      batch.close();
+      pins.releaseKeys();
       callback.accept(nextKey);
     }
   }

@@ -30,7 +30,7 @@ final class ByteLimit {
     if (unlimited) {
       return;
     }
-    int sharedBytes = entry.key.length + (run.state == null ? 0 : run.state.size());
+    int sharedBytes = entry.key.length + (run.state == null ? 0 : run.state.getLength());
     int count = 0;
     while (count < run.messages.size() && remainingBytes > 0) {
       remainingBytes -=

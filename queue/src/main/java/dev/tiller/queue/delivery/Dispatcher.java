@@ -1,5 +1,6 @@
 package dev.tiller.queue.delivery;
 
+import dev.tiller.protocol.packed.LeaseView;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.QueueDescriptor;
@@ -233,6 +234,11 @@ final class Dispatcher {
 
   private void loadGrant(Attachment attachment, KeyEntry entry) {
     Subscription subscription = attachment.subscription;
+    RunLoader.Run borrowedRun = loader.borrowRun(entry, subscription.maxRunLength);
+    if (borrowedRun != null) {
+      onRunLoaded(attachment, entry, borrowedRun);
+      return;
+    }
     long estimatedBytes = loader.estimateRunBytes(entry, subscription.maxRunLength);
     subscription.byteLimit.addLoadingBytes(estimatedBytes);
     loader.loadRun(
@@ -244,14 +250,18 @@ final class Dispatcher {
             activateSubscription(subscription);
           }
           subscription.byteLimit.addLoadingBytes(-estimatedBytes);
-          if (run != null && needsTurn(subscription, entry)) {
-            runtime.deliveryMemory.releaseBytes(run.heapBytes);
-            requestTurn(attachment, entry);
-          } else {
-            finishGrant(subscription, entry, run);
-          }
-          activateQueue(attachment.subscribers);
+          onRunLoaded(attachment, entry, run);
         });
+  }
+
+  private void onRunLoaded(Attachment attachment, KeyEntry entry, RunLoader.@Nullable Run run) {
+    if (run != null && needsTurn(attachment.subscription, entry)) {
+      runtime.deliveryMemory.releaseBytes(run.heapBytes);
+      requestTurn(attachment, entry);
+    } else {
+      finishGrant(attachment.subscription, entry, run);
+    }
+    activateQueue(attachment.subscribers);
   }
 
   private boolean needsTurn(Subscription subscription, KeyEntry entry) {
@@ -296,7 +306,7 @@ final class Dispatcher {
       runtime.deliveryMemory.releaseBytes(run.heapBytes);
     } else {
       lowDiskPacer.onRunGranted(run.heapBytes);
-      responder.addGrant(subscription, createGrant(subscription, queue, entry, run), run.heapBytes);
+      writeGrant(subscription, queue, entry, run);
     }
     keys.resumeKey(entry);
   }
@@ -314,39 +324,40 @@ final class Dispatcher {
     return queue;
   }
 
-  private Grant createGrant(
+  private void writeGrant(
       Subscription subscription, QueueDescriptor queue, KeyEntry entry, RunLoader.Run run) {
     int leaseMs =
         subscription.leaseMs != 0 ? subscription.leaseMs : queue.getSettings().getLeaseMs();
     Principal principal = subscription.call.getPrincipal();
+    LeaseView lease =
+        leases.grantLease(
+            entry,
+            run.messages,
+            run.state,
+            subscription.workerId,
+            subscription.sequence,
+            principal,
+            leaseMs);
+    if (entry.getFailedAttempts() > 0) {
+      runtime.metrics.redeliveries.increment();
+    }
+    boolean isolated = leases.getIsolatedAttempts().isIsolated(entry);
+    if (isolated && subscription.confirmsIsolation) {
+      leases.getIsolatedAttempts().awaitConfirmation(entry);
+    }
+
     Grant.Builder grant =
         Grant.newBuilder()
-            .setLease(
-                leases.grantLease(
-                    entry,
-                    run.messages,
-                    run.state,
-                    subscription.workerId,
-                    subscription.sequence,
-                    principal,
-                    leaseMs))
+            .setLease(lease.toHandle())
             .setLeaseMs(leaseMs)
-            .setAttempt(entry.getFailedAttempts() + 1);
+            .setAttempt(entry.getFailedAttempts() + 1)
+            .setIsolated(isolated);
     if (run.state != null) {
-      grant.setState(run.state);
+      grant.setState(run.state.copyToByteString());
     }
     for (StoredMessage message : run.messages) {
       grant.addMessages(message.toDeliveredMessage());
     }
-    if (entry.getFailedAttempts() > 0) {
-      runtime.metrics.redeliveries.increment();
-    }
-    if (leases.getIsolatedAttempts().isIsolated(entry)) {
-      grant.setIsolated(true);
-      if (subscription.confirmsIsolation) {
-        leases.getIsolatedAttempts().awaitConfirmation(entry);
-      }
-    }
-    return grant.build();
+    responder.addGrant(subscription, grant.build(), run.heapBytes);
   }
 }

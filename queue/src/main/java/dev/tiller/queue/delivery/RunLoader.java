@@ -1,6 +1,5 @@
 package dev.tiller.queue.delivery;
 
-import com.google.protobuf.ByteString;
 import dev.tiller.protocol.WorkCost;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyStates;
@@ -11,6 +10,7 @@ import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +25,13 @@ public final class RunLoader {
 
   private static final int QUEUE_RESERVES_PER_PAGE = 16;
 
-  /** A deliverable run. Its receiver must release {@code heapBytes} of delivery memory. */
+  /**
+   * A deliverable run, whose views are valid until the task ends or writes to the store. Its
+   * receiver must release {@code heapBytes} of delivery memory.
+   */
   static final class Run {
     List<StoredMessage> messages = List.of();
-    @Nullable ByteString state;
+    @Nullable SharedBuffer state;
     long heapBytes;
   }
 
@@ -61,6 +64,25 @@ public final class RunLoader {
         || subscribers.loadingMessageCount <= pageRows / QUEUE_RESERVES_PER_PAGE;
   }
 
+  /** Returns the next run of a key, or null if it needs {@link #loadRun}. */
+  @Nullable Run borrowRun(KeyEntry entry, int maxRunLength) {
+    if (outbox.hasRecords(entry.getRowKey())) {
+      return null;
+    }
+    int count = chooseRunLength(entry, maxRunLength);
+    List<StoredMessage> messages = reader.borrowMessages(entry, count);
+    if (messages.isEmpty() || countUnheldMessages(messages) < count || !states.findState(entry)) {
+      return null;
+    }
+    Run run = new Run();
+    run.messages = messages;
+    run.state = states.getFoundState();
+    chargeMemory(
+        run, count * getMessageBytes(entry) + (run.state == null ? 0 : run.state.getLength()));
+    chargeFlow(entry, count);
+    return run;
+  }
+
   /**
    * Passes the next run of a suspended key to {@code callback}, which may run inline and must
    * resume the key. If the key has nothing deliverable, the loader passes null instead, and resumes
@@ -82,30 +104,51 @@ public final class RunLoader {
     subscribers.loadingMessageCount += count;
     Run run = new Run();
     chargeMemory(run, count * getMessageBytes(entry) + maxStateBytes);
-    Operation operation = new Operation();
-    operation.addDependency();
+    Operation stateRead = new Operation();
+    stateRead.addDependency();
     states.readState(
         entry,
         state -> {
-          run.state = state;
+          run.state = state == null ? null : SharedBuffer.copyOf(state);
           chargeMemory(run, (state == null ? 0L : state.size()) - maxStateBytes);
-          operation.resolveDependency();
+          stateRead.resolveDependency();
         });
     long headSequence = entry.getHeadSequence();
-    reader.readMessages(
+    readMessages(
         entry,
-        0,
         count,
-        messages ->
-            operation.start(
-                () -> {
-                  loadingMessageCount -= count;
-                  subscribers.loadingMessageCount -= count;
-                  run.messages = entry.getHeadSequence() == headSequence ? messages : List.of();
-                  callback.accept(removeHeldMessages(entry, run));
-                }));
-    long costBytes = WorkCost.computeCost(count, (long) count * entry.getMaxMessageBytes());
-    runtime.flows.getDeliveryFlow(entry.queue.queueId).chargeCost(costBytes);
+        stateRead,
+        messages -> {
+          loadingMessageCount -= count;
+          subscribers.loadingMessageCount -= count;
+          run.messages = entry.getHeadSequence() == headSequence ? messages : List.of();
+          callback.accept(removeHeldMessages(entry, run));
+        });
+    chargeFlow(entry, count);
+  }
+
+  /**
+   * Passes a key's first messages to {@code callback} once {@code stateRead} is ready too. Those
+   * that are in memory are borrowed only then, which saves their copy.
+   */
+  private void readMessages(
+      KeyEntry entry, int count, Operation stateRead, Consumer<List<StoredMessage>> callback) {
+    if (reader.borrowMessages(entry, count).isEmpty()) {
+      reader.readMessages(
+          entry, 0, count, messages -> stateRead.start(() -> callback.accept(messages)));
+      return;
+    }
+    long headSequence = entry.getHeadSequence();
+    stateRead.start(
+        () -> {
+          boolean removed = entry.getHeadSequence() != headSequence;
+          List<StoredMessage> messages = removed ? List.of() : reader.borrowMessages(entry, count);
+          if (removed || !messages.isEmpty()) {
+            callback.accept(messages);
+          } else {
+            reader.readMessages(entry, 0, count, callback);
+          }
+        });
   }
 
   /** Returns an upper bound on the heap of the run that {@link #loadRun} would read. */
@@ -134,10 +177,7 @@ public final class RunLoader {
   /** Returns the run up to its first held message, or null if that leaves nothing. */
   private @Nullable Run removeHeldMessages(KeyEntry entry, Run run) {
     List<StoredMessage> messages = run.messages;
-    int count = 0;
-    while (count < messages.size() && !holds.isHeld(messages.get(count).header())) {
-      count++;
-    }
+    int count = countUnheldMessages(messages);
     if (count > 0) {
       run.messages = count < messages.size() ? messages.subList(0, count) : messages;
       return run;
@@ -147,9 +187,23 @@ public final class RunLoader {
       keys.resumeKey(entry);
     } else {
       runtime.metrics.heldKeys.increment();
-      holds.runWhenReleased(messages.get(0).header().getHold(), () -> keys.resumeKey(entry));
+      holds.runWhenReleased(messages.get(0).attributes().getHold(), () -> keys.resumeKey(entry));
     }
     return null;
+  }
+
+  private int countUnheldMessages(List<StoredMessage> messages) {
+    int count = 0;
+    while (count < messages.size() && !holds.isHeld(messages.get(count).attributes())) {
+      count++;
+    }
+    return count;
+  }
+
+  private void chargeFlow(KeyEntry entry, int messageCount) {
+    long costBytes =
+        WorkCost.computeCost(messageCount, (long) messageCount * entry.getMaxMessageBytes());
+    runtime.flows.getDeliveryFlow(entry.queue.queueId).chargeCost(costBytes);
   }
 
   private void chargeMemory(Run run, long byteCount) {

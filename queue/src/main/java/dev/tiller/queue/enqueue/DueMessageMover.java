@@ -123,15 +123,16 @@ final class DueMessageMover implements DelayTimers.DueHandler {
       List<TransferRecord> records,
       Runnable onCommitted) {
     Operation operation = new Operation();
-    MessageWriter.Batch batch =
-        writer.prepareBatch(records.stream().map(TransferRecord::getMessage).toList(), operation);
+    KeyPins pins =
+        writer.pinKeysOfCopies(
+            records.stream().map(TransferRecord::getMessage).toList(), operation);
     operation.start(
         () -> {
           for (int index = 0; index < records.size(); index++) {
             rows.deleteMessage(queue, messageKeys.get(index));
-            batch.storeRecord(index, records.get(index));
+            writer.storeRecord(records.get(index));
           }
-          batch.close();
+          pins.releaseKeys();
           runtime.store.afterCommit(onCommitted);
         });
   }

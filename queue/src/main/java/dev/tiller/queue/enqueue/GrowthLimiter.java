@@ -1,10 +1,9 @@
 package dev.tiller.queue.enqueue;
 
-import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
-import dev.tiller.protocol.wire.Commit;
-import dev.tiller.protocol.wire.Header;
-import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.packed.CommitView;
+import dev.tiller.protocol.packed.MessageContent;
+import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.Lease;
@@ -13,6 +12,7 @@ import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.shard.DiskReserve;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowStore;
+import dev.tiller.transport.buffer.SharedBuffer;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
@@ -58,13 +58,13 @@ public final class GrowthLimiter {
   }
 
   /** Returns whether {@code commit} would grow a queue that has used its allowance. */
-  public boolean shouldRefuseCommit(KeyEntry entry, Lease lease, Commit commit) {
+  public boolean shouldRefuseCommit(KeyEntry entry, Lease lease, CommitView commit) {
     if (store.isDiskFull() && store.isOverloaded()) {
       // No replica has subtracted the uncommitted bytes from its free space yet.
-      return commit.getOutputsCount() > 0 || commit.hasState();
+      return commit.outputs().size() > 0 || commit.state() != null;
     }
-    for (int index = 0; index < commit.getOutputsCount(); index++) {
-      if (isOutOfSpace(commit.getOutputs(index).getRouteKey())) {
+    for (int index = 0; index < commit.outputs().size(); index++) {
+      if (isOutOfSpace(commit.outputs().get(index).routeKey())) {
         return true;
       }
     }
@@ -88,20 +88,18 @@ public final class GrowthLimiter {
 
   /** Notes what the commits of a new lease will free. Any other lease counts as freeing nothing. */
   public void recordGrant(
-      KeyEntry entry, Lease lease, List<StoredMessage> messages, @Nullable ByteString state) {
+      KeyEntry entry, Lease lease, List<StoredMessage> messages, @Nullable SharedBuffer state) {
     if (store.isDiskFull()) {
       lease.messageBytes =
           messages.stream()
-              .mapToInt(
-                  message ->
-                      measureMessage(entry, message.body(), message.header().getHeadersList()))
+              .mapToInt(message -> measureMessage(entry.key.length, message.content()))
               .toArray();
-      lease.stateBytes = state == null ? 0 : measureRow(entry, state.size());
+      lease.stateBytes = state == null ? 0 : measureRow(entry.key.length, state.getLength());
     }
   }
 
   /** Counts the acknowledgements and the state of an accepted commit, without its outputs. */
-  public void recordCommit(KeyEntry entry, Lease lease, Commit commit) {
+  public void recordCommit(KeyEntry entry, Lease lease, CommitView commit) {
     if (store.isDiskReserveLow()) {
       addGrowth(entry.queue.queueId, computeGrowthBytes(entry, lease, commit));
     }
@@ -118,10 +116,12 @@ public final class GrowthLimiter {
     }
   }
 
-  void recordMessage(KeyEntry entry, OutgoingMessage message) {
-    if (store.isDiskReserveLow()) {
+  /** Counts a new message against its queue's allowance, if it belongs to this shard. */
+  public void recordMessage(MessageView message) {
+    if (store.isDiskReserveLow() && range.contains(message.routeKey())) {
       addGrowth(
-          entry.queue.queueId, measureMessage(entry, message.getBody(), message.getHeadersList()));
+          RouteKeys.getQueueId(message.routeKey()),
+          measureMessage(message.key().getLength(), message.content()));
     }
   }
 
@@ -135,28 +135,28 @@ public final class GrowthLimiter {
         Math.min(newBytes, QUEUE_ALLOWANCE_BYTES) - Math.min(oldBytes, QUEUE_ALLOWANCE_BYTES);
   }
 
-  private static long computeGrowthBytes(KeyEntry entry, Lease lease, Commit commit) {
+  private static long computeGrowthBytes(KeyEntry entry, Lease lease, CommitView commit) {
     long growthBytes = (long) measureNewState(entry, lease, commit) - lease.stateBytes;
-    for (int index = 0; lease.messageBytes != null && index < commit.getMessageCount(); index++) {
-      growthBytes -= lease.messageBytes[commit.getFirstIndex() + index];
+    for (int index = 0; lease.messageBytes != null && index < commit.messageCount(); index++) {
+      growthBytes -= lease.messageBytes[commit.firstIndex() + index];
     }
     return growthBytes;
   }
 
-  private static int measureNewState(KeyEntry entry, Lease lease, Commit commit) {
-    if (commit.hasState()) {
-      return measureRow(entry, commit.getState().size());
+  private static int measureNewState(KeyEntry entry, Lease lease, CommitView commit) {
+    if (commit.state() != null) {
+      return measureRow(entry.key.length, commit.getStateBytes());
     }
-    return commit.getDeleteState() ? 0 : lease.stateBytes;
+    return commit.deletesState() ? 0 : lease.stateBytes;
   }
 
   /** Includes the row of the message's key. */
-  private static int measureMessage(KeyEntry entry, ByteString body, List<Header> headers) {
-    int headerBytes = headers.stream().mapToInt(Header::getSerializedSize).sum();
-    return measureRow(entry, body.size() + headerBytes) + measureRow(entry, 0);
+  private static int measureMessage(int keyBytes, MessageContent content) {
+    int contentBytes = content.bytes().getLength() - MessageContent.PREFIX_BYTES;
+    return measureRow(keyBytes, contentBytes) + measureRow(keyBytes, 0);
   }
 
-  private static int measureRow(KeyEntry entry, int contentBytes) {
-    return ROW_OVERHEAD_BYTES + entry.key.length + contentBytes;
+  private static int measureRow(int keyBytes, int contentBytes) {
+    return ROW_OVERHEAD_BYTES + keyBytes + contentBytes;
   }
 }

@@ -45,19 +45,20 @@ final class LegacyDelayMigration {
     }
     List<TransferRecord> records = rows.stream().map(LegacyDelayMigration::parseRecord).toList();
     Operation operation = new Operation();
-    MessageWriter.Batch batch =
-        writer.prepareBatch(records.stream().map(TransferRecord::getMessage).toList(), operation);
+    KeyPins pins =
+        writer.pinKeysOfCopies(
+            records.stream().map(TransferRecord::getMessage).toList(), operation);
     operation.start(
         () -> {
           for (int index = 0; index < records.size(); index++) {
             runtime.store.delete(rows.get(index).key());
             long routeKey = records.get(index).getMessage().getRouteKey();
             if (!runtime.catalog.isDeleted(RouteKeys.getQueueId(routeKey))) {
-              batch.storeRecord(index, records.get(index));
+              writer.storeRecord(records.get(index));
             }
           }
-          batch.forwardMessages(owner);
-          batch.close();
+          writer.forwardMessages(owner);
+          pins.releaseKeys();
           runtime.store.afterCommit(() -> outbox.runWhenStored(owner, continuation));
         });
   }

@@ -2,9 +2,8 @@ package dev.tiller.queue.enqueue;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import dev.tiller.protocol.wire.Hold;
+import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.OutgoingMessage;
-import dev.tiller.protocol.wire.StagedBody;
 import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
@@ -14,6 +13,7 @@ import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.RowKey;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +26,7 @@ public final class MessageWriter {
   private final KeyEditor editor;
   private final Outbox outbox;
   private final DelayedMessages delayedMessages;
+  private final List<TransferRecord.Builder> remoteRecords = new ArrayList<>();
 
   /** Creates a writer. */
   public MessageWriter(
@@ -55,115 +56,135 @@ public final class MessageWriter {
     return delayedMessages;
   }
 
-  /** Makes {@code operation} wait for the messages' keys. Its body must close the batch. */
-  public Batch prepareBatch(List<OutgoingMessage> messages, Operation operation) {
-    Batch batch = new Batch(messages);
+  /** Returns whether the current task can store {@code messages} without {@link #pinKeys}. */
+  public boolean canStoreNow(List<MessageView> messages) {
     for (int index = 0; index < messages.size(); index++) {
-      OutgoingMessage message = messages.get(index);
-      long routeKey = message.getRouteKey();
-      if (!runtime.range.contains(routeKey)) {
-        batch.hasRemoteMessages = true;
-      } else if (message.getKey().isEmpty()) {
-        batch.entries[index] = keys.acquireSyntheticKey(routeKey, operation);
-      } else {
-        batch.entries[index] = keys.acquireKey(routeKey, message.getKey(), operation);
+      if (!canStoreNow(messages.get(index))) {
+        return false;
       }
     }
-    return batch;
+    return true;
   }
 
-  /** Messages whose keys are acquired. Any of them may be stored, in order, in one task. */
-  public final class Batch {
-    private final List<OutgoingMessage> messages;
-    private final @Nullable KeyEntry[] entries;
-    private final List<TransferRecord.Builder> remoteRecords = new ArrayList<>(0);
-    private boolean hasRemoteMessages;
+  /** Returns whether the current task can store {@code message} without {@link #pinKeys}. */
+  public boolean canStoreNow(MessageView message) {
+    // A delayed message does not change its key, whose release could then evict it. The next
+    // message
+    // of that queue would need a read.
+    return !runtime.range.contains(message.routeKey())
+        || (message.delayMs() == 0 && keys.isKeyKnown(message.routeKey(), message.key()));
+  }
 
-    private Batch(List<OutgoingMessage> messages) {
-      this.messages = messages;
-      entries = new KeyEntry[messages.size()];
+  /** Makes {@code operation} wait for the messages' keys. Its body must release the result. */
+  public KeyPins pinKeys(List<MessageView> messages, Operation operation) {
+    KeyPins pins = new KeyPins(keys);
+    messages.forEach(message -> pinKey(pins, message.routeKey(), message.key(), operation));
+    return pins;
+  }
+
+  /** Like {@link #pinKeys}, for {@link #storeCopy} and {@link #storeRecord}. */
+  public KeyPins pinKeysOfCopies(List<OutgoingMessage> messages, Operation operation) {
+    KeyPins pins = new KeyPins(keys);
+    for (OutgoingMessage message : messages) {
+      pinKey(pins, message.getRouteKey(), SharedBuffer.copyOf(message.getKey()), operation);
     }
+    return pins;
+  }
 
-    /** Stores all messages so that none is delivered before each has its position. */
-    public void storeOutputs(RowKey owner) {
-      Hold hold = hasRemoteMessages && entries.length > 1 ? outbox.createNextHold() : null;
-      for (int index = 0; index < entries.length; index++) {
-        recordGrowth(index);
-        // Whether a remote output needs a hold depends on the transfer that carries it.
-        storeMessage(
-            entries[index], messages.get(index), entries[index] == null ? null : hold, null);
-      }
-      forwardRemoteMessages(owner, true);
+  /** Stores a commit's outputs so that none is delivered before each has its position. */
+  public void storeOutputs(KeyEntry owner, List<MessageView> outputs) {
+    TransferRecord hold =
+        outputs.size() > 1 && !outputs.stream().allMatch(this::isLocal)
+            ? TransferRecord.newBuilder().setHold(outbox.createNextHold()).build()
+            : null;
+    for (int index = 0; index < outputs.size(); index++) {
+      MessageView output = outputs.get(index);
+      growth.recordMessage(output);
+      // Whether a remote output needs a hold depends on the transfer that carries it.
+      storeMessage(output, isLocal(output) ? hold : null);
     }
+    forwardOutputs(owner);
+  }
 
-    /** Stores one message of a send. {@link #forwardMessages} must follow. */
-    public void storeMessage(int index) {
-      storeMessage(entries[index], messages.get(index), null, null);
+  /**
+   * Stores a borrowed message. If it may belong to another shard, {@link #forwardMessages} must
+   * follow in the same task.
+   *
+   * @param extras the message's origin and the record's fields other than the message, or null if
+   *     there are none
+   */
+  public void storeMessage(MessageView message, @Nullable TransferRecord extras) {
+    if (!isLocal(message)) {
+      remoteRecords.add(createRecord(message, extras));
+      return;
     }
-
-    private void storeMessage(
-        @Nullable KeyEntry entry,
-        OutgoingMessage message,
-        @Nullable Hold hold,
-        @Nullable StagedBody stagedBody) {
-      if (entry == null) {
-        remoteRecords.add(createRecord(message, hold));
-      } else if (message.getDelayMs() > 0) {
-        delayedMessages.addMessage(entry.queue, createRecord(message, hold).build());
-      } else {
-        editor.appendMessage(entry, message, hold, stagedBody);
-      }
+    KeyEntry entry = acquireKey(message.routeKey(), message.key());
+    checkState(entry.isLoaded(), "the message's key is neither known nor pinned");
+    if (extras != null && extras.getDelayedNumber() != 0) {
+      delayedMessages.addLegacyMessage(entry.queue, createRecord(message, extras).build());
+    } else if (message.delayMs() > 0) {
+      delayedMessages.addMessage(
+          entry.queue, createRecord(message, extras).clearPosition().build());
+    } else {
+      editor.appendMessage(entry, message.content(), extras);
     }
+    keys.releaseKey(entry);
+  }
 
-    /** Adds the stored messages for other shards to the outbox, as independent messages. */
-    public void forwardMessages(@Nullable RowKey owner) {
-      forwardRemoteMessages(owner, false);
-    }
+  /** Does {@link #storeMessage} for a copy of a stored message. */
+  public void storeCopy(OutgoingMessage copy) {
+    storeRecord(TransferRecord.newBuilder().setMessage(copy).build());
+  }
 
-    /** Releases the keys. */
-    public void close() {
-      checkState(remoteRecords.isEmpty(), "stored messages were not forwarded");
-      for (KeyEntry entry : entries) {
-        if (entry != null) {
-          keys.releaseKey(entry);
-        }
-      }
-    }
-
-    /** Counts a message that is new to this shard against its queue's disk allowance. */
-    void recordGrowth(int index) {
-      KeyEntry entry = entries[index];
-      if (entry != null) {
-        growth.recordMessage(entry, messages.get(index));
-      }
-    }
-
-    /** Stores a record whose message has the same key as the message with {@code index}. */
-    void storeRecord(int index, TransferRecord record) {
-      KeyEntry entry = entries[index];
-      if (entry == null) {
-        remoteRecords.add(record.toBuilder());
-      } else if (record.getDelayedNumber() != 0) {
-        delayedMessages.addLegacyMessage(entry.queue, record);
-      } else {
-        storeMessage(
-            entry,
-            record.getMessage(),
-            record.hasHold() ? record.getHold() : null,
-            record.hasStagedBody() ? record.getStagedBody() : null);
-      }
-    }
-
-    private void forwardRemoteMessages(@Nullable RowKey owner, boolean atomic) {
-      if (!remoteRecords.isEmpty()) {
-        outbox.addGroup(owner, remoteRecords, atomic);
-        remoteRecords.clear();
-      }
+  /** Adds the stored messages for other shards to the outbox, as independent messages. */
+  public void forwardMessages(@Nullable RowKey owner) {
+    if (!remoteRecords.isEmpty()) {
+      addOutboxGroup(owner, false);
     }
   }
 
-  private static TransferRecord.Builder createRecord(OutgoingMessage message, @Nullable Hold hold) {
-    TransferRecord.Builder record = TransferRecord.newBuilder().setMessage(message);
-    return hold == null ? record : record.setHold(hold);
+  /** Like {@link #forwardMessages}, for messages that are delivered only once all are stored. */
+  public void forwardOutputs(KeyEntry owner) {
+    if (!remoteRecords.isEmpty()) {
+      addOutboxGroup(owner.getRowKey(), true);
+    }
+  }
+
+  void storeRecord(TransferRecord record) {
+    storeMessage(MessageView.copyOf(record.getMessage()), record);
+  }
+
+  private void addOutboxGroup(@Nullable RowKey owner, boolean atomic) {
+    outbox.addGroup(owner, remoteRecords, atomic);
+    remoteRecords.clear();
+  }
+
+  private boolean isLocal(MessageView message) {
+    return runtime.range.contains(message.routeKey());
+  }
+
+  /** The synthetic key of an unkeyed message stays unused, and only pins its queue. */
+  private void pinKey(KeyPins pins, long routeKey, SharedBuffer key, Operation operation) {
+    if (runtime.range.contains(routeKey)) {
+      pins.addKey(acquireKey(routeKey, key), operation);
+    }
+  }
+
+  private KeyEntry acquireKey(long routeKey, SharedBuffer key) {
+    return key.getLength() == 0
+        ? keys.acquireSyntheticKey(routeKey)
+        : keys.acquireKey(routeKey, key);
+  }
+
+  private static TransferRecord.Builder createRecord(
+      MessageView message, @Nullable TransferRecord extras) {
+    if (extras == null) {
+      return TransferRecord.newBuilder().setMessage(message.toMessage());
+    }
+    TransferRecord.Builder record = extras.toBuilder().setMessage(message.toMessage());
+    if (extras.getMessage().hasOrigin()) {
+      record.getMessageBuilder().setOrigin(extras.getMessage().getOrigin());
+    }
+    return record;
   }
 }

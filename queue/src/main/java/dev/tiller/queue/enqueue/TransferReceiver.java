@@ -1,6 +1,7 @@
 package dev.tiller.queue.enqueue;
 
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.QueryWatermark;
@@ -109,7 +110,7 @@ public final class TransferReceiver {
       redirectIfQueueDeleted(records, index, operation);
       messages.add(records.get(index).getMessage());
     }
-    MessageWriter.Batch batch = writer.prepareBatch(messages, operation);
+    KeyPins pins = writer.pinKeysOfCopies(messages, operation);
     operation.start(
         () -> {
           if (source.isFenced(transfer.getSourceEpoch())) {
@@ -124,9 +125,9 @@ public final class TransferReceiver {
             call.respond(
                 Response.newBuilder().setTransfer(TransferResponse.newBuilder().setDeferred(true)));
           } else {
-            runtime.respondAfterCommit(call, storeRecords(transfer, records, source, batch));
+            runtime.respondAfterCommit(call, storeRecords(transfer, records, source));
           }
-          batch.close();
+          pins.releaseKeys();
         });
   }
 
@@ -160,25 +161,23 @@ public final class TransferReceiver {
   }
 
   private Response.Builder storeRecords(
-      StoreRecords transfer,
-      List<TransferRecord> records,
-      TransferSources.Source source,
-      MessageWriter.Batch batch) {
+      StoreRecords transfer, List<TransferRecord> records, TransferSources.Source source) {
     TransferResponse.Builder response = TransferResponse.newBuilder();
     long watermark = source.getWatermark();
     for (int index = 0; index < records.size(); index++) {
       TransferRecord record = records.get(index);
       if (record.getPosition() > watermark) {
         watermark = record.getPosition();
-        batch.recordGrowth(index);
-        batch.storeRecord(index, record);
+        MessageView message = MessageView.copyOf(record.getMessage());
+        growth.recordMessage(message);
+        writer.storeMessage(message, record);
         runtime.flows.onRecordStored(record, response);
       }
       if (transfer.getHasSends() || growth.isOutOfSpace(record.getMessage().getRouteKey())) {
         reportIfRefusing(record.getMessage().getRouteKey(), response);
       }
     }
-    batch.forwardMessages(null);
+    writer.forwardMessages(null);
     sources.advanceWatermark(source, watermark);
     return Response.newBuilder().setTransfer(response);
   }

@@ -2,7 +2,7 @@ package dev.tiller.queue.flow;
 
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.WorkCost;
-import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.shard.ShardContext;
@@ -53,17 +53,17 @@ public final class ShardFlows {
   }
 
   /** Charges the local outputs of a commit, and passes the pressure of all to its queue. */
-  public void onOutputsStored(int sourceQueueId, List<OutgoingMessage> outputs) {
+  public void onOutputsStored(int sourceQueueId, List<MessageView> outputs) {
     if (outputs.isEmpty()) {
       return;
     }
     QueueFlows source = getFlows(sourceQueueId);
     source.hasOutputs = true;
     for (int index = 0; index < outputs.size(); index++) {
-      OutgoingMessage output = outputs.get(index);
-      QueueFlows destination = getFlows(RouteKeys.getQueueId(output.getRouteKey()));
-      if (context.range().contains(output.getRouteKey())) {
-        destination.arrivals.chargeCost(computeStoreCost(1, output.getSerializedSize()));
+      MessageView output = outputs.get(index);
+      QueueFlows destination = getFlows(RouteKeys.getQueueId(output.routeKey()));
+      if (context.range().contains(output.routeKey())) {
+        destination.arrivals.chargeCost(computeStoreCost(1, output.getSizeBytes()));
         source.outputPressure.recordSample(destination.arrivals.getDebtPressure());
       } else {
         source.outputPressure.recordSample(destination.remotePressure.getPressure());

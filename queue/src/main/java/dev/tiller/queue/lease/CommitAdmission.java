@@ -1,7 +1,7 @@
 package dev.tiller.queue.lease;
 
 import dev.tiller.protocol.WorkCost;
-import dev.tiller.protocol.wire.Commit;
+import dev.tiller.protocol.packed.CommitView;
 import dev.tiller.queue.flow.Flow;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -24,28 +24,28 @@ final class CommitAdmission {
     this.leases = leases;
   }
 
+  /** Charges a commit that never waits and returns true, or else returns false. */
+  boolean tryAdmitCommit(KeyEntry entry, CommitView commit) {
+    long excessBytes = computeExcessBytes(entry, commit);
+    if (excessBytes > runtime.sizes.smallSendBytes()) {
+      return false;
+    }
+    if (excessBytes > 0) {
+      runtime.flows.getDeliveryFlow(entry.queue.queueId).chargeCost(excessBytes);
+    }
+    return true;
+  }
+
   /** Runs {@code starter} now or in its turn, but within half of the lease's remaining time. */
-  void admitCommit(KeyEntry entry, Commit commit, Runnable starter) {
-    long messageCount = commit.getMessageCount();
-    long excessBytes =
-        WorkCost.computeCost(commit.getOutputsCount(), commit.getSerializedSize())
-            - WorkCost.computeCost(messageCount, messageCount * entry.getMaxMessageBytes());
-    if (excessBytes <= 0) {
+  void admitCommit(KeyEntry entry, CommitView commit, Runnable starter) {
+    if (tryAdmitCommit(entry, commit)) {
       starter.run();
       return;
     }
-    if (excessBytes <= runtime.sizes.smallSendBytes()) {
-      startCommit(entry, excessBytes, starter);
-    } else {
-      admitAmplifyingCommit(entry, commit, excessBytes, starter);
-    }
-  }
-
-  private void admitAmplifyingCommit(
-      KeyEntry entry, Commit commit, long excessBytes, Runnable starter) {
+    long excessBytes = computeExcessBytes(entry, commit);
     runtime.flows.onAmplifyingCommit(entry.queue.queueId);
     Flow flow = runtime.flows.getDeliveryFlow(entry.queue.queueId);
-    long maxWaitMs = Math.min(MAX_WAIT_MS, leases.getRemainingMs(entry, commit.getLease()) / 2);
+    long maxWaitMs = Math.min(MAX_WAIT_MS, leases.getRemainingMs(entry, commit.lease()) / 2);
     if (flow.isOpen() || maxWaitMs <= 0) {
       startCommit(entry, excessBytes, starter);
       return;
@@ -56,6 +56,12 @@ final class CommitAdmission {
     Runnable finishWait = () -> pendingStart.getAndSet(() -> {}).run();
     flow.awaitTurn(finishWait);
     runtime.scheduleTask(maxWaitMs, finishWait);
+  }
+
+  private static long computeExcessBytes(KeyEntry entry, CommitView commit) {
+    long messageCount = commit.messageCount();
+    return WorkCost.computeCost(commit.outputs().size(), commit.getSizeBytes())
+        - WorkCost.computeCost(messageCount, messageCount * entry.getMaxMessageBytes());
   }
 
   private void startCommit(KeyEntry entry, long excessBytes, Runnable starter) {

@@ -3,13 +3,16 @@ package dev.tiller.queue.lease;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.packed.CommitView;
+import dev.tiller.protocol.packed.LeaseView;
+import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.CommitResult;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
-import dev.tiller.protocol.wire.LeaseHandle;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.queue.enqueue.GrowthLimiter;
+import dev.tiller.queue.enqueue.KeyPins;
 import dev.tiller.queue.enqueue.MessageWriter;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
@@ -20,6 +23,7 @@ import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
 import dev.tiller.shard.RowKey;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -56,61 +60,98 @@ public final class CommitHandler {
     admission = new CommitAdmission(runtime, leases);
   }
 
-  /** Handles a {@link Commit}. */
+  /** Handles a commit. */
   public void onCommit(Call call) {
-    Commit commit = call.getRequest().getCommit();
+    CommitView commit = toView(call);
     Failure failure = checkRequest(call.getPrincipal(), commit);
+    if (failure == null) {
+      failure = Validation.checkCommit(call.getRequest().getCommit());
+    }
     if (failure != null) {
       runtime.failAfterCommit(call, failure);
       return;
     }
-    LeaseHandle handle = commit.getLease();
+    KeyEntry entry = keys.acquireKey(commit.lease().routeKey(), commit.lease().key());
+    if (canExecuteNow(entry, commit) && admission.tryAdmitCommit(entry, commit)) {
+      executeCommit(call, entry, commit);
+      keys.releaseKey(entry);
+    } else {
+      enqueueCommit(call, entry, commit);
+    }
+  }
+
+  private static CommitView toView(Call call) {
+    Commit commit = call.getRequest().getCommit();
+    return new CommitView(
+        commit.getOutputsList().stream().map(MessageView::copyOf).toList(),
+        LeaseView.copyOf(commit.getLease()),
+        commit.getFirstIndex(),
+        commit.getMessageCount(),
+        commit.getChainedState(),
+        commit.getDeleteState(),
+        commit.hasState() ? SharedBuffer.copyOf(commit.getState()) : null);
+  }
+
+  private boolean canExecuteNow(KeyEntry entry, CommitView commit) {
+    return entry.isLoaded()
+        && !entry.mayBecomePrepared()
+        && !hasUnstoredEarlierOutputs(entry, commit)
+        && writer.canStoreNow(commit.outputs());
+  }
+
+  /** An output of a later part of a run would reveal an earlier part that is still incomplete. */
+  private boolean hasUnstoredEarlierOutputs(KeyEntry entry, CommitView commit) {
+    return commit.firstIndex() > 0 && outbox.hasRecords(entry.getRowKey());
+  }
+
+  /** Executes a commit after its reads, its key's earlier requests and its admission. */
+  private void enqueueCommit(Call call, KeyEntry entry, CommitView commit) {
     Operation operation = new Operation();
-    KeyEntry entry = keys.acquireKey(handle.getRouteKey(), handle.getKey(), operation);
-    if (commit.getFirstIndex() > 0) {
-      // An output of a later part of a run would reveal an earlier part that is still incomplete.
+    keys.awaitKey(entry, operation);
+    if (commit.firstIndex() > 0) {
       entry.appendWait(operation, outbox::runWhenStoredOrOverdue);
     } else if (entry.mayBecomePrepared()) {
       entry.appendWait(operation, outbox.getPrepares()::runWhenDecidedOrOverdue);
     }
     entry.appendOperation(operation);
-    admission.admitCommit(entry, commit, () -> startCommit(call, entry, operation));
-  }
-
-  private void startCommit(Call call, KeyEntry entry, Operation operation) {
-    Commit commit = call.getRequest().getCommit();
-    MessageWriter.Batch outputs = writer.prepareBatch(commit.getOutputsList(), operation);
-    operation.start(
+    admission.admitCommit(
+        entry,
+        commit,
         () -> {
-          executeCommit(call, entry, outputs);
-          outputs.close();
-          keys.releaseKey(entry);
+          KeyPins outputKeys = writer.pinKeys(commit.outputs(), operation);
+          operation.start(
+              () -> {
+                executeCommit(call, entry, commit);
+                outputKeys.releaseKeys();
+                keys.releaseKey(entry);
+              });
         });
   }
 
-  private @Nullable Failure checkRequest(Principal principal, Commit commit) {
-    int tokenCount = commit.getLease().getTokenCount();
-    Failure failure = leases.checkHandle(principal, commit.getLease());
+  private @Nullable Failure checkRequest(Principal principal, CommitView commit) {
+    int tokenCount = commit.lease().tokenCount();
+    Failure failure = leases.checkHandle(principal, commit.lease());
     if (failure == null) {
-      failure = Validation.checkRange("first_index", commit.getFirstIndex(), 0, tokenCount - 1);
+      failure = Validation.checkRange("first_index", commit.firstIndex(), 0, tokenCount - 1);
     }
     if (failure == null) {
-      int maxCount = tokenCount - commit.getFirstIndex();
-      failure = Validation.checkRange("message_count", commit.getMessageCount(), 1, maxCount);
+      int maxCount = tokenCount - commit.firstIndex();
+      failure = Validation.checkRange("message_count", commit.messageCount(), 1, maxCount);
     }
-    return failure != null ? failure : Validation.checkCommit(commit);
+    return failure;
   }
 
-  private void executeCommit(Call call, KeyEntry entry, MessageWriter.Batch outputs) {
+  private void executeCommit(Call call, KeyEntry entry, CommitView commit) {
     if (entry.isPrepared()) {
       call.fail(LeaseHandler.UNDECIDED_COMMIT);
       return;
     }
-    Commit commit = call.getRequest().getCommit();
-    int endIndex = commit.getFirstIndex() + commit.getMessageCount();
-    Lease lease = leases.findLiveLease(entry, commit.getLease());
+
+    int endIndex = commit.firstIndex() + commit.messageCount();
+    Lease lease = leases.findLiveLease(entry, commit.lease());
     if (lease == null) {
-      runtime.store.afterCommit(() -> answerEndedLease(call, entry.getRowKey(), endIndex));
+      runtime.store.afterCommit(
+          () -> answerEndedLease(call, commit.lease(), entry.getRowKey(), endIndex));
       return;
     }
     if (endIndex <= lease.getCommittedCount()) {
@@ -121,7 +162,7 @@ public final class CommitHandler {
       refuseStaleState(call, entry);
       return;
     }
-    if (commit.getFirstIndex() > 0 && outbox.hasRecords(entry.getRowKey())) {
+    if (hasUnstoredEarlierOutputs(entry, commit)) {
       call.fail(FailureCode.UNAVAILABLE, "another shard has not stored the run's earlier outputs");
       return;
     }
@@ -139,16 +180,16 @@ public final class CommitHandler {
       return;
     }
     growth.recordCommit(entry, lease, commit);
-    commitWriter.writeCommit(entry, lease, commit, outputs);
-    runtime.flows.onOutputsStored(entry.queue.queueId, commit.getOutputsList());
+    commitWriter.writeCommit(entry, lease, commit);
+    runtime.flows.onOutputsStored(entry.queue.queueId, commit.outputs());
     outbox.answerWhenCommittedAndStored(entry.getRowKey(), call, createReply(call));
   }
 
-  private static boolean isComputedFromReplacedState(Commit commit, Lease lease) {
+  private static boolean isComputedFromReplacedState(CommitView commit, Lease lease) {
     return lease.isStateChanged()
-        && !commit.getChainedState()
-        && (commit.hasState() || commit.getDeleteState())
-        && commit.getFirstIndex() == lease.getCommittedCount();
+        && !commit.chainedState()
+        && commit.changesState()
+        && commit.firstIndex() == lease.getCommittedCount();
   }
 
   /** Ends the lease, so that its messages are delivered again with the current state. */
@@ -164,20 +205,20 @@ public final class CommitHandler {
                 + " the state from each message to the next sets chained_state"));
   }
 
-  private @Nullable Failure checkNewCommit(Principal principal, Commit commit, Lease lease) {
-    if (commit.getFirstIndex() != lease.getCommittedCount()) {
+  private @Nullable Failure checkNewCommit(Principal principal, CommitView commit, Lease lease) {
+    if (commit.firstIndex() != lease.getCommittedCount()) {
       return Failures.create(
           FailureCode.SEQUENCE_GAP,
           "first_index is %d but the run's first uncommitted message has index %d"
-              .formatted(commit.getFirstIndex(), lease.getCommittedCount()));
+              .formatted(commit.firstIndex(), lease.getCommittedCount()));
     }
     return checkOutputQueues(principal, commit);
   }
 
-  private @Nullable Failure checkOutputQueues(Principal principal, Commit commit) {
+  private @Nullable Failure checkOutputQueues(Principal principal, CommitView commit) {
     Failure failure = null;
-    for (int index = 0; failure == null && index < commit.getOutputsCount(); index++) {
-      int queueId = RouteKeys.getQueueId(commit.getOutputs(index).getRouteKey());
+    for (int index = 0; failure == null && index < commit.outputs().size(); index++) {
+      int queueId = RouteKeys.getQueueId(commit.outputs().get(index).routeKey());
       failure = runtime.checkAccess(principal, Principal.Right.SEND, queueId);
     }
     return failure;
@@ -197,8 +238,8 @@ public final class CommitHandler {
     };
   }
 
-  private void answerEndedLease(Call call, RowKey owner, int endIndex) {
-    LeaseHandle handle = call.getRequest().getCommit().getLease();
+  private void answerEndedLease(Call call, LeaseView handle, RowKey owner, int endIndex) {
+
     leases
         .getRevocations()
         .readOutcome(
@@ -215,7 +256,7 @@ public final class CommitHandler {
                     call.fail(
                         FailureCode.OUTCOME_UNKNOWN,
                         "the outcome of fencing token %d is no longer recorded"
-                            .formatted(handle.getFirstToken()));
+                            .formatted(handle.firstToken()));
               }
             });
   }

@@ -3,8 +3,9 @@ package dev.tiller.queue.lease;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
-import dev.tiller.protocol.wire.Commit;
+import dev.tiller.protocol.packed.CommitView;
+import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.queue.enqueue.MessageWriter;
 import dev.tiller.queue.expiry.KeyActivity;
 import dev.tiller.queue.ordering.KeyEntry;
@@ -16,6 +17,8 @@ import dev.tiller.queue.outbox.PreparedOutputs;
 import dev.tiller.queue.rows.PreparedCommit;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.shard.RowKey;
+import dev.tiller.transport.buffer.SharedBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,7 @@ public final class CommitWriter {
   private final KeyStates states;
   private final KeyActivity activity;
   private final LeaseTable leases;
+  private final MessageWriter writer;
   private final PreparedOutputs prepares;
 
   /** Creates a writer. */
@@ -35,11 +39,13 @@ public final class CommitWriter {
       KeyStates states,
       KeyActivity activity,
       LeaseTable leases,
+      MessageWriter writer,
       PreparedOutputs prepares) {
     this.keys = keys;
     this.states = states;
     this.activity = activity;
     this.leases = leases;
+    this.writer = writer;
     this.prepares = prepares;
   }
 
@@ -57,15 +63,14 @@ public final class CommitWriter {
         });
   }
 
-  void writeCommit(KeyEntry entry, Lease lease, Commit commit, MessageWriter.Batch outputs) {
-    if (prepares.canPrepare(commit.getOutputsList(), commit.getState().size())) {
+  void writeCommit(KeyEntry entry, Lease lease, CommitView commit) {
+    List<OutgoingMessage> outputs = commit.outputs().stream().map(MessageView::toMessage).toList();
+    if (prepares.canPrepare(outputs, commit.getStateBytes())) {
       PreparedCommit prepared = createPreparedCommit(lease, commit);
-      awaitDecision(
-          entry, prepares.prepareGroup(entry.getRowKey(), prepared, commit.getOutputsList()));
+      awaitDecision(entry, prepares.prepareGroup(entry.getRowKey(), prepared, outputs));
     } else {
-      ByteString state = commit.hasState() ? commit.getState() : null;
-      applyCommit(entry, commit.getMessageCount(), state, commit.getDeleteState());
-      outputs.storeOutputs(entry.getRowKey());
+      applyCommit(entry, commit.messageCount(), commit.state(), commit.deletesState());
+      writer.storeOutputs(entry, commit.outputs());
     }
   }
 
@@ -97,7 +102,7 @@ public final class CommitWriter {
     Lease lease = requireNonNull(entry.getLease());
     lease.prepared = false;
     if (committed) {
-      ByteString state = commit.hasState() ? commit.getState() : null;
+      SharedBuffer state = commit.hasState() ? SharedBuffer.copyOf(commit.getState()) : null;
       applyCommit(entry, commit.getMessageCount(), state, commit.getDeleteState());
     }
     if (lease.revocationDeferred && entry.getLease() != null) {
@@ -107,7 +112,7 @@ public final class CommitWriter {
   }
 
   private void applyCommit(
-      KeyEntry entry, int messageCount, @Nullable ByteString newState, boolean deletesState) {
+      KeyEntry entry, int messageCount, @Nullable SharedBuffer newState, boolean deletesState) {
     leases.commitMessages(entry, requireNonNull(entry.getLease()), messageCount);
     if (newState != null || (deletesState && !entry.isUnkeyed())) {
       states.writeState(entry, newState);
@@ -115,13 +120,14 @@ public final class CommitWriter {
     activity.recordCommit(entry);
   }
 
-  private static PreparedCommit createPreparedCommit(Lease lease, Commit commit) {
+  private static PreparedCommit createPreparedCommit(Lease lease, CommitView commit) {
     PreparedCommit.Builder prepared =
         PreparedCommit.newBuilder()
-            .setOutputRouteKey(commit.getOutputs(0).getRouteKey())
+            .setOutputRouteKey(commit.outputs().get(0).routeKey())
             .setFirstToken(lease.firstToken)
-            .setMessageCount(commit.getMessageCount())
-            .setDeleteState(commit.getDeleteState());
-    return (commit.hasState() ? prepared.setState(commit.getState()) : prepared).build();
+            .setMessageCount(commit.messageCount())
+            .setDeleteState(commit.deletesState());
+    SharedBuffer state = commit.state();
+    return (state == null ? prepared : prepared.setState(state.copyToByteString())).build();
   }
 }

@@ -1,9 +1,11 @@
 package dev.tiller.queue.lease;
 
+import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.queue.enqueue.DeadLetterMessages;
 import dev.tiller.queue.enqueue.GrowthLimiter;
+import dev.tiller.queue.enqueue.KeyPins;
 import dev.tiller.queue.enqueue.MessageWriter;
 import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
@@ -111,15 +113,17 @@ public final class DeadLetterMover {
     }
     long headSequence = entry.getHeadSequence();
     Operation operation = new Operation();
-    MessageWriter.Batch batch = writer.prepareBatch(List.of(copy), operation);
+    KeyPins pins = writer.pinKeysOfCopies(List.of(copy), operation);
     operation.start(
         () -> {
           if (entry.isParked() && entry.getHeadSequence() == headSequence) {
             editor.discardMessages(entry, messages);
-            batch.storeOutputs(entry.getRowKey());
+            growth.recordMessage(MessageView.copyOf(copy));
+            writer.storeCopy(copy);
+            writer.forwardOutputs(entry);
             runtime.metrics.deadLetteredMessages.increment();
           }
-          batch.close();
+          pins.releaseKeys();
           finishMove(entry);
         });
   }

@@ -3,9 +3,9 @@ package dev.tiller.queue.lease;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.packed.LeaseView;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
-import dev.tiller.protocol.wire.LeaseHandle;
 import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.RenewResult;
@@ -44,7 +44,11 @@ public final class LeaseHandler {
   /** Handles a {@link Nack}, after the commits of its key that arrived before it. */
   public void onNack(Call call) {
     Nack nack = call.getRequest().getNack();
-    answerCall(call, nack.getLease(), true, (entry, lease) -> executeNack(nack, entry, lease));
+    answerCall(
+        call,
+        LeaseView.copyOf(nack.getLease()),
+        true,
+        (entry, lease) -> executeNack(nack, entry, lease));
   }
 
   /** Handles a {@link Renew}. It overtakes a commit that waits, which needs the lease to last. */
@@ -57,7 +61,7 @@ public final class LeaseHandler {
     }
     answerCall(
         call,
-        renew.getLease(),
+        LeaseView.copyOf(renew.getLease()),
         false,
         (entry, lease) -> {
           int remainingMs = leases.renewLease(entry, lease, renew.getLeaseMs());
@@ -66,15 +70,15 @@ public final class LeaseHandler {
         });
   }
 
-  static Response.Builder createLeaseExpired(LeaseHandle handle) {
+  static Response.Builder createLeaseExpired(LeaseView handle) {
     return Failures.createResponse(
         FailureCode.LEASE_EXPIRED,
-        "the lease with fencing token " + handle.getFirstToken() + " has ended");
+        "the lease with fencing token " + handle.firstToken() + " has ended");
   }
 
   private void answerCall(
       Call call,
-      LeaseHandle handle,
+      LeaseView handle,
       boolean ordered,
       BiFunction<KeyEntry, Lease, Response.Builder> handler) {
     Failure failure = leases.checkHandle(call.getPrincipal(), handle);
@@ -83,7 +87,7 @@ public final class LeaseHandler {
       return;
     }
     Operation operation = new Operation();
-    KeyEntry entry = keys.acquireKey(handle.getRouteKey(), handle.getKey(), operation);
+    KeyEntry entry = keys.acquireKey(handle.routeKey(), handle.key().copyToByteString(), operation);
     if (ordered) {
       entry.appendWait(operation, prepares::runWhenDecidedOrOverdue);
       entry.appendOperation(operation);
@@ -104,7 +108,7 @@ public final class LeaseHandler {
   private Response.Builder executeNack(Nack nack, KeyEntry entry, Lease lease) {
     long index = Integer.toUnsignedLong(nack.getIndex());
     if (index < lease.getCommittedCount()) {
-      return createLeaseExpired(nack.getLease());
+      return createLeaseExpired(LeaseView.copyOf(nack.getLease()));
     }
     if (index > lease.getCommittedCount()) {
       return Failures.createResponse(

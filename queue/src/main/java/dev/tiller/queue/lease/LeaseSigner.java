@@ -1,7 +1,9 @@
 package dev.tiller.queue.lease;
 
+import dev.tiller.protocol.packed.LeaseView;
 import dev.tiller.queue.rows.ShardRowOrBuilder;
 import dev.tiller.queue.runtime.SipHash;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
@@ -21,10 +23,21 @@ final class LeaseSigner {
     hashFunction = new SipHash(shardRow.getSecretHigh(), shardRow.getSecretLow());
   }
 
+  boolean hasValidSignature(LeaseView handle, String principalName) {
+    return handle.signature()
+        == computeSignature(
+            handle.routeKey(),
+            handle.key(),
+            handle.unkeyed(),
+            handle.firstToken(),
+            handle.tokenCount(),
+            principalName);
+  }
+
   /** Returns the signature of a handle's other fields and the name of its principal. */
   long computeSignature(
       long routeKey,
-      byte[] key,
+      SharedBuffer key,
       boolean unkeyed,
       long firstToken,
       int tokenCount,
@@ -33,12 +46,14 @@ final class LeaseSigner {
       lastName = principalName;
       lastNameBytes = principalName.getBytes(StandardCharsets.UTF_8);
     }
-    int length = FIXED_BYTES + key.length + lastNameBytes.length;
+    int length = FIXED_BYTES + key.getLength() + lastNameBytes.length;
     if (input.capacity() < length) {
       input = ByteBuffer.allocate(length);
     }
-    input.clear().putLong(firstToken).putInt(tokenCount).putInt(key.length);
-    input.put((byte) (unkeyed ? 1 : 0)).put(key).put(lastNameBytes);
+    input.clear().putLong(firstToken).putInt(tokenCount).putInt(key.getLength());
+    input.put((byte) (unkeyed ? 1 : 0));
+    key.getBytes(0, input.array(), FIXED_BYTES, key.getLength());
+    input.put(FIXED_BYTES + key.getLength(), lastNameBytes);
     return hashFunction.computeHash(Long.reverseBytes(routeKey), input.array(), length);
   }
 }

@@ -3,14 +3,12 @@ package dev.tiller.queue.lease;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.LeaseView;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
-import dev.tiller.protocol.wire.LeaseHandle;
-import dev.tiller.protocol.wire.LeaseHandleOrBuilder;
 import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.QueueSettings;
@@ -25,6 +23,7 @@ import dev.tiller.queue.ordering.WorkerLeaseIndex;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Principal;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -73,10 +72,10 @@ public final class LeaseTable {
   }
 
   /** Leases a key's first {@code messages} to a worker, and returns the signed handle. */
-  public LeaseHandle grantLease(
+  public LeaseView grantLease(
       KeyEntry entry,
       List<StoredMessage> messages,
-      @Nullable ByteString state,
+      @Nullable SharedBuffer state,
       long workerId,
       int subscriptionSequence,
       Principal principal,
@@ -95,24 +94,12 @@ public final class LeaseTable {
     editor.startLease(entry, lease, messages);
     growth.recordGrant(entry, lease, messages, state);
     indexLease(entry);
-    LeaseHandle.Builder handle =
-        LeaseHandle.newBuilder()
-            .setRouteKey(entry.routeKey)
-            .setKey(entry.wrapKey())
-            .setUnkeyed(entry.isUnkeyed())
-            .setFirstToken(lease.firstToken)
-            .setTokenCount(count);
-    return handle.setSignature(computeSignature(handle, principal)).build();
-  }
-
-  private long computeSignature(LeaseHandleOrBuilder handle, Principal principal) {
-    return signer.computeSignature(
-        handle.getRouteKey(),
-        handle.getKey().toByteArray(),
-        handle.getUnkeyed(),
-        handle.getFirstToken(),
-        handle.getTokenCount(),
-        principal.getName());
+    SharedBuffer key = SharedBuffer.wrap(entry.key);
+    long signature =
+        signer.computeSignature(
+            entry.routeKey, key, entry.isUnkeyed(), lease.firstToken, count, lease.principalName);
+    return new LeaseView(
+        entry.routeKey, lease.firstToken, count, signature, entry.isUnkeyed(), key);
   }
 
   /** Adds the lease of a key to the index. */
@@ -189,23 +176,23 @@ public final class LeaseTable {
   }
 
   /** Returns the refusal of a handle that this shard did not issue to the caller, or null. */
-  @Nullable Failure checkHandle(Principal principal, LeaseHandle handle) {
-    if (!runtime.range.contains(handle.getRouteKey())) {
+  @Nullable Failure checkHandle(Principal principal, LeaseView handle) {
+    if (!runtime.range.contains(handle.routeKey())) {
       return runtime.createWrongShard();
     }
-    if (handle.getKey().size() > Limits.MAX_KEY_BYTES
-        || handle.getSignature() != computeSignature(handle, principal)) {
+    if (handle.key().getLength() > Limits.MAX_KEY_BYTES
+        || !signer.hasValidSignature(handle, principal.getName())) {
       return Failures.create(
           FailureCode.INVALID_REQUEST, "the lease was altered or belongs to another principal");
     }
-    int queueId = RouteKeys.getQueueId(handle.getRouteKey());
+    int queueId = RouteKeys.getQueueId(handle.routeKey());
     Failure failure = runtime.checkAccess(principal, Principal.Right.CONSUME, queueId);
     // A retry of a commit that preceded the queue's deletion still gets its original answer.
     return failure == null || failure.getCode() == FailureCode.QUEUE_NOT_FOUND ? null : failure;
   }
 
   /** Returns the lease that {@code handle} names, or null if it has ended or ends now. */
-  @Nullable Lease findLiveLease(KeyEntry entry, LeaseHandle handle) {
+  @Nullable Lease findLiveLease(KeyEntry entry, LeaseView handle) {
     expireLeaseIfDue(entry);
     if (entry.getLease() != null
         && !entry.isPrepared()
@@ -213,15 +200,15 @@ public final class LeaseTable {
       revokeLease(entry);
     }
     Lease lease = entry.getLease();
-    return lease != null && lease.firstToken == handle.getFirstToken() ? lease : null;
+    return lease != null && lease.firstToken == handle.firstToken() ? lease : null;
   }
 
   /**
    * Returns the time until the lease that {@code handle} names ends, or 0 if it is not in memory.
    */
-  long getRemainingMs(KeyEntry entry, LeaseHandle handle) {
+  long getRemainingMs(KeyEntry entry, LeaseView handle) {
     Lease lease = entry.getLease();
-    return lease != null && lease.firstToken == handle.getFirstToken()
+    return lease != null && lease.firstToken == handle.firstToken()
         ? lease.getDeadlineMs() - metadata.getClockMs()
         : 0;
   }

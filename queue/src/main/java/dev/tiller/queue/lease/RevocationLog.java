@@ -1,6 +1,6 @@
 package dev.tiller.queue.lease;
 
-import dev.tiller.protocol.wire.LeaseHandle;
+import dev.tiller.protocol.packed.LeaseView;
 import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.rows.RevocationRow;
 import dev.tiller.queue.rows.ShardRow;
@@ -75,15 +75,15 @@ final class RevocationLog {
    * Reports the outcome of a run's messages below {@code endIndex}. The batch that ended the grant
    * must have committed.
    */
-  void readOutcome(LeaseHandle handle, int endIndex, Consumer<Outcome> callback) {
+  void readOutcome(LeaseView handle, int endIndex, Consumer<Outcome> callback) {
     runtime.store.get(
-        getRowKey(handle.getRouteKey(), handle.getFirstToken()),
+        getRowKey(handle.routeKey(), handle.firstToken()),
         value -> {
           if (value != null) {
             RevocationRow row = RowCodec.parseRow(RevocationRow.parser(), value);
             callback.accept(
                 endIndex <= row.getFirstRevokedIndex() ? Outcome.COMMITTED : Outcome.REVOKED);
-          } else if (handle.getFirstToken() < shardRow.getTokenHorizon()) {
+          } else if (handle.firstToken() < shardRow.getTokenHorizon()) {
             callback.accept(Outcome.UNKNOWN);
           } else {
             callback.accept(Outcome.COMMITTED);

@@ -3,18 +3,17 @@ package dev.tiller.queue.ordering;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import dev.tiller.protocol.DecodedSize;
-import dev.tiller.protocol.wire.Hold;
-import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.packed.MessageContent;
+import dev.tiller.protocol.wire.MessageOrigin;
 import dev.tiller.protocol.wire.QueueDescriptor;
-import dev.tiller.protocol.wire.StagedBody;
+import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.rows.MessageRow;
 import dev.tiller.queue.rows.QueueRow;
-import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.transport.buffer.BufferWriter;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,60 +43,36 @@ public final class KeyEditor {
     this.loadSampler = loadSampler;
   }
 
-  /** Gives a message the last position in its key's order, and an ID unless it has one. */
+  /**
+   * Gives a message the last position in its key's order, and an ID unless it has one.
+   *
+   * @param extras the message's origin, hold and staged body, or null if it has none of them
+   */
   public void appendMessage(
-      KeyEntry entry,
-      OutgoingMessage message,
-      @Nullable Hold hold,
-      @Nullable StagedBody stagedBody) {
+      KeyEntry entry, MessageContent content, @Nullable TransferRecord extras) {
     long number = metadata.allocateNumber();
-    MessageRow.Builder header =
-        MessageRow.newBuilder()
-            .setOriginShardId(runtime.shardId)
-            .setNumber(number)
-            .setStoredAtMs(runtime.loop.getWallClockMs());
-    if (message.getHeadersCount() > 0) {
-      header
-          .addAllHeaders(message.getHeadersList())
-          .setSourceQueue(message.getOrigin().getSourceQueue());
-    }
-    if (message.hasOrigin()) {
-      header.setOriginShardId(message.getOrigin().getShardId());
-      header.setNumber(message.getOrigin().getNumber()).setArrivalNumber(number);
-    }
-    if (hold != null) {
-      header.setHold(hold);
-    }
+    long nowMs = runtime.loop.getWallClockMs();
+    StoredMessage message =
+        new StoredMessage(runtime.shardId, number, nowMs, MessageRow.getDefaultInstance(), content);
     if (entry.messageCount == 0) {
       // Each message consumes a number, so this is above every sequence that the key has had.
       entry.headSequence = number;
-      entry.headStoredAtMs = header.getStoredAtMs();
+      entry.headStoredAtMs = nowMs;
       entry.headTimeExact = true;
       entry.maxMessageBytes = 0;
       entry.hasBodyRows = false;
     }
-    if (stagedBody != null) {
-      header.setBodyNumber(stagedBody.getNumber());
-      entry.hasBodyRows = true;
-      runtime.store.delete(
-          Tables.createKey(Tables.BODY_MARKER, entry.routeKey, stagedBody.getNumber()));
-    }
-    StoredMessage stored = new StoredMessage(header.build(), message.getBody());
-    ByteString value = RowCodec.encodeRow(stored.header(), stored.body());
-    runtime.store.insert(MessageReader.getRowKey(entry, entry.messageCount), value);
-    keys.markDirty(entry).addMessage(stored);
-    entry.messageCount++;
     int sizeBytes =
-        value.size()
-            + (stagedBody == null ? 0 : stagedBody.getSizeBytes())
-            + message.getHeadersCount() * DecodedSize.HEADER_BYTES;
+        extras == null
+            ? insertMessageRow(entry, message)
+            : insertMessageRow(entry, applyExtras(entry, message, extras))
+                + extras.getStagedBody().getSizeBytes();
     entry.maxMessageBytes = Math.max(entry.maxMessageBytes, sizeBytes);
+    entry.messageCount++;
+
     QueueRow.Builder counts = editCounts(entry);
-    if (header.getStoredAtMs() < entry.queue.getMinStoredAtMs()) {
-      counts.setMinStoredAtMs(header.getStoredAtMs());
-    }
-    if (!header.getSourceQueue().isEmpty()) {
-      counts.setHasDeadLetters(true);
+    if (nowMs < entry.queue.getMinStoredAtMs()) {
+      counts.setMinStoredAtMs(nowMs);
     }
     counts.setMessageCount(counts.getMessageCount() + 1);
     counts.setStoredTotal(counts.getStoredTotal() + 1);
@@ -111,7 +86,7 @@ public final class KeyEditor {
     checkState(lease.tokenCount <= entry.messageCount, "the run exceeds the key's messages");
     if (entry.hasBodyRows) {
       lease.bodyNumbers = new long[messages.size()];
-      Arrays.setAll(lease.bodyNumbers, index -> messages.get(index).header().getBodyNumber());
+      Arrays.setAll(lease.bodyNumbers, index -> messages.get(index).attributes().getBodyNumber());
     }
     entry.lease = lease;
     addLeasedCount(entry, lease.tokenCount);
@@ -211,7 +186,7 @@ public final class KeyEditor {
   /** Removes {@code messages}, which are the first ones of a key without a lease. */
   public void discardMessages(KeyEntry entry, List<StoredMessage> messages) {
     checkState(entry.lease == null, "the key has a live lease");
-    messages.forEach(message -> deleteBodyRow(entry, message.header().getBodyNumber()));
+    messages.forEach(message -> deleteBodyRow(entry, message.attributes().getBodyNumber()));
     deleteMessages(entry, messages.size());
   }
 
@@ -229,6 +204,54 @@ public final class KeyEditor {
     }
   }
 
+  /** Returns the decoded size of the row. */
+  private int insertMessageRow(KeyEntry entry, StoredMessage message) {
+    BufferWriter writer = beginMessageRow(entry, entry.messageCount);
+    runtime.store.beginValue();
+    int valueOffset = writer.getPosition();
+    message.writeRow(writer);
+    int sizeBytes =
+        writer.getPosition()
+            - valueOffset
+            + message.content().getHeaderCount() * DecodedSize.HEADER_BYTES;
+    entry.lastMessagePosition = runtime.store.endInsert();
+    return sizeBytes;
+  }
+
+  private BufferWriter beginMessageRow(KeyEntry entry, long index) {
+    BufferWriter writer = entry.beginRow(runtime.store, Tables.MESSAGE);
+    writer.writeLong(entry.headSequence + index);
+    return writer;
+  }
+
+  /** Returns {@code message} with {@code extras}, and records them in the key and its queue. */
+  private StoredMessage applyExtras(KeyEntry entry, StoredMessage message, TransferRecord extras) {
+    MessageRow.Builder attributes = MessageRow.newBuilder();
+    if (extras.hasHold()) {
+      attributes.setHold(extras.getHold());
+    }
+    if (extras.hasStagedBody()) {
+      attributes.setBodyNumber(extras.getStagedBody().getNumber());
+      entry.hasBodyRows = true;
+      runtime.store.delete(
+          Tables.createKey(Tables.BODY_MARKER, entry.routeKey, attributes.getBodyNumber()));
+    }
+    int shardId = message.originShardId();
+    long number = message.number();
+    if (extras.getMessage().hasOrigin()) {
+      MessageOrigin origin = extras.getMessage().getOrigin();
+      attributes.setArrivalNumber(number);
+      shardId = origin.getShardId();
+      number = origin.getNumber();
+      if (!origin.getSourceQueue().isEmpty()) {
+        attributes.setSourceQueue(origin.getSourceQueue());
+        editCounts(entry).setHasDeadLetters(true);
+      }
+    }
+    return new StoredMessage(
+        shardId, number, message.storedAtMs(), attributes.build(), message.content());
+  }
+
   private void deleteBodyRow(KeyEntry entry, long bodyNumber) {
     if (bodyNumber != 0) {
       runtime.store.delete(Tables.createKey(Tables.BODY, entry.routeKey, bodyNumber));
@@ -238,7 +261,8 @@ public final class KeyEditor {
   private void deleteMessages(KeyEntry entry, int count) {
     checkState(count <= entry.messageCount, "the key has fewer than %s messages", count);
     for (int index = 0; index < count; index++) {
-      runtime.store.delete(MessageReader.getRowKey(entry, index));
+      beginMessageRow(entry, index);
+      runtime.store.endDelete();
     }
     entry.headSequence += count;
     entry.headTimeExact = false;

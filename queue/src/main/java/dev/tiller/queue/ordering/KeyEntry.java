@@ -7,6 +7,8 @@ import dev.tiller.queue.runtime.MemoryBudget;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.RowStore;
+import dev.tiller.transport.buffer.BufferWriter;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +52,11 @@ public final class KeyEntry {
   /** Non-null until the row has been read. */
   @Nullable List<Operation> loadWaiters;
 
-  /** Non-null until the last batch that changed the key has committed. */
-  @Nullable UncommittedWrites uncommittedWrites;
+  /** The last batch that changed the key, or 0 once that has committed. */
+  long uncommittedBatch;
+
+  /** The position of the last message's row in the log, if this entry appended it. */
+  long lastMessagePosition = RowStore.NO_POSITION;
 
   boolean rowExists;
   int pinCount;
@@ -92,6 +97,11 @@ public final class KeyEntry {
   /** Returns the heap size of the entry with its lease, without its error text. */
   public int getBaseBytes() {
     return BASE_BYTES + key.length;
+  }
+
+  /** Returns whether the key's row and its queue's counts have been read, or need no read. */
+  public boolean isLoaded() {
+    return loadWaiters == null && queue.isLoaded();
   }
 
   public boolean isUnkeyed() {
@@ -230,24 +240,17 @@ public final class KeyEntry {
     hasStuckKeyRow = row.getHasStuckKeyRow();
   }
 
-  ByteString encodeRow() {
-    KeyRow.Builder row =
-        KeyRow.newBuilder()
-            .setUnkeyed(unkeyed)
-            .setHeadSequence(headSequence)
-            .setMessageCount(messageCount)
-            .setMaxMessageBytes(maxMessageBytes)
-            .setHeadStoredAtMs(headStoredAtMs)
-            .setFailedAttempts(failedAttempts)
-            .setLastError(lastError)
-            .setRetryAtMs(retryAtMs)
-            .setHasBodyRows(hasBodyRows)
-            .setHasStuckKeyRow(hasStuckKeyRow)
-            .setAwaitingOperator(awaitingOperator)
-            .setParked(parked);
-    if (lease != null) {
-      row.setLease(lease.toRow());
-    }
-    return row.build().toByteString();
+  /** Starts a mutation of {@code table} whose key's suffix starts with {@link #key}. */
+  BufferWriter beginRow(RowStore store, int table) {
+    BufferWriter writer = store.beginRow(table, routeKey);
+    writer.writeBytes(key, 0, key.length);
+    return writer;
+  }
+
+  /** Starts a lookup in {@code table} whose key's suffix starts with {@link #key}. */
+  BufferWriter beginLookup(RowStore store, int table) {
+    BufferWriter writer = store.beginLookup(table, routeKey);
+    writer.writeBytes(key, 0, key.length);
+    return writer;
   }
 }

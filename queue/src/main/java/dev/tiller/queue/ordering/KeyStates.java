@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.RowLookup;
 import dev.tiller.shard.RowStore;
+import dev.tiller.transport.buffer.SharedBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the application state of keys, through the loop's {@link StateCache}. */
@@ -12,6 +14,7 @@ public final class KeyStates {
   private final ShardRuntime runtime;
   private final KeyTable keys;
   private final int cacheNamespace;
+  private @Nullable ByteString foundState;
 
   /** Creates an instance with nothing cached. */
   public KeyStates(ShardRuntime runtime, KeyTable keys) {
@@ -25,12 +28,9 @@ public final class KeyStates {
    * which may run inline.
    */
   public void readState(KeyEntry entry, RowStore.ReadCallback callback) {
-    UncommittedWrites writes = entry.uncommittedWrites;
-    if (entry.unkeyed || !entry.queue.counts.getHasStates()) {
-      callback.onRead(null);
-    } else if (writes != null && writes.stateWritten) {
-      callback.onRead(writes.state);
-    } else if (!runtime.stateCache.readState(cacheNamespace, entry.getRowKey(), callback)) {
+    if (findState(entry)) {
+      callback.onRead(foundState);
+    } else {
       runtime.metrics.stateCacheMisses.increment();
       runtime.store.get(
           getRowKey(entry),
@@ -41,8 +41,30 @@ public final class KeyStates {
     }
   }
 
-  /** Replaces the state of a key, or deletes it if {@code state} is null. */
-  public void writeState(KeyEntry entry, @Nullable ByteString state) {
+  /** Returns whether the key's newest state, or its absence, is in memory. */
+  public boolean findState(KeyEntry entry) {
+    foundState = null;
+    if (entry.unkeyed
+        || !entry.queue.counts.getHasStates()
+        || runtime.stateCache.readState(
+            cacheNamespace, entry.getRowKey(), state -> foundState = state)) {
+      return true;
+    }
+    entry.beginLookup(runtime.store, Tables.STATE);
+    RowLookup result = runtime.store.endLookup();
+    foundState =
+        result == RowLookup.FOUND ? runtime.store.getFoundValue().copyToByteString() : null;
+    return result != RowLookup.NOT_IN_MEMORY;
+  }
+
+  /** Returns the state that the last {@link #findState} found. */
+  public @Nullable SharedBuffer getFoundState() {
+    return foundState == null ? null : SharedBuffer.copyOf(foundState);
+  }
+
+  /** Replaces the state of a key, or deletes it if {@code newState} is null. */
+  public void writeState(KeyEntry entry, @Nullable SharedBuffer newState) {
+    ByteString state = newState == null ? null : newState.copyToByteString();
     if (state == null) {
       runtime.store.delete(getRowKey(entry));
     } else {
@@ -53,9 +75,7 @@ public final class KeyStates {
     if (entry.lease != null) {
       entry.lease.stateChanged = true;
     }
-    UncommittedWrites writes = keys.markDirty(entry);
-    writes.stateWritten = true;
-    writes.state = state;
+    keys.markDirty(entry);
     runtime.stateCache.putState(cacheNamespace, entry.getRowKey(), state);
   }
 

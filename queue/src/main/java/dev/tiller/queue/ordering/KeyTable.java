@@ -14,6 +14,9 @@ import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.RowStore;
+import dev.tiller.transport.buffer.BufferWriter;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -62,9 +65,13 @@ public final class KeyTable {
 
   /**
    * Pins a key in memory and starts to load it if necessary. The caller must pass the entry to
-   * {@link #releaseKey}, and must not modify {@code key}.
+   * {@link #releaseKey}.
    */
-  public KeyEntry acquireKey(long routeKey, byte[] key) {
+  public KeyEntry acquireKey(long routeKey, SharedBuffer key) {
+    return acquireKey(routeKey, key.copyToArray(0, key.getLength()));
+  }
+
+  private KeyEntry acquireKey(long routeKey, byte[] key) {
     int hash = index.computeHash(routeKey, key);
     KeyEntry entry = index.findEntry(routeKey, key, hash);
     if (entry != null) {
@@ -84,21 +91,35 @@ public final class KeyTable {
     if (entry.loadWaiters != null) {
       operation.addDependency();
       entry.loadWaiters.add(operation);
+    } else if (!entry.queue.isLoaded()) {
+      queues.acquireQueue(entry.queue.queueId, operation);
     }
     return entry;
+  }
+
+  /**
+   * Returns whether a key would be loaded on acquisition. The empty key stands for a synthetic one.
+   */
+  public boolean isKeyKnown(long routeKey, SharedBuffer key) {
+    QueueState queue = queues.getQueue(RouteKeys.getQueueId(routeKey));
+    if (queue.isFullyResident() || key.getLength() == 0) {
+      return queue.isLoaded();
+    }
+    KeyEntry entry = findKey(routeKey, key.copyToArray(0, key.getLength()));
+    return entry != null && entry.isLoaded();
   }
 
   /**
    * Acquires a new key for one unkeyed message. It never hashes to {@code routeKey}, so no ordering
    * key can share its rows.
    */
-  public KeyEntry acquireSyntheticKey(long routeKey, Operation operation) {
+  public KeyEntry acquireSyntheticKey(long routeKey) {
     int queueId = RouteKeys.getQueueId(routeKey);
     byte[] key;
     do {
       key = Longs.toByteArray(metadata.allocateNumber());
     } while (RouteKeys.ofKey(queueId, UnsafeByteOperations.unsafeWrap(key)) == routeKey);
-    queues.acquireQueue(queueId, operation);
+
     KeyEntry entry = addEntry(routeKey, key, index.computeHash(routeKey, key));
     entry.unkeyed = true;
     entry.pinCount++;
@@ -186,18 +207,11 @@ public final class KeyTable {
       if (entry.hasStuckKeyRow != entry.isStuck()) {
         writeStuckKeyRow(entry);
       }
-      if (entry.messageCount == 0) {
-        if (entry.rowExists) {
-          runtime.store.delete(entry.getRowKey());
-        }
-      } else if (entry.rowExists) {
-        runtime.store.put(entry.getRowKey(), entry.encodeRow());
-      } else {
-        runtime.store.insert(entry.getRowKey(), entry.encodeRow());
-      }
-      entry.rowExists = entry.messageCount > 0;
+      writeKeyRow(entry);
     }
-    dirtyEntries = new ArrayList<>();
+    if (!dirtyEntries.isEmpty()) {
+      dirtyEntries = new ArrayList<>(dirtyEntries.size());
+    }
     queues.writeDirtyRows();
   }
 
@@ -220,8 +234,11 @@ public final class KeyTable {
 
   /** Returns a key that is in memory, or null. It has no messages until it is loaded. */
   @Nullable KeyEntry findKey(RowKey rowKey) {
-    byte[] key = rowKey.suffix().toByteArray();
-    return index.findEntry(rowKey.routeKey(), key, index.computeHash(rowKey.routeKey(), key));
+    return findKey(rowKey.routeKey(), rowKey.suffix().toByteArray());
+  }
+
+  private @Nullable KeyEntry findKey(long routeKey, byte[] key) {
+    return index.findEntry(routeKey, key, index.computeHash(routeKey, key));
   }
 
   /** Returns a key that is in memory and loaded, or null. */
@@ -231,22 +248,34 @@ public final class KeyTable {
   }
 
   /** Makes the open batch store the key's row. */
-  UncommittedWrites markDirty(KeyEntry entry) {
-    UncommittedWrites writes = entry.uncommittedWrites;
-    if (writes == null) {
-      writes = new UncommittedWrites();
-      entry.uncommittedWrites = writes;
-    }
+  void markDirty(KeyEntry entry) {
     long batch = runtime.store.getOpenBatch();
-    if (writes.lastBatch != batch) {
-      writes.lastBatch = batch;
+    if (entry.uncommittedBatch != batch) {
+      entry.uncommittedBatch = batch;
       List<KeyEntry> batchEntries = dirtyEntries;
       if (batchEntries.isEmpty()) {
         runtime.store.afterCommit(() -> onBatchCommitted(batch, batchEntries));
       }
       batchEntries.add(entry);
     }
-    return writes;
+  }
+
+  private void writeKeyRow(KeyEntry entry) {
+    RowStore store = runtime.store;
+    if (entry.messageCount > 0) {
+      BufferWriter writer = entry.beginRow(store, Tables.KEY);
+      store.beginValue();
+      RowEncoder.writeKeyRow(writer, entry);
+      if (entry.rowExists) {
+        store.endPut();
+      } else {
+        store.endInsert();
+      }
+    } else if (entry.rowExists) {
+      entry.beginRow(store, Tables.KEY);
+      store.endDelete();
+    }
+    entry.rowExists = entry.messageCount > 0;
   }
 
   private void writeStuckKeyRow(KeyEntry entry) {
@@ -261,12 +290,11 @@ public final class KeyTable {
 
   private void onBatchCommitted(long batch, List<KeyEntry> batchEntries) {
     for (KeyEntry entry : batchEntries) {
-      UncommittedWrites writes = requireNonNull(entry.uncommittedWrites);
-      if (writes.lastBatch == batch) {
-        entry.uncommittedWrites = null;
-        reindexKey(entry);
-      } else {
-        writes.dropMessages(batch);
+      if (entry.uncommittedBatch == batch) {
+        entry.uncommittedBatch = 0;
+        if (entry.lease == null) {
+          reindexKey(entry);
+        }
       }
     }
   }
@@ -278,7 +306,7 @@ public final class KeyTable {
       entry.chargeMemory(runtime.cachedKeyMemory);
     } else {
       entry.chargeMemory(null);
-      if (entry.pinCount == 0 && entry.uncommittedWrites == null) {
+      if (entry.pinCount == 0 && entry.uncommittedBatch == 0) {
         index.removeEntry(entry);
         entry.queue.unlinkResidentKey(entry);
         timers.cancelTimer(entry);

@@ -100,26 +100,4 @@ public final class Lease {
   public boolean isAwaitingStart() {
     return awaitingStart;
   }
-
-  LeaseRow toRow() {
-    LeaseRow.Builder row = LeaseRow.newBuilder();
-    row.setStateUnchanged(committedCount > 0 && !stateChanged).setAwaitingStart(awaitingStart);
-    if (deadlineMs - grantedAtMs != grantedDurationMs) {
-      row.setGrantedDurationMs(grantedDurationMs);
-    }
-    if (bodyNumbers != null) {
-      for (long bodyNumber : bodyNumbers) {
-        row.addBodyNumbers(bodyNumber);
-      }
-    }
-    return row.setFirstToken(firstToken)
-        .setTokenCount(tokenCount)
-        .setCommittedCount(committedCount)
-        .setWorkerId(workerId)
-        .setSubscriptionSequence(subscriptionSequence)
-        .setPrincipalName(principalName)
-        .setGrantedAtMs(grantedAtMs)
-        .setDeadlineMs(deadlineMs)
-        .build();
-  }
 }

@@ -6,12 +6,15 @@ import com.google.protobuf.ByteString;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.RowLookup;
 import dev.tiller.shard.RowStore;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Reads a key's messages, from memory until their batch commits and from the store after that. */
+/** Reads a key's messages, including those whose batch has not committed. */
 public final class MessageReader {
   private final RowStore store;
 
@@ -20,32 +23,55 @@ public final class MessageReader {
   }
 
   /**
-   * Passes {@code count} messages, from the key's message with {@code firstIndex}, to {@code
-   * callback}, which may run inline. The list is empty if the key's first message was removed
-   * during the read. The caller keeps the key in memory.
+   * Returns views of the key's first {@code count} messages, or an empty list if one needs a read.
+   * The views are valid until the task ends or writes to the store.
+   */
+  public List<StoredMessage> borrowMessages(KeyEntry entry, int count) {
+    if (entry.hasBodyRows) {
+      return List.of();
+    }
+    StoredMessage[] messages = new StoredMessage[count];
+    for (int index = 0; index < count; index++) {
+      SharedBuffer row = findRow(entry, index);
+      if (row == null) {
+        return List.of();
+      }
+      messages[index] = StoredMessage.readRow(row);
+    }
+    recordHeadTime(entry, messages);
+    return Arrays.asList(messages);
+  }
+
+  /**
+   * Passes copies of {@code count} messages, from the key's message with {@code firstIndex}, to
+   * {@code callback}, which may run inline. The list is empty if the key's first message was
+   * removed during the read. The caller keeps the key in memory.
    */
   public void readMessages(
       KeyEntry entry, long firstIndex, int count, Consumer<List<StoredMessage>> callback) {
     Read read = new Read(entry, count);
-    UncommittedWrites writes = entry.uncommittedWrites;
     for (int offset = 0; offset < count; offset++) {
-      long index = firstIndex + offset;
-      StoredMessage message =
-          writes == null ? null : writes.findMessage(entry.messageCount - 1 - index);
-      if (message == null) {
-        read.readMessageRow(getRowKey(entry, index), offset);
-      } else {
-        read.completeMessage(message, offset);
-      }
+      read.readMessage(firstIndex + offset, offset);
     }
     read.operation.start(() -> callback.accept(read.getResult(firstIndex)));
   }
 
-  /** Returns the row key of the key's message with {@code index}, where 0 is the first. */
-  static RowKey getRowKey(KeyEntry entry, long index) {
-    RowKey key = entry.getRowKey();
-    return Tables.createKey(
-        Tables.MESSAGE, key.routeKey(), key.suffix(), entry.headSequence + index);
+  /** Returns a view of the row of the key's message with {@code index}, if it is in memory. */
+  private @Nullable SharedBuffer findRow(KeyEntry entry, long index) {
+    SharedBuffer row =
+        index == entry.messageCount - 1 ? store.readValue(entry.lastMessagePosition) : null;
+    if (row != null) {
+      return row;
+    }
+    entry.beginLookup(store, Tables.MESSAGE).writeLong(entry.headSequence + index);
+    return store.endLookup() == RowLookup.FOUND ? store.getFoundValue() : null;
+  }
+
+  private static void recordHeadTime(KeyEntry entry, StoredMessage[] firstMessages) {
+    if (firstMessages.length > 0) {
+      entry.headStoredAtMs = firstMessages[0].storedAtMs();
+      entry.headTimeExact = true;
+    }
   }
 
   /** One call of {@link #readMessages}. */
@@ -61,18 +87,14 @@ public final class MessageReader {
       messages = new StoredMessage[count];
     }
 
-    void readMessageRow(RowKey key, int offset) {
-      readRow(key, value -> completeMessage(StoredMessage.parseRow(value), offset));
-    }
-
-    void completeMessage(StoredMessage message, int offset) {
-      long bodyNumber = message.header().getBodyNumber();
-      if (bodyNumber == 0) {
-        messages[offset] = message;
+    void readMessage(long index, int offset) {
+      SharedBuffer row = findRow(entry, index);
+      if (row != null) {
+        completeMessage(SharedBuffer.wrap(row.copyToArray(0, row.getLength())), offset);
       } else {
         readRow(
-            Tables.createKey(Tables.BODY, entry.routeKey, bodyNumber),
-            body -> messages[offset] = new StoredMessage(message.header(), body));
+            Tables.createKey(Tables.MESSAGE, entry.routeKey, entry.wrapKey(), headSequence + index),
+            value -> completeMessage(SharedBuffer.copyOf(value), offset));
       }
     }
 
@@ -83,11 +105,22 @@ public final class MessageReader {
       for (StoredMessage message : messages) {
         checkState(message != null, "a message row of queue %s is missing", entry.queue.queueId);
       }
-      if (firstIndex == 0 && messages.length > 0) {
-        entry.headStoredAtMs = messages[0].header().getStoredAtMs();
-        entry.headTimeExact = true;
+      if (firstIndex == 0) {
+        recordHeadTime(entry, messages);
       }
       return Arrays.asList(messages);
+    }
+
+    private void completeMessage(SharedBuffer row, int offset) {
+      StoredMessage message = StoredMessage.readRow(row);
+      long bodyNumber = message.attributes().getBodyNumber();
+      if (bodyNumber == 0) {
+        messages[offset] = message;
+      } else {
+        readRow(
+            Tables.createKey(Tables.BODY, entry.routeKey, bodyNumber),
+            body -> messages[offset] = message.withBody(body));
+      }
     }
 
     private void readRow(RowKey key, Consumer<ByteString> valueHandler) {

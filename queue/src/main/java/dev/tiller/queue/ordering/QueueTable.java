@@ -11,6 +11,7 @@ import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
+import dev.tiller.transport.buffer.BufferWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -105,7 +106,10 @@ public final class QueueTable {
   void writeDirtyRows() {
     for (QueueState queue : dirtyQueues) {
       queue.dirty = false;
-      runtime.store.put(getRowKey(queue), queue.counts.build().toByteString());
+      BufferWriter writer = runtime.store.beginRow(Tables.QUEUE, queue.range.start());
+      runtime.store.beginValue();
+      RowEncoder.writeQueueRow(writer, queue.counts);
+      runtime.store.endPut();
     }
     dirtyQueues.clear();
   }
@@ -114,7 +118,8 @@ public final class QueueTable {
     QueueState queue =
         new QueueState(queueId, runtime.getQueueRange(queueId), runtime.loop::getWallClockMs);
     queues.put(queueId, queue);
-    runtime.store.get(getRowKey(queue), value -> onRowRead(queue, value));
+    runtime.store.get(
+        RowKey.of(Tables.QUEUE, queue.range.start()), value -> onRowRead(queue, value));
     return queue;
   }
 
@@ -127,9 +132,5 @@ public final class QueueTable {
     queue.loadWaiters = null;
     loadListener.accept(queue);
     waiters.forEach(Operation::resolveDependency);
-  }
-
-  private static RowKey getRowKey(QueueState queue) {
-    return RowKey.of(Tables.QUEUE, queue.range.start());
   }
 }

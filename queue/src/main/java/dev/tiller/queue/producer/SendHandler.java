@@ -3,12 +3,14 @@ package dev.tiller.queue.producer;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.SendResult;
+import dev.tiller.queue.enqueue.KeyPins;
 import dev.tiller.queue.enqueue.MessageWriter;
 import dev.tiller.queue.enqueue.SendAdmission;
 import dev.tiller.queue.outbox.Outbox;
@@ -58,17 +60,17 @@ public final class SendHandler {
       return;
     }
     Operation operation = new Operation();
-    MessageWriter.Batch batch = writer.prepareBatch(send.getMessagesList(), operation);
+    KeyPins pins = writer.pinKeysOfCopies(send.getMessagesList(), operation);
     RowKey sessionKey = Session.getRowKey(send.getSession());
     sessions.runOperation(
         sessionKey,
         operation,
         session -> {
-          Response.Builder response = executeSend(call, session, batch);
+          Response.Builder response = executeSend(call, session);
           if (throttled && response.hasSend()) {
             response.setSend(response.getSend().toBuilder().setThrottled(true));
           }
-          batch.close();
+          pins.releaseKeys();
           runtime.store.afterCommit(onReleased);
           if (response.hasSend() || session.row == null) {
             outbox.answerWhenCommittedAndStored(session.rowKey, call, () -> call.respond(response));
@@ -93,7 +95,7 @@ public final class SendHandler {
     return failure;
   }
 
-  private Response.Builder executeSend(Call call, Session session, MessageWriter.Batch batch) {
+  private Response.Builder executeSend(Call call, Session session) {
     Send send = call.getRequest().getSend();
     SessionRow row = session.row;
     if (row == null) {
@@ -110,9 +112,9 @@ public final class SendHandler {
     }
     SendResult.Builder result = SendResult.newBuilder().setDuplicateCount(duplicateCount);
     for (int index = duplicateCount; index < send.getMessagesCount(); index++) {
-      batch.storeMessage(index);
+      writer.storeMessage(MessageView.copyOf(send.getMessages(index)), null);
     }
-    batch.forwardMessages(session.rowKey);
+    writer.forwardMessages(session.rowKey);
     sessions.writeRow(
         session,
         row.toBuilder()
