@@ -2,25 +2,86 @@ package dev.tiller.queue.ordering;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.StateCache;
 import dev.tiller.queue.runtime.Tables;
-import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowLookup;
 import dev.tiller.shard.RowStore;
+import dev.tiller.transport.buffer.BufferWriter;
 import dev.tiller.transport.buffer.SharedBuffer;
+import io.micrometer.core.instrument.Counter;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the application state of keys, through the loop's {@link StateCache}. */
 public final class KeyStates {
-  private final ShardRuntime runtime;
-  private final KeyTable keys;
+  private final RowStore store;
+  private final QueueTable queues;
+  private final StateCache cache;
   private final int cacheNamespace;
-  private @Nullable ByteString foundState;
+  private final AbsentStateDetector absentStates;
+  private final Counter cacheMisses;
+  private final int maxPrefetchCount;
+  private final int maxPrefetchedStateBytes;
+
+  /** The reads whose results may be cached, by route key. A write removes the read of its key. */
+  private final Long2ObjectOpenHashMap<StateRead> currentReads = new Long2ObjectOpenHashMap<>();
+
+  private @Nullable SharedBuffer foundState;
 
   /** Creates an instance with nothing cached. */
   public KeyStates(ShardRuntime runtime, KeyTable keys) {
-    this.runtime = runtime;
-    this.keys = keys;
-    cacheNamespace = runtime.stateCache.createNamespace();
+    store = runtime.store;
+    queues = keys.getQueues();
+    cache = runtime.stateCache;
+    cacheNamespace = cache.createNamespace();
+    absentStates =
+        new AbsentStateDetector(store, runtime.range, runtime.stateFilter, runtime.sizes);
+    cacheMisses = runtime.metrics.stateCacheMisses;
+    maxPrefetchCount = runtime.sizes.pageRows();
+    maxPrefetchedStateBytes = runtime.sizes.pageBytes() / maxPrefetchCount;
+  }
+
+  /** Returns whether memory determines the key's newest state, for {@link #getFoundState}. */
+  public boolean findState(KeyEntry entry) {
+    foundState = null;
+    if (entry.unkeyed || !entry.queue.counts.getHasStates()) {
+      return true;
+    }
+    RowLookup lookup = cache.findState(cacheNamespace, entry.routeKey, entry.key);
+    if (lookup != RowLookup.NOT_IN_MEMORY) {
+      foundState = lookup == RowLookup.FOUND ? cache.getFoundState() : null;
+      return true;
+    }
+    if (absentStates.isAbsent(entry.routeKey)) {
+      absentStates.onAbsentStateRead();
+      return true;
+    }
+    store.beginLookup(Tables.STATE, entry.routeKey).writeBytes(entry.key, 0, entry.key.length);
+    lookup = store.endLookup();
+    foundState = lookup == RowLookup.FOUND ? store.getFoundValue() : null;
+    return lookup != RowLookup.NOT_IN_MEMORY;
+  }
+
+  /**
+   * Returns the state that {@link #findState} found, or null if the key has none. The view is valid
+   * until the task ends or a row is written.
+   */
+  public @Nullable SharedBuffer getFoundState() {
+    return foundState;
+  }
+
+  /**
+   * Starts reading a small state that is about to be needed, so that the key can be leased in the
+   * batch that stores its message. Does nothing for a key that waits behind a backlog.
+   */
+  public void prefetchState(KeyEntry entry) {
+    if (currentReads.size() < maxPrefetchCount
+        && entry.queue.getReadyKeyCount() < maxPrefetchCount
+        && entry.queue.getMaxStateBytes() <= maxPrefetchedStateBytes
+        && !findState(entry)
+        && !currentReads.containsKey(entry.routeKey)) {
+      startRead(entry, null);
+    }
   }
 
   /**
@@ -28,58 +89,70 @@ public final class KeyStates {
    * which may run inline.
    */
   public void readState(KeyEntry entry, RowStore.ReadCallback callback) {
-    if (findState(entry)) {
-      callback.onRead(foundState);
+    StateRead read = currentReads.get(entry.routeKey);
+    if (read != null && read.entry == entry && read.callback == null) {
+      read.callback = callback;
+    } else if (findState(entry)) {
+      callback.onRead(foundState == null ? null : foundState.copyToByteString());
     } else {
-      runtime.metrics.stateCacheMisses.increment();
-      runtime.store.get(
-          getRowKey(entry),
-          state -> {
-            runtime.stateCache.putState(cacheNamespace, entry.getRowKey(), state);
-            callback.onRead(state);
-          });
+      startRead(entry, callback);
     }
   }
 
-  /** Returns whether the key's newest state, or its absence, is in memory. */
-  public boolean findState(KeyEntry entry) {
-    foundState = null;
-    if (entry.unkeyed
-        || !entry.queue.counts.getHasStates()
-        || runtime.stateCache.readState(
-            cacheNamespace, entry.getRowKey(), state -> foundState = state)) {
-      return true;
-    }
-    entry.beginLookup(runtime.store, Tables.STATE);
-    RowLookup result = runtime.store.endLookup();
-    foundState =
-        result == RowLookup.FOUND ? runtime.store.getFoundValue().copyToByteString() : null;
-    return result != RowLookup.NOT_IN_MEMORY;
-  }
-
-  /** Returns the state that the last {@link #findState} found. */
-  public @Nullable SharedBuffer getFoundState() {
-    return foundState == null ? null : SharedBuffer.copyOf(foundState);
-  }
-
-  /** Replaces the state of a key, or deletes it if {@code newState} is null. */
-  public void writeState(KeyEntry entry, @Nullable SharedBuffer newState) {
-    ByteString state = newState == null ? null : newState.copyToByteString();
+  /** Replaces the state of a key, or deletes it if {@code state} is null. */
+  public void writeState(KeyEntry entry, @Nullable SharedBuffer state) {
+    cache.putState(cacheNamespace, entry.routeKey, entry.key, state);
+    currentReads.remove(entry.routeKey);
+    BufferWriter writer = store.beginRow(Tables.STATE, entry.routeKey);
+    writer.writeBytes(entry.key, 0, entry.key.length);
     if (state == null) {
-      runtime.store.delete(getRowKey(entry));
+      store.endDelete();
     } else {
-      runtime.store.put(getRowKey(entry), state);
-      int maxStateBytes = Math.max(entry.queue.getMaxStateBytes(), state.size());
-      keys.getQueues().editCounts(entry.queue).setHasStates(true).setMaxStateBytes(maxStateBytes);
+      store.beginValue();
+      writer.writeBytes(state);
+      store.endPut();
+      absentStates.onStateWritten(entry.routeKey);
+      recordStateSize(entry.queue, state.getLength());
     }
     if (entry.lease != null) {
       entry.lease.stateChanged = true;
     }
-    keys.markDirty(entry);
-    runtime.stateCache.putState(cacheNamespace, entry.getRowKey(), state);
   }
 
-  private static RowKey getRowKey(KeyEntry entry) {
-    return new RowKey(Tables.STATE, entry.routeKey, entry.wrapKey());
+  private void recordStateSize(QueueState queue, int stateBytes) {
+    if (!queue.counts.getHasStates() || stateBytes > queue.getMaxStateBytes()) {
+      queues.editCounts(queue).setHasStates(true).setMaxStateBytes(stateBytes);
+    }
+  }
+
+  private void startRead(KeyEntry entry, RowStore.@Nullable ReadCallback callback) {
+    cacheMisses.increment();
+    StateRead read = new StateRead(entry, callback);
+    currentReads.put(entry.routeKey, read);
+    store.get(entry.getRowKey().withTable(Tables.STATE), read);
+  }
+
+  private final class StateRead implements RowStore.ReadCallback {
+    final KeyEntry entry;
+    RowStore.@Nullable ReadCallback callback;
+
+    StateRead(KeyEntry entry, RowStore.@Nullable ReadCallback callback) {
+      this.entry = entry;
+      this.callback = callback;
+    }
+
+    @Override
+    public void onRead(@Nullable ByteString state) {
+      if (currentReads.remove(entry.routeKey, this)) {
+        SharedBuffer bytes = state == null ? null : SharedBuffer.copyOf(state);
+        cache.putState(cacheNamespace, entry.routeKey, entry.key, bytes);
+      }
+      if (state == null) {
+        absentStates.onAbsentStateRead();
+      }
+      if (callback != null) {
+        callback.onRead(state);
+      }
+    }
   }
 }

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param sessions cached producer sessions
  * @param subscriptions the subscriptions of workers, in addition to the other uses
  * @param stateCache this loop's own cache
+ * @param stateFilter this loop's own filter
  */
 public record QueueMemory(
     MemoryBudget pinned,
@@ -22,7 +23,8 @@ public record QueueMemory(
     MemoryBudget deliveries,
     MemoryBudget sessions,
     MemoryPool subscriptions,
-    StateCache stateCache) {
+    StateCache stateCache,
+    StateFilter stateFilter) {
 
   /** Twice the size of the largest subscription. */
   private static final long MIN_SUBSCRIPTION_BYTES = 64 << 20;
@@ -51,13 +53,21 @@ public record QueueMemory(
     MemoryBudget deliveries = new MemoryBudget(totalBytes * 10 / 100);
     MemoryBudget sessions = new MemoryBudget(totalBytes * 4 / 100);
     MemoryPool subscriptions = new MemoryPool(getSubscriptionBytes(totalBytes));
-    long cacheBytes = totalBytes * 18 / 100 / loopCount;
+    long cacheBytes = totalBytes * 17 / 100 / loopCount;
+    long filterBytes = totalBytes / 100 / loopCount;
     return Stream.generate(() -> new StateCache(cacheBytes))
         .limit(loopCount)
         .map(
             cache ->
                 new QueueMemory(
-                    pinned, cachedKeys, sends, deliveries, sessions, subscriptions, cache))
+                    pinned,
+                    cachedKeys,
+                    sends,
+                    deliveries,
+                    sessions,
+                    subscriptions,
+                    cache,
+                    new StateFilter(filterBytes)))
         .toList();
   }
 }

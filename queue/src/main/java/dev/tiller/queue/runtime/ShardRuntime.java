@@ -44,6 +44,7 @@ public final class ShardRuntime {
   public final RandomGenerator random;
   public final QueueMetrics metrics;
   public final StateCache stateCache;
+  public final StateFilter stateFilter;
   public final MemoryBudget.Account pinnedMemory;
   public final MemoryBudget.Account cachedKeyMemory;
   public final MemoryBudget.Account sendMemory;
@@ -71,6 +72,7 @@ public final class ShardRuntime {
     metrics = dependencies.metrics();
     QueueMemory memory = dependencies.memory();
     stateCache = memory.stateCache();
+    stateFilter = memory.stateFilter();
     pinnedMemory = openAccount(memory.pinned());
     cachedKeyMemory = openAccount(memory.cachedKeys());
     sendMemory = openAccount(memory.sends());

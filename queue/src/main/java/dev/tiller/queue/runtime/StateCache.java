@@ -1,10 +1,14 @@
 package dev.tiller.queue.runtime;
 
-import com.google.protobuf.ByteString;
-import dev.tiller.shard.RowKey;
-import dev.tiller.shard.RowStore;
+import static java.util.Objects.requireNonNull;
+
+import dev.tiller.shard.RowLookup;
+import dev.tiller.transport.buffer.SharedBuffer;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,11 +16,23 @@ import org.jspecify.annotations.Nullable;
  * of byte arrays, which overwrites the oldest, and a set-associative index holds their positions.
  * Memory is allocated on first use. Owned by one loop.
  *
- * <pre>record = namespace:4 routeKey:8 keyLength:4 stateLength:4 key state</pre>
+ * <pre>record = routeKey:8 namespace:4 lengths:4 key state</pre>
  */
 public final class StateCache {
-  private static final int HEADER_BYTES = 20;
-  private static final int KEY_LENGTH_OFFSET = Integer.BYTES + Long.BYTES;
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final int NAMESPACE_OFFSET = Long.BYTES;
+  private static final int LENGTHS_OFFSET = NAMESPACE_OFFSET + Integer.BYTES;
+  private static final int HEADER_BYTES = LENGTHS_OFFSET + Integer.BYTES;
+
+  /**
+   * The lengths field holds the signed length of the state above a key length of this many bits.
+   */
+  private static final int KEY_LENGTH_BITS = 13;
+
+  private static final int KEY_LENGTH_MASK = (1 << KEY_LENGTH_BITS) - 1;
   private static final int ABSENT_LENGTH = -1;
   private static final int MAX_CHUNK_BYTES = 256 << 10;
   private static final int MIN_CHUNK_COUNT = 4;
@@ -29,18 +45,27 @@ public final class StateCache {
   private static final long TAG_MASK = (1L << TAG_BITS) - 1;
 
   private final int bucketCount;
+
+  /** A power of two. */
   private final int chunkBytes;
-  private final @Nullable ByteBuffer[] chunks;
+
+  private final byte[] @Nullable [] chunks;
+  private final @Nullable SharedBuffer[] chunkViews;
   private final long ringBytes;
   private long[] slots = {};
   private long writePosition;
+  private long foundPosition;
+  private int foundLength;
   private int namespaceCount;
 
   StateCache(long capacityBytes) {
     bucketCount = (int) Math.max(1, capacityBytes / BYTES_PER_SLOT / SLOTS_PER_BUCKET);
     long dataBytes = capacityBytes - (long) bucketCount * SLOTS_PER_BUCKET * Long.BYTES;
-    chunkBytes = (int) Math.max(1, Math.min(MAX_CHUNK_BYTES, dataBytes / MIN_CHUNK_COUNT));
-    chunks = new ByteBuffer[(int) Math.max(MIN_CHUNK_COUNT, dataBytes / chunkBytes)];
+    chunkBytes =
+        (int)
+            Long.highestOneBit(Math.max(1, Math.min(MAX_CHUNK_BYTES, dataBytes / MIN_CHUNK_COUNT)));
+    chunks = new byte[(int) Math.max(MIN_CHUNK_COUNT, dataBytes / chunkBytes)][];
+    chunkViews = new SharedBuffer[chunks.length];
     ringBytes = (long) chunks.length * chunkBytes;
     // Position 0, which an empty slot has, is then always overwritten.
     writePosition = 2 * ringBytes;
@@ -51,34 +76,51 @@ public final class StateCache {
     return ++namespaceCount;
   }
 
-  /** Passes the cached state of {@code key} to {@code callback}, or returns false. */
-  public boolean readState(int namespace, RowKey key, RowStore.ReadCallback callback) {
-    long hash = computeHash(namespace, key);
-    int firstSlot = getFirstSlot(hash);
-    for (int slot = firstSlot;
-        slot < Math.min(slots.length, firstSlot + SLOTS_PER_BUCKET);
-        slot++) {
-      if (hasTag(slots[slot], hash)) {
-        return readRecord(slots[slot] >>> TAG_BITS, namespace, key, callback);
-      }
+  /** Looks up the state of {@code key}. {@link #getFoundState} returns one that was found. */
+  public RowLookup findState(int namespace, long routeKey, byte[] key) {
+    long hash = computeHash(namespace, routeKey);
+    long position = slots.length == 0 ? 0 : getPosition(slots[chooseSlot(hash)], hash);
+    if (writePosition - position > ringBytes) {
+      return RowLookup.NOT_IN_MEMORY;
     }
-    return false;
+    byte[] chunk = getChunk(position);
+    int offset = getOffset(position);
+    int lengths = (int) INTS.get(chunk, offset + LENGTHS_OFFSET);
+    int keyOffset = offset + HEADER_BYTES;
+    int stateOffset = keyOffset + (lengths & KEY_LENGTH_MASK);
+    if ((long) LONGS.get(chunk, offset) != routeKey
+        || (int) INTS.get(chunk, offset + NAMESPACE_OFFSET) != namespace
+        || !Arrays.equals(chunk, keyOffset, stateOffset, key, 0, key.length)) {
+      return RowLookup.NOT_IN_MEMORY;
+    }
+    foundPosition = position + HEADER_BYTES + key.length;
+    foundLength = lengths >> KEY_LENGTH_BITS;
+    return foundLength == ABSENT_LENGTH ? RowLookup.ABSENT : RowLookup.FOUND;
+  }
+
+  /** Returns a view of the state that was last found, valid until the next {@link #putState}. */
+  public SharedBuffer getFoundState() {
+    // An empty state at the end of a chunk has the position of the next chunk.
+    return foundLength == 0
+        ? SharedBuffer.EMPTY
+        : requireNonNull(chunkViews[getChunkIndex(foundPosition)])
+            .slice(getOffset(foundPosition), foundLength);
   }
 
   /** Replaces the cached state of {@code key}. Null records that the key has no state. */
-  public void putState(int namespace, RowKey key, @Nullable ByteString state) {
+  public void putState(int namespace, long routeKey, byte[] key, @Nullable SharedBuffer state) {
     if (slots.length == 0) {
       slots = new long[bucketCount * SLOTS_PER_BUCKET];
     }
-    long hash = computeHash(namespace, key);
-    int recordBytes = HEADER_BYTES + key.suffix().size() + (state == null ? 0 : state.size());
+    long hash = computeHash(namespace, routeKey);
+    int recordBytes = HEADER_BYTES + key.length + (state == null ? 0 : state.getLength());
     int slot = chooseSlot(hash);
-    long position = hasTag(slots[slot], hash) ? slots[slot] >>> TAG_BITS : 0;
-    if (!canOverwrite(position, recordBytes)) {
-      position = recordBytes > chunkBytes ? 0 : allocateRecord(recordBytes);
-    }
-    if (position != 0) {
-      writeRecord(position, namespace, key, state);
+    long position = getPosition(slots[slot], hash);
+    if (recordBytes > chunkBytes || key.length > KEY_LENGTH_MASK) {
+      position = 0;
+    } else {
+      position = canOverwrite(position, recordBytes) ? position : allocateRecord(recordBytes);
+      writeRecord(position, namespace, routeKey, key, state);
     }
     slots[slot] = (position << TAG_BITS) | (hash & TAG_MASK);
   }
@@ -91,14 +133,15 @@ public final class StateCache {
     if (writePosition - position > ringBytes / 4 * 3) {
       return false;
     }
-    ByteBuffer chunk = seekChunk(position + KEY_LENGTH_OFFSET);
-    int keyLength = chunk.getInt();
-    return HEADER_BYTES + keyLength + Math.max(0, chunk.getInt()) >= recordBytes;
+    int lengths = (int) INTS.get(getChunk(position), getOffset(position) + LENGTHS_OFFSET);
+    return HEADER_BYTES + (lengths & KEY_LENGTH_MASK) + Math.max(0, lengths >> KEY_LENGTH_BITS)
+        >= recordBytes;
   }
 
-  /** Returns the first slot with the same tag, which a lookup would use, or else the oldest. */
+  /** Returns the slot with the same tag, or else the oldest. */
   private int chooseSlot(long hash) {
-    int firstSlot = getFirstSlot(hash);
+    int firstSlot =
+        (int) (((hash >>> Integer.SIZE) * bucketCount) >>> Integer.SIZE) * SLOTS_PER_BUCKET;
     int oldestSlot = firstSlot;
     for (int slot = firstSlot; slot < firstSlot + SLOTS_PER_BUCKET; slot++) {
       if (hasTag(slots[slot], hash)) {
@@ -112,59 +155,55 @@ public final class StateCache {
   }
 
   private long allocateRecord(int recordBytes) {
-    long freeBytes = chunkBytes - writePosition % chunkBytes;
+    long freeBytes = (long) chunkBytes - getOffset(writePosition);
     long position = recordBytes <= freeBytes ? writePosition : writePosition + freeBytes;
     writePosition = position + recordBytes;
     return position;
   }
 
-  private void writeRecord(long position, int namespace, RowKey key, @Nullable ByteString state) {
-    ByteBuffer chunk = seekChunk(position);
-    chunk.putInt(namespace).putLong(key.routeKey()).putInt(key.suffix().size());
-    chunk.putInt(state == null ? ABSENT_LENGTH : state.size());
-    key.suffix().copyTo(chunk);
+  private void writeRecord(
+      long position, int namespace, long routeKey, byte[] key, @Nullable SharedBuffer state) {
+    byte[] chunk = getChunk(position);
+    int offset = getOffset(position);
+    int stateLength = state == null ? ABSENT_LENGTH : state.getLength();
+    LONGS.set(chunk, offset, routeKey);
+    INTS.set(chunk, offset + NAMESPACE_OFFSET, namespace);
+    INTS.set(chunk, offset + LENGTHS_OFFSET, (stateLength << KEY_LENGTH_BITS) | key.length);
+    System.arraycopy(key, 0, chunk, offset + HEADER_BYTES, key.length);
     if (state != null) {
-      state.copyTo(chunk);
+      state.getBytes(0, chunk, offset + HEADER_BYTES + key.length, stateLength);
     }
   }
 
-  private boolean readRecord(
-      long position, int namespace, RowKey key, RowStore.ReadCallback callback) {
-    if (writePosition - position > ringBytes) {
-      return false;
-    }
-    ByteBuffer chunk = seekChunk(position);
-    if (chunk.getInt() != namespace || chunk.getLong() != key.routeKey()) {
-      return false;
-    }
-    int keyLength = chunk.getInt();
-    int stateLength = chunk.getInt();
-    if (!ByteString.copyFrom(chunk, keyLength).equals(key.suffix())) {
-      return false;
-    }
-    callback.onRead(stateLength == ABSENT_LENGTH ? null : ByteString.copyFrom(chunk, stateLength));
-    return true;
-  }
-
-  private ByteBuffer seekChunk(long position) {
-    int index = (int) (position / chunkBytes % chunks.length);
-    ByteBuffer chunk = chunks[index];
+  private byte[] getChunk(long position) {
+    int index = getChunkIndex(position);
+    byte[] chunk = chunks[index];
     if (chunk == null) {
-      chunk = ByteBuffer.allocate(chunkBytes);
+      chunk = new byte[chunkBytes];
       chunks[index] = chunk;
+      chunkViews[index] = SharedBuffer.wrap(chunk);
     }
-    return chunk.position((int) (position % chunkBytes));
+    return chunk;
   }
 
-  private int getFirstSlot(long hash) {
-    return (int) (((hash >>> Integer.SIZE) * bucketCount) >>> Integer.SIZE) * SLOTS_PER_BUCKET;
+  private int getChunkIndex(long position) {
+    return (int) ((position >>> Integer.numberOfTrailingZeros(chunkBytes)) % chunks.length);
+  }
+
+  private int getOffset(long position) {
+    return (int) position & (chunkBytes - 1);
+  }
+
+  /** Returns the position in {@code slotValue}, or 0 if its tag is not that of {@code hash}. */
+  private static long getPosition(long slotValue, long hash) {
+    return hasTag(slotValue, hash) ? slotValue >>> TAG_BITS : 0;
   }
 
   private static boolean hasTag(long slotValue, long hash) {
     return ((slotValue ^ hash) & TAG_MASK) == 0;
   }
 
-  private static long computeHash(int namespace, RowKey key) {
-    return HashCommon.murmurHash3(key.routeKey() + namespace);
+  private static long computeHash(int namespace, long routeKey) {
+    return HashCommon.murmurHash3(routeKey + namespace);
   }
 }

@@ -3,7 +3,8 @@ package dev.tiller.queue.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.tiller.shard.RowKey;
+import dev.tiller.shard.RowLookup;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,19 +14,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StateCacheTest {
+  private static final byte[] KEY = {'k'};
+
   @Test
   void rewritesOfOneKeyEvictNoOtherKey() {
     StateCache cache = new StateCache(20_000);
-    RowKey idleKey = RowKey.of(Tables.KEY, 1);
     ByteString idleState = ByteString.copyFromUtf8("idle");
-    cache.putState(1, idleKey, idleState);
+    cache.putState(1, 1, KEY, SharedBuffer.copyOf(idleState));
 
     for (int count = 0; count < 10_000; count++) {
-      cache.putState(1, RowKey.of(Tables.KEY, 2), ByteString.copyFromUtf8("count " + count));
+      cache.putState(1, 2, KEY, SharedBuffer.copyOf(ByteString.copyFromUtf8("count " + count)));
     }
 
-    assertThat(cache.readState(1, idleKey, state -> assertThat(state).isEqualTo(idleState)))
-        .isTrue();
+    assertThat(cache.findState(1, 1, KEY)).isEqualTo(RowLookup.FOUND);
+    assertThat(cache.getFoundState().copyToByteString()).isEqualTo(idleState);
   }
 
   @ParameterizedTest
@@ -37,17 +39,20 @@ class StateCacheTest {
     int hitCount = 0;
     for (int step = 0; step < 100_000; step++) {
       int namespace = random.nextInt(2);
-      RowKey key =
-          new RowKey(
-              Tables.KEY, random.nextInt(100), ByteString.copyFromUtf8("k" + random.nextInt(2)));
-      List<Object> id = List.of(namespace, key);
+      long routeKey = random.nextInt(100);
+      byte[] key = {'k', (byte) random.nextInt(2)};
+      List<Object> id = List.of(namespace, routeKey, ByteString.copyFrom(key));
       if (random.nextBoolean()) {
         ByteString state =
             step % 10 == 0 ? null : ByteString.copyFromUtf8(("" + step).repeat(random.nextInt(60)));
-        cache.putState(namespace, key, state);
+        cache.putState(namespace, routeKey, key, state == null ? null : SharedBuffer.copyOf(state));
         expectedStates.put(id, state);
-      } else if (cache.readState(
-          namespace, key, state -> assertThat(state).isEqualTo(expectedStates.get(id)))) {
+        continue;
+      }
+      RowLookup lookup = cache.findState(namespace, routeKey, key);
+      if (lookup != RowLookup.NOT_IN_MEMORY) {
+        assertThat(lookup == RowLookup.FOUND ? cache.getFoundState().copyToByteString() : null)
+            .isEqualTo(expectedStates.get(id));
         hitCount++;
       }
     }

@@ -1,0 +1,66 @@
+package dev.tiller.queue.runtime;
+
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * A Bloom filter of the route keys that have a state, shared by the shards of one loop. The bits of
+ * a key are in one word, so an operation costs one cache miss. Deleted states stay in the filter
+ * until it is cleared. Memory is allocated on first use. Owned by that loop.
+ */
+public final class StateFilter {
+  private static final int MAX_WORD_COUNT = 1 << 24;
+  private static final int BIT_INDEX_BITS = 6;
+
+  private final int wordCount;
+  private long[] words = {};
+  private long setBitCount;
+  private long generation;
+
+  StateFilter(long capacityBytes) {
+    wordCount = (int) Math.max(1, Math.min(MAX_WORD_COUNT, capacityBytes / Long.BYTES));
+  }
+
+  /** Adds {@code routeKey} to the current generation. */
+  public void addKey(long routeKey) {
+    if (words.length == 0) {
+      words = new long[wordCount];
+    }
+    long hash = HashCommon.murmurHash3(routeKey);
+    int index = getWordIndex(hash);
+    long newBits = getBitMask(hash) & ~words[index];
+    words[index] |= newBits;
+    setBitCount += Long.bitCount(newBits);
+  }
+
+  /** Returns false only if {@code routeKey} has not been added in the current generation. */
+  public boolean mayContainKey(long routeKey) {
+    long hash = HashCommon.murmurHash3(routeKey);
+    return words.length > 0 && (getBitMask(hash) & ~words[getWordIndex(hash)]) == 0;
+  }
+
+  /** Returns how often the filter has been cleared. */
+  public long getGeneration() {
+    return generation;
+  }
+
+  /** Starts an empty generation if half of the bits are set, which is 13% false positives. */
+  public void clearIfSaturated() {
+    if (setBitCount > (long) wordCount * Long.SIZE / 2) {
+      words = new long[0];
+      setBitCount = 0;
+      generation++;
+    }
+  }
+
+  private int getWordIndex(long hash) {
+    return (int) (((hash >>> Integer.SIZE) * wordCount) >>> Integer.SIZE);
+  }
+
+  /** A shift uses only the lowest six bits of its distance. */
+  private static long getBitMask(long hash) {
+    int bits = (int) hash;
+    return (1L << bits)
+        | (1L << (bits >>> BIT_INDEX_BITS))
+        | (1L << (bits >>> (2 * BIT_INDEX_BITS)));
+  }
+}

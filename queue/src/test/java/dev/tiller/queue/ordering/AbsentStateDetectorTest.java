@@ -1,0 +1,71 @@
+package dev.tiller.queue.ordering;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.queue.runtime.QueueMemory;
+import dev.tiller.queue.runtime.QueueServiceSettings;
+import dev.tiller.queue.runtime.StateFilter;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.RowKey;
+import dev.tiller.testsupport.InMemoryRowStore;
+import dev.tiller.testsupport.ManualEventLoop;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class AbsentStateDetectorTest {
+  private static final long KEY_WITH_STATE = 1;
+  private static final long KEY_WITHOUT_STATE = 2;
+
+  private final ManualEventLoop loop = new ManualEventLoop();
+  private final InMemoryRowStore store = new InMemoryRowStore(loop, new TreeMap<>());
+  private final StateFilter filter = QueueMemory.createForLoops(10_000, 1).get(0).stateFilter();
+  private final AbsentStateDetector detector =
+      new AbsentStateDetector(
+          store, new KeyRange(0, 10), filter, QueueServiceSettings.DEFAULT.sizes());
+
+  @AfterEach
+  void stopStore() {
+    store.stop();
+  }
+
+  @Test
+  void stateThatIsUncommittedWhenTheFilterIsClearedIsNotAbsent() {
+    store.setCommitsPaused(true);
+    writeState();
+    clearFilter();
+
+    detector.onAbsentStateRead();
+    loop.runUntilIdle();
+    store.setCommitsPaused(false);
+    loop.runUntilIdle();
+
+    assertThat(detector.isAbsent(KEY_WITH_STATE)).isFalse();
+    assertThat(detector.isAbsent(KEY_WITHOUT_STATE)).isTrue();
+  }
+
+  @Test
+  void scanProvesNothingOnceAnotherShardHasClearedTheFilter() {
+    writeState();
+    detector.onAbsentStateRead();
+    loop.runUntilIdle();
+    assertThat(detector.isAbsent(KEY_WITHOUT_STATE)).isTrue();
+
+    clearFilter();
+
+    assertThat(detector.isAbsent(KEY_WITH_STATE)).isFalse();
+  }
+
+  private void writeState() {
+    store.put(RowKey.of(Tables.STATE, KEY_WITH_STATE), ByteString.EMPTY);
+    detector.onStateWritten(KEY_WITH_STATE);
+  }
+
+  private void clearFilter() {
+    LongStream.range(10, 1000).forEach(filter::addKey);
+    filter.clearIfSaturated();
+  }
+}
