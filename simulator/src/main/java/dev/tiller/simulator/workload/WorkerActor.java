@@ -8,10 +8,11 @@ import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.verifier.recording.RecordedEvent.Delivered;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
-/** A worker of all queues whose handler sometimes fails, vanishes or outlasts its lease. */
+/** Workers whose handler sometimes fails, vanishes or outlasts its lease. */
 final class WorkerActor {
   private static final int MAX_SLOW_HANDLER_MS = 1500;
 
@@ -25,9 +26,18 @@ final class WorkerActor {
     this.loop = loop;
   }
 
-  void startWorker(TillerClient client) {
+  /** Starts a worker of all queues and, sometimes, enough of one queue to have standbys. */
+  void startWorkers(TillerClient client) {
+    startWorker(client, Traffic.QUEUE_NAMES);
+    List<String> queueNames = List.of(scheduler.drawElement(Traffic.QUEUE_NAMES));
+    for (int count = scheduler.drawValue(0, 3); count > 0; count--) {
+      startWorker(client, queueNames);
+    }
+  }
+
+  private void startWorker(TillerClient client, List<String> queueNames) {
     client
-        .newWorker(Traffic.QUEUE_NAMES)
+        .newWorker(queueNames)
         .concurrency(scheduler.drawValue(1, 3, 32))
         .leaseDuration(Duration.ofMillis(scheduler.drawValue(500, 1000, 2000)))
         .autoRenew(scheduler.drawChance(0.5))

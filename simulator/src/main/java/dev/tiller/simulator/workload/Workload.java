@@ -112,7 +112,7 @@ public final class Workload {
     thread.execute(
         () -> {
           TillerClient client = cluster.createRandomClient(thread);
-          new WorkerActor(traffic, thread).startWorker(client);
+          new WorkerActor(traffic, thread).startWorkers(client);
           new ProducerActor(traffic, client, thread).openProducer();
           new LowLevelActor(traffic, client.getLowLevelClient(), thread).runStep();
         });
