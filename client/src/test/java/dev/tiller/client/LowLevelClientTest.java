@@ -2,11 +2,11 @@ package dev.tiller.client;
 
 import static dev.tiller.client.ScriptedCluster.QUEUE_A;
 import static dev.tiller.client.ScriptedCluster.createGrant;
-import static dev.tiller.protocol.wire.Request.BodyCase.COMMIT;
+import static dev.tiller.protocol.packed.RequestType.COMMIT;
+import static dev.tiller.protocol.packed.RequestType.SEND;
 import static dev.tiller.protocol.wire.Request.BodyCase.LOOKUP_QUEUE;
 import static dev.tiller.protocol.wire.Request.BodyCase.NACK;
 import static dev.tiller.protocol.wire.Request.BodyCase.READ_STATE;
-import static dev.tiller.protocol.wire.Request.BodyCase.SEND;
 import static dev.tiller.protocol.wire.Request.BodyCase.SUBSCRIBE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +17,7 @@ import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.shard.Call;
+import dev.tiller.testsupport.PackedForms;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,7 +38,7 @@ class LowLevelClientTest {
     ScriptedCluster other = new ScriptedCluster();
     other.client.getLowLevelClient().commit(lease, StateChange.DELETE, List.of());
 
-    Commit commit = other.takeCall(COMMIT).getRequest().getCommit();
+    Commit commit = PackedForms.unpackCommit(other.takeCall(COMMIT));
     assertThat(commit.getLease()).isEqualTo(GRANT.getLease());
     assertThat(commit.getDeleteState()).isTrue();
   }
@@ -201,7 +202,7 @@ class LowLevelClientTest {
     assertThat(cluster.takeCalls(NACK)).isEmpty();
     cluster.refuseCall(cluster.takeCall(LOOKUP_QUEUE), FailureCode.QUEUE_NOT_FOUND);
     assertThat(cluster.takeCalls(COMMIT))
-        .map(call -> call.getRequest().getCommit().getFirstIndex())
+        .map(call -> PackedForms.unpackCommit(call).getFirstIndex())
         .containsExactly(0, 1);
     assertThat(cluster.takeCalls(NACK)).hasSize(1);
   }

@@ -1,6 +1,6 @@
 package dev.tiller.client;
 
-import static dev.tiller.protocol.wire.Request.BodyCase.SEND;
+import static dev.tiller.protocol.packed.RequestType.SEND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +13,7 @@ import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.SendResult;
 import dev.tiller.shard.Call;
+import dev.tiller.testsupport.PackedForms;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -279,7 +280,7 @@ class ProducerTest {
     assertThat(cluster.takeCalls(SEND)).isEmpty();
     cluster.acceptCall(forwarded);
 
-    assertThat(cluster.takeCall(SEND).getRequest().getShardId()).isEqualTo(3);
+    assertThat(cluster.takeCall(SEND).getShardId()).isEqualTo(3);
   }
 
   @Test
@@ -292,7 +293,7 @@ class ProducerTest {
 
     Call moved = sendAndTake("b", "2");
 
-    assertThat(moved.getRequest().getShardId()).isEqualTo(3);
+    assertThat(moved.getShardId()).isEqualTo(3);
     assertThat(getSend(moved).getMessagesList())
         .extracting(message -> message.getBody().toStringUtf8())
         .containsExactly("1", "2");
@@ -335,7 +336,7 @@ class ProducerTest {
     producer = cluster.client.openProducer();
     var otherSend = sendText("c", "2");
     cluster.takeCalls(SEND).stream()
-        .filter(call -> call.getRequest().getShardId() == 2)
+        .filter(call -> call.getShardId() == 2)
         .forEach(cluster::acceptCall);
 
     assertThat(otherSend).isCompleted();
@@ -463,7 +464,7 @@ class ProducerTest {
   }
 
   private static Send getSend(Call call) {
-    return call.getRequest().getSend();
+    return PackedForms.unpackSend(call);
   }
 
   private static List<String> getBodies(Call call) {

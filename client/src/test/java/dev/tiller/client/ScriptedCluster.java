@@ -9,6 +9,7 @@ import dev.tiller.client.internal.DefaultClient;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.RequestType;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.protocol.wire.Deliveries;
 import dev.tiller.protocol.wire.FailureCode;
@@ -25,6 +26,7 @@ import dev.tiller.shard.Call;
 import dev.tiller.testsupport.InMemoryNetwork;
 import dev.tiller.testsupport.ManualEventLoop;
 import dev.tiller.testsupport.MockBroker;
+import dev.tiller.testsupport.PackedForms;
 import dev.tiller.transport.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -115,24 +117,30 @@ final class ScriptedCluster {
     skipBackoff();
   }
 
-  /** Removes and returns the requests of one type that have arrived. */
-  List<Call> takeCalls(BodyCase type) {
+  /**
+   * Removes and returns the requests of one {@link RequestType} or {@link BodyCase} that have
+   * arrived.
+   */
+  List<Call> takeCalls(Enum<?> type) {
     loop.runUntilIdle();
     List<Call> matches =
-        calls.stream().filter(call -> call.getRequest().getBodyCase() == type).toList();
+        calls.stream()
+            .filter(
+                call -> type == call.getBody().getType() || type == call.getRequest().getBodyCase())
+            .toList();
     calls.removeAll(matches);
     return matches;
   }
 
-  Call takeCall(BodyCase type) {
+  Call takeCall(Enum<?> type) {
     List<Call> matches = takeCalls(type);
     assertThat(matches).as("requests of type %s", type).hasSize(1);
     return matches.get(0);
   }
 
-  Map<Integer, Call> takeCallsByShard(BodyCase type) {
+  Map<Integer, Call> takeCallsByShard(Enum<?> type) {
     return takeCalls(type).stream()
-        .collect(Collectors.toMap(call -> call.getRequest().getShardId(), call -> call));
+        .collect(Collectors.toMap(call -> call.getShardId(), call -> call));
   }
 
   void acceptCall(Call call) {
@@ -149,20 +157,14 @@ final class ScriptedCluster {
   }
 
   void deliverGrants(Call subscription, int backlog, Grant... grants) {
-    answerCall(
-        subscription,
-        Response.newBuilder()
-            .setPartial(true)
-            .setDeliveries(
-                Deliveries.newBuilder().setBacklog(backlog).addAllGrants(List.of(grants))));
+    PackedForms.sendDeliveries(
+        subscription, Deliveries.newBuilder().setBacklog(backlog).addAllGrants(List.of(grants)));
+    loop.runUntilIdle();
   }
 
   void returnCredit(Call subscription, int credit) {
-    answerCall(
-        subscription,
-        Response.newBuilder()
-            .setPartial(true)
-            .setDeliveries(Deliveries.newBuilder().setReturnedCredit(credit)));
+    PackedForms.sendDeliveries(subscription, Deliveries.newBuilder().setReturnedCredit(credit));
+    loop.runUntilIdle();
   }
 
   static Grant createGrant(int queueId, long firstToken, String... bodies) {

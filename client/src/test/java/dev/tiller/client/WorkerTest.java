@@ -4,11 +4,11 @@ import static dev.tiller.client.ScriptedCluster.LEASE_MS;
 import static dev.tiller.client.ScriptedCluster.QUEUE_A;
 import static dev.tiller.client.ScriptedCluster.QUEUE_B;
 import static dev.tiller.client.ScriptedCluster.createGrant;
-import static dev.tiller.protocol.wire.Request.BodyCase.COMMIT;
+import static dev.tiller.protocol.packed.RequestType.COMMIT;
+import static dev.tiller.protocol.packed.RequestType.UPDATE_SUBSCRIPTION;
 import static dev.tiller.protocol.wire.Request.BodyCase.NACK;
 import static dev.tiller.protocol.wire.Request.BodyCase.RENEW;
 import static dev.tiller.protocol.wire.Request.BodyCase.SUBSCRIBE;
-import static dev.tiller.protocol.wire.Request.BodyCase.UPDATE_SUBSCRIPTION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,11 +19,11 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.RenewResult;
-import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.protocol.wire.UpdateSubscription;
 import dev.tiller.shard.Call;
+import dev.tiller.testsupport.PackedForms;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,7 +47,7 @@ class WorkerTest {
     deliverRun("x", "y", "z");
 
     Call call = cluster.takeCall(COMMIT);
-    Commit commit = call.getRequest().getCommit();
+    Commit commit = PackedForms.unpackCommit(call);
     assertThat(commit.getMessageCount()).isEqualTo(3);
     assertThat(commit.getState().toStringUtf8()).isEqualTo("xyz");
     assertThat(ScriptedCluster.getBodies(commit.getOutputsList())).containsExactly("x", "y", "z");
@@ -77,7 +77,7 @@ class WorkerTest {
     deliverRun("x", "throw", "z");
 
     Call commit = cluster.takeCall(COMMIT);
-    assertThat(commit.getRequest().getCommit().getState().toStringUtf8()).isEqualTo("x");
+    assertThat(PackedForms.unpackCommit(commit).getState().toStringUtf8()).isEqualTo("x");
     cluster.acceptCall(commit);
 
     Nack nack = takeNack();
@@ -110,9 +110,9 @@ class WorkerTest {
     deliverRun("x", "y", "z");
 
     Call first = cluster.takeCall(COMMIT);
-    assertThat(first.getRequest().getCommit().getMessageCount()).isEqualTo(2);
+    assertThat(PackedForms.unpackCommit(first).getMessageCount()).isEqualTo(2);
     cluster.acceptCall(first);
-    assertThat(cluster.takeCall(COMMIT).getRequest().getCommit().getFirstIndex()).isEqualTo(2);
+    assertThat(PackedForms.unpackCommit(cluster.takeCall(COMMIT)).getFirstIndex()).isEqualTo(2);
   }
 
   @Test
@@ -136,8 +136,7 @@ class WorkerTest {
     configureWorker("a").maxPendingCommits(1).start((message, transaction) -> {});
     Call subscription = deliverRun("x");
     Call firstCommit = cluster.takeCall(COMMIT);
-    UpdateSubscription update =
-        cluster.takeCall(UPDATE_SUBSCRIPTION).getRequest().getUpdateSubscription();
+    UpdateSubscription update = PackedForms.unpackUpdate(cluster.takeCall(UPDATE_SUBSCRIPTION));
     assertThat(update.getAddedCredit()).isEqualTo(1);
     assertThat(update.getMaxRunLength()).isEqualTo(256);
 
@@ -190,11 +189,11 @@ class WorkerTest {
   void refusalOfRetriedCommitIsOutcomeUnknown() {
     configureWorker("a").start((message, transaction) -> {});
     deliverRun("x");
-    Commit original = cluster.takeCall(COMMIT).getRequest().getCommit();
+    Commit original = PackedForms.unpackCommit(cluster.takeCall(COMMIT));
     cluster.resetConnections();
 
     Call retry = cluster.takeCall(COMMIT);
-    assertThat(retry.getRequest().getCommit()).isEqualTo(original);
+    assertThat(PackedForms.unpackCommit(retry)).isEqualTo(original);
     cluster.refuseCall(retry, FailureCode.PERMISSION_DENIED);
     assertThat(outcomes).containsExactly("x:OUTCOME_UNKNOWN");
   }
@@ -287,18 +286,13 @@ class WorkerTest {
     assertThat(cluster.takeCalls(UPDATE_SUBSCRIPTION)).isEmpty();
 
     cluster.deliverGrants(calls.get(0), 1);
-    assertThat(
-            cluster
-                .takeCall(UPDATE_SUBSCRIPTION)
-                .getRequest()
-                .getUpdateSubscription()
-                .getRecalledCredit())
+    assertThat(PackedForms.unpackUpdate(cluster.takeCall(UPDATE_SUBSCRIPTION)).getRecalledCredit())
         .isEqualTo(1);
     cluster.returnCredit(calls.get(1), 1);
 
-    Request update = cluster.takeCall(UPDATE_SUBSCRIPTION).getRequest();
-    assertThat(update.getShardId()).isEqualTo(calls.get(0).getRequest().getShardId());
-    assertThat(update.getUpdateSubscription().getAddedCredit()).isEqualTo(1);
+    Call update = cluster.takeCall(UPDATE_SUBSCRIPTION);
+    assertThat(update.getShardId()).isEqualTo(calls.get(0).getShardId());
+    assertThat(PackedForms.unpackUpdate(update).getAddedCredit()).isEqualTo(1);
   }
 
   @Test
@@ -318,8 +312,7 @@ class WorkerTest {
     Worker worker = startManualWorker(configureWorker("a").concurrency(2));
     Call subscription = deliverRun("running");
     var closed = worker.closeAsync(Duration.ofSeconds(30));
-    assertThat(
-            cluster.takeCall(UPDATE_SUBSCRIPTION).getRequest().getUpdateSubscription().getCancel())
+    assertThat(PackedForms.unpackUpdate(cluster.takeCall(UPDATE_SUBSCRIPTION)).getCancel())
         .isTrue();
     cluster.deliverGrants(subscription, 0, createGrant(QUEUE_A, 2, "late"));
     cluster.acceptCall(subscription);
@@ -444,7 +437,7 @@ class WorkerTest {
 
   private int takeAddedCredit() {
     return cluster.takeCalls(UPDATE_SUBSCRIPTION).stream()
-        .mapToInt(call -> call.getRequest().getUpdateSubscription().getAddedCredit())
+        .mapToInt(call -> PackedForms.unpackUpdate(call).getAddedCredit())
         .sum();
   }
 

@@ -1,17 +1,13 @@
 package dev.tiller.controller;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.protocol.ProtocolVersion;
-import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.RequestFrame;
-import dev.tiller.protocol.wire.ResponseFrame;
+import dev.tiller.protocol.wire.ConnectionStatus;
 import dev.tiller.shard.Call;
 import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
 import dev.tiller.transport.buffer.SharedBuffer;
-import java.io.UncheckedIOException;
 import java.util.function.Consumer;
 
 /** A fake broker's side of a connection from another broker. It counts the bytes of all frames. */
@@ -32,22 +28,18 @@ final class MeteredConnection implements ConnectionHandler {
     cluster.countFrame(frame.getLength());
     if (!helloReceived) {
       helloReceived = true;
-      sendFrame(ResponseFrame.newBuilder().setVersion(ProtocolVersion.MAX).build());
+      sendFrame(
+          SharedBuffer.copyOf(
+              ConnectionStatus.newBuilder()
+                  .setVersion(ProtocolVersion.MAX)
+                  .build()
+                  .toByteString()));
       return;
     }
-    try {
-      for (Request request : RequestFrame.parseFrom(frame.copyToByteString()).getRequestsList()) {
-        Call call =
-            new RecordingCall(
-                request,
-                TestPrincipal.BROKER,
-                response -> sendFrame(ResponseFrame.newBuilder().addResponses(response).build()));
-        if (!cluster.interceptor.test(call)) {
-          callHandler.accept(call);
-        }
+    for (Call call : RecordingCall.decodeCalls(frame, TestPrincipal.BROKER, this::sendFrame)) {
+      if (!cluster.interceptor.test(call)) {
+        callHandler.accept(call);
       }
-    } catch (InvalidProtocolBufferException exception) {
-      throw new UncheckedIOException(exception);
     }
   }
 
@@ -56,8 +48,8 @@ final class MeteredConnection implements ConnectionHandler {
     // No control request has a disconnect handler.
   }
 
-  private void sendFrame(ResponseFrame frame) {
-    cluster.countFrame(frame.getSerializedSize());
+  private void sendFrame(SharedBuffer frame) {
+    cluster.countFrame(frame.getLength());
     connection.send(frame);
   }
 }

@@ -1,18 +1,22 @@
 package dev.tiller.protocol;
 
-import com.google.protobuf.MessageLite;
+import dev.tiller.protocol.packed.FrameItems;
+import dev.tiller.protocol.packed.RequestBody;
+import dev.tiller.protocol.packed.RequestReader;
+import dev.tiller.protocol.packed.ResponseReader;
+import dev.tiller.protocol.packed.SubscriptionStatus;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.transport.EventLoop;
-import java.util.ArrayList;
-import java.util.List;
+import dev.tiller.transport.buffer.BufferWriter;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.function.Consumer;
 
 /**
  * Collects messages into as few frames as possible: those of one loop iteration and, while requests
  * are slow, those of the interval that {@link FrameSpacing} describes. Owned by a loop.
  */
-public final class FrameBatcher<T extends MessageLite> {
-  /** Large enough to amortize a system call, and small enough for the young generation. */
+public final class FrameBatcher {
+  /** Large enough to amortize a system call, and small enough for the CPU's cache. */
   private static final int TARGET_FRAME_BYTES = 256 << 10;
 
   /** A frame of this weight costs several times as much as its packet, and does not wait. */
@@ -23,37 +27,40 @@ public final class FrameBatcher<T extends MessageLite> {
 
   private final EventLoop loop;
   private final FramePacer pacer;
-  private final Consumer<List<T>> frameWriter;
-  private List<T> messages = new ArrayList<>();
-  private int byteCount;
+  private final Consumer<SharedBuffer> frameWriter;
+  private final BufferWriter frame = new BufferWriter();
   private long weightBytes;
   private boolean flushScheduled;
   private boolean timerScheduled;
 
-  /** Creates a batcher that passes each frame's messages to {@code frameWriter}, to keep. */
-  public FrameBatcher(EventLoop loop, FrameSpacing spacing, Consumer<List<T>> frameWriter) {
+  /** Creates a batcher that lends each frame to {@code frameWriter}. */
+  public FrameBatcher(EventLoop loop, FrameSpacing spacing, Consumer<SharedBuffer> frameWriter) {
     this.loop = loop;
     this.frameWriter = frameWriter;
     pacer = new FramePacer(spacing);
   }
 
-  /** Adds a message to the next frame. */
-  public void add(T message) {
-    add(message, 0);
+  public void addRequest(long requestId, int shardId, RequestBody body) {
+    int startOffset = makeRoom(RequestReader.HEADER_BYTES + body.getSizeBytes());
+    FrameItems.writeRequest(frame, requestId, shardId, body);
+    scheduleFrame(frame.getPosition() - startOffset);
   }
 
-  /** Adds a message that stands for {@code answeredBytes} of work beyond its own size. */
-  public void add(T message, int answeredBytes) {
-    messages.add(message);
-    byteCount += message.getSerializedSize();
-    weightBytes += (long) message.getSerializedSize() + MESSAGE_WEIGHT_BYTES + answeredBytes;
-    if (byteCount >= TARGET_FRAME_BYTES) {
-      flush();
-    } else if (weightBytes >= EFFICIENT_WEIGHT_BYTES) {
-      scheduleFlush();
-    } else if (!flushScheduled && !timerScheduled) {
-      scheduleSmallFrame();
-    }
+  /** Adds a response that stands for {@code answeredBytes} of work beyond its own size. */
+  public void addResponse(long requestId, Response response, int answeredBytes) {
+    int startOffset = makeRoom((long) ResponseReader.HEADER_BYTES + response.getSerializedSize());
+    FrameItems.writeResponse(frame, requestId, response);
+    scheduleFrame(frame.getPosition() - startOffset + answeredBytes);
+  }
+
+  public void addDeliveries(long requestId, SubscriptionStatus status, SharedBuffer grants) {
+    int startOffset =
+        makeRoom(
+            (long) ResponseReader.HEADER_BYTES
+                + SubscriptionStatus.SIZE_BYTES
+                + grants.getLength());
+    FrameItems.writeDeliveries(frame, requestId, status, grants);
+    scheduleFrame(frame.getPosition() - startOffset);
   }
 
   /** Reports the response to a request that started at {@code startNanos} on the loop's clock. */
@@ -66,13 +73,33 @@ public final class FrameBatcher<T extends MessageLite> {
 
   /** Writes the collected messages now. */
   public void flush() {
-    if (!messages.isEmpty()) {
-      List<T> frameMessages = messages;
-      messages = new ArrayList<>();
-      byteCount = 0;
+    if (frame.getPosition() > 0) {
+      SharedBuffer finished = frame.finish();
       weightBytes = 0;
       pacer.recordFrame(loop.getMonotonicNanos());
-      frameWriter.accept(frameMessages);
+      frameWriter.accept(finished);
+      finished.release();
+    }
+  }
+
+  /** Returns the offset of the next message, for which the frame will not have to grow. */
+  private int makeRoom(long messageBytes) {
+    if (frame.getPosition() + messageBytes > TARGET_FRAME_BYTES) {
+      flush();
+    }
+    int offset = frame.reserveBytes(Math.toIntExact(messageBytes));
+    frame.truncate(offset);
+    return offset;
+  }
+
+  private void scheduleFrame(int addedBytes) {
+    weightBytes += (long) addedBytes + MESSAGE_WEIGHT_BYTES;
+    if (frame.getPosition() >= TARGET_FRAME_BYTES) {
+      flush();
+    } else if (weightBytes >= EFFICIENT_WEIGHT_BYTES) {
+      scheduleFlush();
+    } else if (!flushScheduled && !timerScheduled) {
+      scheduleSmallFrame();
     }
   }
 
@@ -89,7 +116,7 @@ public final class FrameBatcher<T extends MessageLite> {
   /** An efficient frame may have moved the deadline since the timer was set. */
   private void onTimer() {
     timerScheduled = false;
-    if (!messages.isEmpty()) {
+    if (frame.getPosition() > 0) {
       scheduleSmallFrame();
     }
   }

@@ -4,14 +4,9 @@ import dev.tiller.protocol.packed.CommitView;
 import dev.tiller.protocol.packed.MessageContent;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.SendView;
-import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
-import dev.tiller.protocol.wire.Header;
-import dev.tiller.protocol.wire.OutgoingMessage;
-import dev.tiller.protocol.wire.OutgoingMessageOrBuilder;
 import dev.tiller.protocol.wire.QueueDescriptor;
-import dev.tiller.protocol.wire.Send;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -50,91 +45,6 @@ public final class Validation {
         : Failures.create(
             FailureCode.INVALID_REQUEST,
             "%s is %d but must be from %d to %d".formatted(parameter, value, min, max));
-  }
-
-  /** Checks everything in a message except its route key. */
-  public static @Nullable Failure checkContent(OutgoingMessageOrBuilder message) {
-    if (message.getBody().size() > Limits.MAX_BODY_BYTES) {
-      return createTooLarge("body size in bytes", message.getBody().size(), Limits.MAX_BODY_BYTES);
-    }
-    if (message.getKey().size() > Limits.MAX_KEY_BYTES) {
-      return createTooLarge("key size in bytes", message.getKey().size(), Limits.MAX_KEY_BYTES);
-    }
-    if (message.getHeadersCount() > Limits.MAX_HEADER_COUNT) {
-      return createTooLarge("header count", message.getHeadersCount(), Limits.MAX_HEADER_COUNT);
-    }
-    long headerBytes = 0;
-    for (int index = 0; index < message.getHeadersCount(); index++) {
-      Header header = message.getHeaders(index);
-      headerBytes += header.getNameBytes().size() + (long) header.getValueBytes().size();
-    }
-    if (headerBytes > Limits.MAX_HEADER_BYTES) {
-      return createTooLarge("header size in bytes", headerBytes, Limits.MAX_HEADER_BYTES);
-    }
-    return checkRange("delay_ms", message.getDelayMs(), 0, Limits.MAX_DELAY_MS);
-  }
-
-  /** Checks a send's sequences and messages. */
-  public static @Nullable Failure checkSend(Send send) {
-    if (send.getMessagesCount() > Limits.MAX_MESSAGES_PER_SEND) {
-      return createTooLarge("message count", send.getMessagesCount(), Limits.MAX_MESSAGES_PER_SEND);
-    }
-    int headerCount = 0;
-    for (int index = 0; index < send.getMessagesCount(); index++) {
-      headerCount += send.getMessages(index).getHeadersCount();
-    }
-    if (headerCount > Limits.MAX_HEADERS_PER_SEND) {
-      return createTooLarge("header count of the send", headerCount, Limits.MAX_HEADERS_PER_SEND);
-    }
-    long maxSequence = Limits.MAX_SEQUENCE;
-    Failure failure = checkRange("first_sequence", send.getFirstSequence(), 1, maxSequence);
-    return failure != null
-        ? failure
-        : checkMessages(send.getMessagesList(), send.getSerializedSize());
-  }
-
-  /** Checks a commit's state and outputs. */
-  public static @Nullable Failure checkCommit(Commit commit) {
-    if (commit.getState().size() > Limits.MAX_STATE_BYTES) {
-      return createTooLarge(
-          "state size in bytes", commit.getState().size(), Limits.MAX_STATE_BYTES);
-    }
-    if (commit.getOutputsCount() > Limits.MAX_OUTPUTS_PER_COMMIT) {
-      return createTooLarge(
-          "output count", commit.getOutputsCount(), Limits.MAX_OUTPUTS_PER_COMMIT);
-    }
-    if (commit.hasState() && commit.getLease().getUnkeyed()) {
-      return Failures.create(FailureCode.INVALID_REQUEST, "an unkeyed message cannot have state");
-    }
-    return checkMessages(commit.getOutputsList(), commit.getSerializedSize());
-  }
-
-  private static @Nullable Failure checkMessages(List<OutgoingMessage> messages, int requestBytes) {
-    for (OutgoingMessage message : messages) {
-      Failure failure = checkContent(message);
-      if (failure != null) {
-        return failure;
-      }
-      if (message.hasOrigin()) {
-        return Failures.create(
-            FailureCode.INVALID_REQUEST, "only a broker may set a message's origin");
-      }
-      if (!hasValidRouteKey(message)) {
-        return Failures.create(
-            FailureCode.INVALID_REQUEST,
-            "route_key " + message.getRouteKey() + " does not match the message's key");
-      }
-    }
-    return requestBytes > Limits.MAX_REQUEST_BYTES
-        ? createTooLarge("request size in bytes", requestBytes, Limits.MAX_REQUEST_BYTES)
-        : null;
-  }
-
-  private static boolean hasValidRouteKey(OutgoingMessage message) {
-    long routeKey = message.getRouteKey();
-    int queueId = RouteKeys.getQueueId(routeKey);
-    return queueId >= RouteKeys.MISSING_QUEUE_ID
-        && (message.getKey().isEmpty() || routeKey == RouteKeys.ofKey(queueId, message.getKey()));
   }
 
   private static Failure createTooLarge(String quantity, long value, long limit) {

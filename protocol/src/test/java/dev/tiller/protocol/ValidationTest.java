@@ -5,11 +5,17 @@ import static dev.tiller.protocol.wire.FailureCode.TOO_LARGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.tiller.protocol.wire.Commit;
+import dev.tiller.protocol.packed.CommitView;
+import dev.tiller.protocol.packed.LeaseView;
+import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.LeaseHandle;
 import dev.tiller.protocol.wire.OutgoingMessage;
-import dev.tiller.protocol.wire.Send;
+import dev.tiller.protocol.wire.SessionId;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,14 +46,10 @@ class ValidationTest {
 
   @Test
   void acceptsStateAndOutputsUpToTheLimits() {
-    Commit commit =
-        Commit.newBuilder()
-            .setState(createBytes(Limits.MAX_STATE_BYTES))
-            .addAllOutputs(Collections.nCopies(Limits.MAX_OUTPUTS_PER_COMMIT, message.build()))
-            .build();
-    Commit extraOutput = commit.toBuilder().addOutputs(message).build();
-    Commit extraState =
-        commit.toBuilder().setState(createBytes(Limits.MAX_STATE_BYTES + 1)).build();
+    CommitView commit = createCommit(Limits.MAX_STATE_BYTES, Limits.MAX_OUTPUTS_PER_COMMIT);
+    CommitView extraOutput =
+        createCommit(Limits.MAX_STATE_BYTES, Limits.MAX_OUTPUTS_PER_COMMIT + 1);
+    CommitView extraState = createCommit(Limits.MAX_STATE_BYTES + 1, Limits.MAX_OUTPUTS_PER_COMMIT);
 
     assertThat(Validation.checkCommit(commit)).isNull();
     assertThat(Validation.checkCommit(extraOutput).getDetail()).contains("output count");
@@ -62,8 +64,21 @@ class ValidationTest {
         .doesNotContain("\n");
   }
 
+  private CommitView createCommit(int stateBytes, int outputCount) {
+    return new CommitView(
+        Collections.nCopies(outputCount, MessageView.copyOf(message.build())),
+        LeaseView.copyOf(LeaseHandle.getDefaultInstance()),
+        0,
+        1,
+        false,
+        false,
+        SharedBuffer.wrap(new byte[stateBytes]));
+  }
+
   private static Failure checkSend(OutgoingMessage.Builder message) {
-    return Validation.checkSend(Send.newBuilder().setFirstSequence(1).addMessages(message).build());
+    return Validation.checkSend(
+        new SendView(
+            List.of(MessageView.copyOf(message.build())), SessionId.getDefaultInstance(), 1, 1, 0));
   }
 
   private static ByteString createBytes(int byteCount) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Incident;
@@ -64,8 +65,8 @@ public final class QueueService implements ShardService {
 
   @Override
   public void onCall(Call call) {
-    if (call.getRequest().hasSend()) {
-      producerBacklog.recordSend(call.getRequest().getSend());
+    if (call.getBody() instanceof SendView send) {
+      producerBacklog.recordSend(send);
       sendScheduler.onSend(call);
     } else if (recovered && (!splitting || isServedDuringSplit(call))) {
       requireNonNull(shard).handleCall(call);
@@ -177,6 +178,6 @@ public final class QueueService implements ShardService {
   }
 
   private static long getHeapBytes(Call call) {
-    return (long) call.getRequest().getSerializedSize() + CALL_OVERHEAD_BYTES;
+    return call.getBody().getSizeBytes() + CALL_OVERHEAD_BYTES;
   }
 }

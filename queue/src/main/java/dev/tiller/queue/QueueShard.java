@@ -171,10 +171,16 @@ final class QueueShard implements KeyListener {
 
   /** Handles any call but a send. */
   void handleCall(Call call) {
-    Request.BodyCase bodyCase = call.getRequest().getBodyCase();
-    switch (bodyCase) {
+    switch (call.getBody().getType()) {
       case COMMIT -> commitHandler.onCommit(call);
       case UPDATE_SUBSCRIPTION -> subscriptions.onUpdateSubscription(call);
+      default -> handleProtobufCall(call);
+    }
+  }
+
+  private void handleProtobufCall(Call call) {
+    Request.BodyCase bodyCase = call.getRequest().getBodyCase();
+    switch (bodyCase) {
       case TRANSFER -> handleTransfer(call);
       case NACK -> leaseHandler.onNack(call);
       case RENEW -> leaseHandler.onRenew(call);

@@ -15,6 +15,7 @@ import dev.tiller.protocol.wire.SessionId;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.shard.Principal;
+import dev.tiller.testsupport.PackedForms;
 import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
 import java.util.HashSet;
@@ -74,8 +75,7 @@ class AccessTest {
     TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
     Commit.Builder commit = createCommit(worker.takeOnlyGrant());
 
-    assertThat(
-            getFailureCode(cluster.submitRequest(0, Request.newBuilder().setCommit(commit), OTHER)))
+    assertThat(getFailureCode(cluster.submitRequest(0, PackedForms.packCommit(commit), OTHER)))
         .isEqualTo(FailureCode.INVALID_REQUEST);
     commit.getLeaseBuilder().setFirstToken(99);
     assertThat(getFailureCode(worker.commit(commit))).isEqualTo(FailureCode.INVALID_REQUEST);

@@ -130,7 +130,7 @@ class DeliveryTest {
 
     RecordingCall subscription = cluster.subscribeWorker(DISPATCH, 5).getSubscription();
 
-    assertThat(subscription.getResponses().get(0).getDeliveries().getGrantsCount()).isEqualTo(1);
+    assertThat(subscription.getDeliveries().get(0).getGrantsCount()).isEqualTo(1);
     assertThat(cluster.subscribeWorker(DISPATCH, 5).getLastDeliveries())
         .isEqualTo(Deliveries.getDefaultInstance());
   }

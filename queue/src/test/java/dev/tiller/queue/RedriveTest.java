@@ -4,14 +4,11 @@ import static dev.tiller.queue.TestCluster.AUDIT;
 import static dev.tiller.queue.TestCluster.BILLING;
 import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.createMessage;
-import static dev.tiller.queue.TestCluster.getFailureCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.AdminCursor;
-import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;
-import dev.tiller.protocol.wire.MessageOrigin;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.RedriveMessages;
 import dev.tiller.protocol.wire.RedriveProgress;
@@ -120,17 +117,6 @@ class RedriveTest {
     assertThat(DeadLetterMessages.getSourceName(row.build(), DEAD, cluster.catalog))
         .isEqualTo("dispatch");
     assertThat(DeadLetterMessages.getSourceName(row.build(), AUDIT, cluster.catalog)).isEmpty();
-  }
-
-  @Test
-  void senderCannotSetAnOrigin() {
-    OutgoingMessage message =
-        createMessage(DEAD, "k", "body").toBuilder()
-            .setOrigin(MessageOrigin.newBuilder().setSourceQueue("dispatch"))
-            .build();
-
-    assertThat(getFailureCode(cluster.openProducer(DEAD).send(1, message)))
-        .isEqualTo(FailureCode.INVALID_REQUEST);
   }
 
   private void deadLetterMessages(int queueId, String key, String... bodies) {

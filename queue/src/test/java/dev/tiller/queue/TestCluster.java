@@ -6,6 +6,8 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.protocol.routing.ShardRouter;
@@ -150,7 +152,11 @@ final class TestCluster {
   }
 
   RecordingCall submitRequest(long routeKey, Request.Builder request, Principal principal) {
-    RecordingCall call = new RecordingCall(request.build(), principal);
+    return submitRequest(routeKey, ProtobufRequest.of(request), principal);
+  }
+
+  RecordingCall submitRequest(long routeKey, RequestBody request, Principal principal) {
+    RecordingCall call = new RecordingCall(request, principal);
     findShard(routeKey).service.onCall(call);
     loop.runUntilIdle();
     return call;
@@ -278,7 +284,7 @@ final class TestCluster {
       call.respond(Response.newBuilder().setRouting(createRouting()));
       return;
     }
-    TestShard shard = shards.get(call.getRequest().getShardId() - 1);
+    TestShard shard = shards.get(call.getShardId() - 1);
     if (shard.transferInterceptor != null) {
       shard.transferInterceptor.accept(call);
     } else {

@@ -8,6 +8,7 @@ import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.SessionId;
 import dev.tiller.protocol.wire.SessionOpened;
 import dev.tiller.shard.Principal;
+import dev.tiller.testsupport.PackedForms;
 import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
 import java.util.List;
@@ -44,7 +45,7 @@ final class TestProducer {
             .setFirstSequence(firstSequence)
             .addAllMessages(List.of(messages));
     return cluster.submitRequest(
-        send.getSession().getRouteKey(), Request.newBuilder().setSend(send), principal);
+        send.getSession().getRouteKey(), PackedForms.packSend(send), principal);
   }
 
   RecordingCall close() {

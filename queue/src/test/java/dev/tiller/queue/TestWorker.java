@@ -2,6 +2,7 @@ package dev.tiller.queue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.Deliveries;
 import dev.tiller.protocol.wire.Grant;
@@ -9,10 +10,10 @@ import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.protocol.wire.UpdateSubscription;
 import dev.tiller.shard.Principal;
+import dev.tiller.testsupport.PackedForms;
 import dev.tiller.testsupport.RecordingCall;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -63,15 +64,13 @@ final class TestWorker {
   }
 
   Deliveries getLastDeliveries() {
-    List<Response> responses = getSubscription().getResponses();
-    return responses.get(responses.size() - 1).getDeliveries();
+    return Iterables.getLast(getSubscription().getDeliveries());
   }
 
   void updateSubscription(UpdateSubscription.Builder update) {
     for (TestShard shard : cluster.shards) {
       update.setWorkerId(request.getWorkerId());
-      cluster.submitRequest(
-          shard.range.start(), Request.newBuilder().setUpdateSubscription(update), principal);
+      cluster.submitRequest(shard.range.start(), PackedForms.packUpdate(update), principal);
     }
   }
 
@@ -109,7 +108,7 @@ final class TestWorker {
 
   RecordingCall commit(Commit.Builder commit) {
     return cluster.submitRequest(
-        commit.getLease().getRouteKey(), Request.newBuilder().setCommit(commit), principal);
+        commit.getLease().getRouteKey(), PackedForms.packCommit(commit), principal);
   }
 
   RecordingCall nack(Grant grant) {
@@ -133,8 +132,8 @@ final class TestWorker {
       RecordingCall call =
           new RecordingCall(
               Request.newBuilder().setSubscribe(request.setEndKey(shard.range.end())).build(),
-              principal,
-              response -> newGrants.addAll(response.getDeliveries().getGrantsList()));
+              principal);
+      call.setDeliveriesListener(deliveries -> newGrants.addAll(deliveries.getGrantsList()));
       subscriptionsByShard.put(shard.shardId, call);
       shard.service.onCall(call);
     }

@@ -1,11 +1,12 @@
 package dev.tiller.shard;
 
 import dev.tiller.protocol.Failures;
-import dev.tiller.protocol.Responses;
 import dev.tiller.protocol.packed.CommitView;
-import dev.tiller.protocol.packed.LeaseView;
-import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.GrantWriter;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.packed.SendView;
+import dev.tiller.protocol.packed.SubscriptionStatus;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request;
@@ -17,35 +18,31 @@ import dev.tiller.transport.buffer.SharedBuffer;
  * once, so one that depends on replicated state belongs in {@link RowStore#afterCommit}.
  */
 public interface Call {
-  /** Returns the request. Its {@code bytes} fields are slices of a whole frame. */
-  Request getRequest();
+  /**
+   * Returns the request, whose buffers are valid until {@link #releaseRequest} or the call's end.
+   */
+  RequestBody getBody();
 
-  /** Returns a commit, whose buffers are valid until {@link #releaseRequest} or the call's end. */
-  default CommitView getCommit() {
-    dev.tiller.protocol.wire.Commit commit = getRequest().getCommit();
-    return new CommitView(
-        commit.getOutputsList().stream().map(MessageView::copyOf).toList(),
-        LeaseView.copyOf(commit.getLease()),
-        commit.getFirstIndex(),
-        commit.getMessageCount(),
-        commit.getChainedState(),
-        commit.getDeleteState(),
-        commit.hasState() ? SharedBuffer.copyOf(commit.getState()) : null);
+  /** Returns the shard for which the request is meant. */
+  int getShardId();
+
+  /** Returns the Protocol Buffers request, which has no body if the request is packed. */
+  default Request getRequest() {
+    return ProtobufRequest.unwrapRequest(getBody());
   }
 
-  /** Returns a send, whose buffers are valid until {@link #releaseRequest} or the call's end. */
+  /** Returns the body, which must be a commit. */
+  default CommitView getCommit() {
+    return (CommitView) getBody();
+  }
+
+  /** Returns the body, which must be a send. */
   default SendView getSend() {
-    dev.tiller.protocol.wire.Send send = getRequest().getSend();
-    return new SendView(
-        send.getMessagesList().stream().map(MessageView::copyOf).toList(),
-        send.getSession(),
-        send.getEpoch(),
-        send.getFirstSequence(),
-        send.getWaitingCount());
+    return (SendView) getBody();
   }
 
   /**
-   * Frees the request's memory before a long wait for the response. {@link #getRequest} must not be
+   * Frees the request's memory before a long wait for the response. {@link #getBody} must not be
    * called afterwards.
    */
   default void releaseRequest() {}
@@ -59,15 +56,17 @@ public interface Call {
   }
 
   /**
-   * Sends a response, filling in the request ID. Unless it is partial, it ends the call, after
-   * which responses are ignored. Every call must end, including one with request ID 0.
+   * Ends the call. Later responses are ignored. Every call must end, including one with request ID
+   * 0.
    */
-  void respond(Response.Builder response);
+  void respond(Response response);
 
-  /** Ends the call with a response, such as a constant of {@link Responses}. */
-  default void respond(Response response) {
-    respond(response.toBuilder());
+  default void respond(Response.Builder response) {
+    respond(response.build());
   }
+
+  /** Sends a subscription {@code grants}, borrowed from a {@link GrantWriter}. The call goes on. */
+  void sendDeliveries(SubscriptionStatus status, SharedBuffer grants);
 
   /** Returns whether the caller reads so slowly that no more deliveries should be made for now. */
   default boolean isBackPressured() {

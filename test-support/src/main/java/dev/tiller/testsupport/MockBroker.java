@@ -2,11 +2,8 @@ package dev.tiller.testsupport;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.protocol.ProtocolVersion;
+import dev.tiller.protocol.wire.ConnectionStatus;
 import dev.tiller.protocol.wire.Hello;
-import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.RequestFrame;
-import dev.tiller.protocol.wire.Response;
-import dev.tiller.protocol.wire.ResponseFrame;
 import dev.tiller.shard.Call;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
@@ -48,11 +45,10 @@ public final class MockBroker implements ConnectionHandler {
             Hello.parseFrom(frame.copyToByteString()).getFromBroker()
                 ? TestPrincipal.BROKER
                 : TestPrincipal.ADMIN;
-        connection.send(ResponseFrame.newBuilder().setVersion(ProtocolVersion.MAX).build());
+        connection.send(ConnectionStatus.newBuilder().setVersion(ProtocolVersion.MAX).build());
         return;
       }
-      for (Request request : RequestFrame.parseFrom(frame.copyToByteString()).getRequestsList()) {
-        RecordingCall call = new RecordingCall(request, principal, this::sendResponse);
+      for (RecordingCall call : RecordingCall.decodeCalls(frame, principal, connection::send)) {
         calls.add(call);
         callHandler.accept(call);
       }
@@ -64,9 +60,5 @@ public final class MockBroker implements ConnectionHandler {
   @Override
   public void onClosed(String reason) {
     calls.forEach(RecordingCall::disconnect);
-  }
-
-  private void sendResponse(Response response) {
-    connection.send(ResponseFrame.newBuilder().addResponses(response).build());
   }
 }

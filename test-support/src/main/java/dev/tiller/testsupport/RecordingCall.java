@@ -1,44 +1,104 @@
 package dev.tiller.testsupport;
 
+import com.google.protobuf.Message;
+import dev.tiller.protocol.packed.FrameItems;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
+import dev.tiller.protocol.packed.RequestReader;
+import dev.tiller.protocol.packed.SubscriptionStatus;
+import dev.tiller.protocol.wire.Deliveries;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
+import dev.tiller.transport.buffer.BufferWriter;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** A call that keeps its responses. */
+/** A call that keeps its responses. As in a broker, its buffers become invalid on release. */
 public final class RecordingCall implements Call {
-  private final Request request;
+  private final long requestId;
+  private final int shardId;
   private final Principal principal;
-  private final Consumer<Response> listener;
-  private final List<Response> responses = new ArrayList<>();
+  private final Consumer<SharedBuffer> frameSink;
+  private final RequestBody body;
+  private final RequestBody recordedBody;
+  private final List<Message> responses = new ArrayList<>();
+  private SharedBuffer frame;
+  private Consumer<Deliveries> deliveriesListener = deliveries -> {};
   private Runnable disconnectHandler = () -> {};
   private boolean requestReleased;
 
   public RecordingCall(Request request, Principal principal) {
-    this(request, principal, response -> {});
+    this(new ProtobufRequest(request), principal);
   }
 
-  /** Creates a call that also passes each response to {@code listener}. */
-  public RecordingCall(Request request, Principal principal, Consumer<Response> listener) {
-    this.request = request;
+  public RecordingCall(RequestBody request, Principal principal) {
+    this(1, 0, request, principal, frame -> {});
+  }
+
+  /** Creates a call that also lends each response, as a frame, to {@code frameSink}. */
+  public RecordingCall(
+      long requestId,
+      int shardId,
+      RequestBody request,
+      Principal principal,
+      Consumer<SharedBuffer> frameSink) {
+    this.requestId = requestId;
+    this.shardId = shardId;
     this.principal = principal;
-    this.listener = listener;
+    this.frameSink = frameSink;
+    BufferWriter writer = new BufferWriter();
+    FrameItems.writeRequest(writer, requestId, shardId, request);
+    frame = writer.finish();
+    body = decodeRequest(frame);
+    recordedBody = decodeRequest(SharedBuffer.wrap(frame.copyToArray(0, frame.getLength())));
+  }
+
+  /** Returns a call for each request of {@code frame}. */
+  public static List<RecordingCall> decodeCalls(
+      SharedBuffer frame, Principal principal, Consumer<SharedBuffer> frameSink) {
+    List<RecordingCall> calls = new ArrayList<>();
+    for (RequestReader reader = new RequestReader(frame); reader.readHeader(); ) {
+      calls.add(
+          new RecordingCall(
+              reader.getRequestId(),
+              reader.getShardId(),
+              reader.getEncodedBody(),
+              principal,
+              frameSink));
+    }
+    return calls;
   }
 
   @Override
-  public Request getRequest() {
+  public RequestBody getBody() {
     if (requestReleased) {
       throw new IllegalStateException("the request was released");
     }
-    return request;
+    return body;
+  }
+
+  /** Returns a copy of the request that is never released. */
+  public RequestBody getRecordedBody() {
+    return recordedBody;
+  }
+
+  public long getRequestId() {
+    return requestId;
+  }
+
+  @Override
+  public int getShardId() {
+    return shardId;
   }
 
   @Override
   public void releaseRequest() {
     requestReleased = true;
+    releaseFrame();
   }
 
   public boolean isRequestReleased() {
@@ -51,12 +111,26 @@ public final class RecordingCall implements Call {
   }
 
   @Override
-  public void respond(Response.Builder builder) {
+  public void respond(Response response) {
     if (!isEnded()) {
-      Response response = builder.setRequestId(request.getRequestId()).build();
+      releaseFrame();
       responses.add(response);
-      listener.accept(response);
+      sendFrame(writer -> FrameItems.writeResponse(writer, requestId, response));
     }
+  }
+
+  @Override
+  public void sendDeliveries(SubscriptionStatus status, SharedBuffer grants) {
+    if (!isEnded()) {
+      Deliveries deliveries = PackedForms.unpackDeliveries(status, grants);
+      responses.add(deliveries);
+      deliveriesListener.accept(deliveries);
+      sendFrame(writer -> FrameItems.writeDeliveries(writer, requestId, status, grants));
+    }
+  }
+
+  public void setDeliveriesListener(Consumer<Deliveries> listener) {
+    deliveriesListener = listener;
   }
 
   @Override
@@ -71,20 +145,43 @@ public final class RecordingCall implements Call {
     }
   }
 
-  public List<Response> getResponses() {
+  /** Returns each {@link Deliveries} and then the final {@link Response}, if there is one. */
+  public List<Message> getResponses() {
     return List.copyOf(responses);
+  }
+
+  public List<Deliveries> getDeliveries() {
+    return responses.stream()
+        .filter(Deliveries.class::isInstance)
+        .map(Deliveries.class::cast)
+        .toList();
   }
 
   /** Returns whether the call has had its final response. */
   public boolean isEnded() {
-    return !responses.isEmpty() && !responses.get(responses.size() - 1).getPartial();
+    return !responses.isEmpty() && responses.get(responses.size() - 1) instanceof Response;
   }
 
   /** Returns the final response, which must exist. */
   public Response getFinalResponse() {
     if (!isEnded()) {
-      throw new IllegalStateException("no final response to " + request.getBodyCase());
+      throw new IllegalStateException("no final response to " + recordedBody);
     }
-    return responses.get(responses.size() - 1);
+    return (Response) responses.get(responses.size() - 1);
+  }
+
+  private void releaseFrame() {
+    frame.release();
+    frame = SharedBuffer.EMPTY;
+  }
+
+  private void sendFrame(Consumer<BufferWriter> encoder) {
+    frameSink.accept(SharedBuffer.copyOf(PackedForms.encodeFrame(encoder)));
+  }
+
+  private static RequestBody decodeRequest(SharedBuffer encoded) {
+    RequestReader reader = new RequestReader(encoded);
+    reader.readHeader();
+    return reader.decodeBody();
   }
 }

@@ -3,9 +3,9 @@ package dev.tiller.broker.connection;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.ProtocolVersion;
+import dev.tiller.protocol.wire.ConnectionStatus;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Hello;
-import dev.tiller.protocol.wire.ResponseFrame;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
 import dev.tiller.transport.ConnectionSlots;
@@ -84,7 +84,8 @@ public final class AcceptedConnection implements ConnectionHandler {
   /** Accepts the Hello and passes all further frames to {@code frameReceiver}. */
   public void completeHandshake(String clusterId, FrameReceiver frameReceiver, int maxFrameBytes) {
     attachReceiver(frameReceiver, maxFrameBytes);
-    connection.send(ResponseFrame.newBuilder().setVersion(version).setClusterId(clusterId).build());
+    connection.send(
+        ConnectionStatus.newBuilder().setVersion(version).setClusterId(clusterId).build());
   }
 
   /** Passes all further events to {@code frameReceiver}, without answering the Hello. */
@@ -105,7 +106,7 @@ public final class AcceptedConnection implements ConnectionHandler {
   /** Tells the other side why the connection ends, and closes it. */
   public void closeWithFailure(FailureCode code, String detail) {
     connection.send(
-        ResponseFrame.newBuilder().setConnectionFailure(Failures.create(code, detail)).build());
+        ConnectionStatus.newBuilder().setConnectionFailure(Failures.create(code, detail)).build());
     connection.close();
   }
 

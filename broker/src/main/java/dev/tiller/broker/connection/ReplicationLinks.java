@@ -4,9 +4,9 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.tiller.protocol.routing.HedgedConnection;
 import dev.tiller.protocol.routing.ReconnectBackoff;
+import dev.tiller.protocol.wire.ConnectionStatus;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.ReplicationHello;
-import dev.tiller.protocol.wire.ResponseFrame;
 import dev.tiller.replication.PeerLink;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
@@ -122,7 +122,7 @@ public final class ReplicationLinks implements PeerLink {
       established = true;
       confirmationDeadlineMs = Long.MAX_VALUE;
       try {
-        ResponseFrame response = ResponseFrame.parseFrom(frame.copyToByteString());
+        ConnectionStatus response = ConnectionStatus.parseFrom(frame.copyToByteString());
         refusalCount = response.hasConnectionFailure() ? refusalCount + 1 : 0;
         if (refusalCount == REFUSALS_BEFORE_WARNING) {
           LOG.warn(

@@ -1,7 +1,7 @@
 package dev.tiller.broker.connection;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.tiller.protocol.wire.ResponseFrame;
+import dev.tiller.protocol.wire.ConnectionStatus;
 import dev.tiller.replication.ReplicaHost;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.buffer.SharedBuffer;
@@ -25,7 +25,7 @@ public final class ReplicationReceiver implements FrameReceiver {
     long nowMs = connection.getLoop().getMonotonicMs();
     if (nowMs >= nextConfirmationMs) {
       nextConfirmationMs = nowMs + ReplicationLinks.CONFIRMATION_INTERVAL_MS;
-      connection.send(ResponseFrame.getDefaultInstance());
+      connection.send(ConnectionStatus.getDefaultInstance());
     }
   }
 

@@ -1,9 +1,12 @@
 package dev.tiller.broker.request;
 
-import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.packed.RequestBody;
+import dev.tiller.protocol.packed.RequestReader;
+import dev.tiller.protocol.packed.SubscriptionStatus;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +17,12 @@ final class ConnectionCall implements Call {
   private final RequestConnection connection;
 
   private final long requestId;
-  private final int transferBytes;
+  private final int shardId;
+  private final int bodyBytes;
   private final long arrivalNanos;
   private final int callBytes;
 
-  /** Null for the request of a broker. */
-  private final @Nullable FrameReservation frame;
+  private final FrameReservation frame;
 
   private BrokerLoop handlingLoop;
 
@@ -29,7 +32,7 @@ final class ConnectionCall implements Call {
   /** The budget in which the request's size is reserved until it is released or answered. */
   private @Nullable ByteBudget budget;
 
-  private @Nullable Request request;
+  private @Nullable RequestBody body;
   private @Nullable Runnable disconnectHandler;
   private @Nullable HostedService service;
   private boolean released;
@@ -38,26 +41,33 @@ final class ConnectionCall implements Call {
   /** The call's index among its service's open calls. */
   private int openIndex;
 
-  ConnectionCall(RequestConnection connection, Request request, @Nullable FrameReservation frame) {
+  /** Decodes the request whose header {@code reader} has read. */
+  ConnectionCall(RequestConnection connection, RequestReader reader, FrameReservation frame) {
     this.connection = connection;
-    this.request = request;
     this.frame = frame;
+    body = reader.decodeBody();
     handlingLoop = connection.getLoop();
-    callBytes = FrameReservation.getCallBytes(request);
-    requestId = request.getRequestId();
-    transferBytes = request.getTransfer().getSerializedSize();
+    callBytes = FrameReservation.getCallBytes(body);
+    requestId = reader.getRequestId();
+    shardId = reader.getShardId();
+    bodyBytes = reader.getBodyBytes();
     arrivalNanos = connection.getLastFrameNanos();
   }
 
   @Override
-  public Request getRequest() {
-    return Objects.requireNonNull(request, "the request was released");
+  public RequestBody getBody() {
+    return Objects.requireNonNull(body, "the request was released");
+  }
+
+  @Override
+  public int getShardId() {
+    return shardId;
   }
 
   @Override
   public void releaseRequest() {
     releaseMemory();
-    request = null;
+    body = null;
   }
 
   @Override
@@ -76,15 +86,27 @@ final class ConnectionCall implements Call {
   }
 
   @Override
-  public void respond(Response.Builder builder) {
+  public void respond(Response response) {
     if (ended) {
       return;
     }
-    Response response = builder.setRequestId(requestId).build();
-    if (!response.getPartial()) {
-      endCall();
+    endCall();
+    if (requestId != 0 || callBytes > 0) {
+      handlingLoop.runOn(connection.getLoop(), () -> sendResponse(response));
     }
-    handlingLoop.runOn(connection.getLoop(), () -> sendResponse(response));
+  }
+
+  @Override
+  public void sendDeliveries(SubscriptionStatus status, SharedBuffer grants) {
+    if (!ended) {
+      grants.retain();
+      handlingLoop.runOn(
+          connection.getLoop(),
+          () -> {
+            connection.sendDeliveries(requestId, status, grants);
+            grants.release();
+          });
+    }
   }
 
   @Override
@@ -100,8 +122,10 @@ final class ConnectionCall implements Call {
     return handlingLoop;
   }
 
-  void setLoop(BrokerLoop handlingLoop) {
-    this.handlingLoop = handlingLoop;
+  /** Passes the call to {@code targetLoop}, which then runs {@code handler}. */
+  void moveToLoop(BrokerLoop targetLoop, Runnable handler) {
+    handlingLoop = targetLoop;
+    connection.getLoop().runOn(targetLoop, handler);
   }
 
   long getArrivalNanos() {
@@ -113,7 +137,7 @@ final class ConnectionCall implements Call {
   }
 
   boolean tryReserve(ByteBudget requestBudget) {
-    budget = requestBudget.tryReserve(getRequest().getSerializedSize()) ? requestBudget : null;
+    budget = requestBudget.tryReserve(bodyBytes) ? requestBudget : null;
     return budget != null;
   }
 
@@ -130,12 +154,12 @@ final class ConnectionCall implements Call {
 
   /** Runs on the connection's loop. */
   private void sendResponse(Response response) {
-    connection.sendResponse(response, transferBytes, arrivalNanos);
-    if (frame != null && !response.getPartial()) {
-      frame.releaseCall(callBytes);
-      if (responseBytes > 0) {
-        connection.getReads().releaseResponse(responseBytes);
-      }
+    // One small response releases all the commits of a large transfer.
+    connection.sendResponse(
+        requestId, response, response.hasTransfer() ? bodyBytes : 0, arrivalNanos);
+    frame.releaseBytes(callBytes);
+    if (responseBytes > 0) {
+      connection.getReads().releaseResponse(responseBytes);
     }
   }
 
@@ -145,11 +169,9 @@ final class ConnectionCall implements Call {
     }
     released = true;
     if (budget != null) {
-      budget.release(getRequest().getSerializedSize());
+      budget.release(bodyBytes);
     }
-    if (frame != null) {
-      frame.releaseRequest(handlingLoop);
-    }
+    frame.releaseRequest(handlingLoop);
   }
 
   private void endCall() {

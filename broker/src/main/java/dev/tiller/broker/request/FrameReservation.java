@@ -1,51 +1,73 @@
 package dev.tiller.broker.request;
 
 import dev.tiller.broker.connection.FrameSize;
-import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
+import dev.tiller.protocol.packed.SubscriptionUpdate;
 import dev.tiller.transport.MemoryPool;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The memory of one frame of a client. Each request has slices of the frame, so the content stays
+ * A received frame and its memory. Each request has slices of the frame, so it stays retained and
  * reserved until the last request is released. Each call's own part lasts until its response.
  */
 final class FrameReservation {
   private final BrokerLoop connectionLoop;
-  private final MemoryPool.Account account;
-  private final long contentBytes;
-  private final AtomicInteger referenceCount;
 
-  /** Takes over {@code reservedBytes} of {@code account} for at least one request. */
+  /** Empty after the release, because a large frame is on the heap. */
+  private SharedBuffer frame;
+
+  /** Null for the frame of a broker. */
+  private final MemoryPool.@Nullable Account account;
+
+  private final AtomicInteger unreleasedCount = new AtomicInteger();
+  private long contentBytes;
+
   FrameReservation(
-      BrokerLoop connectionLoop,
-      MemoryPool.Account account,
-      long reservedBytes,
-      List<Request> requests) {
+      BrokerLoop connectionLoop, SharedBuffer frame, MemoryPool.@Nullable Account account) {
     this.connectionLoop = connectionLoop;
+    this.frame = frame;
     this.account = account;
-    long callBytes = 0;
-    for (Request request : requests) {
-      callBytes += getCallBytes(request);
-    }
-    contentBytes = reservedBytes - callBytes;
-    referenceCount = new AtomicInteger(requests.size());
   }
 
-  /** A subscription has no end, so the shard's memory covers its call instead. */
-  static int getCallBytes(Request request) {
-    return request.hasSubscribe() ? 0 : FrameSize.CALL_BYTES;
+  /**
+   * A subscription has no end, so the shard's memory covers its call instead. The call of an update
+   * ends when its request is released.
+   */
+  static int getCallBytes(RequestBody body) {
+    return body instanceof SubscriptionUpdate || ProtobufRequest.unwrapRequest(body).hasSubscribe()
+        ? 0
+        : FrameSize.CALL_BYTES;
+  }
+
+  /** Retains the frame, and takes over {@code reservedBytes} for at least one undispatched call. */
+  void retainFrame(List<ConnectionCall> calls, long reservedBytes) {
+    frame.retain();
+    contentBytes = reservedBytes;
+    for (ConnectionCall call : calls) {
+      contentBytes -= getCallBytes(call.getBody());
+    }
+    unreleasedCount.set(calls.size());
   }
 
   /** Call it once per request, on {@code currentLoop}. */
   void releaseRequest(BrokerLoop currentLoop) {
-    if (referenceCount.decrementAndGet() == 0) {
-      currentLoop.runOn(connectionLoop, () -> account.releaseBytes(contentBytes));
+    if (unreleasedCount.decrementAndGet() == 0) {
+      frame.release();
+      frame = SharedBuffer.EMPTY;
+      if (account != null) {
+        currentLoop.runOn(connectionLoop, () -> releaseBytes(contentBytes));
+      }
     }
   }
 
-  /** Call it once per request, on the connection's loop. */
-  void releaseCall(int callBytes) {
-    account.releaseBytes(callBytes);
+  /** Call it on the connection's loop. */
+  void releaseBytes(long byteCount) {
+    if (account != null) {
+      account.releaseBytes(byteCount);
+    }
   }
 }

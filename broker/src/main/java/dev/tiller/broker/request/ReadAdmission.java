@@ -47,7 +47,7 @@ final class ReadAdmission {
   /** Returns the heap to reserve for the response, or 0 if it has a small, fixed size. */
   static int getResponseBytes(Request request) {
     return switch (request.getBodyCase()) {
-      case SEND, COMMIT, UPDATE_SUBSCRIPTION, TRANSFER, LOG_CATALOG_VERSION, NACK, RENEW -> 0;
+      case TRANSFER, LOG_CATALOG_VERSION, NACK, RENEW -> 0;
       case SUBSCRIBE, OPEN_SESSION, CLOSE_SESSION, PING, LOOKUP_QUEUE, BODY_NOT_SET -> 0;
       case READ_STATE -> Limits.MAX_STATE_BYTES;
       case GET_ROUTING, GET_METRICS, AGENT -> REPORT_BYTES;

@@ -1,38 +1,42 @@
 package dev.tiller.broker.request;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.broker.connection.ClientResources;
 import dev.tiller.broker.connection.FrameReceiver;
 import dev.tiller.broker.connection.FrameSize;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.FrameBatcher;
+import dev.tiller.protocol.packed.RequestReader;
+import dev.tiller.protocol.packed.SendView;
+import dev.tiller.protocol.packed.SubscriptionStatus;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.RequestFrame;
 import dev.tiller.protocol.wire.Response;
-import dev.tiller.protocol.wire.ResponseFrame;
 import dev.tiller.shard.Principal;
 import dev.tiller.transport.Connection;
-import dev.tiller.transport.Frames;
 import dev.tiller.transport.MemoryPool;
+import dev.tiller.transport.buffer.MalformedBufferException;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** An authenticated connection that carries requests. Owned by the connection's loop. */
 final class RequestConnection implements FrameReceiver {
 
   private static final int WRITABILITY_POLL_MS = 2;
+  private static final Response MEMORY_FULL =
+      Failures.createResponse(FailureCode.OVERLOADED, "the broker's memory for requests is full")
+          .build();
 
   private final Connection connection;
   private final BrokerLoop loop;
   private final Principal principal;
   private final String remoteHost;
   private final RequestDispatcher dispatcher;
-  private final FrameBatcher<Response> batcher;
+  private final FrameBatcher batcher;
 
   /** One set per loop, which only that loop uses. */
   private final List<Set<ConnectionCall>> disconnectListeners = new ArrayList<>();
@@ -61,21 +65,16 @@ final class RequestConnection implements FrameReceiver {
     requestMemory = resources.requests().openAccount();
     oneWayMemory = resources.requests().openAccount();
     reads = new ReadAdmission(loop.getEventLoop(), resources.reads(), dispatcher::dispatchCall);
-    batcher =
-        new FrameBatcher<>(loop.getEventLoop(), dispatcher.getFrameSpacing(), this::writeFrame);
+    batcher = new FrameBatcher(loop.getEventLoop(), dispatcher.getFrameSpacing(), this::writeFrame);
     dispatcher.getLoops().forEach(unused -> disconnectListeners.add(new LinkedHashSet<>()));
   }
 
   @Override
-  public void onFrame(SharedBuffer buffer) throws InvalidProtocolBufferException {
-    ByteString frame = buffer.copyToByteString();
+  public void onFrame(SharedBuffer frame) throws InvalidProtocolBufferException {
     lastFrameNanos = loop.getEventLoop().getMonotonicNanos();
-    if (principal.isBroker()) {
-      // The windows of the sending broker bound its requests.
-      parseRequests(frame).forEach(request -> admitCall(new ConnectionCall(this, request, null)));
-    } else if (!tryAdmitFrame(frame, requestMemory)
-        && !tryAdmitFrame(refuseRequests(frame), oneWayMemory)) {
-      connection.close();
+    // The windows of a sending broker bound its requests.
+    if (!tryAdmitFrame(frame, principal.isBroker() ? null : requestMemory)) {
+      refuseFrame(frame);
     }
   }
 
@@ -114,12 +113,16 @@ final class RequestConnection implements FrameReceiver {
     return lastFrameNanos;
   }
 
-  void sendResponse(Response response, int transferBytes, long arrivalNanos) {
-
-    if (response.getRequestId() != 0 && !closed) {
+  void sendResponse(long requestId, Response response, int answeredBytes, long arrivalNanos) {
+    if (requestId != 0 && !closed) {
       batcher.recordResponse(response, arrivalNanos);
-      // One small response releases all the commits of a large transfer.
-      batcher.add(response, transferBytes);
+      batcher.addResponse(requestId, response, answeredBytes);
+    }
+  }
+
+  void sendDeliveries(long requestId, SubscriptionStatus status, SharedBuffer grants) {
+    if (requestId != 0 && !closed) {
+      batcher.addDeliveries(requestId, status, grants);
     }
   }
 
@@ -143,50 +146,53 @@ final class RequestConnection implements FrameReceiver {
     calls.forEach(ConnectionCall::onDisconnect);
   }
 
-  private static List<Request> parseRequests(ByteString frame)
+  private boolean tryAdmitFrame(SharedBuffer frame, MemoryPool.@Nullable Account account)
       throws InvalidProtocolBufferException {
-    return Frames.parseAliased(RequestFrame.parser(), frame).getRequestsList();
-  }
-
-  private boolean tryAdmitFrame(ByteString frame, MemoryPool.Account account)
-      throws InvalidProtocolBufferException {
-    long heapBytes = FrameSize.measureFrame(frame);
-    if (!account.tryReserve(heapBytes)) {
+    if (frame.getLength() == 0) {
+      return true;
+    }
+    long reservedBytes = account == null ? 0 : FrameSize.measureFrame(frame);
+    if (account != null && !account.tryReserve(reservedBytes)) {
       return false;
     }
-    List<Request> requests = List.of();
+    FrameReservation reservation = new FrameReservation(loop, frame, account);
+    List<ConnectionCall> calls = new ArrayList<>();
     try {
-      requests = parseRequests(frame);
-    } finally {
-      if (requests.isEmpty()) {
-        account.releaseBytes(heapBytes);
+      for (RequestReader reader = new RequestReader(frame); reader.readHeader(); ) {
+        calls.add(new ConnectionCall(this, reader, reservation));
       }
+    } catch (MalformedBufferException exception) {
+      reservation.releaseBytes(reservedBytes);
+      throw exception;
     }
-    FrameReservation reservation = new FrameReservation(loop, account, heapBytes, requests);
-    for (Request request : requests) {
-      admitCall(new ConnectionCall(this, request, reservation));
-    }
+    reservation.retainFrame(calls, reservedBytes);
+    calls.forEach(this::admitCall);
     return true;
   }
 
-  /** Refuses the requests that have an ID, and returns a frame of the others. */
-  private ByteString refuseRequests(ByteString frame) throws InvalidProtocolBufferException {
-    Response.Builder refusal =
-        Failures.createResponse(FailureCode.OVERLOADED, "the broker's memory for requests is full");
-    return RequestIds.extractIds(
-        frame,
-        requestId -> sendResponse(refusal.setRequestId(requestId).build(), 0, lastFrameNanos));
+  /** Refuses the requests that have an ID, and admits the others or closes the connection. */
+  private void refuseFrame(SharedBuffer frame) throws InvalidProtocolBufferException {
+    SharedBuffer remainder =
+        RequestIds.extractIds(
+            frame, requestId -> sendResponse(requestId, MEMORY_FULL, 0, lastFrameNanos));
+    try {
+      if (!tryAdmitFrame(remainder, oneWayMemory)) {
+        connection.close();
+      }
+    } finally {
+      remainder.release();
+    }
   }
 
   private void admitCall(ConnectionCall call) {
     Request request = call.getRequest();
-    ByteBudget budget = dispatcher.findBudget(request);
+    ByteBudget budget = dispatcher.findBudget(call.getBody());
     if (principal.isRevoked()) {
       call.fail(Failures.TOKEN_REVOKED);
     } else if (request.hasOpenSession() && !principal.hasRightOnAnyQueue(Principal.Right.SEND)) {
       call.fail(FailureCode.PERMISSION_DENIED, "opening a producer needs a send right");
     } else if (budget != null && !call.tryReserve(budget)) {
-      String kind = request.hasSend() ? "sends" : "commits";
+      String kind = call.getBody() instanceof SendView ? "sends" : "commits";
       call.fail(FailureCode.OVERLOADED, "the broker's memory for pending " + kind + " is full");
     } else if (!principal.isBroker() && ReadAdmission.getResponseBytes(request) > 0) {
       reads.addCall(call);
@@ -195,8 +201,8 @@ final class RequestConnection implements FrameReceiver {
     }
   }
 
-  private void writeFrame(List<Response> responses) {
-    connection.send(ResponseFrame.newBuilder().addAllResponses(responses).build());
+  private void writeFrame(SharedBuffer frame) {
+    connection.send(frame);
     if (!backPressured && !connection.isWritable()) {
       pollWritability();
     }

@@ -4,10 +4,13 @@ import dev.tiller.broker.BrokerSettings;
 import dev.tiller.broker.connection.ClientResources;
 import dev.tiller.broker.connection.FrameReceiver;
 import dev.tiller.protocol.FrameSpacing;
+import dev.tiller.protocol.Responses;
+import dev.tiller.protocol.packed.CommitView;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
+import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
-import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.Response;
 import dev.tiller.replication.ReplicaHost;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
@@ -80,41 +83,35 @@ public final class RequestDispatcher {
   }
 
   /** Returns null for a request that is small, or that a window of its sender bounds. */
-  @Nullable ByteBudget findBudget(Request request) {
-    if (request.hasSend()) {
-      return sendBudget;
+  @Nullable ByteBudget findBudget(RequestBody body) {
+    if (body instanceof CommitView commit) {
+      return commit.outputs().isEmpty() && commit.state() == null ? null : commitBudget;
     }
-    return request.getCommit().getOutputsCount() > 0 || request.getCommit().hasState()
-        ? commitBudget
-        : null;
+    return body instanceof SendView ? sendBudget : null;
   }
 
   /** Call it on the loop of the call's connection. */
   void dispatchCall(ConnectionCall call) {
-    Request request = call.getRequest();
-    BrokerLoop connectionLoop = call.getLoop();
-    BrokerLoop handlingLoop =
-        switch (request.getBodyCase()) {
-          case PING, BODY_NOT_SET -> connectionLoop;
-          case GET_ROUTING, LOOKUP_QUEUE, GET_METRICS, AGENT -> controlLoop;
-          default -> getBrokerLoop(host.getLoop(request.getShardId()));
-        };
-    call.setLoop(handlingLoop);
-    connectionLoop.runOn(handlingLoop, () -> handleCall(handlingLoop, call));
-  }
-
-  private void handleCall(BrokerLoop loop, ConnectionCall call) {
-    switch (call.getRequest().getBodyCase()) {
-      case PING -> call.respond(Response.newBuilder());
+    if (!(call.getBody() instanceof ProtobufRequest protobuf)) {
+      dispatchShardCall(call);
+      return;
+    }
+    switch (protobuf.request().getBodyCase()) {
+      case PING -> call.respond(Responses.EMPTY);
       case BODY_NOT_SET -> call.fail(FailureCode.INVALID_REQUEST, "the request has no known body");
-      case GET_ROUTING, LOOKUP_QUEUE, GET_METRICS, AGENT -> brokerCallHandler.accept(call);
-      default -> handleShardCall(loop, call);
+      case GET_ROUTING, LOOKUP_QUEUE, GET_METRICS, AGENT ->
+          call.moveToLoop(controlLoop, () -> brokerCallHandler.accept(call));
+      default -> dispatchShardCall(call);
     }
   }
 
-  private void handleShardCall(BrokerLoop loop, ConnectionCall call) {
-    int shardId = call.getRequest().getShardId();
-    ShardService service = host.findService(loop.getEventLoop(), shardId);
+  private void dispatchShardCall(ConnectionCall call) {
+    call.moveToLoop(getBrokerLoop(host.getLoop(call.getShardId())), () -> handleShardCall(call));
+  }
+
+  private void handleShardCall(ConnectionCall call) {
+    int shardId = call.getShardId();
+    ShardService service = host.findService(call.getLoop().getEventLoop(), shardId);
     if (service != null) {
       service.onCall(call);
       return;

@@ -1,24 +1,23 @@
 package dev.tiller.broker.warmup;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import dev.tiller.broker.security.BuiltInPrincipal;
 import dev.tiller.protocol.ProtocolVersion;
+import dev.tiller.protocol.packed.FrameItems;
+import dev.tiller.protocol.packed.RequestBody;
+import dev.tiller.protocol.packed.RequestReader;
+import dev.tiller.protocol.packed.SubscriptionStatus;
+import dev.tiller.protocol.wire.ConnectionStatus;
 import dev.tiller.protocol.wire.Hello;
-import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.RequestFrame;
 import dev.tiller.protocol.wire.Response;
-import dev.tiller.protocol.wire.ResponseFrame;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
 import dev.tiller.transport.EventLoop;
-import dev.tiller.transport.Frames;
 import dev.tiller.transport.Network;
+import dev.tiller.transport.buffer.BufferWriter;
 import dev.tiller.transport.buffer.SharedBuffer;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -47,7 +46,9 @@ record InProcessNetwork(Consumer<Call> callHandler) implements Network {
     @Override
     public void send(MessageLite message) {
       if (message instanceof Hello) {
-        sendResponses(ResponseFrame.newBuilder().setVersion(ProtocolVersion.MAX));
+        ConnectionStatus status =
+            ConnectionStatus.newBuilder().setVersion(ProtocolVersion.MAX).build();
+        sendReply(writer -> writer.writeMessage(status));
       } else {
         Connection.super.send(message);
       }
@@ -58,7 +59,7 @@ record InProcessNetwork(Consumer<Call> callHandler) implements Network {
       SharedBuffer frame = SharedBuffer.concatenate(parts);
       loop.execute(
           () -> {
-            receiveRequests(frame.copyToByteString());
+            receiveRequests(frame);
             frame.release();
           });
     }
@@ -74,26 +75,52 @@ record InProcessNetwork(Consumer<Call> callHandler) implements Network {
     @Override
     public void close() {}
 
-    private void receiveRequests(ByteString frame) {
-      try {
-        for (Request request :
-            Frames.parseAliased(RequestFrame.parser(), frame).getRequestsList()) {
-          callHandler.accept(new InProcessCall(this, request));
-        }
-      } catch (InvalidProtocolBufferException exception) {
-        throw new UncheckedIOException(exception);
+    private void receiveRequests(SharedBuffer frame) {
+      for (RequestReader reader = new RequestReader(frame); reader.readHeader(); ) {
+        callHandler.accept(new InProcessCall(this, reader, frame));
       }
     }
 
-    private void sendResponses(ResponseFrame.Builder frame) {
-      loop.execute(() -> requester.onFrame(SharedBuffer.wrap(frame.build().toByteArray())));
+    private void sendReply(Consumer<BufferWriter> encoder) {
+      BufferWriter writer = new BufferWriter();
+      encoder.accept(writer);
+      loop.execute(
+          () -> {
+            requester.onFrame(writer.getWritten());
+            writer.discard();
+          });
     }
   }
 
-  private record InProcessCall(InProcessConnection connection, Request request) implements Call {
+  private static final class InProcessCall implements Call {
+    private final InProcessConnection connection;
+    private final long requestId;
+    private final int shardId;
+    private final RequestBody body;
+    private SharedBuffer frame;
+
+    InProcessCall(InProcessConnection connection, RequestReader reader, SharedBuffer frame) {
+      this.connection = connection;
+      this.frame = frame.retain();
+      requestId = reader.getRequestId();
+      shardId = reader.getShardId();
+      body = reader.decodeBody();
+    }
+
     @Override
-    public Request getRequest() {
-      return request;
+    public RequestBody getBody() {
+      return body;
+    }
+
+    @Override
+    public int getShardId() {
+      return shardId;
+    }
+
+    @Override
+    public void releaseRequest() {
+      frame.release();
+      frame = SharedBuffer.EMPTY;
     }
 
     @Override
@@ -102,9 +129,14 @@ record InProcessNetwork(Consumer<Call> callHandler) implements Network {
     }
 
     @Override
-    public void respond(Response.Builder response) {
-      connection.sendResponses(
-          ResponseFrame.newBuilder().addResponses(response.setRequestId(request.getRequestId())));
+    public void respond(Response response) {
+      releaseRequest();
+      connection.sendReply(writer -> FrameItems.writeResponse(writer, requestId, response));
+    }
+
+    @Override
+    public void sendDeliveries(SubscriptionStatus status, SharedBuffer grants) {
+      connection.sendReply(writer -> FrameItems.writeDeliveries(writer, requestId, status, grants));
     }
 
     @Override

@@ -6,25 +6,30 @@ import com.google.protobuf.ByteString;
 import dev.tiller.controller.metadata.InitialMetadata;
 import dev.tiller.protocol.FrameSpacing;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.CommitView;
+import dev.tiller.protocol.packed.GrantView;
+import dev.tiller.protocol.packed.MessageContent;
+import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
+import dev.tiller.protocol.packed.SendView;
+import dev.tiller.protocol.packed.SubscriptionStatus;
+import dev.tiller.protocol.packed.SubscriptionUpdate;
 import dev.tiller.protocol.routing.ConnectionPool;
+import dev.tiller.protocol.routing.ResponseHandler;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.protocol.routing.ShardRouter;
 import dev.tiller.protocol.wire.BrokerRoute;
-import dev.tiller.protocol.wire.Commit;
-import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.OpenSession;
-import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Routing;
-import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.SessionId;
 import dev.tiller.protocol.wire.SessionOpened;
 import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.protocol.wire.Subscribe;
-import dev.tiller.protocol.wire.UpdateSubscription;
 import dev.tiller.queue.QueueService;
 import dev.tiller.queue.flow.FlowScheduler;
 import dev.tiller.queue.runtime.QueueDependencies;
@@ -37,6 +42,7 @@ import dev.tiller.shard.RowStore;
 import dev.tiller.shard.ShardContext;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.Network;
+import dev.tiller.transport.buffer.SharedBuffer;
 import dev.tiller.transport.netty.NettyTransport;
 import dev.tiller.transport.netty.TlsContexts;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -66,7 +72,8 @@ public final class LeaderWarmup {
   private static final int TIMEOUT_SECONDS = 60;
   private static final long MEMORY_BYTES = 16L << 20;
   private static final String ADDRESS = "warm-up";
-  private static final ByteString BODY = ByteString.copyFrom(new byte[1024]);
+  private static final MessageContent CONTENT =
+      MessageContent.encode(List.of(), ByteString.copyFrom(new byte[1024]));
 
   /** Each queue has the shard with its own ID. */
   private static final int FIRST_QUEUE_ID = 1;
@@ -88,8 +95,7 @@ public final class LeaderWarmup {
     int timeoutMs = TIMEOUT_SECONDS * 1000;
     RouterSettings settings =
         new RouterSettings(timeoutMs, timeoutMs, timeoutMs, 1, FrameSpacing.DISABLED);
-    Network network =
-        new InProcessNetwork(call -> getService(call.getRequest().getShardId()).onCall(call));
+    Network network = new InProcessNetwork(call -> getService(call.getShardId()).onCall(call));
     router =
         new ShardRouter(
             new ConnectionPool(loop, network, Hello::getDefaultInstance, settings),
@@ -137,7 +143,8 @@ public final class LeaderWarmup {
         SessionId.newBuilder().setRouteKey(RouteKeys.getQueueStart(FIRST_QUEUE_ID));
     sendRequest(
         FIRST_QUEUE_ID,
-        Request.newBuilder().setOpenSession(OpenSession.newBuilder().setSession(sessionId)),
+        ProtobufRequest.of(
+            Request.newBuilder().setOpenSession(OpenSession.newBuilder().setSession(sessionId))),
         response -> {
           session = response.getSessionOpened();
           for (int index = 0; index < CONCURRENT_SEND_COUNT; index++) {
@@ -169,36 +176,29 @@ public final class LeaderWarmup {
             .setCredit(CONCURRENT_SEND_COUNT)
             .setMaxRunLength(1);
     sendRequest(
-        queueId,
-        Request.newBuilder().setSubscribe(subscribe),
-        response ->
-            response.getDeliveries().getGrantsList().forEach(grant -> commitGrant(queueId, grant)));
+        queueId, ProtobufRequest.of(Request.newBuilder().setSubscribe(subscribe)), response -> {});
   }
 
   private void sendNextMessage() {
-    ByteString key = ByteString.copyFromUtf8(Integer.toString(++sendCount));
-    Send.Builder send =
-        Send.newBuilder()
-            .setSession(session.getSession())
-            .setEpoch(session.getEpoch())
-            .setFirstSequence(sendCount)
-            .addMessages(createMessage(FIRST_QUEUE_ID, key));
-    sendRequest(FIRST_QUEUE_ID, Request.newBuilder().setSend(send), response -> {});
+    SharedBuffer key = SharedBuffer.copyOf(ByteString.copyFromUtf8(Integer.toString(++sendCount)));
+    SendView send =
+        new SendView(
+            createMessages(FIRST_QUEUE_ID, key),
+            session.getSession(),
+            session.getEpoch(),
+            sendCount,
+            0);
+    sendRequest(FIRST_QUEUE_ID, send, response -> {});
   }
 
-  private void commitGrant(int queueId, Grant grant) {
-    ByteString key = grant.getLease().getKey();
-    Commit.Builder commit =
-        Commit.newBuilder().setLease(grant.getLease()).setMessageCount(1).setState(key);
-    if (queueId == FIRST_QUEUE_ID) {
-      commit.addOutputs(createMessage(LAST_QUEUE_ID, key));
-    }
-    UpdateSubscription.Builder credit =
-        UpdateSubscription.newBuilder().setWorkerId(1).setAddedCredit(1);
-    sendRequest(queueId, Request.newBuilder().setUpdateSubscription(credit), response -> {});
+  private void commitGrant(int queueId, GrantView grant) {
+    SharedBuffer key = grant.lease().key();
+    List<MessageView> outputs =
+        queueId == FIRST_QUEUE_ID ? createMessages(LAST_QUEUE_ID, key) : List.of();
+    sendRequest(queueId, new SubscriptionUpdate(1, 1, 0, 0, false), response -> {});
     sendRequest(
         queueId,
-        Request.newBuilder().setCommit(commit),
+        new CommitView(outputs, grant.lease(), 0, 1, false, false, key),
         response -> {
           if (queueId == LAST_QUEUE_ID) {
             onMessageCompleted();
@@ -214,24 +214,29 @@ public final class LeaderWarmup {
     }
   }
 
-  private void sendRequest(int queueId, Request.Builder request, Consumer<Response> onSuccess) {
+  private void sendRequest(int queueId, RequestBody body, Consumer<Response> onSuccess) {
     router.sendToKey(
         RouteKeys.getQueueStart(queueId),
-        request,
-        response -> {
-          if (response.hasFailure()) {
-            throw new IllegalStateException(
-                request.getBodyCase() + " was refused: " + response.getFailure().getDetail());
+        body,
+        new ResponseHandler() {
+          @Override
+          public void onResponse(Response response) {
+            if (response.hasFailure()) {
+              throw new IllegalStateException(
+                  body + " was refused: " + response.getFailure().getDetail());
+            }
+            onSuccess.accept(response);
           }
-          onSuccess.accept(response);
+
+          @Override
+          public void onDeliveries(SubscriptionStatus status, List<GrantView> grants) {
+            grants.forEach(grant -> commitGrant(queueId, grant));
+          }
         });
   }
 
-  private static OutgoingMessage.Builder createMessage(int queueId, ByteString key) {
-    return OutgoingMessage.newBuilder()
-        .setRouteKey(RouteKeys.ofKey(queueId, key))
-        .setKey(key)
-        .setBody(BODY);
+  private static List<MessageView> createMessages(int queueId, SharedBuffer key) {
+    return List.of(new MessageView(RouteKeys.ofKey(queueId, key), 0, key, CONTENT));
   }
 
   private QueueService getService(int shardId) {

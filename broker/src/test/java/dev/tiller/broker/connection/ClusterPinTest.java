@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.protocol.routing.ClusterPin;
 import dev.tiller.protocol.routing.ConnectionPool;
 import dev.tiller.protocol.routing.RouterSettings;
+import dev.tiller.protocol.wire.ConnectionStatus;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.ResponseFrame;
 import dev.tiller.testsupport.InMemoryNetwork;
 import dev.tiller.testsupport.ManualEventLoop;
 import dev.tiller.transport.Connection;
@@ -49,7 +49,7 @@ class ClusterPinTest {
       @Override
       public void onFrame(SharedBuffer frame) {
         frameRecipients.add(clusterId);
-        connection.send(ResponseFrame.newBuilder().setClusterId(clusterId).build());
+        connection.send(ConnectionStatus.newBuilder().setClusterId(clusterId).build());
       }
 
       @Override

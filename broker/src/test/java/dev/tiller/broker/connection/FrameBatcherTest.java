@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import dev.tiller.protocol.FrameBatcher;
 import dev.tiller.protocol.FrameSpacing;
+import dev.tiller.protocol.Responses;
+import dev.tiller.protocol.packed.ResponseReader;
 import dev.tiller.protocol.wire.CommitResult;
-import dev.tiller.protocol.wire.Deliveries;
-import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.testsupport.ManualEventLoop;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,9 +20,9 @@ class FrameBatcherTest {
       Response.newBuilder().setCommit(CommitResult.getDefaultInstance()).build();
 
   private final ManualEventLoop loop = new ManualEventLoop();
-  private final List<List<Request>> frames = new ArrayList<>();
-  private FrameBatcher<Request> batcher =
-      new FrameBatcher<>(loop, new FrameSpacing(10, 32), frames::add);
+  private final List<List<Long>> frames = new ArrayList<>();
+  private FrameBatcher batcher =
+      new FrameBatcher(loop, new FrameSpacing(10, 32), this::recordFrame);
   private int requestCount;
 
   @Test
@@ -36,7 +37,7 @@ class FrameBatcherTest {
     recordLatencies(COMMITTED, 34);
     addRequestEachMs(64);
     assertThat(frames).extracting(List::size).containsExactly(1, 15, 16, 16, 16);
-    assertThat(frames.stream().flatMap(List::stream).map(Request::getRequestId)).isSorted();
+    assertThat(frames.stream().flatMap(List::stream)).isSorted();
   }
 
   @Test
@@ -64,7 +65,7 @@ class FrameBatcherTest {
   void answerToLargeRequestDoesNotWait() {
     recordLatencies(COMMITTED, 100);
     addRequests(1);
-    batcher.add(Request.getDefaultInstance(), 32 << 10);
+    batcher.addResponse(2, COMMITTED, 32 << 10);
     loop.runUntilIdle();
     assertThat(frames).hasSize(2);
   }
@@ -72,8 +73,7 @@ class FrameBatcherTest {
   @Test
   void slowMinorityAndSubscriptionsCauseNoSpacing() {
     recordLatencies(COMMITTED, 2, 2, 5000);
-    recordLatencies(
-        Response.newBuilder().setDeliveries(Deliveries.getDefaultInstance()).build(), 5000);
+    recordLatencies(Responses.EMPTY, 5000);
     addRequestEachMs(20);
     assertThat(frames).hasSize(20);
   }
@@ -99,7 +99,7 @@ class FrameBatcherTest {
 
   @Test
   void disabledSpacingIgnoresLatency() {
-    batcher = new FrameBatcher<>(loop, FrameSpacing.DISABLED, frames::add);
+    batcher = new FrameBatcher(loop, FrameSpacing.DISABLED, this::recordFrame);
     recordLatencies(COMMITTED, 100);
     addRequestEachMs(20);
     assertThat(frames).hasSize(20);
@@ -128,8 +128,18 @@ class FrameBatcherTest {
 
   private void addRequests(int count) {
     for (int index = 0; index < count; index++) {
-      batcher.add(Request.newBuilder().setRequestId(++requestCount).build());
+      batcher.addResponse(++requestCount, Responses.EMPTY, 0);
     }
     loop.runUntilIdle();
+  }
+
+  private void recordFrame(SharedBuffer frame) {
+    List<Long> requestIds = new ArrayList<>();
+    for (int offset = 0;
+        offset + ResponseReader.HEADER_BYTES <= frame.getLength();
+        offset += ResponseReader.HEADER_BYTES) {
+      requestIds.add(frame.getLong(offset + 1));
+    }
+    frames.add(requestIds);
   }
 }

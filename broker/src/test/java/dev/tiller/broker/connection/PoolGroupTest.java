@@ -13,6 +13,7 @@ import dev.tiller.shard.Call;
 import dev.tiller.testsupport.InMemoryNetwork;
 import dev.tiller.testsupport.ManualEventLoop;
 import dev.tiller.testsupport.MockBroker;
+import dev.tiller.testsupport.RecordingCall;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,7 +44,7 @@ class PoolGroupTest {
     sendRequest(group.getPool(0));
     sendRequest(sharingPool);
     assertThat(calls)
-        .extracting(call -> call.getRequest().getRequestId())
+        .extracting(call -> ((RecordingCall) call).getRequestId())
         .containsExactly(1L, 2L, 3L);
   }
 

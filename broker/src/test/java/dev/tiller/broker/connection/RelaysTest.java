@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.protocol.ProtocolVersion;
+import dev.tiller.protocol.wire.ConnectionStatus;
 import dev.tiller.protocol.wire.Hello;
-import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.RequestFrame;
-import dev.tiller.protocol.wire.ResponseFrame;
 import dev.tiller.testsupport.InMemoryNetwork;
 import dev.tiller.testsupport.ManualEventLoop;
 import dev.tiller.transport.ClientLimits;
@@ -27,7 +25,8 @@ class RelaysTest {
   private static final int TARGET_ID = 2;
   private static final int CONNECT_TIMEOUT_MS = 5000;
   private static final Hello HELLO = ProtocolVersion.createHello("caller-token").build();
-  private static final ResponseFrame ACCEPTANCE = ResponseFrame.newBuilder().setVersion(1).build();
+  private static final ConnectionStatus ACCEPTANCE =
+      ConnectionStatus.newBuilder().setVersion(1).build();
 
   private final ManualEventLoop loop = new ManualEventLoop();
   private final InMemoryNetwork network = new InMemoryNetwork();
@@ -60,19 +59,18 @@ class RelaysTest {
 
   @Test
   void forwardsTheCallersTokenFramesAndDisconnection() {
-    RequestFrame request =
-        RequestFrame.newBuilder().addRequests(Request.newBuilder().setRequestId(7)).build();
+    ByteString request = ByteString.copyFromUtf8("any frame");
     Endpoint caller = connectCaller(TARGET_ID);
     Endpoint target = targets.get(0);
     target.connection.send(ACCEPTANCE);
     loop.advanceMs(2 * CONNECT_TIMEOUT_MS);
 
-    caller.connection.send(request);
+    caller.connection.send(SharedBuffer.copyOf(request));
     caller.connection.close();
     loop.runUntilIdle();
 
     assertThat(caller.frames).containsExactly(ACCEPTANCE.toByteString());
-    assertThat(target.frames).containsExactly(HELLO.toByteString(), request.toByteString());
+    assertThat(target.frames).containsExactly(HELLO.toByteString(), request);
     assertThat(target.closed).isTrue();
   }
 
@@ -131,7 +129,7 @@ class RelaysTest {
     }
 
     String parseFailureDetail() throws InvalidProtocolBufferException {
-      return ResponseFrame.parseFrom(frames.get(0)).getConnectionFailure().getDetail();
+      return ConnectionStatus.parseFrom(frames.get(0)).getConnectionFailure().getDetail();
     }
   }
 }

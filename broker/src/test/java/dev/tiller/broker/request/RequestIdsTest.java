@@ -3,25 +3,41 @@ package dev.tiller.broker.request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.tiller.protocol.wire.RequestFrame;
+import dev.tiller.protocol.packed.FrameItems;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
+import dev.tiller.protocol.packed.SubscriptionUpdate;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Send;
+import dev.tiller.testsupport.PackedForms;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RequestIdsTest {
   @Test
-  void refusedFrameYieldsEveryIdAndKeepsItsCreditUpdates() throws InvalidProtocolBufferException {
-    RequestFrame.Builder frame = RequestFrame.newBuilder();
-    frame.addRequestsBuilder().setRequestId(7).getSendBuilder().addMessagesBuilder().setDelayMs(1);
-    frame.addRequestsBuilder().setShardId(3).getUpdateSubscriptionBuilder().setAddedCredit(5);
-    frame.addRequestsBuilder().setRequestId(Long.MAX_VALUE).getPingBuilder();
+  void refusedFrameYieldsEveryIdAndKeepsItsCreditUpdates() {
+    RequestBody update = new SubscriptionUpdate(1, 5, 0, 0, false);
+    RequestBody send =
+        PackedForms.packSend(Send.newBuilder().addMessages(OutgoingMessage.getDefaultInstance()));
+    ByteString frame =
+        PackedForms.encodeFrame(
+            writer -> {
+              FrameItems.writeRequest(writer, 7, 0, send);
+              FrameItems.writeRequest(writer, 0, 3, update);
+              FrameItems.writeRequest(
+                  writer, Long.MAX_VALUE, 0, ProtobufRequest.of(Request.newBuilder()));
+            });
     List<Long> requestIds = new ArrayList<>();
 
-    ByteString remainder = RequestIds.extractIds(frame.build().toByteString(), requestIds::add);
+    SharedBuffer remainder = RequestIds.extractIds(SharedBuffer.copyOf(frame), requestIds::add);
 
     assertThat(requestIds).containsExactly(7L, Long.MAX_VALUE);
-    assertThat(RequestFrame.parseFrom(remainder).getRequestsList())
-        .containsExactly(frame.getRequests(1));
+    assertThat(remainder.copyToByteString())
+        .isEqualTo(
+            PackedForms.encodeFrame(writer -> FrameItems.writeRequest(writer, 0, 3, update)));
+    remainder.release();
   }
 }

@@ -12,14 +12,20 @@ import dev.tiller.client.admin.ClusterStatus.Shard;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.FrameItems;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
+import dev.tiller.protocol.packed.ResponseReader;
+import dev.tiller.protocol.wire.ConnectionStatus;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.RequestFrame;
-import dev.tiller.protocol.wire.ResponseFrame;
+import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.SessionId;
+import dev.tiller.testsupport.PackedForms;
+import dev.tiller.transport.buffer.SharedBuffer;
 import dev.tiller.verifier.cluster.Leaders;
 import dev.tiller.verifier.cluster.LocalBroker;
 import java.io.DataInputStream;
@@ -62,11 +68,15 @@ class InvalidRequestTest extends ContractFixture {
   }
 
   @Test
-  void refusesASmallFrameThatWouldDecodeToMillionsOfObjects() throws IOException {
-    RequestFrame frame =
-        RequestFrame.newBuilder()
-            .addAllRequests(Collections.nCopies(2_000_000, Request.getDefaultInstance()))
-            .build();
+  void refusesASmallFrameThatWouldDecodeToTooManyObjects() throws IOException {
+    RequestBody request = ProtobufRequest.of(Request.newBuilder());
+    ByteString frame =
+        PackedForms.encodeFrame(
+            writer -> {
+              for (int index = 0; index < 235_000; index++) {
+                FrameItems.writeRequest(writer, 0, 0, request);
+              }
+            });
 
     assertThat(exchangeBytes(cluster.getBroker(0), encodeFrame(frame.toByteArray())))
         .isEqualTo(FailureCode.TOO_LARGE);
@@ -126,10 +136,13 @@ class InvalidRequestTest extends ContractFixture {
               Shard shard = Leaders.awaitLedShard(client, routeKey);
               String address =
                   client.getAdminClient().getBrokerAddresses().join().get(shard.leaderId());
-              Request.Builder request =
-                  Request.newBuilder().setRequestId(1).setShardId(shard.shardId()).setSend(send);
               byte[] frame =
-                  encodeFrame(RequestFrame.newBuilder().addRequests(request).build().toByteArray());
+                  encodeFrame(
+                      PackedForms.encodeFrame(
+                              writer ->
+                                  FrameItems.writeRequest(
+                                      writer, 1, shard.shardId(), PackedForms.packSend(send)))
+                          .toByteArray());
               assertThat(exchangeBytes(cluster.getBrokerByAddress(address), frame))
                   .isEqualTo(expected);
             });
@@ -148,12 +161,16 @@ class InvalidRequestTest extends ContractFixture {
       socket.getOutputStream().write(bytes);
       DataInputStream input = new DataInputStream(socket.getInputStream());
       while (true) {
-        ResponseFrame frame = ResponseFrame.parseFrom(input.readNBytes(input.readInt()));
-        if (frame.hasConnectionFailure()) {
-          return frame.getConnectionFailure().getCode();
+        byte[] frame = input.readNBytes(input.readInt());
+        ConnectionStatus status = ResponseReader.readStatus(SharedBuffer.wrap(frame));
+        if (status == null) {
+          return Response.parseFrom(
+                  ByteString.copyFrom(frame).substring(ResponseReader.HEADER_BYTES))
+              .getFailure()
+              .getCode();
         }
-        if (frame.getResponsesCount() > 0) {
-          return frame.getResponses(0).getFailure().getCode();
+        if (status.hasConnectionFailure()) {
+          return status.getConnectionFailure().getCode();
         }
       }
     }

@@ -15,6 +15,7 @@ import dev.tiller.client.StateChange;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.protocol.ProtocolVersion;
+import dev.tiller.protocol.packed.RequestType;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.verifier.cluster.Leaders;
 import dev.tiller.verifier.cluster.LocalBroker;
@@ -25,6 +26,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -114,7 +116,11 @@ class FloodTest {
         .containsAll(routes);
     assertThat(framePayloads)
         .map(Flood.Payload::type)
-        .containsAll(FramePayloads.listTypes(Request.getDescriptor()).toList());
+        .containsAll(FramePayloads.listTypes(Request.getDescriptor()).toList())
+        .containsAll(
+            EnumSet.complementOf(EnumSet.of(RequestType.PROTOBUF)).stream()
+                .map(RequestType::name)
+                .toList());
   }
 
   /** It precedes the floods, after which these messages have failed and travel alone. */

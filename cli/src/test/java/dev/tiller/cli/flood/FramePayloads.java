@@ -11,6 +11,10 @@ import dev.tiller.client.internal.lease.LeaseReference;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.FrameItems;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
+import dev.tiller.protocol.packed.SubscriptionUpdate;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.LeaseHandle;
@@ -21,10 +25,10 @@ import dev.tiller.protocol.wire.RankQueues;
 import dev.tiller.protocol.wire.ReadState;
 import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.RequestFrame;
 import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.SessionId;
 import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.testsupport.PackedForms;
 import dev.tiller.verifier.cluster.Leaders;
 import dev.tiller.verifier.cluster.LocalBroker;
 import java.nio.ByteBuffer;
@@ -41,7 +45,7 @@ final class FramePayloads {
   private static final List<String> SMALL_TYPES =
       List.of(
           """
-          ping get_routing get_metrics lookup_queue close_session update_subscription transfer
+          ping get_routing get_metrics lookup_queue close_session transfer
           agent.init_cluster agent.vouch_for_disk agent.describe_broker agent.internal
           controller.put_queue controller.get_queue controller.delete_queue controller.internal
           controller.get_cluster_status controller.drain_broker controller.remove_broker
@@ -60,6 +64,9 @@ final class FramePayloads {
   private final LocalBroker leader;
   private final List<Flood.Payload> payloads = new ArrayList<>();
   private long workerCount;
+
+  /** The target of the request that was created last. */
+  private int shardId;
 
   private FramePayloads(TillerClient client, LocalBroker leader) {
     this.client = client;
@@ -141,7 +148,7 @@ final class FramePayloads {
               .setMessageCount(1)
               .setState(body.substring(0, Limits.MAX_STATE_BYTES))
               .addAllOutputs(messages);
-      addFrame(createRequest(lease.getRouteKey()).setCommit(commit), 1);
+      addPackedFrame(lease.getRouteKey(), PackedForms.packCommit(commit), 1);
     }
     LeaseHandle lease = LeaseReference.decodeText(data.createLease()).handle();
     Request.Builder request = createRequest(lease.getRouteKey());
@@ -162,7 +169,7 @@ final class FramePayloads {
             .setEpoch(client.getLowLevelClient().openProducer(name).join().epoch())
             .setFirstSequence(1)
             .addAllMessages(messages);
-    addFrame(createRequest(routeKey).setSend(send), 1);
+    addPackedFrame(routeKey, PackedForms.packSend(send), 1);
   }
 
   private void addSubscriptions() {
@@ -184,6 +191,7 @@ final class FramePayloads {
         .setReconnecting(true);
     LongStream.range(0, Limits.MAX_CREDIT).forEach(subscribe::addHeldTokens);
     addFrame(createRequest(routeKey).setSubscribe(subscribe), 3);
+    addPackedFrame(routeKey, new SubscriptionUpdate(0, 0, 0, 0, false), REQUESTS_PER_FRAME);
   }
 
   private void addReads(LocalBroker relay) {
@@ -222,11 +230,11 @@ final class FramePayloads {
 
   /** Adds frames that are almost only empty items, below and above the limit on decoded size. */
   private void addExpandingFrames() {
-    for (int count : List.of(1_000_000, 8_000_000)) {
+    for (int count : List.of(450_000, 1_200_000)) {
       Send.Builder send =
           Send.newBuilder()
               .addAllMessages(Collections.nCopies(count, OutgoingMessage.getDefaultInstance()));
-      addFrame(createRequest(getQueueStart(FloodData.SINK)).setSend(send), 1);
+      addPackedFrame(getQueueStart(FloodData.SINK), PackedForms.packSend(send), 1);
     }
     addFrame(createRequest("ping", FloodData.SINK), 100_000);
   }
@@ -238,11 +246,15 @@ final class FramePayloads {
     if (request.hasShardAdmin()) {
       request.getShardAdminBuilder().getCursorBuilder().setRouteKey(routeKey);
     }
-    return request.hasController() ? request.setShardId(RouteKeys.CONTROLLER_SHARD_ID) : request;
+    if (request.hasController()) {
+      shardId = RouteKeys.CONTROLLER_SHARD_ID;
+    }
+    return request;
   }
 
   private Request.Builder createRequest(long routeKey) {
-    return Request.newBuilder().setShardId(Leaders.awaitLedShard(client, routeKey).shardId());
+    shardId = Leaders.awaitLedShard(client, routeKey).shardId();
+    return Request.newBuilder();
   }
 
   private long getQueueStart(String queue) {
@@ -250,16 +262,34 @@ final class FramePayloads {
   }
 
   private ByteString addFrame(Request.Builder request, int count) {
-    RequestFrame.Builder frame = RequestFrame.newBuilder();
-    for (int requestId = 1; requestId <= count; requestId++) {
-      if (request.hasSubscribe()) {
-        request.getSubscribeBuilder().setWorkerId(++workerCount);
-      }
-      frame.addRequests(request.setRequestId(request.hasUpdateSubscription() ? 0 : requestId));
-    }
-    ByteString encoded = frame.build().toByteString();
-    addPayload(getType(request), leader, ProtocolVersion.createHello(""), encoded);
-    return encoded;
+    ByteString frame =
+        PackedForms.encodeFrame(
+            writer -> {
+              for (int requestId = 1; requestId <= count; requestId++) {
+                if (request.hasSubscribe()) {
+                  request.getSubscribeBuilder().setWorkerId(++workerCount);
+                }
+                FrameItems.writeRequest(writer, requestId, shardId, ProtobufRequest.of(request));
+              }
+            });
+    addPayload(getType(request), leader, ProtocolVersion.createHello(""), frame);
+    return frame;
+  }
+
+  private void addPackedFrame(long routeKey, RequestBody body, int count) {
+    int targetShardId = Leaders.awaitLedShard(client, routeKey).shardId();
+    ByteString frame =
+        PackedForms.encodeFrame(
+            writer -> {
+              for (int requestId = 1; requestId <= count; requestId++) {
+                FrameItems.writeRequest(
+                    writer,
+                    body instanceof SubscriptionUpdate ? 0 : requestId,
+                    targetShardId,
+                    body);
+              }
+            });
+    addPayload(body.getType().name(), leader, ProtocolVersion.createHello(""), frame);
   }
 
   private void addPayload(String type, LocalBroker broker, Hello.Builder hello, ByteString frame) {

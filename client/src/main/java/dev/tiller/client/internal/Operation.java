@@ -2,6 +2,8 @@ package dev.tiller.client.internal;
 
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.routing.RetryingRequest;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.Request;
@@ -177,7 +179,11 @@ public final class Operation<T> implements Resource {
 
   /** Retries a request to the shard of {@code routeKey} until the deadline. */
   public void callKey(long routeKey, Request.Builder request, RetryingRequest.Callback callback) {
-    context.getRouter().callKey(routeKey, request, getRemainingMs(), callback);
+    callKey(routeKey, ProtobufRequest.of(request), callback);
+  }
+
+  public void callKey(long routeKey, RequestBody body, RetryingRequest.Callback callback) {
+    context.getRouter().callKey(routeKey, body, getRemainingMs(), callback);
   }
 
   /**

@@ -1,14 +1,10 @@
 package dev.tiller.client.internal;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.MessageLite;
-import com.google.protobuf.Parser;
 import dev.tiller.client.proxy.ResponseBudget;
 import dev.tiller.protocol.DecodedSize;
-import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.packed.GrantView;
 import dev.tiller.protocol.wire.Response;
-import dev.tiller.transport.Frames;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * budget's refusal. Immutable.
  */
 public final class ResponseRetention {
+  private static final int OBJECTS_PER_GRANT = 3;
+  private static final int OBJECTS_PER_MESSAGE = 2;
+  private static final int OBJECTS_PER_HEADER = 3;
   private static final ResponseRetention UNLIMITED = new ResponseRetention(null);
   private static final ThreadLocal<ResponseRetention> CURRENT =
       ThreadLocal.withInitial(() -> UNLIMITED);
@@ -24,7 +23,6 @@ public final class ResponseRetention {
   /** Loading descriptors is slow, and a client without a budget needs none. */
   private static final class Schemas {
     static final DecodedSize.Schema RESPONSE = new DecodedSize.Schema(Response.getDescriptor());
-    static final DecodedSize.Schema GRANT = new DecodedSize.Schema(Grant.getDescriptor());
   }
 
   private final @Nullable ResponseBudget budget;
@@ -58,33 +56,31 @@ public final class ResponseRetention {
     }
   }
 
-  /** Returns the grant to keep, whose deliveries have {@code deliveryBytes} together. */
-  public Grant retainGrant(Grant grant, long deliveryBytes) {
-    return budget == null
-        ? grant
-        : copyMessage(budget, grant, deliveryBytes, Schemas.GRANT, Grant.parser());
+  /** Charges for a grant whose deliveries have {@code deliveryBytes} together. */
+  public void reserveGrant(GrantView grant, long deliveryBytes) {
+    if (budget != null) {
+      long objectCount = OBJECTS_PER_GRANT;
+      for (GrantView.Message message : grant.messages()) {
+        objectCount +=
+            OBJECTS_PER_MESSAGE + (long) OBJECTS_PER_HEADER * message.content().getHeaderCount();
+      }
+      budget.reserveResponse(deliveryBytes, objectCount);
+    }
   }
 
+  /** Charges for {@code response} and returns it. */
   Response retainResponse(Response response) {
-    return budget == null
-        ? response
-        : copyMessage(
-            budget, response, response.getSerializedSize(), Schemas.RESPONSE, Response.parser());
+    if (budget != null) {
+      budget.reserveResponse(response.getSerializedSize(), countObjects(response));
+    }
+    return response;
   }
 
-  /** The original would keep its whole frame, with the responses to other requests. */
-  private static <T extends MessageLite> T copyMessage(
-      ResponseBudget budget,
-      T message,
-      long contentBytes,
-      DecodedSize.Schema schema,
-      Parser<T> parser) {
-    ByteString encoded = message.toByteString();
+  private static long countObjects(Response response) {
     try {
-      budget.reserveResponse(contentBytes, schema.measureMessage(encoded).getObjectCount());
-      return Frames.parseAliased(parser, encoded);
+      return Schemas.RESPONSE.measureMessage(response.toByteString()).getObjectCount();
     } catch (InvalidProtocolBufferException exception) {
-      throw new IllegalStateException("a response cannot be parsed a second time", exception);
+      throw new IllegalStateException("a parsed response cannot be measured", exception);
     }
   }
 }

@@ -1,13 +1,19 @@
 package dev.tiller.client.internal;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.Message;
 import dev.tiller.client.TillerException;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.packed.MessageContent;
+import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.Header;
-import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.transport.buffer.SharedBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -16,26 +22,28 @@ import java.util.random.RandomGenerator;
  *
  * @param content everything except the route key
  */
-public record StagedMessage(String queue, OutgoingMessage content) {
-  /** The route key, and the tag and length in the enclosing request. */
-  private static final int ENVELOPE_BYTES = 16;
+public record StagedMessage(String queue, MessageView content) {
 
   /** Copies a message on the application's thread, or throws {@link TillerException}. */
   public static StagedMessage copyOf(Message message) {
-    OutgoingMessage.Builder content =
-        OutgoingMessage.newBuilder()
-            .setBody(ByteString.copyFrom(message.body()))
-            .setDelayMs(TimeUnit.MILLISECONDS.convert(message.delay()));
     String key = message.key();
-    if (key != null) {
-      content.setKey(encodeKey(key));
+    SharedBuffer encodedKey =
+        key == null ? SharedBuffer.EMPTY : SharedBuffer.copyOf(encodeKey(key));
+    List<Header> headers = new ArrayList<>(message.headers().size());
+    long headerBytes = 0;
+    for (Map.Entry<String, String> entry : message.headers().entrySet()) {
+      Header header =
+          Header.newBuilder().setName(entry.getKey()).setValue(entry.getValue()).build();
+      headerBytes += (long) header.getNameBytes().size() + header.getValueBytes().size();
+      headers.add(header);
     }
-    message
-        .headers()
-        .forEach(
-            (name, value) -> content.addHeaders(Header.newBuilder().setName(name).setValue(value)));
-    Errors.throwIfRefused(Validation.checkContent(content));
-    return new StagedMessage(message.queue(), content.build());
+    long delayMs = TimeUnit.MILLISECONDS.convert(message.delay());
+    Errors.throwIfRefused(
+        Validation.checkContent(
+            message.body().length, encodedKey.getLength(), headers.size(), headerBytes, delayMs));
+    MessageContent content =
+        MessageContent.encode(headers, UnsafeByteOperations.unsafeWrap(message.body()));
+    return new StagedMessage(message.queue(), new MessageView(0, delayMs, encodedKey, content));
   }
 
   /** Encodes an ordering key. An empty one is refused, because on the wire it means no key. */
@@ -53,23 +61,23 @@ public record StagedMessage(String queue, OutgoingMessage content) {
     return encoded;
   }
 
-  /** Returns an upper bound on the bytes that the message adds to a request. */
+  /** Returns the bytes that the message adds to a request. */
   public int getEncodedBytes() {
-    return content.getSerializedSize() + ENVELOPE_BYTES;
+    return content.getSizeBytes();
   }
 
   /** Returns a copy of {@code failure} that names this message's queue and key. */
   public TillerException describeFailure(TillerException failure) {
     return failure.withSubject(
-        queue, content.getKey().isEmpty() ? null : content.getKey().toStringUtf8(), null);
+        queue, content.isUnkeyed() ? null : content.key().copyToByteString().toStringUtf8(), null);
   }
 
   /** Returns the message with its route key. */
-  public OutgoingMessage toOutgoingMessage(int queueId, RandomGenerator random) {
+  public MessageView toOutgoingMessage(int queueId, RandomGenerator random) {
     long routeKey =
-        content.getKey().isEmpty()
+        content.isUnkeyed()
             ? RouteKeys.ofHash(queueId, random.nextInt())
-            : RouteKeys.ofKey(queueId, content.getKey());
-    return content.toBuilder().setRouteKey(routeKey).build();
+            : RouteKeys.ofKey(queueId, content.key());
+    return content.withRouteKey(routeKey);
   }
 }

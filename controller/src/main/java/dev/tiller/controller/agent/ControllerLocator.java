@@ -41,7 +41,7 @@ final class ControllerLocator {
         (broker != null ? broker : metadata.getBrokers().iterator().next()).getAddress();
     pool.send(
         address,
-        request.setShardId(RouteKeys.CONTROLLER_SHARD_ID),
+        request,
         response -> {
           if (targetId == brokerId && Failures.isRetriable(response.getFailure().getCode())) {
             requestRelay(response.getFailure().getLeaderId(), address);

@@ -19,6 +19,11 @@ final class Fields {
     return (short) sizeBytes;
   }
 
+  /** Sets the size (i32) at {@code sizeOffset} to the number of bytes that follow it. */
+  static void setSize(BufferWriter writer, int sizeOffset) {
+    writer.setInt(sizeOffset, writer.getPosition() - sizeOffset - Integer.BYTES);
+  }
+
   static boolean readBoolean(BufferReader reader) {
     int value = reader.readUnsignedByte();
     if (value > 1) {

@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
 public final class GrantWriter {
   private final BufferWriter writer = new BufferWriter();
   private int sizeOffset;
+  private int grantCount;
 
   /** Starts a grant, to which at least one message must be added. */
   public void startGrant(
       LeaseView lease, int leaseMs, int attempt, boolean isolated, @Nullable SharedBuffer state) {
+    grantCount++;
     sizeOffset = writer.reserveBytes(Integer.BYTES);
     lease.writeTo(writer);
     writer.writeInt(leaseMs);
@@ -27,22 +29,15 @@ public final class GrantWriter {
 
   /** Adds a message to the last grant. */
   public void addMessage(int originShardId, long number, long storedAtMs, MessageContent content) {
-    writeIdentity(originShardId, number, storedAtMs);
+    writer.writeInt(originShardId);
+    writer.writeLong(number);
+    writer.writeLong(storedAtMs);
     content.writeTo(writer);
-    updateGrantSize();
+    Fields.setSize(writer, sizeOffset);
   }
 
-  /** Adds a message without headers to the last grant. */
-  public void addMessage(int originShardId, long number, long storedAtMs, SharedBuffer body) {
-    writeIdentity(originShardId, number, storedAtMs);
-    writer.writeInt(MessageContent.PREFIX_BYTES + body.getLength());
-    writer.writeInt(0);
-    writer.writeBytes(body);
-    updateGrantSize();
-  }
-
-  public int getSizeBytes() {
-    return writer.getPosition();
+  public int getGrantCount() {
+    return grantCount;
   }
 
   public boolean isEmpty() {
@@ -51,6 +46,7 @@ public final class GrantWriter {
 
   /** Returns the grants, which the caller must release, and empties this writer. */
   public SharedBuffer finish() {
+    grantCount = 0;
     return isEmpty() ? SharedBuffer.EMPTY : writer.finish();
   }
 
@@ -61,15 +57,5 @@ public final class GrantWriter {
       SharedBuffer grant = reader.readSlice(reader.readInt());
       visitor.accept(LeaseView.readFrom(new BufferReader().reset(grant)));
     }
-  }
-
-  private void writeIdentity(int originShardId, long number, long storedAtMs) {
-    writer.writeInt(originShardId);
-    writer.writeLong(number);
-    writer.writeLong(storedAtMs);
-  }
-
-  private void updateGrantSize() {
-    writer.setInt(sizeOffset, writer.getPosition() - sizeOffset - Integer.BYTES);
   }
 }

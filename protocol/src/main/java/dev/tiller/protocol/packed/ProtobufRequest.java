@@ -10,6 +10,13 @@ public record ProtobufRequest(Request request) implements RequestBody {
     return new ProtobufRequest(request.build());
   }
 
+  /** Returns the request in {@code body}, or one without a body if {@code body} is packed. */
+  public static Request unwrapRequest(RequestBody body) {
+    return body instanceof ProtobufRequest protobuf
+        ? protobuf.request
+        : Request.getDefaultInstance();
+  }
+
   static ProtobufRequest readFrom(BufferReader reader) {
     return new ProtobufRequest(reader.readMessage(Request.parser(), reader.getRemainingBytes()));
   }

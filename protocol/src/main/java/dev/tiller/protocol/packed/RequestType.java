@@ -36,6 +36,11 @@ public enum RequestType {
     return hasMessages;
   }
 
+  @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the protocol.
+  int getCode() {
+    return ordinal();
+  }
+
   RequestBody readBody(BufferReader reader) {
     return decoder.apply(reader);
   }

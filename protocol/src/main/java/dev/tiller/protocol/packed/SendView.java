@@ -1,8 +1,10 @@
 package dev.tiller.protocol.packed;
 
+import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.wire.SessionId;
 import dev.tiller.transport.buffer.BufferReader;
 import dev.tiller.transport.buffer.BufferWriter;
+import dev.tiller.transport.buffer.MalformedBufferException;
 import java.util.List;
 
 /**
@@ -22,11 +24,24 @@ public record SendView(
         SessionId.newBuilder()
             .setRouteKey(reader.readLong())
             .setNumber(reader.readLong())
-            .setName(Fields.readText(reader))
+            .setName(readName(reader))
             .build(),
         reader.readLong(),
         reader.readLong(),
         reader.readInt());
+  }
+
+  /** The name is the only field that is copied, so its size must be bounded. */
+  private static String readName(BufferReader reader) {
+    String name = Fields.readText(reader);
+    if (name.length() > Limits.MAX_NAME_LENGTH) {
+      throw new MalformedBufferException(
+          "producer name length is "
+              + name.length()
+              + " but the limit is "
+              + Limits.MAX_NAME_LENGTH);
+    }
+    return name;
   }
 
   @Override

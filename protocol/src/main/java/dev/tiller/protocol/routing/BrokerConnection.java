@@ -1,23 +1,26 @@
 package dev.tiller.protocol.routing;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.FrameBatcher;
 import dev.tiller.protocol.ProtocolVersion;
+import dev.tiller.protocol.packed.EncodedRequest;
+import dev.tiller.protocol.packed.GrantView;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
+import dev.tiller.protocol.packed.ResponseReader;
+import dev.tiller.protocol.packed.SubscriptionStatus;
+import dev.tiller.protocol.wire.ConnectionStatus;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.Ping;
 import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.RequestFrame;
 import dev.tiller.protocol.wire.Response;
-import dev.tiller.protocol.wire.ResponseFrame;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
 import dev.tiller.transport.EventLoop;
-import dev.tiller.transport.Frames;
 import dev.tiller.transport.Network;
+import dev.tiller.transport.buffer.MalformedBufferException;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -29,22 +32,27 @@ import org.jspecify.annotations.Nullable;
  * The requesting side of one connection: batches requests, matches responses and detects a silent
  * broker. It does not reconnect. Owned by one loop; callers bound their unanswered requests.
  */
-final class BrokerConnection implements ConnectionHandler {
+final class BrokerConnection implements ConnectionHandler, ResponseReader.Listener {
   /** A large request delays the answer to a ping behind it. This is the slowest link allowed. */
   private static final int MIN_BYTES_PER_MS = 1024;
 
+  private static final RequestBody PING =
+      ProtobufRequest.of(Request.newBuilder().setPing(Ping.getDefaultInstance()));
+
   private record PendingRequest(ResponseHandler handler, long startNanos) {}
+
+  private record UnwrittenRequest(long requestId, int shardId, RequestBody bodyCopy) {}
 
   private final EventLoop loop;
   private final String address;
   private final Handshake handshake;
   private final RouterSettings settings;
   private final Connection connection;
-  private final FrameBatcher<Request> batcher;
+  private final FrameBatcher batcher;
   private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
 
   /** Held until the broker accepts the Hello, so that a failed connect is a definite refusal. */
-  private final List<Request> unwrittenRequests = new ArrayList<>();
+  private final List<UnwrittenRequest> unwrittenRequests = new ArrayList<>();
 
   private long nextRequestId = 1;
   private boolean established;
@@ -74,7 +82,7 @@ final class BrokerConnection implements ConnectionHandler {
     Hello hello = handshake.createHello().toBuilder().setRelayTargetId(relayTargetId).build();
     connection =
         new HedgedConnection(loop, network, address, hello, settings.connectTimeoutMs(), this);
-    batcher = new FrameBatcher<>(loop, settings.frameSpacing(), this::writeFrame);
+    batcher = new FrameBatcher(loop, settings.frameSpacing(), connection::send);
     scheduleCheck();
   }
 
@@ -101,18 +109,19 @@ final class BrokerConnection implements ConnectionHandler {
   }
 
   /** Sends a request on an open connection. Without a handler it asks for no response. */
-  void send(Request.Builder request, @Nullable ResponseHandler handler) {
+  void send(int shardId, RequestBody body, @Nullable ResponseHandler handler) {
     long requestId = 0;
     if (handler != null) {
       requestId = nextRequestId++;
       pendingRequests.put(requestId, new PendingRequest(handler, loop.getMonotonicNanos()));
       scheduleCheck();
     }
-    Request numbered = request.setRequestId(requestId).build();
+
     if (established) {
-      writeRequest(numbered);
+      writeRequest(requestId, shardId, body);
     } else {
-      unwrittenRequests.add(numbered);
+      unwrittenRequests.add(
+          new UnwrittenRequest(requestId, shardId, EncodedRequest.createCopy(body)));
     }
   }
 
@@ -133,36 +142,41 @@ final class BrokerConnection implements ConnectionHandler {
   }
 
   @Override
-  public void onFrame(SharedBuffer buffer) {
-    ByteString encoded = buffer.copyToByteString();
+  public void onFrame(SharedBuffer frame) {
     if (closeCause != null) {
       return;
     }
-    ResponseFrame frame;
-    try {
-      frame = Frames.parseAliased(ResponseFrame.parser(), encoded);
-    } catch (InvalidProtocolBufferException exception) {
-      close("malformed frame: " + exception.getMessage());
-      return;
-    }
     receivedSinceCheck = true;
-    if (frame.hasConnectionFailure()) {
-      close(frame.getConnectionFailure());
-      return;
-    }
-    if (!established) {
-      onHelloAccepted(frame);
-    }
-    for (Response response : frame.getResponsesList()) {
-      long requestId = response.getRequestId();
-      PendingRequest pending =
-          response.getPartial()
-              ? pendingRequests.get(requestId)
-              : pendingRequests.remove(requestId);
-      if (pending != null) {
-        batcher.recordResponse(response, pending.startNanos());
-        pending.handler().onResponse(response);
+    try {
+      ConnectionStatus status = ResponseReader.readStatus(frame);
+      if (status == null && !established) {
+        close("malformed frame: it does not answer the Hello");
+      } else if (status == null) {
+        ResponseReader.readResponses(frame, this);
+      } else if (status.hasConnectionFailure()) {
+        close(status.getConnectionFailure());
+      } else if (!established) {
+        onHelloAccepted(status);
       }
+    } catch (MalformedBufferException exception) {
+      close("malformed frame: " + exception.getMessage());
+    }
+  }
+
+  @Override
+  public void onResponse(long requestId, Response response) {
+    PendingRequest pending = pendingRequests.remove(requestId);
+    if (pending != null) {
+      batcher.recordResponse(response, pending.startNanos());
+      pending.handler().onResponse(response);
+    }
+  }
+
+  @Override
+  public void onDeliveries(long requestId, SubscriptionStatus status, List<GrantView> grants) {
+    PendingRequest pending = pendingRequests.get(requestId);
+    if (pending != null) {
+      pending.handler().onDeliveries(status, grants);
     }
   }
 
@@ -179,9 +193,9 @@ final class BrokerConnection implements ConnectionHandler {
     close(reason);
   }
 
-  private void onHelloAccepted(ResponseFrame frame) {
-    String clusterId = frame.getClusterId();
-    acceptedWithoutCluster = frame.hasClusterId() && clusterId.isEmpty();
+  private void onHelloAccepted(ConnectionStatus status) {
+    String clusterId = status.getClusterId();
+    acceptedWithoutCluster = status.hasClusterId() && clusterId.isEmpty();
     handshake.onAccepted(clusterId);
     // This side may have learned its cluster after it sent the Hello.
     Hello hello = handshake.createHello();
@@ -191,14 +205,22 @@ final class BrokerConnection implements ConnectionHandler {
     }
     established = true;
     establishedAtMs = loop.getMonotonicMs();
-    unwrittenRequests.forEach(this::writeRequest);
+    for (UnwrittenRequest request : takeUnwrittenRequests()) {
+      writeRequest(request.requestId(), request.shardId(), request.bodyCopy());
+      EncodedRequest.releaseCopy(request.bodyCopy());
+    }
+  }
+
+  private List<UnwrittenRequest> takeUnwrittenRequests() {
+    List<UnwrittenRequest> requests = List.copyOf(unwrittenRequests);
     unwrittenRequests.clear();
+    return requests;
   }
 
   /** Only a new handshake can tell which cluster the broker has joined since. */
-  private void refuseWithoutCluster(Request request) {
+  private void refuseWithoutCluster(long requestId) {
     Failure failure = Failures.createNoCluster(address);
-    PendingRequest pending = pendingRequests.remove(request.getRequestId());
+    PendingRequest pending = pendingRequests.remove(requestId);
     if (pending != null) {
       Response response = Response.newBuilder().setFailure(failure).build();
       loop.execute(() -> pending.handler().onResponse(response));
@@ -210,25 +232,24 @@ final class BrokerConnection implements ConnectionHandler {
     }
   }
 
-  private void writeRequest(Request request) {
-    if (acceptedWithoutCluster
-        && !(request.hasAgent() || request.hasGetMetrics() || request.hasPing())) {
-      refuseWithoutCluster(request);
+  private void writeRequest(long requestId, int shardId, RequestBody body) {
+    if (acceptedWithoutCluster && needsCluster(ProtobufRequest.unwrapRequest(body))) {
+      refuseWithoutCluster(requestId);
       return;
     }
-    largestRequestBytes = Math.max(largestRequestBytes, request.getSerializedSize());
-    batcher.add(request);
+    largestRequestBytes = (int) Math.max(largestRequestBytes, body.getSizeBytes());
+    batcher.addRequest(requestId, shardId, body);
   }
 
-  private void writeFrame(List<Request> requests) {
-    connection.send(RequestFrame.newBuilder().addAllRequests(requests).build());
+  private static boolean needsCluster(Request request) {
+    return !(request.hasAgent() || request.hasGetMetrics() || request.hasPing());
   }
 
   private void failRequests(Failure failure) {
     Response response = Response.newBuilder().setFailure(failure).build();
     List<PendingRequest> failedRequests = List.copyOf(pendingRequests.values());
     pendingRequests.clear();
-    unwrittenRequests.clear();
+    takeUnwrittenRequests().forEach(request -> EncodedRequest.releaseCopy(request.bodyCopy()));
     loop.execute(() -> failedRequests.forEach(pending -> pending.handler().onResponse(response)));
   }
 
@@ -255,7 +276,7 @@ final class BrokerConnection implements ConnectionHandler {
       close("no response for " + silenceMs + " ms");
     } else if (!pendingRequests.isEmpty()) {
       if (silenceMs == settings.pingIntervalMs()) {
-        send(Request.newBuilder().setPing(Ping.getDefaultInstance()), response -> {});
+        send(0, PING, response -> {});
       }
       scheduleCheck();
     }

@@ -1,6 +1,9 @@
 package dev.tiller.protocol.routing;
 
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request;
@@ -48,14 +51,23 @@ public final class ConnectionPool {
    * Makes one attempt of a request. Requests to one address arrive in order while its connection
    * lasts.
    *
+   * @param body is encoded before the call returns
    * @param handler null asks for no response
    */
-  public void send(String address, Request.Builder request, @Nullable ResponseHandler handler) {
+  public void send(
+      String address, int shardId, RequestBody body, @Nullable ResponseHandler handler) {
     if (closed) {
       refuseRequest(handler, Failures.create(FailureCode.UNAVAILABLE, "the client is closed"));
       return;
     }
-    destinations.computeIfAbsent(address, this::createDestination).sendRequest(request, handler);
+    destinations
+        .computeIfAbsent(address, this::createDestination)
+        .sendRequest(shardId, body, handler);
+  }
+
+  /** Makes one attempt of a request for the broker itself or for the controller. */
+  public void send(String address, Request.Builder request, @Nullable ResponseHandler handler) {
+    send(address, RouteKeys.CONTROLLER_SHARD_ID, ProtobufRequest.of(request), handler);
   }
 
   /** Returns whether requests to {@code address} are being refused, and reconnects if it is due. */

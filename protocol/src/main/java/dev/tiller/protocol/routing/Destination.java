@@ -1,12 +1,12 @@
 package dev.tiller.protocol.routing;
 
-import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.packed.RequestBody;
 import org.jspecify.annotations.Nullable;
 
 /** How a {@link ConnectionPool} reaches one address. Owned by the pool's loop. */
 interface Destination {
   /** See {@link ConnectionPool#send}. */
-  void sendRequest(Request.Builder request, @Nullable ResponseHandler handler);
+  void sendRequest(int shardId, RequestBody body, @Nullable ResponseHandler handler);
 
   /** See {@link ConnectionPool#isUnreachable}. */
   boolean isUnreachable();

@@ -1,9 +1,9 @@
 package dev.tiller.protocol.routing;
 
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
-import dev.tiller.protocol.wire.Request;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,12 +35,12 @@ final class Peer implements Destination {
   }
 
   @Override
-  public void sendRequest(Request.Builder request, @Nullable ResponseHandler handler) {
+  public void sendRequest(int shardId, RequestBody body, @Nullable ResponseHandler handler) {
     BrokerConnection connection = selectConnection();
     if (connection == null) {
       pool.refuseRequest(handler, getFailure());
     } else {
-      connection.send(request, handler);
+      connection.send(shardId, body, handler);
     }
   }
 

@@ -1,13 +1,18 @@
 package dev.tiller.protocol.routing;
 
+import dev.tiller.protocol.packed.GrantView;
+import dev.tiller.protocol.packed.SubscriptionStatus;
 import dev.tiller.protocol.wire.Response;
+import java.util.List;
 
 /**
- * Receives a request's partial responses and then exactly one final response, on the caller's loop
- * and never inline. A lost connection yields {@code OUTCOME_UNKNOWN}, or {@code UNAVAILABLE} if the
- * request was never written.
+ * Receives a subscription's deliveries and exactly one final response to any request, on the
+ * caller's loop and never inline. A lost connection yields {@code OUTCOME_UNKNOWN}, or {@code
+ * UNAVAILABLE} if the request was never written.
  */
 public interface ResponseHandler {
-  /** Receives a response. Its {@code bytes} fields are slices of a whole frame. */
+  /** Receives the final response. */
   void onResponse(Response response);
+
+  default void onDeliveries(SubscriptionStatus status, List<GrantView> grants) {}
 }

@@ -1,6 +1,11 @@
 package dev.tiller.protocol.routing;
 
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.packed.GrantView;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
+import dev.tiller.protocol.packed.RequestType;
+import dev.tiller.protocol.packed.SubscriptionStatus;
 import dev.tiller.protocol.waits.WaitLog;
 import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.Failure;
@@ -117,43 +122,38 @@ public final class ShardRouter {
    * @return the address used, to which updates of a subscription go, or null if none is known
    */
   public @Nullable String sendToShard(
-      ShardLocation shard, Request.Builder request, @Nullable ResponseHandler handler) {
-    int brokerId = shard.getTargetId();
-    String address = table.findAddress(brokerId);
+      ShardLocation shard, RequestBody body, @Nullable ResponseHandler handler) {
+    String address = table.findAddress(shard.getTargetId());
     if (address == null) {
       shard.rotateTarget();
       refuseUnroutedRequest(handler);
       return null;
     }
-    request.setShardId(shard.getShardId());
-    if (handler == null) {
-      pool.send(address, request, null);
-      return address;
-    }
-    Wait.Stage stage = request.hasSend() ? Wait.Stage.SEND_REQUEST : Wait.Stage.COMMIT_REQUEST;
-    long startMs =
-        request.hasSend() || request.hasCommit() ? waits.startWait() : WaitSampler.NOT_WAITING;
     pool.send(
         address,
-        request,
-        response -> {
-          waits.recordWait(stage, shard.getShardId(), brokerId, startMs);
-          if (shard.getTargetId() == brokerId) {
-            updateTarget(shard, address, response);
-          }
-          handler.onResponse(response);
-        });
+        shard.getShardId(),
+        body,
+        handler == null ? null : new ShardAttempt(shard, address, body.getType(), handler));
     return address;
   }
 
+  public @Nullable String sendToShard(
+      ShardLocation shard, Request.Builder request, @Nullable ResponseHandler handler) {
+    return sendToShard(shard, ProtobufRequest.of(request), handler);
+  }
+
   /** Makes one attempt of a request at the probable leader of {@code routeKey}'s shard. */
-  public void sendToKey(long routeKey, Request.Builder request, ResponseHandler handler) {
+  public void sendToKey(long routeKey, RequestBody body, ResponseHandler handler) {
     ShardLocation shard = table.findShard(routeKey);
     if (shard == null) {
       refuseUnroutedRequest(handler);
     } else {
-      sendToShard(shard, request, handler);
+      sendToShard(shard, body, handler);
     }
+  }
+
+  public void sendToKey(long routeKey, Request.Builder request, ResponseHandler handler) {
+    sendToKey(routeKey, ProtobufRequest.of(request), handler);
   }
 
   /** Records that a request for {@code routeKey} has waited to be sent since {@code startMs}. */
@@ -181,8 +181,13 @@ public final class ShardRouter {
   /** Repeats {@link #sendToKey} as {@link RetryingRequest} describes. */
   public void callKey(
       long routeKey, Request.Builder request, long timeoutMs, RetryingRequest.Callback callback) {
-    RetryingRequest.start(
-        pool, timeoutMs, handler -> sendToKey(routeKey, request, handler), callback);
+    callKey(routeKey, ProtobufRequest.of(request), timeoutMs, callback);
+  }
+
+  /** Repeats a request whose {@code body} stays valid until the outcome. */
+  public void callKey(
+      long routeKey, RequestBody body, long timeoutMs, RetryingRequest.Callback callback) {
+    RetryingRequest.start(pool, timeoutMs, handler -> sendToKey(routeKey, body, handler), callback);
   }
 
   /** Repeats {@link #sendToAnyBroker} as {@link RetryingRequest} describes. */
@@ -301,5 +306,44 @@ public final class ShardRouter {
       }
     }
     return addresses.get(Math.floorMod(firstIndex, addresses.size()));
+  }
+
+  /** Learns from the responses to one request, and passes them on. */
+  private final class ShardAttempt implements ResponseHandler {
+    private final ShardLocation shard;
+    private final int brokerId;
+    private final String address;
+    private final Wait.Stage stage;
+    private final long startMs;
+    private final ResponseHandler handler;
+
+    ShardAttempt(ShardLocation shard, String address, RequestType type, ResponseHandler handler) {
+      this.shard = shard;
+      this.address = address;
+      this.handler = handler;
+      brokerId = shard.getTargetId();
+      stage = type == RequestType.SEND ? Wait.Stage.SEND_REQUEST : Wait.Stage.COMMIT_REQUEST;
+      startMs =
+          type == RequestType.SEND || type == RequestType.COMMIT
+              ? waits.startWait()
+              : WaitSampler.NOT_WAITING;
+    }
+
+    @Override
+    public void onResponse(Response response) {
+      waits.recordWait(stage, shard.getShardId(), brokerId, startMs);
+      if (shard.getTargetId() == brokerId) {
+        updateTarget(shard, address, response);
+      }
+      handler.onResponse(response);
+    }
+
+    @Override
+    public void onDeliveries(SubscriptionStatus status, List<GrantView> grants) {
+      if (shard.getTargetId() == brokerId) {
+        shard.confirmTarget();
+      }
+      handler.onDeliveries(status, grants);
+    }
   }
 }

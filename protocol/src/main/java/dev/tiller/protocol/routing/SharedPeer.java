@@ -1,7 +1,12 @@
 package dev.tiller.protocol.routing;
 
-import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.packed.EncodedRequest;
+import dev.tiller.protocol.packed.GrantView;
+import dev.tiller.protocol.packed.RequestBody;
+import dev.tiller.protocol.packed.SubscriptionStatus;
+import dev.tiller.protocol.wire.Response;
 import dev.tiller.transport.EventLoop;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +28,16 @@ final class SharedPeer implements Destination {
   }
 
   @Override
-  public void sendRequest(Request.Builder request, @Nullable ResponseHandler handler) {
-    // The caller may reuse its builder for another attempt.
-    Request.Builder copy = request.clone();
-    ResponseHandler ownerHandler =
-        handler == null ? null : response -> publishState(() -> handler.onResponse(response));
-    owner.getLoop().execute(() -> owner.send(address, copy, ownerHandler));
+  public void sendRequest(int shardId, RequestBody body, @Nullable ResponseHandler handler) {
+    RequestBody copy = EncodedRequest.createCopy(body);
+    ResponseHandler ownerHandler = handler == null ? null : new OwnerHandler(handler);
+    owner
+        .getLoop()
+        .execute(
+            () -> {
+              owner.send(address, shardId, copy, ownerHandler);
+              EncodedRequest.releaseCopy(copy);
+            });
   }
 
   @Override
@@ -65,5 +74,24 @@ final class SharedPeer implements Destination {
           connectedAddress = currentAddress;
           action.run();
         });
+  }
+
+  /** Passes responses from the owner's loop to this one. */
+  private final class OwnerHandler implements ResponseHandler {
+    private final ResponseHandler handler;
+
+    OwnerHandler(ResponseHandler handler) {
+      this.handler = handler;
+    }
+
+    @Override
+    public void onResponse(Response response) {
+      publishState(() -> handler.onResponse(response));
+    }
+
+    @Override
+    public void onDeliveries(SubscriptionStatus status, List<GrantView> grants) {
+      publishState(() -> handler.onDeliveries(status, grants));
+    }
   }
 }

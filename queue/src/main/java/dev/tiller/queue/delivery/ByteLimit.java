@@ -34,7 +34,7 @@ final class ByteLimit {
     int count = 0;
     while (count < run.messages.size() && remainingBytes > 0) {
       remainingBytes -=
-          DeliverySize.measureMessage(run.messages.get(count++).toDeliveredMessage(), sharedBytes);
+          DeliverySize.measureMessage(run.messages.get(count++).content(), sharedBytes);
     }
     run.messages = run.messages.subList(0, count);
   }

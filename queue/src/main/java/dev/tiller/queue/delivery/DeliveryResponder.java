@@ -2,14 +2,16 @@ package dev.tiller.queue.delivery;
 
 import com.google.common.collect.Iterables;
 import dev.tiller.protocol.Limits;
-import dev.tiller.protocol.wire.Deliveries;
-import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.packed.GrantWriter;
+import dev.tiller.protocol.packed.SubscriptionStatus;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.queue.lease.LeaseTable;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.transport.buffer.SharedBuffer;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -24,6 +26,7 @@ final class DeliveryResponder {
   private final ShardRuntime runtime;
   private final LeaseTable leases;
   private final List<Subscription> dueSubscriptions = new ArrayList<>();
+  private final ArrayDeque<SharedBuffer> uncommittedGrants = new ArrayDeque<>(0);
 
   /** Those without a first response, and those that have credit and were told of a backlog. */
   private final Set<Subscription> watchedSubscriptions = new LinkedHashSet<>();
@@ -31,6 +34,7 @@ final class DeliveryResponder {
   DeliveryResponder(ShardRuntime runtime, LeaseTable leases) {
     this.runtime = runtime;
     this.leases = leases;
+    runtime.addStopAction(this::releaseGrants);
   }
 
   /** Sends the first response once the backlog is known, or a later one once it has ended. */
@@ -38,14 +42,17 @@ final class DeliveryResponder {
     watchedSubscriptions.add(subscription);
   }
 
-  /** Adds a grant to the next response, which releases {@code heapBytes} of delivery memory. */
-  void addGrant(Subscription subscription, Grant grant, long heapBytes) {
+  /**
+   * Returns the writer for one grant of the next response, which releases {@code heapBytes} of
+   * delivery memory.
+   */
+  GrantWriter addGrant(Subscription subscription, long heapBytes) {
     if (subscription.grantBytes >= runtime.sizes.pageBytes()) {
-      sendDeliveries(subscription, Deliveries.newBuilder());
+      sendDeliveries(subscription, SubscriptionStatus.NO_RECALL);
     }
-    subscription.grants.add(grant);
     subscription.grantBytes += heapBytes;
     requestResponse(subscription);
+    return subscription.grants;
   }
 
   void requestResponse(Subscription subscription) {
@@ -63,20 +70,21 @@ final class DeliveryResponder {
     }
     for (Subscription subscription : dueSubscriptions) {
       if (subscription.responseDue) {
-        sendDeliveries(subscription, Deliveries.newBuilder());
+        sendDeliveries(subscription, SubscriptionStatus.NO_RECALL);
       }
     }
     dueSubscriptions.clear();
   }
 
-  /** Sends {@code deliveries} with the subscription's pending grants and its backlog. */
-  void sendDeliveries(Subscription subscription, Deliveries.Builder deliveries) {
+  /** Sends the subscription's pending grants and its {@link SubscriptionStatus}. */
+  void sendDeliveries(Subscription subscription, int recalledCredit) {
+    int returnedCredit = recalledCredit;
     int backlog = countBacklog(subscription);
     if (subscription.isStandby()) {
-      deliveries.setStandby(true);
+
       backlog = computeStandbyShare(subscription, backlog);
       if (backlog == 0 && subscription.credit > 0) {
-        deliveries.setReturnedCredit(deliveries.getReturnedCredit() + subscription.credit);
+        returnedCredit = Math.max(0, recalledCredit) + subscription.credit;
         subscription.credit = 0;
       }
     }
@@ -85,57 +93,66 @@ final class DeliveryResponder {
     } else {
       watchedSubscriptions.remove(subscription);
     }
-    deliveries.addAllGrants(subscription.grants).setBacklog(backlog);
-    if (backlog > 0) {
-      deliveries.setBacklogAgeMs(estimateBacklogAgeMs(subscription));
-    }
+    SubscriptionStatus status =
+        new SubscriptionStatus(
+            returnedCredit,
+            backlog,
+            backlog > 0 ? estimateBacklogAgeMs(subscription) : 0,
+            subscription.isStandby());
     // The first response may say that the queues are empty, which only a leader knows.
     boolean needsCommit = !subscription.answered || !subscription.grants.isEmpty();
     subscription.hinted = backlog > 0;
     subscription.answered = true;
     subscription.responseDue = false;
-    sendResponse(
-        subscription,
-        Response.newBuilder().setPartial(true).setDeliveries(deliveries),
-        needsCommit);
+    if (needsCommit || subscription.uncommittedResponseCount > 0) {
+      sendGrantsAfterCommit(subscription, status);
+    } else {
+      subscription.call.sendDeliveries(status, SharedBuffer.EMPTY);
+    }
   }
 
   /** Ends the stream after its pending grants. */
   void sendFinalResponse(Subscription subscription, Response.Builder response) {
     if (!subscription.grants.isEmpty()) {
-      sendDeliveries(subscription, Deliveries.newBuilder());
+      sendDeliveries(subscription, SubscriptionStatus.NO_RECALL);
     }
     subscription.responseDue = false;
     watchedSubscriptions.remove(subscription);
-    sendResponse(subscription, response, response.hasFailure());
+    if (response.hasFailure() || subscription.uncommittedResponseCount > 0) {
+      runtime.respondAfterCommit(subscription.call, response);
+    } else {
+      subscription.call.respond(response);
+    }
   }
 
-  private void sendResponse(
-      Subscription subscription, Response.Builder response, boolean needsCommit) {
-    if (!needsCommit && subscription.uncommittedResponseCount == 0) {
-      subscription.call.respond(response);
-      return;
-    }
-    List<Grant> grants = subscription.grants;
+  private void sendGrantsAfterCommit(Subscription subscription, SubscriptionStatus status) {
+    SharedBuffer grants = subscription.grants.finish();
     long grantBytes = subscription.grantBytes;
-    subscription.grants = new ArrayList<>();
     subscription.grantBytes = 0;
     subscription.uncommittedResponseCount++;
+    uncommittedGrants.add(grants);
     runtime.store.afterCommit(
         () -> {
+          uncommittedGrants.removeFirstOccurrence(grants);
           subscription.uncommittedResponseCount--;
           runtime.deliveryMemory.releaseBytes(grantBytes);
-          if (subscription.disconnected && response.getPartial()) {
+          if (subscription.disconnected) {
             revokeGrants(subscription, grants);
           } else {
-            subscription.call.respond(response);
+            subscription.call.sendDeliveries(status, grants);
           }
+          grants.release();
         });
   }
 
-  private void revokeGrants(Subscription subscription, List<Grant> grants) {
-    LongSet tokens =
-        LongOpenHashSet.toSet(grants.stream().mapToLong(grant -> grant.getLease().getFirstToken()));
+  private void releaseGrants() {
+    dueSubscriptions.forEach(subscription -> subscription.grants.finish().release());
+    uncommittedGrants.forEach(SharedBuffer::release);
+  }
+
+  private void revokeGrants(Subscription subscription, SharedBuffer grants) {
+    LongSet tokens = new LongOpenHashSet();
+    GrantWriter.forEachLease(grants, lease -> tokens.add(lease.firstToken()));
     leases.revokeLostGrants(subscription.workerId, lease -> tokens.contains(lease.firstToken));
   }
 
@@ -150,7 +167,8 @@ final class DeliveryResponder {
    */
   private static int computeStandbyShare(Subscription subscription, int backlog) {
     int workerCount = subscription.attachments.get(0).subscribers.subscriptionCount;
-    return Math.min(backlog, Math.max(1 + backlog / workerCount, 2 * subscription.grants.size()));
+    return Math.min(
+        backlog, Math.max(1 + backlog / workerCount, 2 * subscription.grants.getGrantCount()));
   }
 
   private long estimateBacklogAgeMs(Subscription subscription) {

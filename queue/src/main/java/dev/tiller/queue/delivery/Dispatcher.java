@@ -1,8 +1,8 @@
 package dev.tiller.queue.delivery;
 
+import dev.tiller.protocol.packed.GrantWriter;
 import dev.tiller.protocol.packed.LeaseView;
 import dev.tiller.protocol.wire.Failure;
-import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.queue.flow.Flow;
 import dev.tiller.queue.lease.IsolatedAttempts;
@@ -346,18 +346,11 @@ final class Dispatcher {
       leases.getIsolatedAttempts().awaitConfirmation(entry);
     }
 
-    Grant.Builder grant =
-        Grant.newBuilder()
-            .setLease(lease.toHandle())
-            .setLeaseMs(leaseMs)
-            .setAttempt(entry.getFailedAttempts() + 1)
-            .setIsolated(isolated);
-    if (run.state != null) {
-      grant.setState(run.state.copyToByteString());
-    }
+    GrantWriter writer = responder.addGrant(subscription, run.heapBytes);
+    writer.startGrant(lease, leaseMs, entry.getFailedAttempts() + 1, isolated, run.state);
     for (StoredMessage message : run.messages) {
-      grant.addMessages(message.toDeliveredMessage());
+      writer.addMessage(
+          message.originShardId(), message.number(), message.storedAtMs(), message.content());
     }
-    responder.addGrant(subscription, grant.build(), run.heapBytes);
   }
 }

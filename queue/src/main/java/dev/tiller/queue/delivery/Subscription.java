@@ -1,6 +1,6 @@
 package dev.tiller.queue.delivery;
 
-import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.packed.GrantWriter;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.protocol.wire.WorkerGroup;
 import dev.tiller.queue.ordering.Lease;
@@ -39,7 +39,7 @@ final class Subscription {
   int reservedCredit;
 
   /** The grants of the next response, and the delivery memory that they hold. */
-  List<Grant> grants = new ArrayList<>();
+  final GrantWriter grants = new GrantWriter();
 
   long grantBytes;
   int uncommittedResponseCount;

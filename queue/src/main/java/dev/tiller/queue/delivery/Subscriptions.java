@@ -3,12 +3,11 @@ package dev.tiller.queue.delivery;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.Validation;
-import dev.tiller.protocol.wire.Deliveries;
+import dev.tiller.protocol.packed.SubscriptionUpdate;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Subscribe;
-import dev.tiller.protocol.wire.UpdateSubscription;
 import dev.tiller.protocol.wire.WorkerGroup;
 import dev.tiller.queue.lease.LeaseTable;
 import dev.tiller.queue.ordering.KeyTable;
@@ -97,10 +96,10 @@ public final class Subscriptions {
         });
   }
 
-  /** Handles an {@link UpdateSubscription}. One for an unknown subscription changes nothing. */
+  /** Handles a {@link SubscriptionUpdate}. One for an unknown subscription changes nothing. */
   public void onUpdateSubscription(Call call) {
-    UpdateSubscription update = call.getRequest().getUpdateSubscription();
-    Subscription subscription = subscriptionsByWorker.get(update.getWorkerId());
+    SubscriptionUpdate update = (SubscriptionUpdate) call.getBody();
+    Subscription subscription = subscriptionsByWorker.get(update.workerId());
     if (subscription != null && isOwner(call.getPrincipal(), subscription)) {
       updateSubscription(subscription, update);
     }
@@ -215,16 +214,16 @@ public final class Subscriptions {
     dispatcher.activateQueue(subscribers);
   }
 
-  private void updateSubscription(Subscription subscription, UpdateSubscription update) {
-    if (update.getCancel()) {
+  private void updateSubscription(Subscription subscription, SubscriptionUpdate update) {
+    if (update.cancel()) {
       closeSubscription(subscription, Response.newBuilder());
       return;
     }
-    if (update.getMaxRunLength() != 0) {
-      subscription.maxRunLength = limitUnsigned(update.getMaxRunLength(), Limits.MAX_RUN_LENGTH);
+    if (update.maxRunLength() != 0) {
+      subscription.maxRunLength = limitUnsigned(update.maxRunLength(), Limits.MAX_RUN_LENGTH);
     }
-    if (update.getAddedCredit() != 0) {
-      int addedCredit = limitUnsigned(update.getAddedCredit(), Limits.MAX_CREDIT);
+    if (update.addedCredit() != 0) {
+      int addedCredit = limitUnsigned(update.addedCredit(), Limits.MAX_CREDIT);
       subscription.credit = Math.min(Limits.MAX_CREDIT, subscription.credit + addedCredit);
       subscription.hinted = false;
       if (subscription.isStandby()) {
@@ -232,8 +231,8 @@ public final class Subscriptions {
       }
       dispatcher.activateSubscription(subscription);
     }
-    if (update.getRecalledCredit() != 0) {
-      recallCredit(subscription, update.getRecalledCredit());
+    if (update.recalledCredit() != 0) {
+      recallCredit(subscription, update.recalledCredit());
     }
   }
 
@@ -243,8 +242,7 @@ public final class Subscriptions {
     if (!subscription.closed) {
       int returnedCredit = limitUnsigned(recalledCredit, subscription.credit);
       subscription.credit -= returnedCredit;
-      responder.sendDeliveries(
-          subscription, Deliveries.newBuilder().setReturnedCredit(returnedCredit));
+      responder.sendDeliveries(subscription, returnedCredit);
     }
   }
 

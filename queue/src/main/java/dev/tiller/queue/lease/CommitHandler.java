@@ -5,8 +5,6 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.packed.CommitView;
 import dev.tiller.protocol.packed.LeaseView;
-import dev.tiller.protocol.packed.MessageView;
-import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.CommitResult;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
@@ -23,7 +21,6 @@ import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
 import dev.tiller.shard.RowKey;
-import dev.tiller.transport.buffer.SharedBuffer;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -62,10 +59,10 @@ public final class CommitHandler {
 
   /** Handles a commit. */
   public void onCommit(Call call) {
-    CommitView commit = toView(call);
+    CommitView commit = call.getCommit();
     Failure failure = checkRequest(call.getPrincipal(), commit);
     if (failure == null) {
-      failure = Validation.checkCommit(call.getRequest().getCommit());
+      failure = Validation.checkCommit(commit);
     }
     if (failure != null) {
       runtime.failAfterCommit(call, failure);
@@ -78,18 +75,6 @@ public final class CommitHandler {
     } else {
       enqueueCommit(call, entry, commit);
     }
-  }
-
-  private static CommitView toView(Call call) {
-    Commit commit = call.getRequest().getCommit();
-    return new CommitView(
-        commit.getOutputsList().stream().map(MessageView::copyOf).toList(),
-        LeaseView.copyOf(commit.getLease()),
-        commit.getFirstIndex(),
-        commit.getMessageCount(),
-        commit.getChainedState(),
-        commit.getDeleteState(),
-        commit.hasState() ? SharedBuffer.copyOf(commit.getState()) : null);
   }
 
   private boolean canExecuteNow(KeyEntry entry, CommitView commit) {

@@ -1,6 +1,6 @@
 package dev.tiller.queue.producer;
 
-import dev.tiller.protocol.wire.Send;
+import dev.tiller.protocol.packed.SendView;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.function.LongSupplier;
@@ -26,15 +26,14 @@ public final class ProducerBacklog {
   }
 
   /** Records the report in {@code send}, if it has one. */
-  public void recordSend(Send send) {
-    int waitingCount = send.getWaitingCount();
+  public void recordSend(SendView send) {
+    int waitingCount = send.waitingCount();
     if (waitingCount > 0) {
       advancePeriod();
       if (countsBySessionHash.size() < MAX_SESSION_COUNT) {
         currentCount +=
             waitingCount
-                - countsBySessionHash.put(
-                    send.getSession().toByteString().hashCode(), waitingCount);
+                - countsBySessionHash.put(send.session().toByteString().hashCode(), waitingCount);
       }
     }
   }

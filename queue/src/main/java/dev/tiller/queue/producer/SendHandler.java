@@ -3,12 +3,11 @@ package dev.tiller.queue.producer;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
-import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.Response;
-import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.SendResult;
 import dev.tiller.queue.enqueue.KeyPins;
 import dev.tiller.queue.enqueue.MessageWriter;
@@ -50,9 +49,9 @@ public final class SendHandler {
     this.admission = admission;
   }
 
-  /** Handles a {@link Send}, and runs {@code onReleased} once its messages have left memory. */
+  /** Handles a {@link SendView}, and runs {@code onReleased} once its messages have left memory. */
   public void onSend(Call call, boolean throttled, Runnable onReleased) {
-    Send send = call.getRequest().getSend();
+    SendView send = call.getSend();
     Failure failure = checkRequest(call, send);
     if (failure != null) {
       call.fail(failure);
@@ -60,8 +59,8 @@ public final class SendHandler {
       return;
     }
     Operation operation = new Operation();
-    KeyPins pins = writer.pinKeysOfCopies(send.getMessagesList(), operation);
-    RowKey sessionKey = Session.getRowKey(send.getSession());
+    KeyPins pins = writer.pinKeys(send.messages(), operation);
+    RowKey sessionKey = Session.getRowKey(send.session());
     sessions.runOperation(
         sessionKey,
         operation,
@@ -80,12 +79,12 @@ public final class SendHandler {
         });
   }
 
-  private @Nullable Failure checkRequest(Call call, Send send) {
-    Failure failure = runtime.checkRouteKey(send.getSession().getRouteKey());
+  private @Nullable Failure checkRequest(Call call, SendView send) {
+    Failure failure = runtime.checkRouteKey(send.session().getRouteKey());
     if (failure == null) {
       failure = Validation.checkSend(send);
     }
-    for (int index = 0; failure == null && index < send.getMessagesCount(); index++) {
+    for (int index = 0; failure == null && index < send.messages().size(); index++) {
       int queueId = getQueueId(send, index);
       failure = runtime.checkAccess(call.getPrincipal(), Principal.Right.SEND, queueId);
       if (failure != null && failure.getCode() == FailureCode.QUEUE_NOT_FOUND) {
@@ -96,13 +95,13 @@ public final class SendHandler {
   }
 
   private Response.Builder executeSend(Call call, Session session) {
-    Send send = call.getRequest().getSend();
+    SendView send = call.getSend();
     SessionRow row = session.row;
     if (row == null) {
       return Failures.createResponse(FailureCode.SESSION_EXPIRED, UNKNOWN_SESSION_DETAIL);
     }
-    long storedCount = row.getLastSequence() + 1 - send.getFirstSequence();
-    int duplicateCount = (int) Math.min(send.getMessagesCount(), Math.max(0, storedCount));
+    long storedCount = row.getLastSequence() + 1 - send.firstSequence();
+    int duplicateCount = (int) Math.min(send.messages().size(), Math.max(0, storedCount));
     Failure failure = checkSession(call, send, row);
     if (failure == null) {
       failure = checkAdmission(send, duplicateCount);
@@ -111,45 +110,45 @@ public final class SendHandler {
       return Response.newBuilder().setFailure(failure);
     }
     SendResult.Builder result = SendResult.newBuilder().setDuplicateCount(duplicateCount);
-    for (int index = duplicateCount; index < send.getMessagesCount(); index++) {
-      writer.storeMessage(MessageView.copyOf(send.getMessages(index)), null);
+    for (int index = duplicateCount; index < send.messages().size(); index++) {
+      writer.storeMessage(send.messages().get(index), null);
     }
     writer.forwardMessages(session.rowKey);
     sessions.writeRow(
         session,
         row.toBuilder()
-            .setLastSequence(row.getLastSequence() + send.getMessagesCount() - duplicateCount));
+            .setLastSequence(row.getLastSequence() + send.messages().size() - duplicateCount));
     runtime.metrics.duplicateMessages.increment(duplicateCount);
     return Response.newBuilder().setSend(result);
   }
 
-  private static @Nullable Failure checkSession(Call call, Send send, SessionRow row) {
+  private static @Nullable Failure checkSession(Call call, SendView send, SessionRow row) {
     Failure failure = SessionHandler.checkOwner(call, row);
     if (failure != null) {
       return failure;
     }
-    if (send.getEpoch() != row.getEpoch()) {
+    if (send.epoch() != row.getEpoch()) {
       return Failures.create(
           FailureCode.FENCED_EPOCH,
-          "epoch is " + send.getEpoch() + " but the producer's current epoch is " + row.getEpoch());
+          "epoch is " + send.epoch() + " but the producer's current epoch is " + row.getEpoch());
     }
     long nextSequence = row.getLastSequence() + 1;
-    return send.getFirstSequence() > nextSequence
+    return send.firstSequence() > nextSequence
         ? Failures.create(
             FailureCode.SEQUENCE_GAP,
-            "first_sequence is " + send.getFirstSequence() + " but the next is " + nextSequence)
+            "first_sequence is " + send.firstSequence() + " but the next is " + nextSequence)
         : null;
   }
 
-  private @Nullable Failure checkAdmission(Send send, int firstIndex) {
-    for (int index = firstIndex; index < send.getMessagesCount(); index++) {
+  private @Nullable Failure checkAdmission(SendView send, int firstIndex) {
+    for (int index = firstIndex; index < send.messages().size(); index++) {
       if (runtime.catalog.isDeleted(getQueueId(send, index))) {
         // Skipping the message would consume its sequence, and its resend would be a "duplicate".
         return Failures.create(
             FailureCode.QUEUE_NOT_FOUND,
-            "the queue of sequence " + (send.getFirstSequence() + index) + " does not exist");
+            "the queue of sequence " + (send.firstSequence() + index) + " does not exist");
       }
-      String reason = admission.findRefusalReason(send.getMessages(index).getRouteKey());
+      String reason = admission.findRefusalReason(send.messages().get(index).routeKey());
       QueueDescriptor queue =
           reason == null ? null : runtime.catalog.findQueue(getQueueId(send, index));
       if (queue != null) {
@@ -161,7 +160,7 @@ public final class SendHandler {
     return null;
   }
 
-  private static int getQueueId(Send send, int index) {
-    return RouteKeys.getQueueId(send.getMessages(index).getRouteKey());
+  private static int getQueueId(SendView send, int index) {
+    return RouteKeys.getQueueId(send.messages().get(index).routeKey());
   }
 }

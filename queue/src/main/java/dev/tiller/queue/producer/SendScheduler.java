@@ -1,10 +1,10 @@
 package dev.tiller.queue.producer;
 
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
-import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.Wait;
 import dev.tiller.queue.flow.Flow;
 import dev.tiller.queue.flow.ShardFlows;
@@ -70,15 +70,14 @@ public final class SendScheduler {
     runtime.waits.addProbe(Wait.Stage.ADMISSION, this::getOldestArrivalMs);
   }
 
-  /** Starts, delays or refuses a {@link Send}. */
+  /** Starts, delays or refuses a {@link SendView}. */
   public void onSend(Call call) {
-    Send send = call.getRequest().getSend();
-    long sizeBytes =
-        send.getSerializedSize() + MESSAGE_OVERHEAD_BYTES * (send.getMessagesCount() + 1L);
+    SendView send = call.getSend();
+    long sizeBytes = send.getSizeBytes() + MESSAGE_OVERHEAD_BYTES * (send.messages().size() + 1L);
     WaitingSend previous =
         lastSendsBySession.isEmpty()
             ? null
-            : lastSendsBySession.get(Session.getRowKey(send.getSession()));
+            : lastSendsBySession.get(Session.getRowKey(send.session()));
     // A session's waiting sends share one flow, which keeps their order.
     int queueId = previous == null ? chooseQueueId(call) : previous.queueId();
     boolean hasTurn = previous == null && runtime.flows.getSendFlow(queueId).isOpen();
@@ -114,18 +113,18 @@ public final class SendScheduler {
 
   /** Returns the queue of the first message. A send that will be refused is charged to none. */
   private int chooseQueueId(Call call) {
-    Send send = call.getRequest().getSend();
-    if (send.getMessagesCount() == 0) {
+    SendView send = call.getSend();
+    if (send.messages().size() == 0) {
       return RouteKeys.MISSING_QUEUE_ID;
     }
-    int queueId = RouteKeys.getQueueId(send.getMessages(0).getRouteKey());
+    int queueId = RouteKeys.getQueueId(send.messages().get(0).routeKey());
     return runtime.checkAccess(call.getPrincipal(), Principal.Right.SEND, queueId) == null
         ? queueId
         : RouteKeys.MISSING_QUEUE_ID;
   }
 
   private boolean tryDelaySend(Call call, int queueId, long sizeBytes, boolean overloaded) {
-    RowKey session = Session.getRowKey(call.getRequest().getSend().getSession());
+    RowKey session = Session.getRowKey(call.getSend().session());
     WaitingSend previous = lastSendsBySession.get(session);
     Backlog backlog = backlogsByQueue.get(queueId);
     long virtualTime = backlog == null ? 0 : backlog.virtualTime;
@@ -140,7 +139,7 @@ public final class SendScheduler {
         new WaitingSend(
             call, session, queueId, sizeBytes, finishTag, runtime.loop.getMonotonicMs());
     lastSendsBySession.put(session, send);
-    waitingMessageCount += call.getRequest().getSend().getMessagesCount();
+    waitingMessageCount += call.getSend().messages().size();
     backlogsByQueue.computeIfAbsent(queueId, unused -> new Backlog()).sends.add(send);
     runtime.sendMemory.addBytes(sizeBytes);
     runtime.metrics.throttledSends.increment();
@@ -180,15 +179,15 @@ public final class SendScheduler {
       backlogsByQueue.remove(send.queueId());
     }
     lastSendsBySession.remove(send.session(), send);
-    waitingMessageCount -= send.call().getRequest().getSend().getMessagesCount();
+    waitingMessageCount -= send.call().getSend().messages().size();
     runtime.sendMemory.releaseBytes(send.sizeBytes());
     return send;
   }
 
   private void startSend(
       Call call, int queueId, long sizeBytes, long reserveBytes, boolean throttled) {
-    Send send = call.getRequest().getSend();
-    long costBytes = ShardFlows.computeStoreCost(send.getMessagesCount(), send.getSerializedSize());
+    SendView send = call.getSend();
+    long costBytes = ShardFlows.computeStoreCost(send.messages().size(), send.getSizeBytes());
     Flow flow = runtime.flows.getSendFlow(queueId);
     flow.chargeCost(costBytes);
     flow.addUnfinishedCost(costBytes);

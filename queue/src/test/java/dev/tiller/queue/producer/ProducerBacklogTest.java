@@ -2,8 +2,9 @@ package dev.tiller.queue.producer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tiller.protocol.wire.Send;
+import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.wire.SessionId;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ProducerBacklogTest {
@@ -26,6 +27,6 @@ class ProducerBacklogTest {
 
   private void reportWaitingCount(long sessionKey, int waitingCount) {
     SessionId.Builder session = SessionId.newBuilder().setRouteKey(sessionKey);
-    backlog.recordSend(Send.newBuilder().setSession(session).setWaitingCount(waitingCount).build());
+    backlog.recordSend(new SendView(List.of(), session.build(), 1, 1, waitingCount));
   }
 }

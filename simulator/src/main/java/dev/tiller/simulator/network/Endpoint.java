@@ -1,11 +1,14 @@
 package dev.tiller.simulator.network;
 
+import dev.tiller.protocol.packed.FrameItems;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestReader;
 import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.RequestFrame;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.SimulatedThread;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
+import dev.tiller.transport.buffer.BufferWriter;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -147,7 +150,8 @@ final class Endpoint implements Connection {
   }
 
   private void reportTransfers(SentFrame frame) {
-    for (Request request : frame.parseRequests()) {
+    for (RequestReader reader = frame.readRequests(); reader.readHeader(); ) {
+      Request request = ProtobufRequest.unwrapRequest(reader.decodeBody());
       if (request.hasTransfer()) {
         delayTransmissions(network.reportTransfer(request.getTransfer()));
       }
@@ -156,16 +160,14 @@ final class Endpoint implements Connection {
 
   /** Other requests are not repeated: a client may rely on a refused attempt staying refused. */
   private void repeatTransfers(SentFrame frame) {
-    for (Request request : frame.parseRequests()) {
+    for (RequestReader reader = frame.readRequests(); reader.readHeader(); ) {
+      Request request = ProtobufRequest.unwrapRequest(reader.decodeBody());
       if (request.hasTransfer()) {
         scheduler.addCount("fault.repeated-transfer", 1);
-        deliverLate(
-            new SentFrame(
-                frame.kind(),
-                RequestFrame.newBuilder()
-                    .addRequests(request.toBuilder().setRequestId(0))
-                    .build()
-                    .toByteString()));
+        BufferWriter writer = new BufferWriter();
+        FrameItems.writeRequest(writer, 0, reader.getShardId(), reader.getEncodedBody());
+        deliverLate(SentFrame.copyParts(frame.kind(), List.of(writer.getWritten())));
+        writer.discard();
       }
     }
   }

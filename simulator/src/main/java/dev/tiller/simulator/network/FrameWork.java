@@ -1,23 +1,16 @@
 package dev.tiller.simulator.network;
 
-import dev.tiller.protocol.wire.Grant;
-import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.packed.CommitView;
+import dev.tiller.protocol.packed.GrantView;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.SendView;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.Work;
 
 /** The work that a frame causes for its sender, and again for its receiver. */
 record FrameWork(int sizeBytes, int messageCount) {
   static FrameWork measureFrame(SentFrame frame) {
-    int messageCount = 0;
-    for (Request request : frame.parseRequests()) {
-      messageCount += countMessages(request);
-    }
-    for (Response response : frame.parseResponses()) {
-      for (Grant grant : response.getDeliveries().getGrantsList()) {
-        messageCount += grant.getMessagesCount();
-      }
-    }
+    int messageCount = frame.decodeItems().stream().mapToInt(FrameWork::countMessages).sum();
     return new FrameWork(frame.bytes().size(), messageCount);
   }
 
@@ -27,10 +20,16 @@ record FrameWork(int sizeBytes, int messageCount) {
     scheduler.chargeWork(Work.MESSAGE, messageCount);
   }
 
-  private static int countMessages(Request request) {
-    return request.getSend().getMessagesCount()
-        + request.getCommit().getMessageCount()
-        + request.getCommit().getOutputsCount()
-        + request.getTransfer().getStoreRecords().getRecordsCount();
+  private static int countMessages(Object item) {
+    if (item instanceof SendView send) {
+      return send.messages().size();
+    }
+    if (item instanceof CommitView commit) {
+      return commit.messageCount() + commit.outputs().size();
+    }
+    if (item instanceof ProtobufRequest protobuf) {
+      return protobuf.request().getTransfer().getStoreRecords().getRecordsCount();
+    }
+    return item instanceof GrantView grant ? grant.messages().size() : 0;
   }
 }

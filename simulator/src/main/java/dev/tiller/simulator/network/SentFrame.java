@@ -3,15 +3,19 @@ package dev.tiller.simulator.network;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import dev.tiller.protocol.packed.GrantView;
+import dev.tiller.protocol.packed.RequestReader;
+import dev.tiller.protocol.packed.ResponseReader;
+import dev.tiller.protocol.packed.SubscriptionStatus;
+import dev.tiller.protocol.wire.ConnectionStatus;
 import dev.tiller.protocol.wire.Hello;
-import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.RequestFrame;
 import dev.tiller.protocol.wire.Response;
-import dev.tiller.protocol.wire.ResponseFrame;
 import dev.tiller.replication.format.PeerFrame;
 import dev.tiller.transport.Frames;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** A copy on the heap of a frame in transit, with the format that its connection implies. */
@@ -43,24 +47,52 @@ record SentFrame(Kind kind, ByteString bytes) {
     return buffer;
   }
 
-  List<Request> parseRequests() {
-    return kind == Kind.REQUESTS
-        ? parseMessage(RequestFrame.parser()).getRequestsList()
-        : List.of();
+  /** Returns a reader of the frame's requests, of which other kinds have none. */
+  RequestReader readRequests() {
+    return new RequestReader(
+        kind == Kind.REQUESTS ? SharedBuffer.copyOf(bytes) : SharedBuffer.EMPTY);
   }
 
-  List<Response> parseResponses() {
-    return kind == Kind.RESPONSES
-        ? parseMessage(ResponseFrame.parser()).getResponsesList()
-        : List.of();
+  /** Returns the IDs and the decoded bodies of the frame's requests or responses, in order. */
+  List<Object> decodeItems() {
+    List<Object> items = new ArrayList<>();
+    for (RequestReader reader = readRequests(); reader.readHeader(); ) {
+      Collections.addAll(items, reader.getRequestId(), reader.getShardId(), reader.decodeBody());
+    }
+    if (kind == Kind.RESPONSES) {
+      decodeResponses(SharedBuffer.copyOf(bytes), items);
+    }
+    return items;
+  }
+
+  private static void decodeResponses(SharedBuffer frame, List<Object> items) {
+    ConnectionStatus connectionStatus = ResponseReader.readStatus(frame);
+    if (connectionStatus != null) {
+      items.add(connectionStatus);
+      return;
+    }
+    ResponseReader.readResponses(
+        frame,
+        new ResponseReader.Listener() {
+          @Override
+          public void onResponse(long requestId, Response response) {
+            Collections.addAll(items, requestId, response);
+          }
+
+          @Override
+          public void onDeliveries(
+              long requestId, SubscriptionStatus status, List<GrantView> grants) {
+            Collections.addAll(items, requestId, status);
+            items.addAll(grants);
+          }
+        });
   }
 
   String describeContent() {
     Object content =
         switch (kind) {
           case HELLO -> parseMessage(Hello.parser());
-          case REQUESTS -> parseRequests();
-          case RESPONSES -> parseMessage(ResponseFrame.parser());
+          case REQUESTS, RESPONSES -> decodeItems();
           case REPLICATION -> parseMessage(PeerFrame.parser());
         };
     return content.toString().replaceAll("\\s+", " ");

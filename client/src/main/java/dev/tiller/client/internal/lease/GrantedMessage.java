@@ -1,9 +1,9 @@
 package dev.tiller.client.internal.lease;
 
 import dev.tiller.client.Delivery;
-import dev.tiller.protocol.wire.DeliveredMessage;
-import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.packed.GrantView;
 import dev.tiller.protocol.wire.Header;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 /** A view of one message of a grant. It decodes a field only when asked for it. Immutable. */
 public final class GrantedMessage implements Delivery {
   private final String queue;
-  private final Grant grant;
+  private final GrantView grant;
   private final int index;
 
   /** Creates a view of message {@code index}. */
-  public GrantedMessage(String queue, Grant grant, int index) {
+  public GrantedMessage(String queue, GrantView grant, int index) {
     this.queue = queue;
     this.grant = grant;
     this.index = index;
@@ -40,7 +40,7 @@ public final class GrantedMessage implements Delivery {
 
   /** Returns the shard that first stored the message. */
   public int getOriginShardId() {
-    return grant.getMessages(index).getOriginShardId();
+    return getMessage().originShardId();
   }
 
   @Override
@@ -50,67 +50,74 @@ public final class GrantedMessage implements Delivery {
 
   @Override
   public @Nullable String key() {
-    return grant.getLease().getUnkeyed() ? null : grant.getLease().getKey().toStringUtf8();
+    return grant.lease().unkeyed() ? null : grant.lease().key().copyToByteString().toStringUtf8();
   }
 
   @Override
   public byte[] body() {
-    return grant.getMessages(index).getBody().toByteArray();
+    SharedBuffer body = getMessage().content().getBody();
+    return body.copyToArray(0, body.getLength());
   }
 
   @Override
   public ByteBuffer bodyBuffer() {
-    return grant.getMessages(index).getBody().asReadOnlyByteBuffer().slice();
+    SharedBuffer body = getMessage().content().getBody();
+    return body.asByteBuffer(0, body.getLength()).asReadOnlyBuffer();
   }
 
   @Override
   public Map<String, String> headers() {
-    return toHeaderMap(grant.getMessages(index).getHeadersList());
+    return toHeaderMap(getMessage().content().copyHeaders());
   }
 
   @Override
   public String messageId() {
-    DeliveredMessage message = grant.getMessages(index);
-    return formatMessageId(message.getOriginShardId(), message.getNumber());
+    GrantView.Message message = getMessage();
+    return formatMessageId(message.originShardId(), message.number());
   }
 
   @Override
   public long fencingToken() {
-    return grant.getLease().getFirstToken() + index;
+    return grant.lease().firstToken() + index;
   }
 
   @Override
   public int attempt() {
-    return index == 0 ? grant.getAttempt() : 1;
+    return index == 0 ? grant.attempt() : 1;
   }
 
   @Override
   public Instant storedAt() {
-    return Instant.ofEpochMilli(grant.getMessages(index).getStoredAtMs());
+    return Instant.ofEpochMilli(getMessage().storedAtMs());
   }
 
   @Override
   public String lease() {
-    return new LeaseReference(grant.getLease(), index).encodeText();
+    return new LeaseReference(grant.lease().toHandle(), index).encodeText();
   }
 
   @Override
   public Duration leaseDuration() {
-    return Duration.ofMillis(grant.getLeaseMs());
+    return Duration.ofMillis(grant.leaseMs());
   }
 
   @Override
   public boolean isolated() {
-    return grant.getIsolated();
+    return grant.isolated();
   }
 
   @Override
   public byte @Nullable [] state() {
-    return grant.hasState() ? grant.getState().toByteArray() : null;
+    SharedBuffer state = grant.state();
+    return state == null ? null : state.copyToArray(0, state.getLength());
   }
 
   @Override
   public String toString() {
     return "message " + messageId() + " of queue " + queue + ", attempt " + attempt();
+  }
+
+  private GrantView.Message getMessage() {
+    return grant.messages().get(index);
   }
 }

@@ -19,20 +19,23 @@ import dev.tiller.client.internal.producer.ProducerIds;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.packed.CommitView;
+import dev.tiller.protocol.packed.LeaseView;
+import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.wire.CloseSession;
-import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.OpenSession;
-import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.ReadState;
 import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.SendResult;
 import dev.tiller.protocol.wire.SessionId;
 import dev.tiller.protocol.wire.SessionOpened;
 import dev.tiller.protocol.wire.StateResult;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -144,11 +147,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
     return Operation.catchRefusal(
         () -> {
           Errors.throwIfRefused(Validation.checkRange("epoch", epoch, 0, Long.MAX_VALUE));
-          Send.Builder send =
-              Send.newBuilder()
-                  .setSession(ProducerIds.parseId(producerId))
-                  .setEpoch(epoch)
-                  .setFirstSequence(firstSequence);
+          SessionId session = ProducerIds.parseId(producerId);
           List<StagedMessage> staged = messages.stream().map(StagedMessage::copyOf).toList();
           return Operation.start(
               context,
@@ -158,7 +157,9 @@ public final class DefaultLowLevelClient implements LowLevelClient {
                       staged,
                       routed ->
                           submitSend(
-                              operation, producerId, send.clone().addAllMessages(routed).build())));
+                              operation,
+                              producerId,
+                              new SendView(routed, session, epoch, firstSequence, 0))));
         });
   }
 
@@ -195,18 +196,18 @@ public final class DefaultLowLevelClient implements LowLevelClient {
     return Operation.catchRefusal(
         () -> {
           LeaseReference reference = LeaseReference.decodeText(lease);
-          Commit.Builder commit =
-              Commit.newBuilder()
-                  .setLease(reference.handle())
-                  .setFirstIndex(reference.index())
-                  .setChainedState(stateChange.isChained())
-                  .setMessageCount(messageCount);
           byte[] newState = stateChange.getNewState();
-          if (newState != null) {
-            commit.setState(ByteString.copyFrom(newState));
-          } else if (stateChange.isDeletion()) {
-            commit.setDeleteState(true);
-          }
+          SharedBuffer state = newState == null ? null : SharedBuffer.wrap(newState.clone());
+          Function<List<MessageView>, CommitView> commitFactory =
+              routed ->
+                  new CommitView(
+                      routed,
+                      LeaseView.copyOf(reference.handle()),
+                      reference.index(),
+                      messageCount,
+                      stateChange.isChained(),
+                      stateChange.isDeletion(),
+                      state);
           List<StagedMessage> staged = outputs.stream().map(StagedMessage::copyOf).toList();
           return Operation.start(
               context,
@@ -216,9 +217,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
                 routeMessages(
                     operation,
                     staged,
-                    routed ->
-                        submitCommit(
-                            operation, sender, commit.clone().addAllOutputs(routed).build()));
+                    routed -> submitCommit(operation, sender, commitFactory.apply(routed)));
               });
         });
   }
@@ -275,7 +274,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
             sequencer
                 .appendOperation(nack.getLease(), operation)
                 .sendRequest(
-                    Request.newBuilder().setNack(nack),
+                    ProtobufRequest.of(Request.newBuilder().setNack(nack)),
                     () -> operation.afterWrite(response -> operation.complete(null))));
   }
 
@@ -293,7 +292,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
   }
 
   private void routeMessages(
-      Operation<?> operation, List<StagedMessage> staged, Consumer<List<OutgoingMessage>> next) {
+      Operation<?> operation, List<StagedMessage> staged, Consumer<List<MessageView>> next) {
     operation.resolveQueues(
         staged.stream().map(StagedMessage::queue).toList(),
         queueIds ->
@@ -307,42 +306,42 @@ public final class DefaultLowLevelClient implements LowLevelClient {
   }
 
   private static void submitSend(
-      Operation<List<SendReceipt>> operation, String producerId, Send send) {
+      Operation<List<SendReceipt>> operation, String producerId, SendView send) {
     Failure refusal = Validation.checkSend(send);
     if (refusal != null) {
       operation.fail(Errors.toException(refusal));
       return;
     }
     operation.callKey(
-        send.getSession().getRouteKey(),
-        Request.newBuilder().setSend(send),
+        send.session().getRouteKey(),
+        send,
         operation.afterWrite(
             response -> onSendResult(operation, producerId, send, response.getSend())));
   }
 
   private static void onSendResult(
-      Operation<List<SendReceipt>> operation, String producerId, Send send, SendResult result) {
+      Operation<List<SendReceipt>> operation, String producerId, SendView send, SendResult result) {
     operation.complete(
-        IntStream.range(0, send.getMessagesCount())
+        IntStream.range(0, send.messages().size())
             .mapToObj(
                 index ->
                     new SendReceipt(
                         producerId,
-                        send.getEpoch(),
-                        send.getFirstSequence() + index,
+                        send.epoch(),
+                        send.firstSequence() + index,
                         index < result.getDuplicateCount()))
             .toList());
   }
 
   private static void submitCommit(
-      Operation<CommitReceipt> operation, RunSequencer.Sender sender, Commit commit) {
+      Operation<CommitReceipt> operation, RunSequencer.Sender sender, CommitView commit) {
     Failure refusal = Validation.checkCommit(commit);
     if (refusal != null) {
       operation.fail(Errors.toException(refusal));
       return;
     }
     sender.sendRequest(
-        Request.newBuilder().setCommit(commit),
+        commit,
         () ->
             operation.afterLeaseWrite(
                 response ->

@@ -14,11 +14,11 @@ import dev.tiller.client.internal.subscription.SubscriptionListener;
 import dev.tiller.client.internal.subscription.SubscriptionSet;
 import dev.tiller.protocol.DeliverySize;
 import dev.tiller.protocol.Limits;
-import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.packed.GrantView;
+import dev.tiller.protocol.packed.LeaseView;
 import dev.tiller.protocol.wire.LeaseHandle;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.transport.EventLoop;
-import dev.tiller.transport.Frames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -57,7 +57,7 @@ final class ReceiveOperation implements SubscriptionListener {
   private final long waitMs;
   private final int maxGrantCount;
   private final SubscriptionSet subscriptions;
-  private final Map<KeyId, Grant> grants = new LinkedHashMap<>();
+  private final Map<KeyId, GrantView> grants = new LinkedHashMap<>();
   private final List<EventLoop.Timer> timers = new ArrayList<>();
   private Phase phase = Phase.COLLECTING;
   private boolean waitElapsed;
@@ -93,7 +93,7 @@ final class ReceiveOperation implements SubscriptionListener {
   }
 
   @Override
-  public void onGrant(String grantQueue, Grant grant, CreditAccount origin) {
+  public void onGrant(String grantQueue, GrantView grant, CreditAccount origin) {
     long grantBytes = DeliverySize.measureGrant(grant);
     full |= keptBytes + grantBytes >= Limits.MAX_RECEIVE_BYTES;
     if (phase == Phase.FINISHED || keptBytes + grantBytes > MAX_KEPT_BYTES) {
@@ -101,7 +101,8 @@ final class ReceiveOperation implements SubscriptionListener {
       return;
     }
     try {
-      keepGrant(operation.getRetention().retainGrant(grant, grantBytes));
+      operation.getRetention().reserveGrant(grant, grantBytes);
+      keepGrant(grant);
       keptBytes += grantBytes;
     } catch (TillerException refusal) {
       returnGrant(grant);
@@ -109,17 +110,17 @@ final class ReceiveOperation implements SubscriptionListener {
     }
   }
 
-  private void keepGrant(Grant grant) {
-    int maxLingerMs = grant.getLeaseMs() / LINGER_TIMES_PER_LEASE;
+  private void keepGrant(GrantView grant) {
+    int maxLingerMs = grant.leaseMs() / LINGER_TIMES_PER_LEASE;
     if (grants.isEmpty() && maxLingerMs < context.getTuning().receiveLingerMs()) {
       startTimer(maxLingerMs, this::stopCollecting);
       startTimer(2L * maxLingerMs, this::deliverGrants);
     }
     // A key has one live lease, so of two grants the one with the lower token has ended.
     grants.merge(
-        new KeyId(grant.getLease().getRouteKey(), grant.getLease().getKey()),
+        new KeyId(grant.lease().routeKey(), grant.lease().key().copyToByteString()),
         grant,
-        BinaryOperator.maxBy(Comparator.comparingLong(value -> value.getLease().getFirstToken())));
+        BinaryOperator.maxBy(Comparator.comparingLong(value -> value.lease().firstToken())));
   }
 
   @Override
@@ -144,8 +145,8 @@ final class ReceiveOperation implements SubscriptionListener {
   }
 
   @Override
-  public Stream<LeaseHandle> streamHeldLeases() {
-    return grants.values().stream().map(Grant::getLease);
+  public Stream<LeaseView> streamHeldLeases() {
+    return grants.values().stream().map(GrantView::lease);
   }
 
   private void onWaitElapsed() {
@@ -209,8 +210,8 @@ final class ReceiveOperation implements SubscriptionListener {
     timers.forEach(EventLoop.Timer::cancel);
     isolateGrant();
     List<Delivery> deliveries = new ArrayList<>();
-    for (Grant grant : grants.values()) {
-      for (int index = 0; index < grant.getMessagesCount(); index++) {
+    for (GrantView grant : grants.values()) {
+      for (int index = 0; index < grant.messages().size(); index++) {
         deliveries.add(new GrantedMessage(queue, grant, index));
       }
     }
@@ -219,21 +220,21 @@ final class ReceiveOperation implements SubscriptionListener {
 
   /** If a grant must be processed alone, returns all others to their shards. */
   private void isolateGrant() {
-    Grant isolated = grants.values().stream().filter(Grant::getIsolated).findFirst().orElse(null);
-    Iterator<Grant> iterator = grants.values().iterator();
+    GrantView isolated =
+        grants.values().stream().filter(GrantView::isolated).findFirst().orElse(null);
+    Iterator<GrantView> iterator = grants.values().iterator();
     while (isolated != null && iterator.hasNext()) {
-      Grant grant = iterator.next();
-      if (!grant.getLease().equals(isolated.getLease())) {
+      GrantView grant = iterator.next();
+      if (!grant.lease().equals(isolated.lease())) {
         iterator.remove();
         returnGrant(grant);
       }
     }
   }
 
-  private void returnGrant(Grant grant) {
+  private void returnGrant(GrantView grant) {
     pendingReturnCount++;
-    LeaseHandle lease =
-        grant.getLease().toBuilder().setKey(Frames.copySlice(grant.getLease().getKey())).build();
+    LeaseHandle lease = grant.lease().toHandle();
     context
         .getRouter()
         .callKey(

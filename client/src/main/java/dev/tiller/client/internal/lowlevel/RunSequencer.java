@@ -1,10 +1,10 @@
 package dev.tiller.client.internal.lowlevel;
 
 import dev.tiller.client.internal.Operation;
+import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.routing.RetryingRequest;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.LeaseHandle;
-import dev.tiller.protocol.wire.Request;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +20,7 @@ final class RunSequencer {
 
   /** Sends the request of an operation when its predecessors allow. */
   interface Sender {
-    void sendRequest(Request.Builder request, Supplier<RetryingRequest.Callback> callbackFactory);
+    void sendRequest(RequestBody request, Supplier<RetryingRequest.Callback> callbackFactory);
   }
 
   /** Orders {@code operation} after the unfinished operations on the same run. */
@@ -65,7 +65,7 @@ final class RunSequencer {
 
     @Override
     public void sendRequest(
-        Request.Builder request, Supplier<RetryingRequest.Callback> callbackFactory) {
+        RequestBody request, Supplier<RetryingRequest.Callback> callbackFactory) {
       Runnable action =
           () -> operation.runUnlessFinished(() -> sendPipelined(request, callbackFactory.get()));
       if (!sendAction.complete(action)) {
@@ -74,7 +74,7 @@ final class RunSequencer {
       }
     }
 
-    private void sendPipelined(Request.Builder request, RetryingRequest.Callback callback) {
+    private void sendPipelined(RequestBody request, RetryingRequest.Callback callback) {
       boolean mayOvertake = !predecessorsFinished.isDone();
       operation.callKey(
           routeKey,
@@ -89,7 +89,7 @@ final class RunSequencer {
     }
 
     private void resendRequest(
-        Request.Builder request, RetryingRequest.Callback callback, boolean firstOutcomeUnknown) {
+        RequestBody request, RetryingRequest.Callback callback, boolean firstOutcomeUnknown) {
       operation.runUnlessFinished(
           () ->
               operation.callKey(

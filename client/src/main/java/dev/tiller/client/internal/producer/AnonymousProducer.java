@@ -38,7 +38,7 @@ public final class AnonymousProducer extends AbstractProducer {
 
   @Override
   @Nullable SendSession selectSession(PendingSend send) {
-    ShardLocation shard = context.getRouter().getTable().findShard(send.message.getRouteKey());
+    ShardLocation shard = context.getRouter().getTable().findShard(send.message.routeKey());
     if (shard == null || !tryRecordQueueId(send.staged.queue(), send.getQueueId())) {
       return null;
     }
@@ -97,7 +97,7 @@ public final class AnonymousProducer extends AbstractProducer {
       predecessors.forEach(predecessor -> session.addBarrier(predecessor, send -> true));
       return session;
     }
-    Predicate<PendingSend> isInRange = send -> assignment.containsKey(send.message.getRouteKey());
+    Predicate<PendingSend> isInRange = send -> assignment.containsKey(send.message.routeKey());
     List<PendingSend> takenSends = new ArrayList<>();
     for (SendSession predecessor : predecessors) {
       takenSends.addAll(predecessor.takeWaitingSends(isInRange));

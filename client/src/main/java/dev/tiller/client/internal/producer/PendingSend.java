@@ -5,7 +5,7 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.QueueDirectory;
 import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.protocol.RouteKeys;
-import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.packed.MessageView;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,7 @@ final class PendingSend {
   boolean queueVerified;
 
   /** The message with its route key, once the send has a session. */
-  OutgoingMessage message = OutgoingMessage.getDefaultInstance();
+  MessageView message;
 
   @Nullable SendSession session;
 
@@ -58,12 +58,13 @@ final class PendingSend {
       CompletableFuture<SendReceipt> future) {
     this.future = future;
     this.staged = staged;
+    message = staged.content();
     this.suppliedSequence = suppliedSequence;
     this.allocation = allocation;
   }
 
   int getQueueId() {
-    return RouteKeys.getQueueId(message.getRouteKey());
+    return RouteKeys.getQueueId(message.routeKey());
   }
 
   /**

@@ -1,9 +1,9 @@
 package dev.tiller.client.internal.producer;
 
 import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.wire.Failure;
-import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.SessionOpened;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,15 +58,11 @@ final class SendBatch {
     return sends.stream().allMatch(send -> hasSameQueue(sends.get(0), send));
   }
 
-  Request.Builder createRequest(SessionOpened identity, int waitingCount) {
-    Send.Builder request =
-        Send.newBuilder()
-            .setSession(identity.getSession())
-            .setEpoch(identity.getEpoch())
-            .setFirstSequence(firstSequence)
-            .setWaitingCount(waitingCount);
-    sends.forEach(send -> request.addMessages(send.message));
-    return Request.newBuilder().setSend(request);
+  SendView createRequest(SessionOpened identity, int waitingCount) {
+    List<MessageView> messages = new ArrayList<>(sends.size());
+    sends.forEach(send -> messages.add(send.message));
+    return new SendView(
+        messages, identity.getSession(), identity.getEpoch(), firstSequence, waitingCount);
   }
 
   private static boolean hasSameQueue(PendingSend first, PendingSend second) {

@@ -6,6 +6,9 @@ import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.WorkCost;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
+import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.routing.ResponseHandler;
 import dev.tiller.protocol.wire.CloseSession;
 import dev.tiller.protocol.wire.Failure;
@@ -13,7 +16,6 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.OpenSession;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
-import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.SendResult;
 import dev.tiller.protocol.wire.SessionId;
 import dev.tiller.protocol.wire.SessionOpened;
@@ -274,10 +276,10 @@ final class SendSession {
         response -> onSendResponse(current, batch, response));
   }
 
-  private void sendRequest(Request.Builder request, ResponseHandler handler) {
+  private void sendRequest(RequestBody request, ResponseHandler handler) {
     inFlightCount++;
-    Send send = request.getSend();
-    long costBytes = WorkCost.computeCost(send.getMessagesCount() + 1L, send.getSerializedSize());
+    int messageCount = request instanceof SendView send ? send.messages().size() : 0;
+    long costBytes = WorkCost.computeCost(messageCount + 1L, request.getSizeBytes());
     context
         .getRouter()
         .sendToKey(
@@ -441,7 +443,8 @@ final class SendSession {
     } else {
       SessionId.Builder home = SessionId.newBuilder().setRouteKey(homeKey);
       sendRequest(
-          Request.newBuilder().setOpenSession(OpenSession.newBuilder().setSession(home)),
+          ProtobufRequest.of(
+              Request.newBuilder().setOpenSession(OpenSession.newBuilder().setSession(home))),
           this::onIdentityResponse);
     }
   }
@@ -474,7 +477,8 @@ final class SendSession {
     failureCount = 0;
   }
 
-  private static Request.Builder createClose(SessionId session) {
-    return Request.newBuilder().setCloseSession(CloseSession.newBuilder().setSession(session));
+  private static RequestBody createClose(SessionId session) {
+    return ProtobufRequest.of(
+        Request.newBuilder().setCloseSession(CloseSession.newBuilder().setSession(session)));
   }
 }

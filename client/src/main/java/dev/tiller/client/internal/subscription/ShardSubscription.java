@@ -2,19 +2,21 @@ package dev.tiller.client.internal.subscription;
 
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.packed.GrantView;
+import dev.tiller.protocol.packed.SubscriptionStatus;
+import dev.tiller.protocol.packed.SubscriptionUpdate;
+import dev.tiller.protocol.routing.ResponseHandler;
 import dev.tiller.protocol.routing.ShardLocation;
-import dev.tiller.protocol.wire.Deliveries;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Subscribe;
-import dev.tiller.protocol.wire.UpdateSubscription;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one consumer subscribed to one shard through failures. Owned by the loop. */
-final class ShardSubscription {
+final class ShardSubscription implements ResponseHandler {
   private enum State {
     IDLE,
     BACKING_OFF,
@@ -81,7 +83,7 @@ final class ShardSubscription {
       state = State.CANCELLING;
       answered = false;
       allocator.deactivateAccount(account);
-      sendUpdate(UpdateSubscription.newBuilder().setCancel(true));
+      sendUpdate(new SubscriptionUpdate(owner.getWorkerId(), 0, 0, 0, /* cancel= */ true));
     }
   }
 
@@ -111,59 +113,54 @@ final class ShardSubscription {
             .addAllHeldTokens(heldTokens)
             .setCredit(allocator.activateAccount(account, owner.getShardCount()));
     address =
-        context
-            .getRouter()
-            .sendToShard(shard, Request.newBuilder().setSubscribe(request), this::onResponse);
+        context.getRouter().sendToShard(shard, Request.newBuilder().setSubscribe(request), this);
   }
 
   private void sendCreditChange(int addedCredit, int recalledCredit) {
     sendUpdate(
-        UpdateSubscription.newBuilder()
-            .setAddedCredit(addedCredit)
-            .setRecalledCredit(recalledCredit)
-            .setMaxRunLength(owner.getRunLength()));
+        new SubscriptionUpdate(
+            owner.getWorkerId(),
+            addedCredit,
+            recalledCredit,
+            owner.getRunLength(),
+            /* cancel= */ false));
   }
 
-  private void sendUpdate(UpdateSubscription.Builder update) {
+  private void sendUpdate(SubscriptionUpdate update) {
     if (address != null) {
-      Request.Builder request =
-          Request.newBuilder()
-              .setShardId(shard.getShardId())
-              .setUpdateSubscription(update.setWorkerId(owner.getWorkerId()));
-      context.getRouter().getPool().send(address, request, null);
+
+      context.getRouter().getPool().send(address, shard.getShardId(), update, null);
     }
   }
 
-  private void onResponse(Response response) {
-    if (response.hasDeliveries()) {
-      onDeliveries(response.getDeliveries());
-    }
-    if (!response.getPartial()) {
-      onSubscriptionEnded(response);
-    }
+  @Override
+  public void onResponse(Response response) {
+    onSubscriptionEnded(response);
     owner.onResponseProcessed();
   }
 
-  private void onDeliveries(Deliveries deliveries) {
+  @Override
+  public void onDeliveries(SubscriptionStatus status, List<GrantView> grants) {
     failureCount = 0;
     heldTokens = null;
     answered = state == State.SUBSCRIBED;
-    backlogReported = deliveries.getBacklog() != 0;
-    if (deliveries.getGrantsCount() > 0) {
-      allocator.onGrants(account, deliveries.getGrantsCount());
-    } else if (!deliveries.hasReturnedCredit()) {
+    backlogReported = status.backlog() != 0;
+    if (!grants.isEmpty()) {
+      allocator.onGrants(account, grants.size());
+    } else if (!status.returnsCredit()) {
       allocator.onHint(account);
     }
-    allocator.setStandby(account, deliveries.getStandby());
-    if (deliveries.hasReturnedCredit()) {
-      allocator.onRecallAnswered(account, deliveries.getReturnedCredit());
+    allocator.setStandby(account, status.standby());
+    if (status.returnsCredit()) {
+      allocator.onRecallAnswered(account, status.returnedCredit());
     }
     allocator.onBacklogReported(
         account,
-        Integer.toUnsignedLong(deliveries.getBacklog()),
-        deliveries.getBacklogAgeMs(),
+        Integer.toUnsignedLong(status.backlog()),
+        status.backlogAgeMs(),
         context.getMonotonicMs());
-    deliveries.getGrantsList().forEach(grant -> owner.onGrant(grant, account));
+    grants.forEach(grant -> owner.onGrant(grant, account));
+    owner.onResponseProcessed();
   }
 
   private void onSubscriptionEnded(Response response) {

@@ -7,11 +7,11 @@ import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.QueueDirectory;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.GrantView;
+import dev.tiller.protocol.packed.LeaseView;
 import dev.tiller.protocol.routing.ShardLocation;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
-import dev.tiller.protocol.wire.Grant;
-import dev.tiller.protocol.wire.LeaseHandle;
 import dev.tiller.protocol.wire.Subscribe;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -212,15 +212,13 @@ public final class SubscriptionSet {
         .streamHeldLeases()
         .filter(
             lease ->
-                lease.getRouteKey() >= shard.getStartKey()
-                    && lease.getRouteKey() < shard.getEndKey())
-        .map(LeaseHandle::getFirstToken)
+                lease.routeKey() >= shard.getStartKey() && lease.routeKey() < shard.getEndKey())
+        .map(LeaseView::firstToken)
         .toList();
   }
 
-  void onGrant(Grant grant, CreditAccount origin) {
-    listener.onGrant(
-        getQueueName(RouteKeys.getQueueId(grant.getLease().getRouteKey())), grant, origin);
+  void onGrant(GrantView grant, CreditAccount origin) {
+    listener.onGrant(getQueueName(RouteKeys.getQueueId(grant.lease().routeKey())), grant, origin);
   }
 
   void onResponseProcessed() {

@@ -9,8 +9,8 @@ import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.subscription.CreditAccount;
 import dev.tiller.client.internal.subscription.SubscriptionListener;
 import dev.tiller.client.internal.subscription.SubscriptionSet;
-import dev.tiller.protocol.wire.Grant;
-import dev.tiller.protocol.wire.LeaseHandle;
+import dev.tiller.protocol.packed.GrantView;
+import dev.tiller.protocol.packed.LeaseView;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -113,7 +113,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   }
 
   @Override
-  public void onGrant(String queue, Grant grant, CreditAccount origin) {
+  public void onGrant(String queue, GrantView grant, CreditAccount origin) {
     LeasedRun run = new LeasedRun(context, this, queue, grant, origin);
     runs.add(run);
     if (closing || paused) {
@@ -139,7 +139,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   }
 
   @Override
-  public Stream<LeaseHandle> streamHeldLeases() {
+  public Stream<LeaseView> streamHeldLeases() {
     return runs.stream().map(LeasedRun::getLease);
   }
 

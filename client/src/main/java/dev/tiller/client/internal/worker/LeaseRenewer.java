@@ -2,7 +2,7 @@ package dev.tiller.client.internal.worker;
 
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.protocol.Failures;
-import dev.tiller.protocol.wire.LeaseHandle;
+import dev.tiller.protocol.packed.LeaseView;
 import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
@@ -21,7 +21,7 @@ final class LeaseRenewer {
   private static final int TICKS_PER_INTERVAL = 8;
 
   private final ClientContext context;
-  private final LeaseHandle lease;
+  private final LeaseView lease;
   private final int requestedLeaseMs;
   private final long intervalMs;
   private final LongConsumer deadlineListener;
@@ -32,7 +32,7 @@ final class LeaseRenewer {
   /** Creates a renewer that passes each new deadline to {@code deadlineListener}. */
   LeaseRenewer(
       ClientContext context,
-      LeaseHandle lease,
+      LeaseView lease,
       int requestedLeaseMs,
       int grantedLeaseMs,
       LongConsumer deadlineListener) {
@@ -57,10 +57,11 @@ final class LeaseRenewer {
   }
 
   private void sendRenewal() {
-    Renew.Builder renew = Renew.newBuilder().setLease(lease).setLeaseMs(requestedLeaseMs);
+    Renew.Builder renew =
+        Renew.newBuilder().setLease(lease.toHandle()).setLeaseMs(requestedLeaseMs);
     context
         .getRouter()
-        .sendToKey(lease.getRouteKey(), Request.newBuilder().setRenew(renew), this::onResponse);
+        .sendToKey(lease.routeKey(), Request.newBuilder().setRenew(renew), this::onResponse);
   }
 
   private void onResponse(Response response) {

@@ -5,8 +5,8 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.lease.LeaseReference;
 import dev.tiller.client.internal.subscription.CreditAccount;
-import dev.tiller.protocol.wire.Grant;
-import dev.tiller.protocol.wire.LeaseHandle;
+import dev.tiller.protocol.packed.GrantView;
+import dev.tiller.protocol.packed.LeaseView;
 import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Request;
@@ -24,7 +24,7 @@ final class LeasedRun {
 
   private final ClientContext context;
   private final DefaultWorker worker;
-  private final Grant grant;
+  private final GrantView grant;
   private final CreditAccount origin;
   private final RunExecution execution;
   private final RunCommitter committer;
@@ -40,7 +40,7 @@ final class LeasedRun {
       ClientContext context,
       DefaultWorker worker,
       String queue,
-      Grant grant,
+      GrantView grant,
       CreditAccount origin) {
     this.context = context;
     this.worker = worker;
@@ -49,11 +49,11 @@ final class LeasedRun {
     execution =
         new RunExecution(
             worker.getSettings(), context.getLoop(), queue, grant, () -> worker.enqueueEnded(this));
-    committer = new RunCommitter(context, worker, grant.getLease(), execution, this::advanceRun);
+    committer = new RunCommitter(context, worker, grant.lease(), execution, this::advanceRun);
   }
 
-  LeaseHandle getLease() {
-    return grant.getLease();
+  LeaseView getLease() {
+    return grant.lease();
   }
 
   CreditAccount getOrigin() {
@@ -65,7 +65,7 @@ final class LeasedRun {
   }
 
   boolean isIsolated() {
-    return grant.getIsolated();
+    return grant.isolated();
   }
 
   boolean hasLeaseEnded() {
@@ -73,24 +73,25 @@ final class LeasedRun {
   }
 
   int getLeaseMs() {
-    return grant.getLeaseMs();
+    return grant.leaseMs();
   }
 
   /** Starts the handlers as soon as {@link HandlerIsolation} allows. */
   void requestStart() {
     if (!isIsolated()) {
-      trackLease(grant.getLeaseMs());
+      trackLease(grant.leaseMs());
     }
     context.getHandlerIsolation().addRun(this);
   }
 
   /** Tells the shard that the isolated attempt counts from now, and then starts it. */
   void confirmIsolation() {
-    Renew.Builder renew = Renew.newBuilder().setLease(getLease()).setLeaseMs(grant.getLeaseMs());
+    Renew.Builder renew =
+        Renew.newBuilder().setLease(getLease().toHandle()).setLeaseMs(grant.leaseMs());
     context
         .getRouter()
         .callKey(
-            getLease().getRouteKey(),
+            getLease().routeKey(),
             Request.newBuilder().setRenew(renew),
             context.getSettings().requestTimeoutMs(),
             (response, earlierOutcomeUnknown) -> {
@@ -105,9 +106,9 @@ final class LeasedRun {
 
   void startHandlers() {
     handlersStarted = true;
-    if (grant.getMessagesCount() > 1) {
+    if (grant.messages().size() > 1) {
       int overrunMs =
-          Math.min(OVERRUN_FACTOR * context.getTuning().targetRunMs(), grant.getLeaseMs() / 2);
+          Math.min(OVERRUN_FACTOR * context.getTuning().targetRunMs(), grant.leaseMs() / 2);
       overrunTimer = context.getLoop().schedule(overrunMs, this::onOverrun);
     }
     execution.submitToExecutor();
@@ -156,7 +157,7 @@ final class LeasedRun {
     if (settings.autoRenew()) {
       renewer =
           new LeaseRenewer(
-              context, getLease(), settings.leaseMs(), grant.getLeaseMs(), this::setLeaseDeadline);
+              context, getLease(), settings.leaseMs(), grant.leaseMs(), this::setLeaseDeadline);
       renewer.scheduleRenewal();
     }
   }
@@ -196,7 +197,7 @@ final class LeasedRun {
       context
           .getRouter()
           .callKey(
-              getLease().getRouteKey(),
+              getLease().routeKey(),
               Request.newBuilder().setNack(nack),
               context.getSettings().requestTimeoutMs(),
               (response, earlierOutcomeUnknown) -> worker.onRunEnded(this));
@@ -210,10 +211,10 @@ final class LeasedRun {
   }
 
   private Nack.@Nullable Builder createNack() {
-    if (committer.getCommittedCount() == grant.getMessagesCount()) {
+    if (committer.getCommittedCount() == grant.messages().size()) {
       return null;
     }
-    LeaseReference lease = new LeaseReference(getLease(), committer.getCommittedCount());
+    LeaseReference lease = new LeaseReference(getLease().toHandle(), committer.getCommittedCount());
     TillerException commitFailure = committer.getFailure();
     if (commitFailure != null) {
       if (RunCommitter.isContentRefusal(commitFailure)) {

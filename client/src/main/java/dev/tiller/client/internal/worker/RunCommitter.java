@@ -1,6 +1,5 @@
 package dev.tiller.client.internal.worker;
 
-import com.google.protobuf.ByteString;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientContext;
@@ -10,13 +9,16 @@ import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.WorkCost;
-import dev.tiller.protocol.wire.Commit;
+import dev.tiller.protocol.packed.CommitView;
+import dev.tiller.protocol.packed.LeaseView;
+import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.FailureCode;
-import dev.tiller.protocol.wire.LeaseHandle;
-import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Wait;
+import dev.tiller.transport.buffer.SharedBuffer;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +30,7 @@ final class RunCommitter {
   private final ClientContext context;
   private final WorkerListeners listeners;
   private final CommitWindow window;
-  private final LeaseHandle lease;
+  private final LeaseView lease;
   private final RunExecution execution;
   private final Runnable idleListener;
   private int committedCount;
@@ -51,7 +53,7 @@ final class RunCommitter {
   RunCommitter(
       ClientContext context,
       DefaultWorker worker,
-      LeaseHandle lease,
+      LeaseView lease,
       RunExecution execution,
       Runnable idleListener) {
     this.context = context;
@@ -117,22 +119,18 @@ final class RunCommitter {
   }
 
   private void startCommit(int endIndex) {
-    Commit.Builder commit =
-        Commit.newBuilder()
-            .setLease(lease)
-            .setFirstIndex(committedCount)
-            .setChainedState(committedCount > 0)
-            .setMessageCount(endIndex - committedCount);
+    List<MessageView> outputs = new ArrayList<>(1);
+    boolean stateChanged = false;
     QueueDirectory.Lookup unresolved = null;
     long outputBytes = 0;
     for (int index = committedCount; index < endIndex; index++) {
       StagedTransaction transaction = execution.getTransaction(index);
-      addStateChange(commit, transaction);
+      stateChanged |= transaction.isStateChanged();
       outputBytes += transaction.getOutputBytes();
       for (StagedMessage output : transaction.getOutputs()) {
         QueueDirectory.Lookup lookup = context.getQueues().resolveName(output.queue());
         if (lookup.getQueueId() != RouteKeys.MISSING_QUEUE_ID) {
-          commit.addOutputs(output.toOutgoingMessage(lookup.getQueueId(), context.getRandom()));
+          outputs.add(output.toOutgoingMessage(lookup.getQueueId(), context.getRandom()));
         } else if (unresolved == null) {
           unresolved = lookup;
         }
@@ -146,35 +144,35 @@ final class RunCommitter {
       return;
     }
     inFlightEndIndex = endIndex;
+    SharedBuffer state =
+        stateChanged ? execution.getTransaction(endIndex - 1).getFinalState() : null;
+    CommitView commit =
+        new CommitView(
+            outputs,
+            lease,
+            committedCount,
+            endIndex - committedCount,
+            /* chainedState= */ committedCount > 0,
+            /* deletesState= */ stateChanged && state == null,
+            state);
     long startMs = context.getWaits().startWait();
     window.submitCommit(
-        WorkCost.computeCost(commit.getOutputsCount(), outputBytes + commit.getState().size()),
+        WorkCost.computeCost(outputs.size(), outputBytes + commit.getStateBytes()),
         onResult -> sendCommit(commit, startMs, onResult));
   }
 
-  private void sendCommit(Commit.Builder commit, long startMs, Runnable onResult) {
-    context.getRouter().recordWait(Wait.Stage.COMMIT_WINDOW, lease.getRouteKey(), startMs);
+  private void sendCommit(CommitView commit, long startMs, Runnable onResult) {
+    context.getRouter().recordWait(Wait.Stage.COMMIT_WINDOW, lease.routeKey(), startMs);
     context
         .getRouter()
         .callKey(
-            lease.getRouteKey(),
-            Request.newBuilder().setCommit(commit),
+            lease.routeKey(),
+            commit,
             context.getSettings().sendTimeoutMs(),
             (response, earlierOutcomeUnknown) -> {
               onResult.run();
               onCommitOutcome(response, earlierOutcomeUnknown);
             });
-  }
-
-  private static void addStateChange(Commit.Builder commit, StagedTransaction transaction) {
-    if (transaction.isStateChanged()) {
-      ByteString state = transaction.getFinalState();
-      if (state == null) {
-        commit.setDeleteState(true);
-      } else {
-        commit.setState(state);
-      }
-    }
   }
 
   private void onQueuesResolved(@Nullable TillerException lookupFailure, int endIndex) {

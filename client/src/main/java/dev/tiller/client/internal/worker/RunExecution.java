@@ -1,9 +1,9 @@
 package dev.tiller.client.internal.worker;
 
-import com.google.protobuf.ByteString;
 import dev.tiller.client.internal.lease.GrantedMessage;
-import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.packed.GrantView;
 import dev.tiller.transport.EventLoop;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.RejectedExecutionException;
@@ -19,7 +19,7 @@ final class RunExecution implements Runnable {
   private final WorkerSettings settings;
   private final EventLoop loop;
   private final String queue;
-  private final Grant grant;
+  private final GrantView grant;
   private final Runnable endListener;
   private final StagedTransaction[] transactions;
 
@@ -29,7 +29,7 @@ final class RunExecution implements Runnable {
   /** No handler starts at or after this time. */
   private volatile long startDeadlineMs = Long.MAX_VALUE;
 
-  private @Nullable ByteString state;
+  private @Nullable SharedBuffer state;
   private @Nullable StagedTransaction unsuccessfulTransaction;
   private @Nullable RejectedExecutionException rejection;
   private long startedAtNanos;
@@ -37,14 +37,18 @@ final class RunExecution implements Runnable {
 
   /** Creates an execution that runs {@code endListener} once, on any thread. */
   RunExecution(
-      WorkerSettings settings, EventLoop loop, String queue, Grant grant, Runnable endListener) {
+      WorkerSettings settings,
+      EventLoop loop,
+      String queue,
+      GrantView grant,
+      Runnable endListener) {
     this.settings = settings;
     this.loop = loop;
     this.queue = queue;
     this.grant = grant;
     this.endListener = endListener;
-    transactions = new StagedTransaction[grant.getMessagesCount()];
-    state = grant.hasState() ? grant.getState() : null;
+    transactions = new StagedTransaction[grant.messages().size()];
+    state = grant.state();
   }
 
   /** Passes the remaining messages to the handler executor. */
@@ -110,7 +114,7 @@ final class RunExecution implements Runnable {
     StagedTransaction transaction =
         new StagedTransaction(
             new GrantedMessage(queue, grant, succeededCount),
-            grant.getLease().getUnkeyed(),
+            grant.lease().unkeyed(),
             state,
             settings.interceptor());
     CompletionStage<?> stage;

@@ -1,6 +1,5 @@
 package dev.tiller.client.internal.worker;
 
-import com.google.protobuf.ByteString;
 import dev.tiller.client.CommitListener;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.Interceptor;
@@ -11,6 +10,7 @@ import dev.tiller.client.Transaction;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.protocol.Limits;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +40,7 @@ final class StagedTransaction implements Transaction {
   private final boolean unkeyed;
   private final Interceptor interceptor;
   private final List<StagedMessage> outputs = new ArrayList<>(0);
-  private @Nullable ByteString state;
+  private @Nullable SharedBuffer state;
   private boolean stateChanged;
   private int outputBytes;
   private Decision decision = Decision.COMMIT;
@@ -53,7 +53,7 @@ final class StagedTransaction implements Transaction {
   StagedTransaction(
       ReceivedMessage message,
       boolean unkeyed,
-      @Nullable ByteString state,
+      @Nullable SharedBuffer state,
       Interceptor interceptor) {
     this.interceptor = interceptor;
     this.message = message;
@@ -63,7 +63,7 @@ final class StagedTransaction implements Transaction {
 
   @Override
   public byte @Nullable [] getState() {
-    return state == null ? null : state.toByteArray();
+    return state == null ? null : state.copyToArray(0, state.getLength());
   }
 
   @Override
@@ -73,7 +73,7 @@ final class StagedTransaction implements Transaction {
       throw new TillerException(ErrorCode.INVALID_REQUEST, "an unkeyed message cannot have state");
     }
     checkLimit("state size in bytes", newState.length, Limits.MAX_STATE_BYTES);
-    state = ByteString.copyFrom(newState);
+    state = SharedBuffer.wrap(newState.clone());
     stateChanged = true;
   }
 
@@ -148,7 +148,7 @@ final class StagedTransaction implements Transaction {
     return decision;
   }
 
-  @Nullable ByteString getFinalState() {
+  @Nullable SharedBuffer getFinalState() {
     return state;
   }
 

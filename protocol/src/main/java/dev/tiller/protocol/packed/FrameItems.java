@@ -1,0 +1,49 @@
+package dev.tiller.protocol.packed;
+
+import dev.tiller.protocol.Responses;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.transport.buffer.BufferWriter;
+import dev.tiller.transport.buffer.SharedBuffer;
+
+/** Appends to a frame what {@link RequestReader} and {@link ResponseReader} read. */
+public final class FrameItems {
+  private FrameItems() {}
+
+  public static void writeRequest(
+      BufferWriter frame, long requestId, int shardId, RequestBody body) {
+    frame.writeByte(body.getType().getCode());
+    frame.writeLong(requestId);
+    frame.writeInt(shardId);
+    int sizeOffset = frame.reserveBytes(Integer.BYTES);
+    body.writeTo(frame);
+    Fields.setSize(frame, sizeOffset);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // An equal response gets the same bytes, more slowly.
+  public static void writeResponse(BufferWriter frame, long requestId, Response response) {
+    int sizeOffset = startResponse(frame, ResponseReader.FINAL_TYPE, requestId);
+    if (response == Responses.COMMITTED) {
+      frame.writeShort(ResponseReader.COMMITTED_ENCODING);
+    } else if (response == Responses.SENT) {
+      frame.writeShort(ResponseReader.SENT_ENCODING);
+    } else {
+      frame.writeMessage(response);
+    }
+    Fields.setSize(frame, sizeOffset);
+  }
+
+  /** {@code grants} comes from a {@link GrantWriter}. */
+  public static void writeDeliveries(
+      BufferWriter frame, long requestId, SubscriptionStatus status, SharedBuffer grants) {
+    int sizeOffset = startResponse(frame, ResponseReader.DELIVERIES_TYPE, requestId);
+    status.writeTo(frame);
+    frame.writeBytes(grants);
+    Fields.setSize(frame, sizeOffset);
+  }
+
+  private static int startResponse(BufferWriter frame, int type, long requestId) {
+    frame.writeByte(type);
+    frame.writeLong(requestId);
+    return frame.reserveBytes(Integer.BYTES);
+  }
+}
