@@ -12,8 +12,9 @@
 
   <dependencies>
     <dependency>
-      <groupId>com.google.protobuf</groupId>
-      <artifactId>protobuf-java</artifactId>
+      <groupId>dev.tiller</groupId>
+      <artifactId>tiller-transport</artifactId>
+      <version>${project.version}</version>
     </dependency>
   </dependencies>
 

@@ -45,7 +45,7 @@ final class ApplyCursor {
 
   private void onEntriesRead(List<Entry> entries) {
     readState = ReadState.ofResult(entries);
-    if (!entries.isEmpty() && entries.get(0).getIndex() == appliedIndex + 1) {
+    if (!entries.isEmpty() && entries.get(0).index() == appliedIndex + 1) {
       readBuffer.addAll(entries);
     }
   }

@@ -1,5 +1,7 @@
 package dev.tiller.raft;
 
+import dev.tiller.raft.RaftMessage.VoteRequest;
+import dev.tiller.raft.RaftMessage.VoteResponse;
 import dev.tiller.raft.RaftStatus.AwaitedVoter;
 import dev.tiller.raft.RaftStatus.WaitReason;
 import java.util.ArrayList;
@@ -118,16 +120,14 @@ final class Election {
     return role == Role.CANDIDATE && log.isTermDurable() && hasQuorum();
   }
 
-  void onVoteRequest(RaftMessage message, boolean hasActiveLeader) {
-    VoteRequest request = message.getVoteRequest();
+  void onVoteRequest(RaftMessage message, VoteRequest request, boolean hasActiveLeader) {
     LogPosition position = LogPosition.of(request);
     boolean isEligible =
-        message.getTerm() >= log.getCurrentTerm()
-            && !position.isBefore(log.getAcknowledgedPosition());
+        message.term() >= log.getCurrentTerm() && !position.isBefore(log.getAcknowledgedPosition());
     if (!hasActiveLeader && hasPriorityOver(message, position)) {
       sendResponse(message, false);
       campaignAgainst(message);
-    } else if (!request.getPreVote()) {
+    } else if (!request.preVote()) {
       castVote(message, isEligible);
     } else {
       sendResponse(message, isEligible && !hasActiveLeader);
@@ -137,23 +137,22 @@ final class Election {
     }
   }
 
-  void onVoteResponse(RaftMessage message) {
-    VoteResponse response = message.getVoteResponse();
-    int voterId = message.getSenderId();
-    if (response.getCandidateIncarnation() != local.getIncarnation()
-        || response.getCandidateTerm() != log.getCurrentTerm()
+  void onVoteResponse(RaftMessage message, VoteResponse response) {
+    int voterId = message.senderId();
+    if (response.candidateIncarnation() != local.getIncarnation()
+        || response.candidateTerm() != log.getCurrentTerm()
         || !Memberships.isVoter(log.getMembership(), voterId)) {
       return;
     }
     if (role == Role.CANDIDATE) {
-      if (!response.getPreVote() && response.getGranted() && isVoteCountable(message)) {
-        grants.put(voterId, message.getVerification());
+      if (!response.preVote() && response.granted() && isVoteCountable(message)) {
+        grants.put(voterId, message.verification());
       }
-    } else if (response.getPreVote()) {
+    } else if (response.preVote()) {
       contacts.put(
-          voterId, new Contact(message.getIncarnation(), message.getVerification(), currentTick));
-      if (role == Role.PRE_CANDIDATE && response.getGranted()) {
-        grants.put(voterId, message.getVerification());
+          voterId, new Contact(message.incarnation(), message.verification(), currentTick));
+      if (role == Role.PRE_CANDIDATE && response.granted()) {
+        grants.put(voterId, message.verification());
         startVoteIfPreVoteWon();
       }
     }
@@ -163,7 +162,7 @@ final class Election {
     RaftMessage request = unansweredVoteRequest;
     if (request != null && log.isTermDurable()) {
       unansweredVoteRequest = null;
-      sendResponse(request, request.getTerm() == log.getCurrentTerm());
+      sendResponse(request, request.term() == log.getCurrentTerm());
     }
   }
 
@@ -217,9 +216,9 @@ final class Election {
    * does not change during the vote. See {@link Quorum}.
    */
   private boolean isVoteCountable(RaftMessage message) {
-    Contact contact = contacts.get(message.getSenderId());
-    return message.getVerification() == Verification.VERIFIED
-        || (contact != null && contact.incarnation() == message.getIncarnation());
+    Contact contact = contacts.get(message.senderId());
+    return message.verification() == Verification.VERIFIED
+        || (contact != null && contact.incarnation() == message.incarnation());
   }
 
   private boolean hasPriorityOver(RaftMessage request, LogPosition candidatePosition) {
@@ -227,13 +226,13 @@ final class Election {
     return candidatePosition.isBefore(position)
         || (candidatePosition.equals(position)
             && isCompetingRequest(request)
-            && local.getId() < request.getSenderId());
+            && local.getId() < request.senderId());
   }
 
   /** Returns whether this replica has just started the same phase of the same election. */
   private boolean isCompetingRequest(RaftMessage request) {
-    return role == (request.getVoteRequest().getPreVote() ? Role.PRE_CANDIDATE : Role.CANDIDATE)
-        && request.getTerm() == log.getCurrentTerm()
+    return role == (request.isPreVoteRequest() ? Role.PRE_CANDIDATE : Role.CANDIDATE)
+        && request.term() == log.getCurrentTerm()
         && currentTick - timerStartTick < TIE_BREAK_TICKS;
   }
 
@@ -246,8 +245,8 @@ final class Election {
    */
   private void campaignAgainst(RaftMessage request) {
     if (role == Role.PRE_CANDIDATE) {
-      if (Memberships.isVoter(log.getMembership(), request.getSenderId())) {
-        requestVote(request.getSenderId());
+      if (Memberships.isVoter(log.getMembership(), request.senderId())) {
+        requestVote(request.senderId());
       }
     } else if (isCompetingRequest(request)
         || (role == Role.FOLLOWER && (local.isVoter() || isOlderThanRound(leaderContactTick)))) {
@@ -319,21 +318,14 @@ final class Election {
 
   private void requestVote(int voterId) {
     LogPosition position = log.getLastPosition();
-    VoteRequest.Builder request =
-        VoteRequest.newBuilder()
-            .setPreVote(role == Role.PRE_CANDIDATE)
-            .setLastIndex(position.index())
-            .setLastTerm(position.term());
-    local.sendMessage(voterId, RaftMessage.newBuilder().setVoteRequest(request));
+    local.sendMessage(
+        voterId, new VoteRequest(role == Role.PRE_CANDIDATE, position.index(), position.term()));
   }
 
   private void sendResponse(RaftMessage request, boolean granted) {
-    VoteResponse.Builder response =
-        VoteResponse.newBuilder()
-            .setPreVote(request.getVoteRequest().getPreVote())
-            .setGranted(granted)
-            .setCandidateTerm(request.getTerm())
-            .setCandidateIncarnation(request.getIncarnation());
-    local.sendMessage(request.getSenderId(), RaftMessage.newBuilder().setVoteResponse(response));
+    local.sendMessage(
+        request.senderId(),
+        new VoteResponse(
+            request.isPreVoteRequest(), granted, request.term(), request.incarnation()));
   }
 }

@@ -1,17 +1,24 @@
 package dev.tiller.raft;
 
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A suffix of the log in a growable ring buffer, with the write sequence of each entry. */
+/**
+ * A suffix of the log in a growable ring buffer, with the write sequence of each entry. It retains
+ * the payloads.
+ */
 final class EntryCache {
   private static final int INITIAL_CAPACITY = 8;
+  private static final int MAX_PINNED_RATIO = 4;
 
   private @Nullable Entry[] entries = new Entry[INITIAL_CAPACITY];
   private long[] writeSequences = new long[INITIAL_CAPACITY];
   private long firstIndex;
   private long endIndex;
   private long sizeBytes;
+  private long unpinnedEndIndex;
+  private long previousEndIndex;
 
   EntryCache(long firstIndex) {
     this.firstIndex = firstIndex;
@@ -39,10 +46,11 @@ final class EntryCache {
       doubleCapacity();
     }
     endIndex++;
-    int slot = getSlot(entry.getIndex());
+    int slot = getSlot(entry.index());
+    entry.payload().retain();
     entries[slot] = entry;
     writeSequences[slot] = writeSequence;
-    sizeBytes += entry.getSerializedSize();
+    sizeBytes += entry.getSizeBytes();
   }
 
   void removeFirst() {
@@ -58,10 +66,28 @@ final class EntryCache {
     }
     endIndex = index + 1;
     firstIndex = Math.min(firstIndex, endIndex);
+    unpinnedEndIndex = Math.min(unpinnedEndIndex, endIndex);
+  }
+
+  /** Copies the payloads that have pinned a much larger buffer since before the previous call. */
+  void unpinOldEntries() {
+    long oldEndIndex = Math.min(previousEndIndex, endIndex);
+    for (long index = Math.max(firstIndex, unpinnedEndIndex); index < oldEndIndex; index++) {
+      Entry entry = getEntry(index);
+      SharedBuffer payload = entry.payload();
+      if (payload.getPinnedBytes() / MAX_PINNED_RATIO > payload.getLength()) {
+        entries[getSlot(index)] =
+            entry.withPayload(SharedBuffer.wrap(payload.copyToArray(0, payload.getLength())));
+        payload.release();
+      }
+    }
+    unpinnedEndIndex = oldEndIndex;
+    previousEndIndex = endIndex;
   }
 
   private void releaseEntry(long index) {
-    sizeBytes -= getEntry(index).getSerializedSize();
+    sizeBytes -= getEntry(index).getSizeBytes();
+    getEntry(index).payload().release();
     entries[getSlot(index)] = null;
   }
 

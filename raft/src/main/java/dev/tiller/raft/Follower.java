@@ -1,5 +1,8 @@
 package dev.tiller.raft;
 
+import dev.tiller.raft.RaftMessage.AppendRequest;
+import dev.tiller.raft.RaftMessage.AppendResponse;
+
 /** Accepts the current leader's entries and acknowledges them once they are flushed. */
 final class Follower {
   private final LocalReplica local;
@@ -24,39 +27,38 @@ final class Follower {
   }
 
   /** Handles a request of the current term. */
-  void onAppendRequest(RaftMessage message) {
-    AppendRequest request = message.getAppendRequest();
-    leaderId = message.getSenderId();
-    if (request.getVerifiedIncarnation() == local.getIncarnation()) {
-      local.markVerified(request.getVerifiedIndex());
+  void onAppendRequest(int senderId, AppendRequest request) {
+    leaderId = senderId;
+    if (request.verifiedIncarnation() == local.getIncarnation()) {
+      local.markVerified(request.verifiedIndex());
     }
-    if (!matchesLog(request.getPreviousIndex(), request.getPreviousTerm())) {
-      rejectRequest(message);
+    if (!matchesLog(request.previousIndex(), request.previousTerm())) {
+      rejectRequest(senderId, request);
       return;
     }
     boolean hasNewEntries = false;
-    for (int i = 0; i < request.getEntriesCount(); i++) {
-      Entry entry = request.getEntries(i);
-      if (matchesLog(entry.getIndex(), entry.getTerm())) {
+    for (int i = 0; i < request.entries().size(); i++) {
+      Entry entry = request.entries().get(i);
+      if (matchesLog(entry.index(), entry.term())) {
         continue;
       }
-      if (entry.getIndex() <= log.getCommitIndex()) {
+      if (entry.index() <= log.getCommitIndex()) {
         // A snapshot can hold entries that were committed in a term later than this replica's, so a
         // deposed leader can contradict it, but never with an entry that it has committed.
         Invariants.checkOrder(
             "leader's first uncommitted index",
-            request.getCommitIndex() + 1,
+            request.commitIndex() + 1,
             "conflicting committed index",
-            entry.getIndex());
+            entry.index());
         return;
       }
       log.appendEntry(entry);
       hasNewEntries = true;
     }
-    long requestEndIndex = request.getPreviousIndex() + request.getEntriesCount();
-    long commonCommitIndex = Math.min(log.getCommitIndex(), request.getCommitIndex());
+    long requestEndIndex = request.previousIndex() + request.entries().size();
+    long commonCommitIndex = Math.min(log.getCommitIndex(), request.commitIndex());
     acceptedIndex = Math.max(acceptedIndex, Math.max(requestEndIndex, commonCommitIndex));
-    log.advanceCommitIndex(Math.min(acceptedIndex, request.getCommitIndex()));
+    log.advanceCommitIndex(Math.min(acceptedIndex, request.commitIndex()));
     if (!hasNewEntries) {
       sendAcknowledgement();
     }
@@ -69,17 +71,12 @@ final class Follower {
     }
   }
 
-  void rejectRequest(RaftMessage message) {
-    AppendRequest request = message.getAppendRequest();
+  void rejectRequest(int senderId, AppendRequest request) {
     LogMetadata metadata = log.getMetadata();
-    long hintIndex =
-        metadata.findLastIndex(request.getPreviousIndex() - 1, request.getPreviousTerm());
-    sendResponse(
-        message.getSenderId(),
-        AppendResponse.newBuilder()
-            .setRejectedIndex(request.getPreviousIndex())
-            .setHintIndex(hintIndex)
-            .setHintTerm(metadata.getTerm(Math.max(hintIndex, log.getBaseIndex()))));
+    long hintIndex = metadata.findLastIndex(request.previousIndex() - 1, request.previousTerm());
+    long hintTerm = metadata.getTerm(Math.max(hintIndex, log.getBaseIndex()));
+    local.sendMessage(
+        senderId, new AppendResponse(0, 0, request.previousIndex(), hintIndex, hintTerm));
   }
 
   /** A compacted entry is committed, so it matches unless its term is impossible. */
@@ -91,14 +88,6 @@ final class Follower {
 
   private void sendAcknowledgement() {
     acknowledgedIndex = Math.min(acceptedIndex, log.getDurableIndex());
-    sendResponse(
-        leaderId,
-        AppendResponse.newBuilder()
-            .setAcceptedIndex(acceptedIndex)
-            .setDurableIndex(acknowledgedIndex));
-  }
-
-  private void sendResponse(int receiverId, AppendResponse.Builder response) {
-    local.sendMessage(receiverId, RaftMessage.newBuilder().setAppendResponse(response));
+    local.sendMessage(leaderId, new AppendResponse(acceptedIndex, acknowledgedIndex, 0, 0, 0));
   }
 }

@@ -1,5 +1,7 @@
 package dev.tiller.raft;
 
+import dev.tiller.raft.RaftMessage.AppendResponse;
+
 /**
  * What the leader knows about the incarnation of a follower that responded last.
  *
@@ -69,7 +71,7 @@ final class FollowerProgress {
   }
 
   boolean isRestartReportedBy(RaftMessage response) {
-    return incarnation != UNKNOWN_INCARNATION && incarnation != response.getIncarnation();
+    return incarnation != UNKNOWN_INCARNATION && incarnation != response.incarnation();
   }
 
   /**
@@ -85,21 +87,21 @@ final class FollowerProgress {
 
   void recordSender(RaftMessage response, long lastIndex) {
     idleTicks = 0;
-    if (response.getIncarnation() != incarnation) {
-      incarnation = response.getIncarnation();
+    if (response.incarnation() != incarnation) {
+      incarnation = response.incarnation();
       barrierIndex = lastIndex + 1;
       acceptedIndex = 0;
       matchIndex = 0;
-    } else if (response.getVerification() != Verification.VERIFIED) {
+    } else if (response.verification() != Verification.VERIFIED) {
       return;
     }
-    verification = response.getVerification();
+    verification = response.verification();
     needsVerificationNotice = false;
   }
 
   void recordAcknowledgement(AppendResponse response) {
-    acceptedIndex = Math.max(acceptedIndex, response.getAcceptedIndex());
-    matchIndex = Math.max(matchIndex, response.getDurableIndex());
+    acceptedIndex = Math.max(acceptedIndex, response.acceptedIndex());
+    matchIndex = Math.max(matchIndex, response.durableIndex());
   }
 
   /** Verifies the follower if it holds its committed barrier entry; returns whether it just did. */
@@ -112,10 +114,9 @@ final class FollowerProgress {
     return true;
   }
 
-  void addVerificationNotice(AppendRequest.Builder request) {
-    if (needsVerificationNotice) {
-      request.setVerifiedIncarnation(incarnation).setVerifiedIndex(barrierIndex);
-    }
+  /** Returns the incarnation that has yet to learn of its verification, or 0. */
+  long getIncarnationToNotify() {
+    return needsVerificationNotice ? incarnation : UNKNOWN_INCARNATION;
   }
 
   RaftStatus.FollowerStatus getStatus() {

@@ -1,5 +1,7 @@
 package dev.tiller.raft;
 
+import dev.tiller.raft.RaftMessage.AppendResponse;
+import dev.tiller.raft.RaftMessage.TimeoutNow;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -73,8 +75,8 @@ final class Leader {
     return hasQuorum(log.getMembership(), Replicator::isReplicating);
   }
 
-  void onAppendResponse(RaftMessage message) {
-    Replicator replicator = findReplicator(message.getSenderId());
+  void onAppendResponse(RaftMessage message, AppendResponse response) {
+    Replicator replicator = findReplicator(message.senderId());
     if (replicator == null) {
       return;
     }
@@ -84,12 +86,12 @@ final class Leader {
     }
     progress.recordSender(message, log.getLastIndex());
     long previousMatchIndex = progress.getMatchIndex();
-    replicator.onResponse(message.getAppendResponse());
+    replicator.onResponse(response);
     if (progress == transferTarget && progress.getMatchIndex() > previousMatchIndex) {
       transferProgressTick = currentTick;
     }
     if (!progress.isVerified() && progress.getBarrierIndex() > log.getLastIndex()) {
-      appendEntry(Entry.newBuilder());
+      appendEntry(log.createNextEntry());
     }
     advanceCommitIndex();
     replicator.sendEntries();
@@ -116,13 +118,8 @@ final class Leader {
   }
 
   /** Writes and sends an entry; the local flush runs in parallel with replication. */
-  long appendEntry(Entry.Builder entry) {
-    log.appendEntry(
-        entry
-            .setIndex(log.getLastIndex() + 1)
-            .setTerm(log.getCurrentTerm())
-            .setPreviousTerm(log.getMetadata().getLastTerm())
-            .build());
+  long appendEntry(Entry entry) {
+    log.appendEntry(entry);
     for (Replicator replicator : replicators) {
       replicator.sendEntries();
     }
@@ -276,8 +273,8 @@ final class Leader {
       return false;
     }
     updateReplicators(membership);
-    appendEntry(
-        Entry.newBuilder().setMembership(membership.toBuilder().setIndex(log.getLastIndex() + 1)));
+    Entry entry = log.createNextEntry();
+    appendEntry(entry.withMembership(membership.toBuilder().setIndex(entry.index()).build()));
     return true;
   }
 
@@ -304,9 +301,7 @@ final class Leader {
         && !isTimeoutNowSent
         && Math.min(transferTarget.getMatchIndex(), log.getCommitIndex()) == log.getLastIndex()) {
       isTimeoutNowSent = true;
-      local.sendMessage(
-          transferTarget.getId(),
-          RaftMessage.newBuilder().setTimeoutNow(TimeoutNow.getDefaultInstance()));
+      local.sendMessage(transferTarget.getId(), new TimeoutNow());
     }
   }
 

@@ -69,15 +69,9 @@ final class LocalReplica {
     }
   }
 
-  void sendMessage(int receiverId, RaftMessage.Builder message) {
+  void sendMessage(int receiverId, RaftMessage.Body body) {
     host.sendMessage(
-        receiverId,
-        message
-            .setSenderId(id)
-            .setTerm(log.getCurrentTerm())
-            .setIncarnation(incarnation)
-            .setVerification(verification)
-            .build());
+        receiverId, new RaftMessage(id, log.getCurrentTerm(), incarnation, verification, body));
   }
 
   void sendSnapshot(int receiverId) {

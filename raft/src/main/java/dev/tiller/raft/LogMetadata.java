@@ -78,18 +78,18 @@ final class LogMetadata {
 
   void appendEntry(Entry entry) {
     long lastTerm = getLastTerm();
-    if (entry.getIndex() != lastIndex + 1 || entry.getPreviousTerm() != lastTerm) {
+    if (entry.index() != lastIndex + 1 || entry.previousTerm() != lastTerm) {
       throw new IllegalStateException(
           "entry %d with previous term %d does not follow entry %d of term %d"
-              .formatted(entry.getIndex(), entry.getPreviousTerm(), lastIndex, lastTerm));
+              .formatted(entry.index(), entry.previousTerm(), lastIndex, lastTerm));
     }
-    Invariants.checkOrder("last term", lastTerm, "appended term", entry.getTerm());
+    Invariants.checkOrder("last term", lastTerm, "appended term", entry.term());
     lastIndex++;
-    if (entry.getTerm() > lastTerm) {
-      termStarts.add(new TermStart(lastIndex, entry.getTerm()));
+    if (entry.term() > lastTerm) {
+      termStarts.add(new TermStart(lastIndex, entry.term()));
     }
     if (entry.hasMembership()) {
-      membershipChanges.add(entry.getMembership());
+      membershipChanges.add(entry.membership());
     }
   }
 

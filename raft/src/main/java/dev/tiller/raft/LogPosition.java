@@ -1,5 +1,7 @@
 package dev.tiller.raft;
 
+import dev.tiller.raft.RaftMessage.VoteRequest;
+
 /** The last entry of a log, ordered as elections order logs: by term, then by index. */
 record LogPosition(long term, long index) {
   static LogPosition of(Tombstone tombstone) {
@@ -7,7 +9,7 @@ record LogPosition(long term, long index) {
   }
 
   static LogPosition of(VoteRequest request) {
-    return new LogPosition(request.getLastTerm(), request.getLastIndex());
+    return new LogPosition(request.lastTerm(), request.lastIndex());
   }
 
   boolean isBefore(LogPosition other) {

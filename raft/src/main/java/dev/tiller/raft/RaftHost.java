@@ -8,7 +8,8 @@ import java.util.function.Consumer;
  *
  * <p>The node calls these methods from inside its own, so they must neither block nor call the
  * node. Writes must become durable in the order of the calls. Each has a {@code writeSequence},
- * counted from 1 per node, which the host passes to {@link RaftNode#onFlushed} after the flush.
+ * counted from 1 per node, which the host passes to {@link RaftNode#onFlushed} after the flush. The
+ * payloads of entries are borrowed.
  */
 public interface RaftHost {
   /** Sends {@code message} to the replica on broker {@code receiverId}, or drops it. */
@@ -25,10 +26,10 @@ public interface RaftHost {
 
   /**
    * Reads flushed entries from {@code firstIndex} up to at most {@code lastIndex}: at least one,
-   * and no more once they total {@code maxBytes}. The host calls {@code callback} exactly once,
-   * later, on the node's thread, and treats that call as an input to the node. An empty list means
-   * that the entries were unavailable; the node repeats the read after a tick if it still needs
-   * them.
+   * and no more once they total {@code maxBytes}. Their payloads need no release. The host calls
+   * {@code callback} exactly once, later, on the node's thread, and treats that call as an input to
+   * the node. An empty list means that the entries were unavailable; the node repeats the read
+   * after a tick if it still needs them.
    */
   void readEntries(long firstIndex, long lastIndex, int maxBytes, Consumer<List<Entry>> callback);
 

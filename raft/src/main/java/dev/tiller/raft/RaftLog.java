@@ -15,7 +15,7 @@ final class RaftLog {
   private final RaftHost host;
   private final LogMetadata metadata;
   private final LogPosition tombstonePosition;
-  private EntryCache cache;
+  private final EntryCache cache;
   private long currentTerm;
   private long commitIndex;
   private long durableIndex;
@@ -111,9 +111,14 @@ final class RaftLog {
     host.persistTerm(term, termWriteSequence);
   }
 
+  /** Returns a no-op of the current term that follows the last entry. */
+  Entry createNextEntry() {
+    return new Entry(getLastIndex() + 1, currentTerm, metadata.getLastTerm());
+  }
+
   /** Appends {@code entry}, replacing any uncommitted entries at and after its index. */
   void appendEntry(Entry entry) {
-    long previousIndex = entry.getIndex() - 1;
+    long previousIndex = entry.index() - 1;
     Invariants.checkOrder("commit index", commitIndex, "previous index", previousIndex);
     if (previousIndex < getLastIndex()) {
       metadata.truncateAfter(previousIndex);
@@ -131,7 +136,14 @@ final class RaftLog {
     commitIndex = Math.max(commitIndex, index);
   }
 
+  void releaseEntries() {
+    while (cache.getFirstIndex() <= getLastIndex()) {
+      cache.removeFirst();
+    }
+  }
+
   void onTick() {
+    cache.unpinOldEntries();
     if (flushedWriteSequence < lastWriteSequence) {
       flushWaitTicks++;
     }
@@ -188,11 +200,11 @@ final class RaftLog {
   private boolean containsEntries(long firstIndex, List<Entry> entries) {
     for (int i = 0; i < entries.size(); i++) {
       Entry entry = entries.get(i);
-      if (entry.getIndex() != firstIndex + i) {
+      if (entry.index() != firstIndex + i) {
         throw new IllegalStateException(
-            "read returned entry " + entry.getIndex() + " instead of " + (firstIndex + i));
+            "read returned entry " + entry.index() + " instead of " + (firstIndex + i));
       }
-      if (!metadata.containsEntry(entry.getIndex(), entry.getTerm())) {
+      if (!metadata.containsEntry(entry.index(), entry.term())) {
         return false;
       }
     }

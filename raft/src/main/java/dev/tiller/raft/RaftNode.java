@@ -1,6 +1,11 @@
 package dev.tiller.raft;
 
-import com.google.protobuf.ByteString;
+import dev.tiller.raft.RaftMessage.AppendRequest;
+import dev.tiller.raft.RaftMessage.AppendResponse;
+import dev.tiller.raft.RaftMessage.TimeoutNow;
+import dev.tiller.raft.RaftMessage.VoteRequest;
+import dev.tiller.raft.RaftMessage.VoteResponse;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -65,8 +70,14 @@ public final class RaftNode {
    * @param tombstone the default instance if the broker has none
    */
   public static boolean requiresReplica(RaftMessage message, Tombstone tombstone) {
-    return message.hasAppendRequest()
-        || LogPosition.of(tombstone).isBefore(LogPosition.of(message.getVoteRequest()));
+    return message.body() instanceof AppendRequest
+        || (message.body() instanceof VoteRequest request
+            && LogPosition.of(tombstone).isBefore(LogPosition.of(request)));
+  }
+
+  /** Releases the entries in memory. The node must get no further input. */
+  public void close() {
+    log.releaseEntries();
   }
 
   /** Advances time. Ticking all nodes together lets the host coalesce their heartbeats. */
@@ -87,25 +98,21 @@ public final class RaftNode {
 
   /** Handles a message from another replica of the group, which need not be a known member. */
   public void onMessage(RaftMessage message) {
-    if (message.getTerm() > getTerm() && !message.getVoteRequest().getPreVote()) {
-      advanceTerm(message.getTerm());
+    if (message.term() > getTerm() && !message.isPreVoteRequest()) {
+      advanceTerm(message.term());
     }
-    boolean isCurrentTerm = message.getTerm() == getTerm();
-    switch (message.getBodyCase()) {
-      case APPEND_REQUEST -> onAppendRequest(message);
-      case APPEND_RESPONSE -> {
-        if (isCurrentTerm && leader != null) {
-          leader.onAppendResponse(message);
-        }
-      }
-      case VOTE_REQUEST -> election.onVoteRequest(message, hasActiveLeader());
-      case VOTE_RESPONSE -> election.onVoteResponse(message);
-      case TIMEOUT_NOW -> {
-        if (isCurrentTerm) {
-          election.startVote();
-        }
-      }
-      case BODY_NOT_SET -> {}
+    boolean isCurrentTerm = message.term() == getTerm();
+    RaftMessage.Body body = message.body();
+    if (body instanceof AppendRequest request) {
+      onAppendRequest(message, request);
+    } else if (body instanceof AppendResponse response && isCurrentTerm && leader != null) {
+      leader.onAppendResponse(message, response);
+    } else if (body instanceof VoteRequest request) {
+      election.onVoteRequest(message, request, hasActiveLeader());
+    } else if (body instanceof VoteResponse response) {
+      election.onVoteResponse(message, response);
+    } else if (body instanceof TimeoutNow && isCurrentTerm) {
+      election.startVote();
     }
     applyElectionResult();
   }
@@ -155,18 +162,18 @@ public final class RaftNode {
   }
 
   /**
-   * Appends {@code payload} in the current term, sends it to the followers and returns its index.
-   * The core appends entries too, so indexes are not consecutive. The host bounds the bytes that it
-   * has proposed and not yet applied.
+   * Retains {@code payload}, appends it in the current term, sends it to the followers and returns
+   * its index. The core appends entries too, so indexes are not consecutive. The host bounds the
+   * bytes that it has proposed and not yet applied.
    *
    * @throws IllegalStateException if this replica is not the leader
    */
-  public long proposeEntry(ByteString payload) {
+  public long proposeEntry(SharedBuffer payload) {
     if (leader == null) {
       throw new IllegalStateException(
           "replica " + local.getId() + " is not the leader of term " + getTerm());
     }
-    return leader.appendEntry(Entry.newBuilder().setPayload(payload));
+    return leader.appendEntry(log.createNextEntry().withPayload(payload));
   }
 
   /** Sends the commit index to the followers now, instead of with the next entry or tick. */
@@ -178,11 +185,13 @@ public final class RaftNode {
 
   /**
    * Returns the next committed entry, which counts as applied from now on, or null if there is none
-   * or it is being read from the WAL. An entry can commit before the local flush.
+   * or it is being read from the WAL. An entry can commit before the local flush. The caller must
+   * release its payload.
    */
   public @Nullable Entry pollCommittedEntry() {
     Entry entry = applyCursor.pollEntry();
     if (entry != null) {
+      entry.payload().retain();
       evictEntries();
     }
     return entry;
@@ -381,19 +390,19 @@ public final class RaftNode {
         getLeaderId() == NO_REPLICA ? election.listAwaitedVoters() : List.of());
   }
 
-  private void onAppendRequest(RaftMessage message) {
-    if (message.getTerm() < getTerm()) {
+  private void onAppendRequest(RaftMessage message, AppendRequest request) {
+    if (message.term() < getTerm()) {
       // The response's term makes the stale leader step down.
-      follower.rejectRequest(message);
+      follower.rejectRequest(message.senderId(), request);
       return;
     }
     if (leader != null) {
       throw new IllegalStateException(
           "replicas %d and %d both lead term %d"
-              .formatted(local.getId(), message.getSenderId(), getTerm()));
+              .formatted(local.getId(), message.senderId(), getTerm()));
     }
     election.onLeaderContact();
-    follower.onAppendRequest(message);
+    follower.onAppendRequest(message.senderId(), request);
   }
 
   private boolean hasActiveLeader() {
@@ -423,7 +432,7 @@ public final class RaftNode {
     if (election.isWon()) {
       election.onLeaderContact();
       leader = new Leader(local);
-      leader.appendEntry(Entry.newBuilder());
+      leader.appendEntry(log.createNextEntry());
     }
   }
 

@@ -20,14 +20,14 @@ public final class RecoveredState {
    * Entries at or before the checkpoint are optional, and spare lagging followers a snapshot.
    */
   public void replayEntry(Entry entry) {
-    long previousIndex = entry.getIndex() - 1;
-    if (logMetadata.containsEntry(previousIndex, entry.getPreviousTerm())) {
+    long previousIndex = entry.index() - 1;
+    if (logMetadata.containsEntry(previousIndex, entry.previousTerm())) {
       logMetadata.truncateAfter(previousIndex);
     } else {
-      logMetadata.reset(previousIndex, entry.getPreviousTerm());
+      logMetadata.reset(previousIndex, entry.previousTerm());
     }
     logMetadata.appendEntry(entry);
-    replayTerm(entry.getTerm());
+    replayTerm(entry.term());
   }
 
   /** Returns whether the replayed log holds, or directly follows, the given entry. */

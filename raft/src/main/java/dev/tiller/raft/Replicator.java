@@ -1,6 +1,9 @@
 package dev.tiller.raft;
 
+import dev.tiller.raft.RaftMessage.AppendRequest;
+import dev.tiller.raft.RaftMessage.AppendResponse;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -48,9 +51,9 @@ final class Replicator {
   }
 
   void onResponse(AppendResponse response) {
-    if (response.getRejectedIndex() == 0) {
+    if (response.rejectedIndex() == 0) {
       onAccepted(response);
-    } else if (response.getRejectedIndex() > progress.getAcceptedIndex()) {
+    } else if (response.rejectedIndex() > progress.getAcceptedIndex()) {
       onRejected(response);
     }
   }
@@ -66,7 +69,7 @@ final class Replicator {
 
   void sendHeartbeat() {
     probeIfCompacted();
-    sendRequest(createRequest());
+    sendRequest(List.of());
   }
 
   void sendEntries() {
@@ -81,24 +84,28 @@ final class Replicator {
         }
         return;
       }
-      AppendRequest.Builder request = createRequest();
+      List<Entry> entries = new ArrayList<>(1);
       long sizeBytes = 0;
-      while (nextIndex <= log.getLastIndex() && sizeBytes < local.getSettings().maxAppendBytes()) {
-        sizeBytes += addEntry(request, log.getCachedEntry(nextIndex));
+      for (long index = nextIndex;
+          index <= log.getLastIndex() && sizeBytes < local.getSettings().maxAppendBytes();
+          index++) {
+        Entry entry = log.getCachedEntry(index);
+        entries.add(entry);
+        sizeBytes += entry.getSizeBytes();
       }
-      sendPipelinedRequest(request, sizeBytes);
+      sendRequest(entries);
     }
   }
 
   private void onAccepted(AppendResponse response) {
     Invariants.checkOrder(
-        "accepted index", response.getAcceptedIndex(), "last index", log.getLastIndex());
+        "accepted index", response.acceptedIndex(), "last index", log.getLastIndex());
     progress.recordAcknowledgement(response);
     while (!inflightRequests.isEmpty()
         && inflightRequests.element().lastIndex() <= progress.getMatchIndex()) {
       inflightBytes -= inflightRequests.remove().sizeBytes();
     }
-    if (!isPipelining || response.getAcceptedIndex() >= nextIndex) {
+    if (!isPipelining || response.acceptedIndex() >= nextIndex) {
       isPipelining = true;
       nextIndex = progress.getAcceptedIndex() + 1;
     }
@@ -108,7 +115,7 @@ final class Replicator {
     long probeIndex =
         Math.max(
             progress.getAcceptedIndex(),
-            log.getMetadata().findLastIndex(response.getHintIndex(), response.getHintTerm()));
+            log.getMetadata().findLastIndex(response.hintIndex(), response.hintTerm()));
     if (probeIndex < log.getBaseIndex()) {
       startProbing(log.getBaseIndex());
       if (!isSendingSnapshot) {
@@ -124,13 +131,8 @@ final class Replicator {
 
   private void onEntriesRead(List<Entry> entries) {
     readState = ReadState.ofResult(entries);
-    if (isPipelining && !entries.isEmpty() && entries.get(0).getIndex() == nextIndex) {
-      AppendRequest.Builder request = createRequest();
-      long sizeBytes = 0;
-      for (Entry entry : entries) {
-        sizeBytes += addEntry(request, entry);
-      }
-      sendPipelinedRequest(request, sizeBytes);
+    if (isPipelining && !entries.isEmpty() && entries.get(0).index() == nextIndex) {
+      sendRequest(entries);
     }
     sendEntries();
   }
@@ -148,29 +150,21 @@ final class Replicator {
     inflightBytes = 0;
   }
 
-  private AppendRequest.Builder createRequest() {
-    AppendRequest.Builder request =
-        AppendRequest.newBuilder()
-            .setPreviousIndex(getSentIndex())
-            .setPreviousTerm(log.getMetadata().getTerm(getSentIndex()))
-            .setCommitIndex(log.getCommitIndex());
-    progress.addVerificationNotice(request);
-    return request;
-  }
-
-  private int addEntry(AppendRequest.Builder request, Entry entry) {
-    request.addEntries(entry);
-    nextIndex++;
-    return entry.getSerializedSize();
-  }
-
-  private void sendPipelinedRequest(AppendRequest.Builder request, long sizeBytes) {
-    inflightRequests.add(new InflightRequest(getSentIndex(), sizeBytes));
-    inflightBytes += sizeBytes;
-    sendRequest(request);
-  }
-
-  private void sendRequest(AppendRequest.Builder request) {
-    local.sendMessage(progress.getId(), RaftMessage.newBuilder().setAppendRequest(request));
+  private void sendRequest(List<Entry> entries) {
+    AppendRequest request =
+        new AppendRequest(
+            getSentIndex(),
+            log.getMetadata().getTerm(getSentIndex()),
+            entries,
+            log.getCommitIndex(),
+            progress.getIncarnationToNotify(),
+            progress.getBarrierIndex());
+    if (!entries.isEmpty()) {
+      nextIndex += entries.size();
+      int sizeBytes = request.getSizeBytes();
+      inflightRequests.add(new InflightRequest(getSentIndex(), sizeBytes));
+      inflightBytes += sizeBytes;
+    }
+    local.sendMessage(progress.getId(), request);
   }
 }

@@ -106,7 +106,7 @@ class ElectionTest {
   @Test
   void transferOutlastsAnElectionTimeoutWhileItsTargetCatchesUp() {
     long timeoutMs = (long) TICK_MS * cluster.settings.electionTicks();
-    cluster.delayFilter = envelope -> envelope.message().getSenderId() == 3;
+    cluster.delayFilter = envelope -> envelope.getSenderId() == 3;
     for (String payload : new String[] {"x", "y"}) {
       cluster.getReplica(1).proposeEntry(payload);
       cluster.advanceTime(10);
@@ -115,8 +115,7 @@ class ElectionTest {
     assertThat(cluster.getNode(1).transferLeadership(3)).isTrue();
 
     cluster.advanceTime(timeoutMs * 2 / 3);
-    cluster.releaseMessages(
-        envelope -> envelope.message().getAppendResponse().getDurableIndex() < lastIndex);
+    cluster.releaseMessages(envelope -> envelope.getDurableIndex() < lastIndex);
     cluster.advanceTime(timeoutMs * 2 / 3);
     cluster.delayFilter = envelope -> false;
     cluster.releaseMessages(envelope -> true);

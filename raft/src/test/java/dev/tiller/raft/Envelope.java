@@ -1,9 +1,13 @@
 package dev.tiller.raft;
 
+import dev.tiller.raft.RaftMessage.AppendResponse;
+import dev.tiller.raft.RaftMessage.VoteRequest;
+import dev.tiller.raft.RaftMessage.VoteResponse;
+
 /** A message in the test network. */
 record Envelope(int receiverId, RaftMessage message) {
   int getSenderId() {
-    return message.getSenderId();
+    return message.senderId();
   }
 
   boolean isOnLink(int senderId, int linkReceiverId) {
@@ -15,14 +19,22 @@ record Envelope(int receiverId, RaftMessage message) {
   }
 
   boolean isVoteRequest() {
-    return message.hasVoteRequest() && !message.getVoteRequest().getPreVote();
+    return message.body() instanceof VoteRequest request && !request.preVote();
   }
 
   boolean isVoteResponse() {
-    return message.hasVoteResponse() && !message.getVoteResponse().getPreVote();
+    return message.body() instanceof VoteResponse response && !response.preVote();
   }
 
   boolean hasEntries() {
-    return message.getAppendRequest().getEntriesCount() > 0;
+    return message.hasEntries();
+  }
+
+  boolean isGranted() {
+    return message.body() instanceof VoteResponse response && response.granted();
+  }
+
+  long getDurableIndex() {
+    return message.body() instanceof AppendResponse response ? response.durableIndex() : 0;
   }
 }

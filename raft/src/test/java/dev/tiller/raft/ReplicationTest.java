@@ -5,7 +5,7 @@ import static dev.tiller.raft.TestCluster.TICK_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
-import com.google.protobuf.ByteString;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -146,7 +146,7 @@ class ReplicationTest {
   @Test
   void followerRefusesProposals() {
     assertThatIllegalStateException()
-        .isThrownBy(() -> cluster.getNode(2).proposeEntry(ByteString.EMPTY))
+        .isThrownBy(() -> cluster.getNode(2).proposeEntry(SharedBuffer.EMPTY))
         .withMessageContaining("replica 2 is not the leader");
   }
 

@@ -4,6 +4,8 @@ import static dev.tiller.raft.TestCluster.CONVERGENCE_MS;
 import static dev.tiller.raft.TestCluster.TICK_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.raft.RaftMessage.TimeoutNow;
+import dev.tiller.raft.RaftMessage.VoteRequest;
 import dev.tiller.raft.RaftStatus.AwaitedVoter;
 import dev.tiller.raft.RaftStatus.WaitReason;
 import java.util.List;
@@ -121,7 +123,7 @@ class RestartRuleTest {
     cluster.getReplica(3).restartWithDisk(backup);
     cluster.getReplica(1).setPaused(false);
     cluster.advanceTime(2 * TICK_MS);
-    cluster.releaseMessages(envelope -> envelope.message().getTerm() == oldTerm);
+    cluster.releaseMessages(envelope -> envelope.message().term() == oldTerm);
     cluster.getReplica(1).proposeEntry("conflict");
     cluster.advanceTime(CONVERGENCE_MS);
 
@@ -169,21 +171,20 @@ class RestartRuleTest {
   @Test
   void restartedReplicaDoesNotVoteAgainInItsRecoveredTerm() {
     List<Envelope> messages = cluster.recordMessages();
-    RaftMessage.Builder request =
-        RaftMessage.newBuilder()
-            .setTerm(9)
-            .setVoteRequest(VoteRequest.newBuilder().setLastIndex(9).setLastTerm(8));
+    VoteRequest request = new VoteRequest(false, 9, 8);
     cluster.partitionNetwork(3);
 
     for (int candidateId = 1; candidateId <= 2; candidateId++) {
-      cluster.getReplica(3).onMessage(request.setSenderId(candidateId).build());
+      cluster
+          .getReplica(3)
+          .onMessage(new RaftMessage(candidateId, 9, 0, Verification.UNVERIFIED, request));
       cluster.advanceTime(10);
       cluster.getReplica(3).restart();
     }
 
     assertThat(messages)
         .filteredOn(Envelope::isVoteResponse)
-        .extracting(envelope -> envelope.message().getVoteResponse().getGranted())
+        .extracting(Envelope::isGranted)
         .containsExactly(true, false);
   }
 
@@ -199,12 +200,7 @@ class RestartRuleTest {
     cluster.healNetwork();
     cluster
         .getReplica(2)
-        .onMessage(
-            RaftMessage.newBuilder()
-                .setSenderId(1)
-                .setTerm(backup.term)
-                .setTimeoutNow(TimeoutNow.getDefaultInstance())
-                .build());
+        .onMessage(new RaftMessage(1, backup.term, 0, Verification.UNVERIFIED, new TimeoutNow()));
 
     assertThat(cluster.getNode(2).getTerm()).isEqualTo(forgottenTerm);
     assertThat(cluster.waitForLeader().node.getTerm()).isGreaterThan(forgottenTerm);
@@ -260,7 +256,7 @@ class RestartRuleTest {
     assertThat(messages)
         .filteredOn(envelope -> envelope.isOnLink(2, 3))
         .isNotEmpty()
-        .noneMatch(envelope -> envelope.message().getVoteResponse().getGranted());
+        .noneMatch(Envelope::isGranted);
   }
 
   @Test

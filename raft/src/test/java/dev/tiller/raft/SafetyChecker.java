@@ -1,5 +1,8 @@
 package dev.tiller.raft;
 
+import dev.tiller.raft.RaftMessage.AppendRequest;
+import dev.tiller.raft.RaftMessage.AppendResponse;
+import dev.tiller.raft.RaftMessage.VoteResponse;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -28,13 +31,13 @@ final class SafetyChecker {
   }
 
   void onEntryApplied(RaftNode node, Entry entry) {
-    Entry earlierEntry = committedEntries.putIfAbsent(entry.getIndex(), entry);
+    Entry earlierEntry = committedEntries.putIfAbsent(entry.index(), entry);
     if (earlierEntry != null) {
       checkProperty(earlierEntry.equals(entry), "one entry is committed per index", entry);
     } else if (entry.hasMembership()) {
-      committedMembership = entry.getMembership();
+      committedMembership = entry.membership();
     } else if (node.getRole() == Role.LEADER
-        && entry.getTerm() == node.getTerm()
+        && entry.term() == node.getTerm()
         && node.getMembership().equals(committedMembership)) {
       // Only the leader that committed the entry knows which membership it counted.
       int copyCount = Integer.bitCount(flushedReplicaBits.getOrDefault(getPosition(entry), 0));
@@ -47,18 +50,17 @@ final class SafetyChecker {
 
   void onMessageSent(TestDisk disk, RaftMessage message) {
     long durableTerm = Math.max(disk.term, disk.checkpoint.getTerm());
-    if (message.hasAppendRequest()) {
+    if (message.body() instanceof AppendRequest) {
       long incarnation =
-          leaderIncarnationByTerm.computeIfAbsent(
-              message.getTerm(), term -> message.getIncarnation());
-      checkProperty(incarnation == message.getIncarnation(), "a term has one leader", message);
-      checkProperty(durableTerm >= message.getTerm(), "a leader's term is durable", message);
+          leaderIncarnationByTerm.computeIfAbsent(message.term(), term -> message.incarnation());
+      checkProperty(incarnation == message.incarnation(), "a term has one leader", message);
+      checkProperty(durableTerm >= message.term(), "a leader's term is durable", message);
     }
-    VoteResponse vote = message.getVoteResponse();
-    if (vote.getGranted() && !vote.getPreVote()) {
-      checkProperty(durableTerm >= vote.getCandidateTerm(), "a vote is durable", message);
+    if (message.body() instanceof VoteResponse vote && vote.granted() && !vote.preVote()) {
+      checkProperty(durableTerm >= vote.candidateTerm(), "a vote is durable", message);
     }
-    long acknowledgedIndex = message.getAppendResponse().getDurableIndex();
+    long acknowledgedIndex =
+        message.body() instanceof AppendResponse response ? response.durableIndex() : 0;
     checkProperty(
         acknowledgedIndex <= disk.checkpoint.getIndex()
             || disk.findEntry(acknowledgedIndex) != null,
@@ -71,7 +73,7 @@ final class SafetyChecker {
     for (Entry entry : committedEntries.tailMap(disk.checkpoint.getIndex(), false).values()) {
       if ((flushedReplicaBits.getOrDefault(getPosition(entry), 0) & 1 << replicaId) != 0) {
         checkProperty(
-            entry.equals(disk.findEntry(entry.getIndex())),
+            entry.equals(disk.findEntry(entry.index())),
             "a verified replica has lost no committed entry",
             entry);
       }
@@ -79,7 +81,7 @@ final class SafetyChecker {
   }
 
   private static LogPosition getPosition(Entry entry) {
-    return new LogPosition(entry.getTerm(), entry.getIndex());
+    return new LogPosition(entry.term(), entry.index());
   }
 
   private static void checkProperty(boolean holds, String property, Object evidence) {

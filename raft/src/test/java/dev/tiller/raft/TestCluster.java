@@ -159,7 +159,7 @@ final class TestCluster {
 
   boolean isConnected(int senderId, int receiverId) {
     return !dropFilter.test(
-        new Envelope(receiverId, RaftMessage.newBuilder().setSenderId(senderId).build()));
+        new Envelope(receiverId, new RaftMessage(senderId, 0, 0, Verification.UNVERIFIED, null)));
   }
 
   /** Returns a list to which every message sent from now on is added. */

@@ -1,5 +1,6 @@
 package dev.tiller.raft;
 
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -32,7 +33,9 @@ final class TestDisk {
   RecoveredState recoverState() {
     RecoveredState state = new RecoveredState();
     state.replayTerm(term);
-    wal.forEach(entry -> state.replayEntry(entry.toBuilder().clearPayload().build()));
+    wal.forEach(
+        entry ->
+            state.replayEntry(entry.hasPayload() ? entry.withPayload(SharedBuffer.EMPTY) : entry));
 
     state.replayTombstone(tombstone);
 
@@ -42,7 +45,7 @@ final class TestDisk {
   /** Returns the entry last written at {@code index}, or null. */
   Entry findEntry(long index) {
     for (int i = wal.size() - 1; i >= 0; i--) {
-      if (wal.get(i).getIndex() == index) {
+      if (wal.get(i).index() == index) {
         return wal.get(i);
       }
     }
@@ -58,7 +61,7 @@ final class TestDisk {
         break;
       }
       entries.add(entry);
-      sizeBytes += entry.getSerializedSize();
+      sizeBytes += entry.getSizeBytes();
     }
     return entries;
   }

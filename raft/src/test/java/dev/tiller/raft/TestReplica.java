@@ -1,6 +1,9 @@
 package dev.tiller.raft;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.raft.RaftMessage.AppendRequest;
+import dev.tiller.raft.RaftMessage.VoteRequest;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,14 +100,14 @@ final class TestReplica implements RaftHost {
   }
 
   void proposeEntry(String payload) {
-    runInput(() -> node.proposeEntry(ByteString.copyFromUtf8(payload)));
+    runInput(() -> node.proposeEntry(SharedBuffer.copyOf(ByteString.copyFromUtf8(payload))));
   }
 
   /** Returns the payloads that the applied state reflects. */
   List<String> getAppliedPayloads() {
     return cluster.checker.getEntriesUpTo(node.getAppliedIndex()).values().stream()
         .filter(Entry::hasPayload)
-        .map(entry -> entry.getPayload().toStringUtf8())
+        .map(entry -> entry.payload().copyToByteString().toStringUtf8())
         .toList();
   }
 
@@ -114,7 +117,7 @@ final class TestReplica implements RaftHost {
     long compactedIndex = disk.checkpoint.getIndex() - retainedCount;
     node.compactLog(compactedIndex);
     int reclaimedCount = disk.wal.size();
-    while (reclaimedCount > 0 && disk.wal.get(reclaimedCount - 1).getIndex() > compactedIndex) {
+    while (reclaimedCount > 0 && disk.wal.get(reclaimedCount - 1).index() > compactedIndex) {
       reclaimedCount--;
     }
     disk.wal.subList(0, reclaimedCount).clear();
@@ -131,7 +134,7 @@ final class TestReplica implements RaftHost {
         () -> {
           if (node == null
               && (RaftNode.requiresReplica(message, disk.tombstone)
-                  || (message.hasVoteRequest() && !disk.isRemoved))) {
+                  || (message.body() instanceof VoteRequest && !disk.isRemoved))) {
             // As on a broker, a tombstone explains why the state is absent.
             createNode(
                 disk.tombstone.getLastIndex() > 0 ? Verification.UNVERIFIED : Verification.EMPTY);
@@ -189,8 +192,7 @@ final class TestReplica implements RaftHost {
     addWrite(
         writeSequence,
         () -> {
-          if (!disk.wal.isEmpty()
-              && disk.wal.get(disk.wal.size() - 1).getIndex() >= entry.getIndex()) {
+          if (!disk.wal.isEmpty() && disk.wal.get(disk.wal.size() - 1).index() >= entry.index()) {
             cluster.countEvent("truncation");
           }
           disk.wal.add(entry);
@@ -246,9 +248,9 @@ final class TestReplica implements RaftHost {
   /** Like a broker, tells a leader of the commit below which it refuses snapshots. */
   private void reportNewerCommit(RaftMessage message) {
     SnapshotMetadata known = disk.minSnapshot;
-    TestReplica leader = cluster.getReplica(message.getSenderId());
-    if (message.hasAppendRequest()
-        && known.getIndex() > message.getAppendRequest().getCommitIndex()
+    TestReplica leader = cluster.getReplica(message.senderId());
+    if (message.body() instanceof AppendRequest request
+        && known.getIndex() > request.commitIndex()
         && leader.node != null
         && cluster.isConnected(id, leader.id)) {
       leader.scheduleInput(

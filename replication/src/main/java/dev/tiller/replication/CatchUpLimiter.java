@@ -1,6 +1,6 @@
 package dev.tiller.replication;
 
-import dev.tiller.raft.AppendRequest;
+import dev.tiller.raft.RaftMessage.AppendRequest;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.replication.store.DiskMonitor;
 
@@ -33,16 +33,15 @@ final class CatchUpLimiter {
 
   /** Returns whether the node may handle {@code request}, and counts it if so. */
   boolean admitRequest(AppendRequest request) {
-    if (request.getCommitIndex() <= node.getLastIndex()) {
+    if (request.commitIndex() <= node.getLastIndex()) {
       receivedBytes = 0;
       remainingSilenceTicks = 0;
-    } else if (request.getEntriesCount() > 0 && remainingSilenceTicks == 0) {
-      lastRequestBytes = request.getSerializedSize();
+    } else if (!request.entries().isEmpty() && remainingSilenceTicks == 0) {
+      lastRequestBytes = request.getSizeBytes();
       receivedBytes += lastRequestBytes;
       if (receivedBytes >= MIN_LIMITED_BYTES && !disk.canStoreMissedEntries(lastRequestBytes)) {
         remainingSilenceTicks = silenceTicks;
-      } else if (request.getPreviousIndex() + request.getEntriesCount()
-          >= request.getCommitIndex()) {
+      } else if (request.previousIndex() + request.entries().size() >= request.commitIndex()) {
         receivedBytes = 0;
       }
     }

@@ -1,12 +1,11 @@
 package dev.tiller.replication;
 
-import com.google.protobuf.ByteString;
-import dev.tiller.raft.AppendRequest;
 import dev.tiller.raft.Entry;
 import dev.tiller.raft.RaftMessage;
+import dev.tiller.raft.RaftMessage.AppendRequest;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.RaftStatus.FollowerStatus;
-import dev.tiller.replication.format.PeerMessage;
+import dev.tiller.transport.buffer.SharedBuffer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -27,7 +26,7 @@ final class DeferredAppends {
   /** A follower that missed a tick stays outside the majority for this many. */
   private static final int LATENESS_MEMORY_TICKS = 20;
 
-  private record DeferredMessage(int receiverId, RaftMessage message) {}
+  private record DeferredMessage(int receiverId, RaftMessage message, AppendRequest request) {}
 
   private final Replica replica;
   private final RaftNode node;
@@ -47,12 +46,14 @@ final class DeferredAppends {
 
   /** Sends {@code message} now or at the next tick, in order with the receiver's other requests. */
   void sendMessage(int receiverId, RaftMessage message) {
-    if (!message.hasAppendRequest() || !deferredVoterIds.contains(receiverId)) {
-      replica.shard.sendMessage(receiverId, PeerMessage.newBuilder().setRaft(message));
+    if (!(message.body() instanceof AppendRequest request)
+        || !deferredVoterIds.contains(receiverId)) {
+      replica.shard.sendMessage(receiverId, message);
       return;
     }
-    messages.add(new DeferredMessage(receiverId, message));
-    heldBytes += message.getSerializedSize();
+    message.retainPayloads();
+    messages.add(new DeferredMessage(receiverId, message, request));
+    heldBytes += request.getSizeBytes();
     if (heldBytes >= deferredVoterIds.size() * host.settings.raft().maxInflightBytes() / 2) {
       sendHeldMessages();
     }
@@ -121,12 +122,12 @@ final class DeferredAppends {
 
   private void sendHeldMessages() {
     for (DeferredMessage deferred : messages) {
-      AppendRequest.Builder request = deferred.message().getAppendRequest().toBuilder();
-      for (int index = 0; index < request.getEntriesCount(); index++) {
-        request.setEntries(index, compactEntry(request.getEntries(index)));
-      }
-      RaftMessage.Builder message = deferred.message().toBuilder().setAppendRequest(request);
-      replica.shard.sendMessage(deferred.receiverId(), PeerMessage.newBuilder().setRaft(message));
+      List<Entry> entries = new ArrayList<>(deferred.request().entries());
+      entries.replaceAll(this::compactEntry);
+      RaftMessage compacted = deferred.message().withBody(deferred.request().withEntries(entries));
+      replica.shard.sendMessage(deferred.receiverId(), compacted);
+      compacted.releasePayloads();
+      deferred.message().releasePayloads();
     }
     messages.clear();
     heldBytes = 0;
@@ -136,8 +137,8 @@ final class DeferredAppends {
     if (!entry.hasPayload()) {
       return entry;
     }
-    ByteString payload = replica.rows.compactPayload(entry);
-    host.metrics.omittedBytes.increment(entry.getPayload().size() - payload.size());
-    return entry.toBuilder().setPayload(payload).build();
+    SharedBuffer payload = replica.rows.compactPayload(entry);
+    host.metrics.omittedBytes.increment(entry.payload().getLength() - payload.getLength());
+    return entry.withPayload(payload);
   }
 }

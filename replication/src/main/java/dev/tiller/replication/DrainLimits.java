@@ -2,7 +2,6 @@ package dev.tiller.replication;
 
 import com.google.common.collect.Comparators;
 import dev.tiller.raft.Membership;
-import dev.tiller.replication.format.PeerFrame;
 import dev.tiller.shard.DiskReserve;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -25,13 +24,6 @@ final class DrainLimits {
   static long selectLowerLimit(long firstBytesPerMs, long secondBytesPerMs) {
     long lowerBytesPerMs = Math.min(firstBytesPerMs, secondBytesPerMs);
     return lowerBytesPerMs > 0 ? lowerBytesPerMs : Math.max(firstBytesPerMs, secondBytesPerMs);
-  }
-
-  static DiskReserve getReserve(PeerFrame frame) {
-    if (frame.getDiskReserveExhausted()) {
-      return DiskReserve.EXHAUSTED;
-    }
-    return frame.getDiskReserveLow() ? DiskReserve.LOW : DiskReserve.SUFFICIENT;
   }
 
   void onTick() {

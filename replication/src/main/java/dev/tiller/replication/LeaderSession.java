@@ -263,10 +263,7 @@ final class LeaderSession extends AbstractRowStore {
       proposedBytes += sizeBytes;
       proposedBatches.add(
           new ProposedBatch(
-              node.proposeEntry(batch.payload().copyToByteString()),
-              sizeBytes,
-              batch.actions(),
-              batch.sealedMs()));
+              node.proposeEntry(batch.payload()), sizeBytes, batch.actions(), batch.sealedMs()));
       host.metrics.proposedEntries.increment();
       host.metrics.proposedBytes.increment(sizeBytes);
     }

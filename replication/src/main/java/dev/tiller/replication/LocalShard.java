@@ -3,6 +3,7 @@ package dev.tiller.replication;
 import dev.tiller.raft.Membership;
 import dev.tiller.raft.Memberships;
 import dev.tiller.raft.RaftMessage;
+import dev.tiller.raft.RaftMessage.VoteRequest;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.RecoveredState;
 import dev.tiller.raft.SnapshotMetadata;
@@ -10,6 +11,7 @@ import dev.tiller.raft.Verification;
 import dev.tiller.replication.format.PeerMessage;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.log.ShardLog;
+import dev.tiller.replication.peer.ShardMessage;
 import dev.tiller.replication.recovery.RecoveredShard;
 import dev.tiller.replication.rows.BufferStack;
 import dev.tiller.replication.store.MetadataKind;
@@ -84,6 +86,7 @@ final class LocalShard {
     Replica created = startReplica(checkpoint, verification);
     if (deferredMessage != null) {
       created.onRaftMessage(deferredMessage);
+      deferredMessage.releasePayloads();
       deferredMessage = null;
     }
   }
@@ -165,16 +168,29 @@ final class LocalShard {
     return true;
   }
 
-  void onMessage(int senderId, PeerMessage message) {
-    Replica receiver = replica;
-    if (receiver == null || !receiver.rows.isPresent()) {
-      receiver = prepareStatelessReplica(message);
-      if (receiver == null) {
-        return;
+  void onRaftMessage(RaftMessage message) {
+    if (isAwaitingCreation()) {
+      if (deferredMessage != null) {
+        deferredMessage.releasePayloads();
       }
+      message.retainPayloads();
+      deferredMessage = message;
+    } else if (replica != null) {
+      replica.onRaftMessage(message);
+    } else if (RaftNode.requiresReplica(message, log.getHardState().getTombstone())
+        || (message.body() instanceof VoteRequest && !log.getHardState().getRemoved())) {
+      log.setRemoved(false);
+      startReplica(ShardCheckpoint.getDefaultInstance(), statelessVerification)
+          .onRaftMessage(message);
+    }
+  }
+
+  void onControlMessage(int senderId, PeerMessage message) {
+    Replica receiver = replica;
+    if (receiver == null || isAwaitingCreation()) {
+      return;
     }
     switch (message.getBodyCase()) {
-      case RAFT -> receiver.onRaftMessage(message.getRaft());
       case SNAPSHOT_OFFER ->
           snapshotReceiver.onOffer(senderId, message.getSnapshotOffer(), receiver);
       case SNAPSHOT_CHUNK -> snapshotReceiver.onChunk(senderId, message.getSnapshotChunk());
@@ -194,7 +210,11 @@ final class LocalShard {
   }
 
   void sendMessage(int receiverId, PeerMessage.Builder message) {
-    loop.sendMessage(receiverId, message.setShardId(shardId).build());
+    loop.sendMessage(receiverId, new ShardMessage.Control(message.setShardId(shardId).build()));
+  }
+
+  void sendMessage(int receiverId, RaftMessage message) {
+    loop.sendMessage(receiverId, new ShardMessage.Raft(shardId, message));
   }
 
   void onTick() {
@@ -216,24 +236,8 @@ final class LocalShard {
     LOG.warn("Discarded the damaged replica of shard {}; a healthy quorum has its data", shardId);
   }
 
-  /** Returns the replica without rows that should handle {@code message}, starting it if needed. */
-  private @Nullable Replica prepareStatelessReplica(PeerMessage message) {
-    if (host.directory.isBeingCreated(shardId)) {
-      if (message.hasRaft()) {
-        deferredMessage = message.getRaft();
-      }
-      return null;
-    }
-    if (replica != null) {
-      return replica;
-    }
-    RaftMessage request = message.getRaft();
-    if (RaftNode.requiresReplica(request, log.getHardState().getTombstone())
-        || (request.hasVoteRequest() && !log.getHardState().getRemoved())) {
-      log.setRemoved(false);
-      return startReplica(ShardCheckpoint.getDefaultInstance(), statelessVerification);
-    }
-    return null;
+  private boolean isAwaitingCreation() {
+    return (replica == null || !replica.rows.isPresent()) && host.directory.isBeingCreated(shardId);
   }
 
   private Replica startReplica(Replica.InitialState state, Verification verification) {

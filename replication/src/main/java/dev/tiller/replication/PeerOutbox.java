@@ -1,9 +1,10 @@
 package dev.tiller.replication;
 
-import dev.tiller.replication.format.PeerFrame;
-import dev.tiller.replication.format.PeerMessage;
-import dev.tiller.shard.DiskReserve;
+import dev.tiller.raft.RaftMessage.AppendRequest;
+import dev.tiller.replication.peer.PeerFrameWriter;
+import dev.tiller.replication.peer.ShardMessage;
 import dev.tiller.transport.EventLoop;
+import dev.tiller.transport.buffer.BufferPool;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 
@@ -22,7 +23,7 @@ final class PeerOutbox {
   private static final int CONGESTION_TIMEOUT_TICKS = 3;
 
   private static final class PeerQueue {
-    final ArrayDeque<PeerMessage> messages = new ArrayDeque<>();
+    final ArrayDeque<PeerFrameWriter> frames = new ArrayDeque<>(1);
     long sizeBytes;
     int congestedMs;
   }
@@ -31,6 +32,7 @@ final class PeerOutbox {
   private final int loopIndex;
   private final EventLoop eventLoop;
   private final PeerLink link;
+  private final int maxFrameBytes;
   private final Int2ObjectLinkedOpenHashMap<PeerQueue> queues = new Int2ObjectLinkedOpenHashMap<>();
   private boolean isRetryScheduled;
 
@@ -39,9 +41,16 @@ final class PeerOutbox {
     this.loopIndex = loopIndex;
     this.eventLoop = host.environment.loops().get(loopIndex);
     this.link = host.environment.peerLink();
+    // The receiver of a frame that exceeds a slab must allocate it on the heap.
+    maxFrameBytes = Math.min(host.settings.maxBatchBytes(), BufferPool.SLAB_BYTES);
   }
 
-  void addMessage(int brokerId, PeerMessage message) {
+  void addMessage(int brokerId, ShardMessage message) {
+    int entryBytes =
+        message instanceof ShardMessage.Raft raft
+                && raft.message().body() instanceof AppendRequest request
+            ? request.getSizeBytes()
+            : 0;
     PeerQueue queue = queues.get(brokerId);
     if (queue == null) {
       queue = new PeerQueue();
@@ -49,25 +58,35 @@ final class PeerOutbox {
     }
     // Heartbeats and acknowledgements are small, and losing them would stall other shards.
     if (queue.sizeBytes >= MAX_QUEUED_WINDOWS * host.settings.raft().maxInflightBytes()
-        && message.getRaft().getAppendRequest().getEntriesCount() > 0
+        && entryBytes > 0
         && !link.isWritable(loopIndex, brokerId)) {
       host.metrics.droppedMessages.increment();
       return;
     }
-    queue.messages.add(message);
-    queue.sizeBytes += message.getSerializedSize();
+    PeerFrameWriter frame = queue.frames.peekLast();
+    if (frame == null || frame.getSizeBytes() + entryBytes >= maxFrameBytes) {
+      frame = new PeerFrameWriter();
+      queue.frames.add(frame);
+    } else {
+      queue.sizeBytes -= frame.getSizeBytes();
+    }
+    frame.addMessage(message);
+    queue.sizeBytes += frame.getSizeBytes();
   }
 
   void sendFrames() {
     for (int count = queues.size(); count > 0; count--) {
       int brokerId = queues.firstIntKey();
       PeerQueue queue = queues.removeFirst();
-      while (!queue.messages.isEmpty() && link.isWritable(loopIndex, brokerId)) {
+      while (!queue.frames.isEmpty() && link.isWritable(loopIndex, brokerId)) {
         sendFrame(brokerId, queue);
       }
       if (queue.congestedMs >= CONGESTION_TIMEOUT_TICKS * host.settings.tickMs()) {
-        host.metrics.droppedMessages.increment(queue.messages.size());
-      } else if (!queue.messages.isEmpty()) {
+        for (PeerFrameWriter frame : queue.frames) {
+          host.metrics.droppedMessages.increment(frame.getMessageCount());
+          frame.discard();
+        }
+      } else if (!queue.frames.isEmpty()) {
         queues.put(brokerId, queue);
       }
     }
@@ -84,20 +103,14 @@ final class PeerOutbox {
   }
 
   private void sendFrame(int brokerId, PeerQueue queue) {
-    PeerFrame.Builder frame =
-        PeerFrame.newBuilder()
-            .setDrainBytesPerMs(host.getShardDrainBytesPerMs())
-            .setDiskReserveLow(host.disk.isReserveLow())
-            .setDiskReserveExhausted(host.disk.getReserve() == DiskReserve.EXHAUSTED);
-    long frameBytes = 0;
-    while (!queue.messages.isEmpty() && frameBytes < host.settings.maxBatchBytes()) {
-      PeerMessage message = queue.messages.removeFirst();
-      frame.addMessages(message);
-      frameBytes += message.getSerializedSize();
-    }
-    queue.sizeBytes -= frameBytes;
+    PeerFrameWriter frame = queue.frames.removeFirst();
+    queue.sizeBytes -= frame.getSizeBytes();
     queue.congestedMs = 0;
-    link.send(loopIndex, brokerId, frame.build());
+    link.send(
+        loopIndex,
+        brokerId,
+        frame.completeFrame(host.getShardDrainBytesPerMs(), host.disk.getReserve()));
+    frame.discard();
     host.metrics.sentFrames.increment();
   }
 }

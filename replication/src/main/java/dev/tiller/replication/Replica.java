@@ -5,6 +5,7 @@ import dev.tiller.raft.Entry;
 import dev.tiller.raft.Membership;
 import dev.tiller.raft.RaftHost;
 import dev.tiller.raft.RaftMessage;
+import dev.tiller.raft.RaftMessage.AppendRequest;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.RecoveredState;
 import dev.tiller.raft.Role;
@@ -15,7 +16,6 @@ import dev.tiller.replication.format.DiscardPermit;
 import dev.tiller.replication.format.PeerMessage;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.log.EntryPositions;
-import dev.tiller.replication.rows.ArraySlice;
 import dev.tiller.replication.rows.BufferStack;
 import dev.tiller.replication.store.Records;
 import dev.tiller.replication.store.SoleCopyMarker;
@@ -122,6 +122,7 @@ final class Replica {
     stopSession();
     snapshotSenders.close();
     rows.close();
+    node.close();
     repair.setDamaged(false);
   }
 
@@ -173,18 +174,18 @@ final class Replica {
   }
 
   void onRaftMessage(RaftMessage message) {
-    if (message.getAppendRequest().getEntriesCount() > 0
+    if (message.hasEntries()
         && (host.backPressure.shouldDropEntries() || repair.shouldDropEntries())) {
       host.metrics.droppedMessages.increment();
       return;
     }
-    if (message.hasAppendRequest() && !catchUpLimiter.admitRequest(message.getAppendRequest())) {
+    if (message.body() instanceof AppendRequest request && !catchUpLimiter.admitRequest(request)) {
       return;
     }
     node.onMessage(message);
     advance();
-    if (message.hasAppendRequest() && message.getAppendRequest().getEntriesCount() == 0) {
-      reportNewerCommit(message.getSenderId(), message.getAppendRequest().getCommitIndex());
+    if (message.body() instanceof AppendRequest request && !message.hasEntries()) {
+      reportNewerCommit(message.senderId(), request.commitIndex());
     }
   }
 
@@ -286,6 +287,7 @@ final class Replica {
         entry != null;
         entry = node.pollCommittedEntry()) {
       applyEntry(entry);
+      entry.payload().release();
     }
     if (node.isTransferringLeadership() || (session != null && session.isSplitting())) {
       deferredAppends.stopDeferring();
@@ -362,11 +364,11 @@ final class Replica {
     if (!entry.hasPayload()) {
       return;
     }
-    MutationDecoder decoder = new MutationDecoder().reset(ArraySlice.wrapBytes(entry.getPayload()));
+    MutationDecoder decoder = new MutationDecoder().reset(entry.payload());
     rows.buffers.applyMutations(decoder);
     host.checkpoints.checkBufferSize();
-    if (session != null && session.getTerm() == entry.getTerm()) {
-      session.onEntryApplied(entry.getIndex());
+    if (session != null && session.getTerm() == entry.term()) {
+      session.onEntryApplied(entry.index());
     }
     Split split = decoder.getSplit();
     if (split != null) {
@@ -427,7 +429,7 @@ final class Replica {
       long position = shard.log.appendEntry(entry, node.getAppliedIndex());
       loop.trackWrite(position, Replica.this, writeSequence);
       if (session == null) {
-        host.disk.recordAdmission(entry.getSerializedSize());
+        host.disk.recordAdmission(entry.getSizeBytes());
       }
     }
 

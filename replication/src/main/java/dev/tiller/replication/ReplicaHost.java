@@ -1,18 +1,17 @@
 package dev.tiller.replication;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.protocol.waits.WaitLog;
 import dev.tiller.protocol.wire.ShardRoute;
-import dev.tiller.replication.format.PeerFrame;
-import dev.tiller.replication.format.PeerMessage;
+import dev.tiller.replication.peer.PeerFrame;
+import dev.tiller.replication.peer.ShardMessage;
 import dev.tiller.replication.recovery.Recovery;
 import dev.tiller.replication.store.StoredLocalRecords;
 import dev.tiller.shard.ShardService;
 import dev.tiller.shard.replica.LocalRecords;
 import dev.tiller.shard.replica.ReplicaManager;
 import dev.tiller.transport.EventLoop;
-import dev.tiller.transport.Frames;
+import dev.tiller.transport.buffer.MalformedBufferException;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -97,14 +96,17 @@ public final class ReplicaHost implements AutoCloseable {
     return host.loops.stream().allMatch(ReplicaLoop::isReady);
   }
 
-  /** Handles a frame that an authenticated broker gave to its {@link PeerLink}. */
-  public void onPeerFrame(EventLoop currentLoop, int sourceBrokerId, ByteString encodedFrame)
-      throws InvalidProtocolBufferException {
-    PeerFrame frame = Frames.parseAliased(PeerFrame.parser(), encodedFrame);
+  /**
+   * Handles a borrowed frame that an authenticated broker gave to its {@link PeerLink}.
+   *
+   * @throws MalformedBufferException if it is malformed
+   */
+  public void onPeerFrame(EventLoop currentLoop, int sourceBrokerId, SharedBuffer encodedFrame) {
+    PeerFrame frame = PeerFrame.decodeFrame(encodedFrame);
     if (!commands.isStarted()) {
       return;
     }
-    List<PeerMessage> messages = frame.getMessagesList();
+    List<ShardMessage> messages = frame.messages();
     int startIndex = 0;
     while (startIndex < messages.size()) {
       ReplicaLoop loop = assignLoop(messages.get(startIndex), sourceBrokerId);
@@ -113,11 +115,16 @@ public final class ReplicaHost implements AutoCloseable {
           && assignLoop(messages.get(endIndex), sourceBrokerId) == loop) {
         endIndex++;
       }
-      List<PeerMessage> run = messages.subList(startIndex, endIndex);
+      List<ShardMessage> run = messages.subList(startIndex, endIndex);
       if (loop.eventLoop.equals(currentLoop)) {
         loop.onPeerMessages(sourceBrokerId, run, frame);
       } else {
-        loop.eventLoop.execute(() -> loop.onPeerMessages(sourceBrokerId, run, frame));
+        encodedFrame.retain();
+        loop.eventLoop.execute(
+            () -> {
+              loop.onPeerMessages(sourceBrokerId, run, frame);
+              encodedFrame.release();
+            });
       }
       startIndex = endIndex;
     }
@@ -141,7 +148,7 @@ public final class ReplicaHost implements AutoCloseable {
     return host.loops.get(host.directory.getLoopIndex(shardId));
   }
 
-  private ReplicaLoop assignLoop(PeerMessage message, int senderId) {
-    return host.loops.get(host.directory.assignLoop(message.getShardId(), senderId));
+  private ReplicaLoop assignLoop(ShardMessage message, int senderId) {
+    return host.loops.get(host.directory.assignLoop(message.shardId(), senderId));
   }
 }

@@ -3,15 +3,16 @@ package dev.tiller.replication;
 import dev.tiller.protocol.waits.WaitProbes;
 import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.Wait;
-import dev.tiller.replication.format.PeerFrame;
-import dev.tiller.replication.format.PeerMessage;
 import dev.tiller.replication.log.EntryPositions;
+import dev.tiller.replication.peer.PeerFrame;
+import dev.tiller.replication.peer.ShardMessage;
 import dev.tiller.replication.recovery.RecoveredShard;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore.ReadCallback;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.wal.WalAppender;
 import dev.tiller.transport.EventLoop;
+import dev.tiller.transport.buffer.MalformedBufferException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -114,7 +115,7 @@ final class ReplicaLoop {
     return hasAbsentPeer;
   }
 
-  void sendMessage(int receiverId, PeerMessage message) {
+  void sendMessage(int receiverId, ShardMessage message) {
     outbox.addMessage(receiverId, message);
     scheduleFlush();
   }
@@ -143,18 +144,28 @@ final class ReplicaLoop {
     shards.listReplicas().forEach(Replica::advance);
   }
 
-  void onPeerMessages(int senderId, List<PeerMessage> messages, PeerFrame frame) {
+  void onPeerMessages(int senderId, List<ShardMessage> messages, PeerFrame frame) {
     if (brokerId == 0) {
       // A frame can be read on this loop between the host's start and this loop's start task.
       return;
     }
-    if (drainLimits.recordReport(
-        senderId, frame.getDrainBytesPerMs(), DrainLimits.getReserve(frame))) {
+    if (drainLimits.recordReport(senderId, frame.drainBytesPerMs(), frame.reserve())) {
       shards.listReplicas().forEach(Replica::updateDiskLimits);
     }
     for (int index = 0; index < messages.size(); index++) {
-      PeerMessage message = messages.get(index);
-      shards.getOrAddShard(message.getShardId()).onMessage(senderId, message);
+      ShardMessage message = messages.get(index);
+      LocalShard shard = shards.getOrAddShard(message.shardId());
+      try {
+        if (message instanceof ShardMessage.Raft raft) {
+          shard.onRaftMessage(raft.message());
+        } else if (message instanceof ShardMessage.Control control) {
+          shard.onControlMessage(senderId, control.message());
+        }
+      } catch (MalformedBufferException exception) {
+        // The connection would treat it as an invalid frame and continue with a half-applied entry.
+        throw new IllegalStateException(
+            "shard " + shard.shardId + " has malformed data", exception);
+      }
     }
   }
 

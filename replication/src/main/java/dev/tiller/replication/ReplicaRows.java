@@ -1,6 +1,5 @@
 package dev.tiller.replication;
 
-import com.google.protobuf.ByteString;
 import dev.tiller.raft.Entry;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.Verification;
@@ -16,6 +15,7 @@ import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.mutation.Split;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -82,11 +82,14 @@ final class ReplicaRows {
     buffers.releaseBuffer(buffers.freezeBuffer());
   }
 
-  /** Returns an entry's payload without the values of rows that are known to be deleted. */
-  ByteString compactPayload(Entry entry) {
+  /**
+   * Returns an entry's payload without the values of rows that are known to be deleted. The caller
+   * must release it.
+   */
+  SharedBuffer compactPayload(Entry entry) {
     boolean isInActiveBuffer =
-        entry.getIndex() > checkpointIndex && entry.getIndex() <= node.getAppliedIndex();
-    return isInActiveBuffer ? buffers.compactPayload(entry.getPayload()) : entry.getPayload();
+        entry.index() > checkpointIndex && entry.index() <= node.getAppliedIndex();
+    return isInActiveBuffer ? buffers.compactPayload(entry.payload()) : entry.payload().retain();
   }
 
   /** Reads every checkpointed row, one page at a time, and then calls one of the two arguments. */

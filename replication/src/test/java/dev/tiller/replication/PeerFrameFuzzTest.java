@@ -3,23 +3,24 @@ package dev.tiller.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.tiller.raft.AppendRequest;
 import dev.tiller.raft.Memberships;
 import dev.tiller.raft.RaftMessage;
+import dev.tiller.raft.RaftMessage.AppendRequest;
+import dev.tiller.raft.Verification;
 import dev.tiller.replication.fixture.Mutator;
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
-import dev.tiller.replication.format.PeerFrame;
 import dev.tiller.replication.format.PeerMessage;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.format.SnapshotChunk;
 import dev.tiller.replication.format.SnapshotOffer;
 import dev.tiller.replication.format.SnapshotRow;
+import dev.tiller.replication.peer.ShardMessage;
 import dev.tiller.replication.store.Records;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.mutation.RowKeys;
+import dev.tiller.transport.buffer.MalformedBufferException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -67,7 +68,7 @@ class PeerFrameFuzzTest {
     for (ByteString frame : frames) {
       try {
         broker.receiveFrame(SENDER_ID, frame);
-      } catch (InvalidProtocolBufferException e) {
+      } catch (MalformedBufferException e) {
         malformedCount++;
       }
       cluster.advanceMs(100);
@@ -75,23 +76,20 @@ class PeerFrameFuzzTest {
   }
 
   private static List<ByteString> createFrames() {
-    RaftMessage.Builder heartbeat =
-        RaftMessage.newBuilder()
-            .setSenderId(SENDER_ID)
-            .setTerm(2)
-            .setIncarnation(1)
-            .setAppendRequest(AppendRequest.newBuilder().setPreviousIndex(1).setPreviousTerm(1));
+    RaftMessage heartbeat =
+        new RaftMessage(
+            SENDER_ID, 2, 1, Verification.UNVERIFIED, new AppendRequest(1, 1, List.of(), 0, 0, 0));
     SnapshotOffer.Builder offer =
         SnapshotOffer.newBuilder().setTerm(2).setBaseIndex(1).setCheckpoint(CHECKPOINT);
     List<ByteString> frames = new ArrayList<>();
+    frames.add(TestBroker.encodeFrame(new ShardMessage.Raft(SHARD_ID, heartbeat)));
     for (PeerMessage.Builder message :
         List.of(
-            PeerMessage.newBuilder().setRaft(heartbeat),
             PeerMessage.newBuilder().setSnapshotOffer(offer),
             PeerMessage.newBuilder().setSnapshotChunk(createChunk(1)),
             PeerMessage.newBuilder().setSnapshotChunk(createChunk(2).setCheckpoint(CHECKPOINT)))) {
       frames.add(
-          PeerFrame.newBuilder().addMessages(message.setShardId(SHARD_ID)).build().toByteString());
+          TestBroker.encodeFrame(new ShardMessage.Control(message.setShardId(SHARD_ID).build())));
     }
     return frames;
   }

@@ -5,10 +5,14 @@ import static dev.tiller.replication.fixture.TestCluster.SETTINGS;
 import static dev.tiller.replication.fixture.TestCluster.SHARD_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.tiller.raft.RaftMessage;
+import dev.tiller.raft.RaftMessage.VoteRequest;
+import dev.tiller.raft.Verification;
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
-import dev.tiller.replication.format.PeerFrame;
 import dev.tiller.replication.format.PeerMessage;
+import dev.tiller.replication.peer.ShardMessage;
 import dev.tiller.replication.store.Records;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowStore;
@@ -176,19 +180,18 @@ class SplitAndMoveTest {
         .setIndex(parent.appliedIndex())
         .setChildShardId(CHILD_ID);
     // The child's messages wait for its loop while the parent's offer is handled inline.
-    PeerMessage.Builder preVote = PeerMessage.newBuilder().setShardId(CHILD_ID);
-    preVote.getRaftBuilder().setSenderId(leader.id).getVoteRequestBuilder().setPreVote(true);
-    PeerFrame offers =
-        PeerFrame.newBuilder()
-            .addMessages(preVote)
-            .addMessages(createOffer(leader.listReplicas().get(1)))
-            .addMessages(parentOffer)
-            .build();
+    RaftMessage preVote =
+        new RaftMessage(leader.id, 0, 0, Verification.UNVERIFIED, new VoteRequest(true, 0, 0));
+    ByteString offers =
+        TestBroker.encodeFrame(
+            new ShardMessage.Raft(CHILD_ID, preVote),
+            new ShardMessage.Control(createOffer(leader.listReplicas().get(1)).build()),
+            new ShardMessage.Control(parentOffer.build()));
     leader.crash();
     cluster.getBroker(2).crash();
     follower.start();
     cluster.advanceMs(SETTINGS.tickMs());
-    follower.receiveFrame(leader.id, offers.toByteString());
+    follower.receiveFrame(leader.id, offers);
     cluster.waitUntil(() -> follower.getMetric("snapshots.aborted") == 2);
 
     leader.disk = TestBroker.Disk.createEmpty();

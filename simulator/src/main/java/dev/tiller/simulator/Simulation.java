@@ -71,6 +71,7 @@ public final class Simulation {
       }
       inspector.awaitEqualReplicas();
       workload.checkRevocation();
+      inspector.awaitReleasedBuffers();
     } catch (AssertionError failure) {
       cluster.getScheduler().writeTrace(inspector::describeReplicas);
       throw failure;

@@ -159,7 +159,9 @@ class DataDirectoryTest {
     ByteString header = ByteString.copyFromUtf8(Thread.currentThread().getName());
     for (int i = 0; i < 200; i++) {
       ByteString body = ByteString.copyFromUtf8(Integer.toString(i).repeat(20 * i));
-      appended.put(appender.append(header, body), header.concat(body));
+      appended.put(
+          appender.append(header.asReadOnlyByteBuffer(), body.asReadOnlyByteBuffer()),
+          header.concat(body));
     }
   }
 }

@@ -1,7 +1,6 @@
 package dev.tiller.broker.connection;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.MessageLite;
 import dev.tiller.protocol.routing.HedgedConnection;
 import dev.tiller.protocol.routing.ReconnectBackoff;
 import dev.tiller.protocol.wire.ConnectionStatus;
@@ -67,11 +66,11 @@ public final class ReplicationLinks implements PeerLink {
   }
 
   @Override
-  public void send(int loopIndex, int brokerId, MessageLite frame) {
+  public void send(int loopIndex, int brokerId, List<SharedBuffer> frameParts) {
     linksByLoop
         .get(loopIndex)
         .computeIfAbsent(brokerId, unused -> new Link(loopIndex, brokerId))
-        .sendFrame(frame);
+        .sendFrame(frameParts);
   }
 
   @Override
@@ -98,13 +97,13 @@ public final class ReplicationLinks implements PeerLink {
       backoff = new ReconnectBackoff(loop, MIN_RECONNECT_DELAY_MS, MAX_RECONNECT_DELAY_MS);
     }
 
-    void sendFrame(MessageLite frame) {
+    void sendFrame(List<SharedBuffer> frameParts) {
       long nowMs = loop.getMonotonicMs();
       if (connection == null && nowMs >= reconnectAtMs) {
         openConnection();
       }
       if (connection != null) {
-        connection.send(frame);
+        connection.send(frameParts);
         closeIfUnconfirmed(connection, nowMs);
       }
     }

@@ -1,6 +1,5 @@
 package dev.tiller.broker.connection;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.protocol.wire.ConnectionStatus;
 import dev.tiller.replication.ReplicaHost;
 import dev.tiller.transport.Connection;
@@ -20,8 +19,8 @@ public final class ReplicationReceiver implements FrameReceiver {
   }
 
   @Override
-  public void onFrame(SharedBuffer frame) throws InvalidProtocolBufferException {
-    host.onPeerFrame(connection.getLoop(), peerId, frame.copyToByteString());
+  public void onFrame(SharedBuffer frame) {
+    host.onPeerFrame(connection.getLoop(), peerId, frame);
     long nowMs = connection.getLoop().getMonotonicMs();
     if (nowMs >= nextConfirmationMs) {
       nextConfirmationMs = nowMs + ReplicationLinks.CONFIRMATION_INTERVAL_MS;

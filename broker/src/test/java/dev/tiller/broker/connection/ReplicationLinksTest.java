@@ -42,7 +42,7 @@ class ReplicationLinksTest {
   }
 
   private FakeConnection openUnwritableLink() {
-    links.send(0, PEER_ID, Hello.getDefaultInstance());
+    links.send(0, PEER_ID, List.of());
     return connections.get(0);
   }
 

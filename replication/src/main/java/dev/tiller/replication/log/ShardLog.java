@@ -65,9 +65,8 @@ public final class ShardLog {
   /** Writes an entry and returns the record's position. */
   public long appendEntry(Entry entry, long appliedIndex) {
     cancelRelocation();
-    long position =
-        appender.append(createRecord().setEntry(entry).setAppliedIndex(appliedIndex).build());
-    positions.addEntry(entry.getIndex(), position, entry.getSerializedSize());
+    long position = appendRecord(WalRecord.ENTRY_FIELD_NUMBER, entry, appliedIndex);
+    positions.addEntry(entry.index(), position, entry.getSizeBytes());
     return position;
   }
 
@@ -144,11 +143,12 @@ public final class ShardLog {
   }
 
   long appendRelocatedEntry(Entry entry) {
-    return appender.append(createRecord().setRelocatedEntry(entry).build());
+    return appendRecord(WalRecord.RELOCATED_ENTRY_FIELD_NUMBER, entry, 0);
   }
 
-  private WalRecord.Builder createRecord() {
-    return WalRecord.newBuilder().setShardId(shardId).setGeneration(hardState.getGeneration());
+  private long appendRecord(int entryField, Entry entry, long appliedIndex) {
+    return EntryRecords.appendRecord(
+        appender, shardId, hardState.getGeneration(), appliedIndex, entryField, entry);
   }
 
   private List<Entry> readRecords(long[] recordPositions) {
@@ -156,7 +156,7 @@ public final class ShardLog {
     List<Entry> entries = new ArrayList<>();
     if (payloads != null) {
       for (ByteString payload : payloads) {
-        entries.add(Records.getEntry(Records.parseRecord(WalRecord.parser(), payload)));
+        entries.add(EntryRecords.getEntry(Records.parseRecord(WalRecord.parser(), payload)));
       }
     }
     return entries;

@@ -7,10 +7,9 @@ import dev.tiller.replication.format.HardState;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.format.WalRecord;
 import dev.tiller.replication.log.EntryPositions;
-import dev.tiller.replication.rows.ArraySlice;
+import dev.tiller.replication.log.EntryRecords;
 import dev.tiller.replication.rows.BufferMemory;
 import dev.tiller.replication.rows.BufferStack;
-import dev.tiller.replication.store.Records;
 import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.storage.CorruptionException;
 import java.util.ArrayDeque;
@@ -140,12 +139,12 @@ public final class RecoveredShard {
    * Returns whether a record that fails its checksum fits this shard, and if so records its loss.
    */
   boolean claimDamagedRecord(WalRecord record) {
-    Entry entry = Records.getEntry(record);
-    if (entry.getIndex() > 0 && (checkpoint == null || entry.getIndex() <= applied.getIndex())) {
+    Entry entry = EntryRecords.getEntry(record);
+    if (entry.index() > 0 && (checkpoint == null || entry.index() <= applied.getIndex())) {
       return true;
     }
     boolean isClaimed =
-        record.hasTerm() || (entry.getIndex() > 0 && (hasLostRecord || continuesLog(entry)));
+        record.hasTerm() || (entry.index() > 0 && (hasLostRecord || continuesLog(entry)));
     if (isClaimed) {
       onRecordLost();
     }
@@ -168,17 +167,16 @@ public final class RecoveredShard {
       throw new CorruptionException(
           "the checkpoint of shard " + shardId + " is older than WAL position " + position);
     }
-    Entry entry = Records.getEntry(record);
-    long index = entry.getIndex();
+    Entry entry = EntryRecords.getEntry(record);
+    long index = entry.index();
     if (record.hasRelocatedEntry()
         && (index <= applied.getIndex()
-            || (positions.containsEntry(index)
-                && raftState.containsEntry(index, entry.getTerm())))) {
+            || (positions.containsEntry(index) && raftState.containsEntry(index, entry.term())))) {
       // Replaying the copy would truncate later entries, which an interrupted relocation lacks.
       return;
     }
     if (mayHaveGap && !continuesLog(entry)) {
-      raftState.replayTerm(entry.getTerm());
+      raftState.replayTerm(entry.term());
       hasLostRecord |= index > applied.getIndex();
       return;
     }
@@ -187,22 +185,22 @@ public final class RecoveredShard {
       hasLostRecord = false;
     }
     raftState.replayEntry(entry);
-    positions.addEntry(index, position, entry.getSerializedSize());
-    while (!unappliedEntries.isEmpty() && unappliedEntries.getLast().getIndex() >= index) {
-      unappliedBytes -= unappliedEntries.removeLast().getSerializedSize();
+    positions.addEntry(index, position, entry.getSizeBytes());
+    while (!unappliedEntries.isEmpty() && unappliedEntries.getLast().index() >= index) {
+      unappliedBytes -= unappliedEntries.removeLast().getSizeBytes();
     }
     if (isApplying && index > applied.getIndex()) {
       unappliedEntries.add(entry);
-      unappliedBytes += entry.getSerializedSize();
+      unappliedBytes += entry.getSizeBytes();
       applyEntries(record.getAppliedIndex());
     }
   }
 
   /** Until the log reaches the applied state, it may start anew anywhere up to that state. */
   private boolean continuesLog(Entry entry) {
-    long previousIndex = entry.getIndex() - 1;
-    return raftState.containsEntry(previousIndex, entry.getPreviousTerm())
-        || (previousIndex == applied.getIndex() && entry.getPreviousTerm() == applied.getTerm())
+    long previousIndex = entry.index() - 1;
+    return raftState.containsEntry(previousIndex, entry.previousTerm())
+        || (previousIndex == applied.getIndex() && entry.previousTerm() == applied.getTerm())
         || (previousIndex < applied.getIndex()
             && !raftState.containsEntry(applied.getIndex(), applied.getTerm()));
   }
@@ -210,21 +208,20 @@ public final class RecoveredShard {
   private void applyEntries(long maxIndex) {
     while (applied.getIndex() < maxIndex
         && !unappliedEntries.isEmpty()
-        && unappliedEntries.getFirst().getIndex() == applied.getIndex() + 1) {
+        && unappliedEntries.getFirst().index() == applied.getIndex() + 1) {
       Entry entry = unappliedEntries.removeFirst();
-      unappliedBytes -= entry.getSerializedSize();
+      unappliedBytes -= entry.getSizeBytes();
       if (entry.hasPayload()) {
-        MutationDecoder decoder =
-            new MutationDecoder().reset(ArraySlice.wrapBytes(entry.getPayload()));
+        MutationDecoder decoder = new MutationDecoder().reset(entry.payload());
         if (decoder.getSplit() != null) {
           stopApplying();
           return;
         }
         buffers.applyMutations(decoder);
       } else if (entry.hasMembership()) {
-        applied.setMembership(entry.getMembership());
+        applied.setMembership(entry.membership());
       }
-      applied.setIndex(entry.getIndex()).setTerm(entry.getTerm());
+      applied.setIndex(entry.index()).setTerm(entry.term());
     }
   }
 }

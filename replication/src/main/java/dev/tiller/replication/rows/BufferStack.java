@@ -1,6 +1,5 @@
 package dev.tiller.replication.rows;
 
-import com.google.protobuf.ByteString;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.mutation.BufferedRow;
 import dev.tiller.shard.mutation.MutationDecoder;
@@ -46,7 +45,7 @@ public final class BufferStack {
   }
 
   /** Returns a payload that the active buffer has applied, without the values of deleted rows. */
-  public ByteString compactPayload(ByteString payload) {
+  public SharedBuffer compactPayload(SharedBuffer payload) {
     return PayloadCompactor.compactPayload(payload, buffers.get(0));
   }
 

@@ -1,6 +1,5 @@
 package dev.tiller.replication.rows;
 
-import com.google.protobuf.ByteString;
 import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.shard.mutation.MutationEncoder;
 import dev.tiller.transport.buffer.BufferWriter;
@@ -20,8 +19,8 @@ final class PayloadCompactor {
   private PayloadCompactor() {}
 
   /** Compacts a payload that has been applied to {@code buffer}. */
-  static ByteString compactPayload(ByteString payload, WriteBuffer buffer) {
-    SharedBuffer source = ArraySlice.wrapBytes(payload);
+  static SharedBuffer compactPayload(SharedBuffer source, WriteBuffer buffer) {
+
     MutationDecoder decoder = new MutationDecoder().reset(source);
     BufferWriter writer = new BufferWriter();
     BitSet emptiedIndexes = new BitSet();
@@ -36,7 +35,7 @@ final class PayloadCompactor {
     }
     if (emptiedIndexes.isEmpty()) {
       writer.discard();
-      return payload;
+      return source.retain();
     }
     int splitOffset = MutationEncoder.writeSplit(writer, decoder.reset(source).getSplit());
     for (int index = 0; decoder.readMutation(); index++) {
@@ -44,9 +43,6 @@ final class PayloadCompactor {
       MutationEncoder.writeDescriptor(
           writer, decoder.getType(), decoder.getKeyLength(), valueLength, decoder.getDistance());
     }
-    SharedBuffer compacted = MutationEncoder.finishPayload(writer, splitOffset);
-    ByteString copy = compacted.copyToByteString();
-    compacted.release();
-    return copy;
+    return MutationEncoder.finishPayload(writer, splitOffset);
   }
 }

@@ -116,11 +116,6 @@ public final class DiskMonitor {
     return Math.max(MIN_DRAIN_BYTES_PER_MS, headroomBytes / DRAIN_HORIZON_MS / shardCount);
   }
 
-  /** Returns whether half of the reserved space is used too. */
-  public boolean isReserveLow() {
-    return reserve != DiskReserve.SUFFICIENT;
-  }
-
   /**
    * Returns whether a snapshot may take more space. An urgent one may use most of the reserve,
    * because nothing can be deleted from its shard until it is installed.

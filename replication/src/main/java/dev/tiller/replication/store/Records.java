@@ -3,13 +3,11 @@ package dev.tiller.replication.store;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import dev.tiller.raft.Entry;
 import dev.tiller.raft.Membership;
 import dev.tiller.raft.SnapshotMetadata;
 import dev.tiller.replication.format.CommittedEntry;
 import dev.tiller.replication.format.RouteRange;
 import dev.tiller.replication.format.ShardCheckpoint;
-import dev.tiller.replication.format.WalRecord;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.transport.Frames;
@@ -29,11 +27,6 @@ public final class Records {
     } catch (InvalidProtocolBufferException e) {
       throw new CorruptionException("malformed record of " + encoded.size() + " bytes", e);
     }
-  }
-
-  /** Returns the appended or relocated entry of {@code record}. */
-  public static Entry getEntry(WalRecord record) {
-    return record.hasRelocatedEntry() ? record.getRelocatedEntry() : record.getEntry();
   }
 
   /** Returns the checkpoint from which every replica of a new shard starts. */

@@ -5,7 +5,6 @@ import dev.tiller.raft.Entry;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.format.SnapshotChunk;
 import dev.tiller.replication.format.SnapshotRow;
-import dev.tiller.replication.rows.ArraySlice;
 import dev.tiller.replication.rows.WriteBuffer;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
@@ -67,8 +66,7 @@ public final class SnapshotReader implements AutoCloseable {
     byte[] endKey = nextKey.toByteArray();
     for (Entry entry : entries) {
       if (entry.hasPayload()) {
-        changes.applyMutationsBefore(
-            new MutationDecoder().reset(ArraySlice.wrapBytes(entry.getPayload())), endKey);
+        changes.applyMutationsBefore(new MutationDecoder().reset(entry.payload()), endKey);
       }
     }
     return changes.getSizeBytes() < maxBufferedBytes ? List.of() : takeChanges();

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Writes and reads rows in place in {@link RecentBatches}. A subclass seals and commits them. */
 public abstract class AbstractRowStore implements RowStore {
   protected final RecentBatches batches;
-  private final BufferWriter lookupKey = new BufferWriter();
+  private final BufferWriter lookupKey = BufferWriter.createOnHeap();
   private @Nullable SharedBuffer foundValue;
 
   protected AbstractRowStore(long hashSeed) {

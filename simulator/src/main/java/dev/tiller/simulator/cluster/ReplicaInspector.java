@@ -6,7 +6,9 @@ import dev.tiller.shard.RowKey;
 import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.simulator.runtime.Scheduler;
+import dev.tiller.simulator.runtime.SimulatedProcess;
 import dev.tiller.storage.checkpoint.KeyValue;
+import dev.tiller.transport.buffer.BufferTracker;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -63,6 +65,23 @@ public final class ReplicaInspector {
         throw new AssertionError(problem);
       }
       scheduler.runForMs(POLL_INTERVAL_MS);
+    }
+  }
+
+  /** Fails unless each running broker releases every buffer that it holds now. */
+  public void awaitReleasedBuffers() {
+    for (SimulatedBroker broker : cluster.listBrokers()) {
+      SimulatedProcess process = broker.getProcess();
+      BufferTracker buffers = process.replaceBufferTracker();
+      scheduler.runUntil(
+          () -> !process.isAlive() || buffers.getUnreleasedCount() == 0,
+          SimulatedCluster.PROGRESS_TIMEOUT_MS,
+          () ->
+              broker
+                  + " leaked "
+                  + buffers.getUnreleasedCount()
+                  + " buffers; "
+                  + buffers.describeOldestBuffer());
     }
   }
 

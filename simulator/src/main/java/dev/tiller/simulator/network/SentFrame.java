@@ -10,7 +10,7 @@ import dev.tiller.protocol.packed.SubscriptionStatus;
 import dev.tiller.protocol.wire.ConnectionStatus;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.Response;
-import dev.tiller.replication.format.PeerFrame;
+import dev.tiller.replication.peer.PeerFrame;
 import dev.tiller.transport.Frames;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.io.UncheckedIOException;
@@ -93,7 +93,7 @@ record SentFrame(Kind kind, ByteString bytes) {
         switch (kind) {
           case HELLO -> parseMessage(Hello.parser());
           case REQUESTS, RESPONSES -> decodeItems();
-          case REPLICATION -> parseMessage(PeerFrame.parser());
+          case REPLICATION -> PeerFrame.decodeFrame(SharedBuffer.copyOf(bytes));
         };
     return content.toString().replaceAll("\\s+", " ");
   }

@@ -1,5 +1,6 @@
 package dev.tiller.simulator.runtime;
 
+import dev.tiller.transport.buffer.BufferTracker;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ public final class SimulatedProcess {
   private final String host;
   private final @Nullable Hardware hardware;
   private final List<SimulatedThread> threads = new ArrayList<>();
+  private BufferTracker buffers = new BufferTracker();
   private long monotonicOffsetNanos;
   private long wallClockOffsetMs = WALL_CLOCK_ORIGIN_MS;
   private boolean alive = true;
@@ -37,6 +39,18 @@ public final class SimulatedProcess {
 
   public String getHost() {
     return host;
+  }
+
+  /** Returns the source of the buffers that the tasks of this process allocate. */
+  BufferTracker getBuffers() {
+    return buffers;
+  }
+
+  /** Starts a new tracker, and returns that of all earlier allocations. */
+  public BufferTracker replaceBufferTracker() {
+    BufferTracker previous = buffers;
+    buffers = new BufferTracker();
+    return previous;
   }
 
   public boolean isAlive() {

@@ -1,6 +1,7 @@
 package dev.tiller.simulator.runtime;
 
 import dev.tiller.transport.EventLoop;
+import dev.tiller.transport.buffer.BufferTracker;
 import io.micrometer.core.instrument.Timer;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -108,12 +109,17 @@ public final class SimulatedThread implements EventLoop {
     }
     runningTask = true;
     scheduler.setRunningThreadCosts(costs);
-    do {
-      scheduler.chargeWork(Work.TASK, 1);
-      tasks.remove().run();
-    } while (--remainingTaskCount > 0
-        && process.isAlive()
-        && (costs == null || !costs.hasSignificantCost()));
+    BufferTracker.setCurrent(process.getBuffers());
+    try {
+      do {
+        scheduler.chargeWork(Work.TASK, 1);
+        tasks.remove().run();
+      } while (--remainingTaskCount > 0
+          && process.isAlive()
+          && (costs == null || !costs.hasSignificantCost()));
+    } finally {
+      BufferTracker.setCurrent(null);
+    }
     scheduler.setRunningThreadCosts(null);
     runningTask = false;
     if (costs == null) {

@@ -22,6 +22,10 @@ final class PositionedChecksum {
     crc.update(bytes, offset, length);
   }
 
+  void update(ByteBuffer bytes) {
+    crc.update(bytes);
+  }
+
   int getValue() {
     return (int) crc.getValue();
   }

@@ -130,12 +130,13 @@ final class SegmentFiles implements AutoCloseable {
     Segment segment = manifest.findSegment(position);
     for (ByteBuffer buffer : batch.buffers()) {
       int offset = 0;
-      while (offset < buffer.limit()) {
+      long usedBytes = Math.min(buffer.capacity(), batch.endPosition() - position);
+      while (offset < usedBytes) {
         if (position == segment.getEndPosition()) {
           getFile(segment).sync();
           segment = manifest.findSegment(position);
         }
-        int length = (int) Math.min(buffer.limit() - offset, segment.getEndPosition() - position);
+        int length = (int) Math.min(usedBytes - offset, segment.getEndPosition() - position);
         getFile(segment).write(buffer.slice(offset, length), position - segment.startPosition());
         offset += length;
         position += length;

@@ -1,7 +1,7 @@
 package dev.tiller.storage.wal;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import java.nio.ByteBuffer;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.LongConsumer;
@@ -22,26 +22,23 @@ public final class WalAppender {
   /** The position of the last record appended. Guarded by the log's lock. */
   long lastRecordPosition;
 
-  WalAppender(WriteAheadLog log, Executor executor, LongConsumer onDurable) {
+  final RecordWriter writer;
+
+  WalAppender(WriteAheadLog log, RecordWriter writer, Executor executor, LongConsumer onDurable) {
     this.log = log;
+    this.writer = writer;
     this.executor = executor;
     this.onDurable = onDurable;
   }
 
   /** Appends a record whose payload is the serialized {@code message}. */
   public long append(MessageLite message) {
-    return log.appendRecord(this, message.getSerializedSize(), message::writeTo);
+    return append(ByteBuffer.allocate(0), ByteBuffer.wrap(message.toByteArray()));
   }
 
-  /** Appends a record whose payload is {@code header} followed by {@code body}. */
-  public long append(ByteString header, ByteString body) {
-    return log.appendRecord(
-        this,
-        Math.addExact(header.size(), body.size()),
-        output -> {
-          output.writeRawBytes(header);
-          output.writeRawBytes(body);
-        });
+  /** Appends a record whose payload is {@code header} followed by {@code body}, consuming both. */
+  public long append(ByteBuffer header, ByteBuffer body) {
+    return log.appendRecord(this, header, body);
   }
 
   void notifyDurable(long durablePosition) {

@@ -42,8 +42,14 @@ public final class WriteAheadLog implements AutoCloseable {
   /** Guards all following fields; the volatile ones may be read without it. */
   private final Object lock = new Object();
 
-  private final BatchEncoder encoder;
+  private final BatchBuffers buffers;
+  private final RecordWriter sealingWriter;
   private final List<WalAppender> appenders = new ArrayList<>();
+  private OpenBatch openBatch;
+
+  /** Writes the last sealed batch. Whoever completes that batch runs it. */
+  private volatile Runnable sealedBatchWrite = () -> {};
+
   private boolean flushScheduled;
   private volatile boolean stopped;
   private volatile long appendPosition;
@@ -60,7 +66,9 @@ public final class WriteAheadLog implements AutoCloseable {
     this.allocator = new SegmentAllocator(settings, environment, files, recovered, this::onFailure);
     this.writtenBytes = environment.meterRegistry().counter("tiller.wal.bytes");
     this.flushCount = environment.meterRegistry().counter("tiller.wal.flushes");
-    this.encoder = new BatchEncoder(settings, environment.fileSystem(), recovered.endPosition());
+    this.buffers = new BatchBuffers(settings, environment.fileSystem());
+    this.sealingWriter = new RecordWriter(settings);
+    this.openBatch = new OpenBatch(settings, buffers, recovered.endPosition());
     this.appendPosition = recovered.endPosition();
     this.durablePosition = recovered.endPosition();
   }
@@ -97,7 +105,7 @@ public final class WriteAheadLog implements AutoCloseable {
    * during back-pressure.
    */
   public WalAppender newAppender(Executor executor, LongConsumer onDurable) {
-    WalAppender appender = new WalAppender(this, executor, onDurable);
+    WalAppender appender = new WalAppender(this, new RecordWriter(settings), executor, onDurable);
     synchronized (lock) {
       appenders.add(appender);
     }
@@ -221,40 +229,53 @@ public final class WriteAheadLog implements AutoCloseable {
     }
   }
 
-  long appendRecord(WalAppender appender, int payloadBytes, BatchEncoder.PayloadWriter writer) {
+  long appendRecord(WalAppender appender, ByteBuffer header, ByteBuffer body) {
+    int payloadBytes = Math.addExact(header.remaining(), body.remaining());
     if (payloadBytes > MAX_RECORD_BYTES) {
       throw new IllegalArgumentException(
           "payload of " + payloadBytes + " bytes exceeds the limit of " + MAX_RECORD_BYTES);
     }
+    OpenBatch batch;
+    long position;
+    boolean startsFlush;
     synchronized (lock) {
       if (stopped) {
         return appendPosition;
       }
+      batch = openBatch;
       try {
-        appender.lastRecordPosition = encoder.appendRecord(payloadBytes, writer);
-      } catch (IOException | RuntimeException | OutOfMemoryError e) {
+        position = batch.reserveRecord(payloadBytes);
+      } catch (RuntimeException | OutOfMemoryError e) {
         // The open batch now holds a partial record and must never reach the disk.
         onFailure(new StorageException("cannot encode a WAL record", e));
         return appendPosition;
       }
-      appendPosition = encoder.getPosition();
-      if (!flushScheduled) {
-        flushScheduled = true;
-        environment.flushExecutor().execute(this::sealBatch);
-      }
-      return appender.lastRecordPosition;
+      appender.lastRecordPosition = position;
+      appendPosition = batch.getPosition();
+      startsFlush = !flushScheduled;
+      flushScheduled = true;
     }
+    appender.writer.writeRecord(batch, position, header, body);
+    if (batch.finishWriter()) {
+      continueFlush(sealedBatchWrite);
+    } else if (startsFlush) {
+      continueFlush(this::sealBatch);
+    }
+    return position;
   }
 
   private void sealBatch() {
+    OpenBatch sealedBatch;
     Batch batch;
     List<WalAppender> batchAppenders = new ArrayList<>();
     synchronized (lock) {
-      if (stopped || encoder.isEmpty()) {
+      if (stopped || openBatch.isEmpty()) {
         flushScheduled = false;
         return;
       }
-      batch = encoder.sealBatch();
+      sealedBatch = openBatch;
+      batch = sealedBatch.seal(sealingWriter);
+      openBatch = new OpenBatch(settings, buffers, batch.endPosition());
       appendPosition = batch.endPosition();
       for (WalAppender appender : appenders) {
         if (appender.lastRecordPosition >= batch.startPosition()) {
@@ -263,8 +284,14 @@ public final class WriteAheadLog implements AutoCloseable {
       }
     }
     Runnable write = () -> writeBatch(batch, batchAppenders);
-    if (allocator.reserveCapacity(batch.endPosition(), write)) {
-      write.run();
+    sealedBatchWrite =
+        () -> {
+          if (allocator.reserveCapacity(batch.endPosition(), write)) {
+            write.run();
+          }
+        };
+    if (sealedBatch.finishWriter()) {
+      sealedBatchWrite.run();
     }
   }
 
@@ -295,7 +322,7 @@ public final class WriteAheadLog implements AutoCloseable {
       }
       recipients = isBackPressured() ? List.copyOf(appenders) : batchAppenders;
       durablePosition = batch.endPosition();
-      encoder.recycleBuffers(batch);
+      buffers.recycleBuffers(batch);
     }
     writtenBytes.increment((double) batch.getSizeBytes());
     flushCount.increment();

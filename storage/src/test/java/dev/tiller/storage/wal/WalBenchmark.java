@@ -1,11 +1,11 @@
 package dev.tiller.storage.wal;
 
-import com.google.protobuf.ByteString;
 import dev.tiller.storage.file.LocalFileSystem;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -81,12 +81,12 @@ final class WalBenchmark {
   private static void measureIdleLatency(WriteAheadLog log) {
     Semaphore durable = new Semaphore(0);
     WalAppender appender = log.newAppender(Runnable::run, position -> durable.release());
-    ByteString payload = createPayload(2500);
+    ByteBuffer payload = createPayload(2500);
     long[] latenciesMicros = new long[500];
     for (int i = 0; i < latenciesMicros.length; i++) {
       LockSupport.parkNanos(1_000_000);
       long startNanos = System.nanoTime();
-      appender.append(ByteString.EMPTY, payload);
+      appender.append(ByteBuffer.allocate(0), payload.clear());
       durable.acquireUninterruptibly();
       latenciesMicros[i] = (System.nanoTime() - startNanos) / 1000;
     }
@@ -97,14 +97,14 @@ final class WalBenchmark {
   private static void appendAtRate(WriteAheadLog log, double bytesPerNano) {
     WalAppender appender =
         log.newAppender(Runnable::run, position -> log.release(position - RETAINED_BYTES));
-    ByteString payload = createPayload(RECORD_BYTES);
+    ByteBuffer payload = createPayload(RECORD_BYTES);
     long startNanos = System.nanoTime();
     long appendedBytes = 0;
     for (long elapsedNanos = 0;
         elapsedNanos < PHASE_NANOS;
         elapsedNanos = System.nanoTime() - startNanos) {
       if (appendedBytes < elapsedNanos * bytesPerNano && !log.isBackPressured()) {
-        appender.append(ByteString.EMPTY, payload);
+        appender.append(ByteBuffer.allocate(0), payload.clear());
         appendedBytes += RECORD_BYTES;
       } else {
         LockSupport.parkNanos(500_000);
@@ -112,10 +112,10 @@ final class WalBenchmark {
     }
   }
 
-  private static ByteString createPayload(int sizeBytes) {
+  private static ByteBuffer createPayload(int sizeBytes) {
     byte[] bytes = new byte[sizeBytes];
     new Random(1).nextBytes(bytes);
-    return ByteString.copyFrom(bytes);
+    return ByteBuffer.wrap(bytes);
   }
 
   private static long getCpuNanos() {

@@ -61,7 +61,9 @@ final class WalFixture {
     ByteString payload = ByteString.copyFrom(bytes);
     int headerBytes = random.nextInt(payloadBytes + 1);
     long position =
-        appender.append(payload.substring(0, headerBytes), payload.substring(headerBytes));
+        appender.append(
+            payload.substring(0, headerBytes).asReadOnlyByteBuffer(),
+            payload.substring(headerBytes).asReadOnlyByteBuffer());
     appended.put(position, payload);
     return position;
   }

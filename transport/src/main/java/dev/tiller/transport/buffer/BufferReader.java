@@ -5,6 +5,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.tiller.transport.Frames;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -57,6 +58,15 @@ public final class BufferReader {
 
   public int readUnsignedByte() {
     return buffer.getByte(skipBytes(1)) & 0xFF;
+  }
+
+  /** Reads one byte as an index into {@code elements}. */
+  public <T> T readElement(List<T> elements) {
+    int index = readUnsignedByte();
+    if (index >= elements.size()) {
+      throw new MalformedBufferException("code " + index + " is not an index of " + elements);
+    }
+    return elements.get(index);
   }
 
   public int readUnsignedShort() {

@@ -24,6 +24,15 @@ public final class BufferWriter {
   /** The first capacity of the next buffer, so that a steady load copies little when growing. */
   private int expectedBytes;
 
+  private boolean usesHeap;
+
+  /** Returns a writer for short-lived contents, whose heap memory its owner may keep for ever. */
+  public static BufferWriter createOnHeap() {
+    BufferWriter writer = new BufferWriter();
+    writer.usesHeap = true;
+    return writer;
+  }
+
   /** Returns the number of bytes written, which is the offset of the next one. */
   public int getPosition() {
     return position;
@@ -191,7 +200,8 @@ public final class BufferWriter {
   }
 
   private void replaceBuffer(int capacity) {
-    SharedBuffer replacement = SharedBuffer.allocate(capacity);
+    SharedBuffer replacement =
+        usesHeap ? SharedBuffer.wrap(new byte[capacity]) : SharedBuffer.allocate(capacity);
     if (position > 0) {
       replacement.putBytes(0, buffer, 0, position);
     }

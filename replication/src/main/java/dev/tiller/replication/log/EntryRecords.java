@@ -1,0 +1,80 @@
+package dev.tiller.replication.log;
+
+import static com.google.protobuf.CodedOutputStream.computeInt64Size;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
+import dev.tiller.raft.Entry;
+import dev.tiller.replication.format.StoredEntry;
+import dev.tiller.replication.format.WalRecord;
+import dev.tiller.storage.wal.WalAppender;
+import dev.tiller.transport.buffer.SharedBuffer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+
+/** Converts between entries and WAL records. */
+public final class EntryRecords {
+  /** Six numbers and two lengths, each with a tag. */
+  private static final int MAX_HEADER_BYTES = 8 * 11;
+
+  private EntryRecords() {}
+
+  /** Returns the appended or relocated entry of {@code record}. Its payload needs no release. */
+  public static Entry getEntry(WalRecord record) {
+    StoredEntry stored =
+        record.hasRelocatedEntry() ? record.getRelocatedEntry() : record.getEntry();
+    Entry entry = new Entry(stored.getIndex(), stored.getTerm(), stored.getPreviousTerm());
+    return switch (stored.getBodyCase()) {
+      case PAYLOAD -> entry.withPayload(SharedBuffer.copyOf(stored.getPayload()));
+      case MEMBERSHIP -> entry.withMembership(stored.getMembership());
+      case BODY_NOT_SET -> entry;
+    };
+  }
+
+  /**
+   * Appends a {@link WalRecord} whose field {@code entryField} holds {@code entry}, and returns its
+   * position. The entry's body comes last, so that the WAL copies it from its own buffer.
+   */
+  static long appendRecord(
+      WalAppender appender,
+      int shardId,
+      long generation,
+      long appliedIndex,
+      int entryField,
+      Entry entry) {
+    ByteBuffer body =
+        entry.hasMembership()
+            ? ByteBuffer.wrap(entry.membership().toByteArray())
+            : entry.payload().asByteBuffer(0, entry.payload().getLength());
+    int bodyField =
+        entry.hasMembership()
+            ? StoredEntry.MEMBERSHIP_FIELD_NUMBER
+            : StoredEntry.PAYLOAD_FIELD_NUMBER;
+    boolean hasBody = entry.kind() != Entry.Kind.NO_OP;
+    int entryBytes =
+        computeInt64Size(StoredEntry.INDEX_FIELD_NUMBER, entry.index())
+            + computeInt64Size(StoredEntry.TERM_FIELD_NUMBER, entry.term())
+            + computeInt64Size(StoredEntry.PREVIOUS_TERM_FIELD_NUMBER, entry.previousTerm())
+            + (hasBody ? computeInt64Size(bodyField, body.remaining()) + body.remaining() : 0);
+    byte[] header = new byte[MAX_HEADER_BYTES];
+    CodedOutputStream output = CodedOutputStream.newInstance(header);
+    try {
+      output.writeInt32(WalRecord.SHARD_ID_FIELD_NUMBER, shardId);
+      output.writeInt64(WalRecord.GENERATION_FIELD_NUMBER, generation);
+      output.writeInt64(WalRecord.APPLIED_INDEX_FIELD_NUMBER, appliedIndex);
+      output.writeTag(entryField, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+      output.writeUInt32NoTag(entryBytes);
+      output.writeInt64(StoredEntry.INDEX_FIELD_NUMBER, entry.index());
+      output.writeInt64(StoredEntry.TERM_FIELD_NUMBER, entry.term());
+      output.writeInt64(StoredEntry.PREVIOUS_TERM_FIELD_NUMBER, entry.previousTerm());
+      if (hasBody) {
+        output.writeTag(bodyField, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        output.writeUInt32NoTag(body.remaining());
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return appender.append(ByteBuffer.wrap(header, 0, output.getTotalBytesWritten()), body);
+  }
+}
