@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.shard.mutation.ByteArrays;
 import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.shard.mutation.MutationType;
+import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.Arrays;
 
@@ -93,11 +94,15 @@ final class RowRecords {
         arena.getChunk(address), Arena.getOffset(address) + HEADER_BYTES, getKeyLength(address));
   }
 
-  /** Returns a view of the value that is valid until the record is removed. */
-  ByteString viewValue(int address) {
-    int offset = Arena.getOffset(address) + HEADER_BYTES + getKeyLength(address);
-    return UnsafeByteOperations.unsafeWrap(
-        arena.getChunk(address), offset, getValueLength(address));
+  /** Adds a record to {@code batch}, which then shares its memory. */
+  void addToBatch(int address, CheckpointBatch batch) {
+    byte[] chunk = arena.getChunk(address);
+    int keyOffset = Arena.getOffset(address) + HEADER_BYTES;
+    if (hasType(address, MutationType.DELETE)) {
+      batch.deleteShared(chunk, keyOffset, getKeyLength(address));
+    } else {
+      batch.putShared(chunk, keyOffset, getKeyLength(address), getValueLength(address));
+    }
   }
 
   /** Returns a view of the value that is valid until the record changes. */

@@ -42,14 +42,8 @@ final class TableBuffer {
    * Rows of one route key follow in order of allocation, which is close to sequence order.
    */
   void addToBatch(CheckpointBatch batch) {
-    visitRecordsByKeyPrefix(
-        address -> {
-          if (records.hasType(address, MutationType.DELETE)) {
-            batch.delete(records.viewKey(address));
-          } else {
-            batch.put(records.viewKey(address), records.viewValue(address));
-          }
-        });
+    batch.reserveOperations(rowCount);
+    visitRecordsByKeyPrefix(address -> records.addToBatch(address, batch));
   }
 
   private void visitRecordsByKeyPrefix(IntConsumer visitor) {

@@ -25,6 +25,8 @@ public enum MetadataKind {
   /** The position before which the WAL is not needed: one unnamed {@code Int64Value}. */
   WAL_POSITION(6);
 
+  static final byte FIRST_KEY_BYTE = 0;
+
   private static final int PREFIX_BYTES = 2;
   private static final int PAGE_ROW_COUNT = 1024;
   private static final int PAGE_BYTES = 1 << 20;
@@ -70,16 +72,12 @@ public enum MetadataKind {
     return key.startsWith(createPrefix(code));
   }
 
-  static boolean isMetadataKey(ByteString key) {
-    return key.byteAt(0) == 0;
-  }
-
   /** Inverts {@link #createKey(int)}. */
   static int parseShardId(ByteString key) {
     return key.substring(PREFIX_BYTES).asReadOnlyByteBuffer().getInt();
   }
 
   private static ByteString createPrefix(int code) {
-    return ByteString.copyFrom(new byte[] {0, (byte) code});
+    return ByteString.copyFrom(new byte[] {FIRST_KEY_BYTE, (byte) code});
   }
 }

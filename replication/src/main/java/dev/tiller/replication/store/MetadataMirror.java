@@ -126,11 +126,11 @@ final class MetadataMirror implements CheckpointReader {
       CheckpointBatch batch,
       BiConsumer<ByteString, ByteString> onPut,
       Consumer<ByteString> onDelete) {
-    for (CheckpointBatch.Operation operation : batch.getOperations()) {
-      if (operation instanceof CheckpointBatch.Put put && MetadataKind.isMetadataKey(put.key())) {
+    for (CheckpointBatch.Operation operation :
+        batch.selectOperations(MetadataKind.FIRST_KEY_BYTE)) {
+      if (operation instanceof CheckpointBatch.Put put) {
         onPut.accept(put.key(), put.value());
-      } else if (operation instanceof CheckpointBatch.Delete delete
-          && MetadataKind.isMetadataKey(delete.key())) {
+      } else if (operation instanceof CheckpointBatch.Delete delete) {
         onDelete.accept(delete.key());
       }
     }

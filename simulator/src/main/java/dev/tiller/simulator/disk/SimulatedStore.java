@@ -117,7 +117,7 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
     applyBatch(batch, rows);
     unflushedBatches.add(batch);
     cachedUsage = null;
-    disk.chargeWork(Work.STORE_ROW, batch.getOperations().size());
+    disk.chargeWork(Work.STORE_ROW, batch.getOperationCount());
     disk.chargeWork(Work.DISK_BYTE, batch.getSizeBytes());
   }
 

@@ -1,11 +1,16 @@
 package dev.tiller.storage.checkpoint;
 
+import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 
-/** Operations that a {@link CheckpointStore} applies atomically and in order. Not thread-safe. */
+/**
+ * Operations that a {@link CheckpointStore} applies atomically and in order. An operation refers to
+ * a key that is followed by its value in a byte array, and needs no object. Not thread-safe.
+ */
 public final class CheckpointBatch {
   /** One change to the store. */
   public sealed interface Operation {}
@@ -19,26 +24,74 @@ public final class CheckpointBatch {
   /** Deletes the rows from {@code startKey}, inclusive, to {@code endKey}, exclusive. */
   public record DeleteRange(ByteString startKey, ByteString endKey) implements Operation {}
 
-  private final List<Operation> operations = new ArrayList<>();
+  /** The value of a range deletion is its end key. */
+  enum Type {
+    PUT,
+    DELETE,
+    DELETE_RANGE
+  }
+
+  private final ArrayList<Type> types = new ArrayList<>();
+  private final ArrayList<byte[]> arrays = new ArrayList<>();
+  private final IntArrayList keyOffsets = new IntArrayList();
+  private final IntArrayList keyLengths = new IntArrayList();
+  private final IntArrayList valueLengths = new IntArrayList();
   private long sizeBytes;
 
   public void put(ByteString key, ByteString value) {
-    operations.add(new Put(key, value));
-    sizeBytes += key.size() + value.size();
+    addCopy(Type.PUT, key, value);
   }
 
   public void delete(ByteString key) {
-    operations.add(new Delete(key));
-    sizeBytes += key.size();
+    addCopy(Type.DELETE, key, ByteString.EMPTY);
   }
 
   public void deleteRange(ByteString startKey, ByteString endKey) {
-    operations.add(new DeleteRange(startKey, endKey));
-    sizeBytes += startKey.size() + endKey.size();
+    addCopy(Type.DELETE_RANGE, startKey, endKey);
   }
 
+  /** Puts the row whose key and value are adjacent in {@code array}, which must not change. */
+  public void putShared(byte[] array, int keyOffset, int keyLength, int valueLength) {
+    addOperation(Type.PUT, array, keyOffset, keyLength, valueLength);
+  }
+
+  /** Deletes the row whose key is in {@code array}, which must not change. */
+  public void deleteShared(byte[] array, int keyOffset, int keyLength) {
+    addOperation(Type.DELETE, array, keyOffset, keyLength, 0);
+  }
+
+  /** Allocates the capacity for {@code operationCount} more operations. */
+  public void reserveOperations(int operationCount) {
+    int capacity = arrays.size() + operationCount;
+    types.ensureCapacity(capacity);
+    arrays.ensureCapacity(capacity);
+    keyOffsets.ensureCapacity(capacity);
+    keyLengths.ensureCapacity(capacity);
+    valueLengths.ensureCapacity(capacity);
+  }
+
+  /** Returns a view of each operation. */
   public List<Operation> getOperations() {
-    return Collections.unmodifiableList(operations);
+    List<Operation> operations = new ArrayList<>(arrays.size());
+    for (int index = 0; index < arrays.size(); index++) {
+      operations.add(getOperation(index));
+    }
+    return operations;
+  }
+
+  /** Returns a view of each operation whose key starts with {@code firstKeyByte}. */
+  public List<Operation> selectOperations(byte firstKeyByte) {
+    List<Operation> operations = new ArrayList<>();
+    for (int index = 0; index < arrays.size(); index++) {
+      if (getKeyLength(index) > 0 && getArray(index)[getKeyOffset(index)] == firstKeyByte) {
+        operations.add(getOperation(index));
+      }
+    }
+    return operations;
+  }
+
+  public int getOperationCount() {
+    return arrays.size();
   }
 
   /** Returns the total size of the keys and values. */
@@ -47,11 +100,60 @@ public final class CheckpointBatch {
   }
 
   public boolean isEmpty() {
-    return operations.isEmpty();
+    return arrays.isEmpty();
   }
 
-  void clear() {
-    operations.clear();
-    sizeBytes = 0;
+  Type getType(int index) {
+    return types.get(index);
+  }
+
+  byte[] getArray(int index) {
+    return arrays.get(index);
+  }
+
+  int getKeyOffset(int index) {
+    return keyOffsets.getInt(index);
+  }
+
+  int getKeyLength(int index) {
+    return keyLengths.getInt(index);
+  }
+
+  int getValueLength(int index) {
+    return valueLengths.getInt(index);
+  }
+
+  ByteString viewKey(int index) {
+    return unsafeWrap(getArray(index), getKeyOffset(index), getKeyLength(index));
+  }
+
+  ByteString viewValue(int index) {
+    return unsafeWrap(
+        getArray(index), getKeyOffset(index) + getKeyLength(index), getValueLength(index));
+  }
+
+  private Operation getOperation(int index) {
+    return switch (getType(index)) {
+      case PUT -> new Put(viewKey(index), viewValue(index));
+      case DELETE -> new Delete(viewKey(index));
+      case DELETE_RANGE -> new DeleteRange(viewKey(index), viewValue(index));
+    };
+  }
+
+  private void addCopy(Type type, ByteString key, ByteString value) {
+    byte[] array = new byte[key.size() + value.size()];
+    key.copyTo(array, 0);
+    value.copyTo(array, key.size());
+    addOperation(type, array, 0, key.size(), value.size());
+  }
+
+  private void addOperation(
+      Type type, byte[] array, int keyOffset, int keyLength, int valueLength) {
+    types.add(type);
+    arrays.add(array);
+    keyOffsets.add(keyOffset);
+    keyLengths.add(keyLength);
+    valueLengths.add(valueLength);
+    sizeBytes += (long) keyLength + valueLength;
   }
 }

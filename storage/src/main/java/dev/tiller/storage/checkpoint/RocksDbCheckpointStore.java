@@ -2,7 +2,7 @@ package dev.tiller.storage.checkpoint;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
-import com.google.common.math.IntMath;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.OutOfSpaceException;
@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,9 +56,6 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     void run() throws RocksDBException;
   }
 
-  /** Covers an operation's tag and two varint lengths, or the header of a batch. */
-  private static final int OPERATION_OVERHEAD_BYTES = 12;
-
   private static final String DAMAGE_MARKER_FILE = "DAMAGED";
 
   private final Path directory;
@@ -72,8 +70,11 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   /** Shared by native calls and exclusive for {@link #close}: use after free crashes the JVM. */
   private final ReadWriteLock lifecycleLock = new ReentrantReadWriteLock();
 
+  /** Its monitor guards itself and {@code unwrittenSampleUpdates}. */
+  private final WriteBatchEncoder encoder = new WriteBatchEncoder();
+
   /** Kept after a failed write, which has already changed the sample in memory. */
-  private final CheckpointBatch unwrittenSampleUpdates = new CheckpointBatch();
+  private CheckpointBatch unwrittenSampleUpdates = new CheckpointBatch();
 
   private boolean closed;
 
@@ -129,7 +130,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     try {
       CheckpointBatch sampleUpdates = new CheckpointBatch();
       sizeSample = SizeSampleLoader.loadSample(this, sampleUpdates);
-      writeBatches(new CheckpointBatch(), sampleUpdates);
+      writeBatches(sampleUpdates);
     } catch (CorruptionException e) {
       // The other rows are still usable, and the store's replacement gets a complete sample.
       sizeSample = new SizeSample();
@@ -141,52 +142,28 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
 
   @Override
   public void write(CheckpointBatch batch) {
-    synchronized (unwrittenSampleUpdates) {
-      for (CheckpointBatch.Operation operation : batch.getOperations()) {
-        sizeSample.recordOperation(operation, unwrittenSampleUpdates);
-      }
+    synchronized (encoder) {
+      sizeSample.recordBatch(batch, unwrittenSampleUpdates);
       writeBatches(batch, unwrittenSampleUpdates);
-      unwrittenSampleUpdates.clear();
+      unwrittenSampleUpdates = new CheckpointBatch();
     }
   }
 
-  private void writeBatches(CheckpointBatch batch, CheckpointBatch sampleUpdates) {
+  private void writeBatches(CheckpointBatch... batches) {
+    long sizeBytes =
+        Arrays.stream(batches).mapToLong(WriteBatchEncoder::estimateEncodedBytes).sum();
     runUpdate(
         "write",
         () -> {
-          try (WriteBatch nativeBatch =
-                  new WriteBatch(
-                      IntMath.saturatedAdd(
-                          estimateEncodedBytes(batch), estimateEncodedBytes(sampleUpdates)));
+          try (WriteBatch nativeBatch = new WriteBatch(Ints.saturatedCast(sizeBytes));
               WriteOptions writeOptions = new WriteOptions()) {
-            for (CheckpointBatch.Operation operation : batch.getOperations()) {
-              addOperation(nativeBatch, operation);
-            }
-            for (CheckpointBatch.Operation operation : sampleUpdates.getOperations()) {
-              addOperation(nativeBatch, operation);
+            for (CheckpointBatch batch : batches) {
+              encoder.addOperations(batch, nativeBatch);
             }
             writeOptions.setDisableWAL(true).setMemtableInsertHintPerBatch(true);
             database.write(writeOptions, nativeBatch);
           }
         });
-  }
-
-  /** Reserving this size saves the copies and page faults of a growing native buffer. */
-  private static int estimateEncodedBytes(CheckpointBatch batch) {
-    long sizeBytes =
-        batch.getSizeBytes() + (batch.getOperations().size() + 1L) * OPERATION_OVERHEAD_BYTES;
-    return (int) Math.min(sizeBytes, Integer.MAX_VALUE);
-  }
-
-  private static void addOperation(WriteBatch nativeBatch, CheckpointBatch.Operation operation)
-      throws RocksDBException {
-    if (operation instanceof CheckpointBatch.Put put) {
-      nativeBatch.put(put.key().toByteArray(), put.value().toByteArray());
-    } else if (operation instanceof CheckpointBatch.Delete delete) {
-      nativeBatch.delete(delete.key().toByteArray());
-    } else if (operation instanceof CheckpointBatch.DeleteRange range) {
-      nativeBatch.deleteRange(range.startKey().toByteArray(), range.endKey().toByteArray());
-    }
   }
 
   /**
@@ -195,7 +172,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
    * empty write reports the error without a job.
    */
   private void requireWritable() {
-    writeBatches(new CheckpointBatch(), new CheckpointBatch());
+    writeBatches();
   }
 
   @Override

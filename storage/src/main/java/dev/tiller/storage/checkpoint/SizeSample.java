@@ -45,32 +45,37 @@ final class SizeSample {
     addElement(row.key().toByteArray(), Longs.fromByteArray(row.value().toByteArray()));
   }
 
-  synchronized void recordOperation(CheckpointBatch.Operation operation, CheckpointBatch updates) {
-    if (operation instanceof CheckpointBatch.Put put) {
-      recordPut(put.key().toByteArray(), put.value().size(), updates);
-    } else if (operation instanceof CheckpointBatch.Delete delete) {
-      recordDeletion(delete.key().toByteArray(), updates);
-    } else if (operation instanceof CheckpointBatch.DeleteRange range) {
-      recordRangeDeletion(range.startKey(), range.endKey(), updates);
+  synchronized void recordBatch(CheckpointBatch batch, CheckpointBatch updates) {
+    for (int index = 0; index < batch.getOperationCount(); index++) {
+      if (batch.getType(index) == CheckpointBatch.Type.DELETE_RANGE) {
+        recordRangeDeletion(batch.viewKey(index), batch.viewValue(index), updates);
+      } else {
+        int keyLength = batch.getKeyLength(index);
+        boolean isPut = batch.getType(index) == CheckpointBatch.Type.PUT;
+        long sizeBytes = isPut ? (long) keyLength + batch.getValueLength(index) : 0;
+        recordRow(batch.getArray(index), batch.getKeyOffset(index), keyLength, sizeBytes, updates);
+      }
     }
   }
 
   synchronized void recordPut(byte[] key, int valueBytes, CheckpointBatch updates) {
-    recordDeletion(key, updates);
-    long sizeBytes = (long) key.length + valueBytes;
+    recordRow(key, 0, key.length, (long) key.length + valueBytes, updates);
+  }
+
+  /** Records the new size of a row, which is 0 for a deleted one. */
+  private void recordRow(
+      byte[] array, int keyOffset, int keyLength, long sizeBytes, CheckpointBatch updates) {
+    long fingerprint =
+        Hashing.farmHashFingerprint64().hashBytes(array, keyOffset, keyLength).asLong();
+    if (fingerprints.contains(fingerprint)) {
+      removeElement(createElementKey(array, keyOffset, keyLength, fingerprint), updates);
+    }
     long intervalBytes = Math.max(MIN_INTERVAL_BYTES, totalBytes / INTERVALS_PER_STORE);
-    if (random.nextDouble() * intervalBytes < sizeBytes) {
-      byte[] elementKey = createElementKey(key, computeFingerprint(key));
+    if (sizeBytes > 0 && random.nextDouble() * intervalBytes < sizeBytes) {
+      byte[] elementKey = createElementKey(array, keyOffset, keyLength, fingerprint);
       long weight = Math.max(sizeBytes, intervalBytes);
       addElement(elementKey, weight);
       updates.put(ByteString.copyFrom(elementKey), ByteString.copyFrom(Longs.toByteArray(weight)));
-    }
-  }
-
-  private void recordDeletion(byte[] key, CheckpointBatch updates) {
-    long fingerprint = computeFingerprint(key);
-    if (fingerprints.contains(fingerprint)) {
-      removeElement(createElementKey(key, fingerprint), updates);
     }
   }
 
@@ -90,8 +95,7 @@ final class SizeSample {
   }
 
   private Object2LongSortedMap<byte[]> selectRange(ByteString startKey, ByteString endKey) {
-    return weights.subMap(
-        createElementKey(startKey.toByteArray(), 0), createElementKey(endKey.toByteArray(), 0));
+    return weights.subMap(createBound(startKey), createBound(endKey));
   }
 
   private void addElement(byte[] elementKey, long weight) {
@@ -105,15 +109,16 @@ final class SizeSample {
     updates.delete(ByteString.copyFrom(elementKey));
   }
 
-  private static byte[] createElementKey(byte[] key, long fingerprint) {
+  private static byte[] createElementKey(
+      byte[] array, int keyOffset, int keyLength, long fingerprint) {
     return ByteBuffer.allocate(FINGERPRINT_OFFSET + Long.BYTES)
         .put(START_KEY.toByteArray())
-        .put(key, 0, Math.min(key.length, KEY_PREFIX_BYTES))
+        .put(array, keyOffset, Math.min(keyLength, KEY_PREFIX_BYTES))
         .putLong(FINGERPRINT_OFFSET, fingerprint)
         .array();
   }
 
-  private static long computeFingerprint(byte[] key) {
-    return Hashing.farmHashFingerprint64().hashBytes(key).asLong();
+  private static byte[] createBound(ByteString key) {
+    return createElementKey(key.toByteArray(), 0, key.size(), 0);
   }
 }
