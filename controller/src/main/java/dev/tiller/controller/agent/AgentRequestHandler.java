@@ -74,8 +74,12 @@ final class AgentRequestHandler {
     if (context.getClusterId().isEmpty()) {
       throw context.createNoClusterRefusal();
     }
+    List<Integer> shardIds = call.getRequest().getGetRouting().getShardIdsList();
     localView.pollReplicas(
-        reports -> call.respond(Response.newBuilder().setRouting(localView.getRouting())));
+        reports ->
+            call.respond(
+                Response.newBuilder()
+                    .setRouting(PartialRouting.selectShards(localView.getRouting(), shardIds))));
   }
 
   private void lookUpQueue(Call call, LookupQueue request) {

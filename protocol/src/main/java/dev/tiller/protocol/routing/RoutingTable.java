@@ -55,7 +55,7 @@ public final class RoutingTable {
 
   /** Merges a view and returns whether any range changed. */
   boolean merge(Routing routing) {
-    if (routing.getBrokersCount() > 0) {
+    if (routing.getBrokersCount() > 0 && !routing.getPartial()) {
       addresses.clear();
     }
     for (BrokerRoute broker : routing.getBrokersList()) {

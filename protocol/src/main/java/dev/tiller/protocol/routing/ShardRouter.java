@@ -17,8 +17,9 @@ import dev.tiller.protocol.wire.Routing;
 import dev.tiller.protocol.wire.Wait;
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SplittableRandom;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,22 +28,16 @@ import org.jspecify.annotations.Nullable;
  * Clients and brokers both use it. Owned by one loop.
  */
 public final class ShardRouter {
-  /** One in this many refreshes may open a connection, in case all connected brokers are stale. */
-  private static final int REFRESHES_PER_NEW_CONNECTION = 4;
-
   private final ConnectionPool pool;
   private final EventLoop loop;
   private final WaitSampler waits;
-  private final List<String> seedAddresses;
+  private final BrokerChooser brokers;
   private final RoutingTable table = new RoutingTable();
   private final List<Runnable> rangeListeners = new ArrayList<>();
-  private int anyBrokerIndex;
 
-  /** Differs between routers, so that a change does not send them all to the same broker. */
-  private final int refreshOffset;
+  /** The shards whose target has failed since the last refresh. */
+  private final Set<Integer> failedShardIds = new LinkedHashSet<>();
 
-  private int refreshIndex;
-  private int unconnectedRefreshIndex;
   private int relayIndex;
   private long nextRefreshMs = Long.MIN_VALUE;
   private long nextFailoverRefreshMs = Long.MIN_VALUE;
@@ -61,8 +56,7 @@ public final class ShardRouter {
     this.pool = pool;
     this.waits = waits;
     this.loop = pool.getLoop();
-    this.seedAddresses = List.copyOf(seedAddresses);
-    refreshOffset = new SplittableRandom(pool.getLoop().getMonotonicNanos()).nextInt();
+    brokers = new BrokerChooser(pool, table, seedAddresses);
   }
 
   /** Returns the table. A caller that misses a shard calls {@link #refreshRouting} and retries. */
@@ -98,13 +92,7 @@ public final class ShardRouter {
   /** Asks the next broker for its view, unless one was asked very recently. */
   public void refreshRouting() {
     if (isRefreshDue()) {
-      int round = refreshIndex / REFRESHES_PER_NEW_CONNECTION;
-      String connected =
-          refreshIndex % REFRESHES_PER_NEW_CONNECTION == 0
-              ? null
-              : findConnectedAddress(refreshOffset + refreshIndex - round);
-      refreshIndex++;
-      refreshRoutingFrom(connected == null ? chooseAddress(unconnectedRefreshIndex++) : connected);
+      refreshRoutingFrom(brokers.chooseForRefresh(), Set.of());
     }
   }
 
@@ -166,13 +154,13 @@ public final class ShardRouter {
 
   /** Makes one attempt of a request that any broker answers. */
   public void sendToAnyBroker(Request.Builder request, ResponseHandler handler) {
-    int index = anyBrokerIndex;
+    int failureCount = brokers.getFailureCount();
     pool.send(
-        chooseAddress(index),
+        brokers.chooseForRequest(),
         request,
         response -> {
-          if (index == anyBrokerIndex && Failures.isRetriable(response.getFailure().getCode())) {
-            anyBrokerIndex++;
+          if (Failures.isRetriable(response.getFailure().getCode())) {
+            brokers.onRequestFailed(failureCount);
           }
           handler.onResponse(response);
         });
@@ -215,7 +203,7 @@ public final class ShardRouter {
       case WRONG_SHARD -> {
         // The broker that split the shard is the first to know both halves.
         if (isRefreshDue()) {
-          refreshRoutingFrom(address);
+          refreshRoutingFrom(address, Set.of());
         }
       }
       case UNAVAILABLE, OUTCOME_UNKNOWN -> {
@@ -252,21 +240,15 @@ public final class ShardRouter {
       }
     }
     // The shard may have moved away from all the replicas that the table lists. An election is far
-    // more likely, and makes every router of the cluster arrive here, so this refresh is rare.
-    if (loop.getMonotonicMs() >= nextFailoverRefreshMs) {
+    // more likely, and makes every router of the cluster arrive here, so this refresh is small.
+    failedShardIds.add(shard.getShardId());
+    if (loop.getMonotonicMs() >= nextFailoverRefreshMs && isRefreshDue()) {
       nextFailoverRefreshMs = loop.getMonotonicMs() + getSettings().pingIntervalMs();
-      refreshRouting();
+      refreshRoutingFrom(brokers.chooseForRefresh(), failedShardIds);
     }
     if (!isUsable(shard.getTargetId())) {
-      requestRelay(shard.getTargetId(), findConnectedAddress(relayIndex++));
+      requestRelay(shard.getTargetId(), brokers.findConnectedAddress(relayIndex++));
     }
-  }
-
-  /** Returns the connected broker at {@code index} modulo their count, or null. */
-  private @Nullable String findConnectedAddress(int index) {
-    List<String> addresses =
-        table.getAddresses().values().stream().filter(pool::isConnected).toList();
-    return addresses.isEmpty() ? null : addresses.get(Math.floorMod(index, addresses.size()));
   }
 
   private boolean isUsable(int brokerId) {
@@ -278,12 +260,12 @@ public final class ShardRouter {
     return loop.getMonotonicMs() >= nextRefreshMs;
   }
 
-  private void refreshRoutingFrom(String address) {
+  /** Asks for the routes of {@code shardIds}, or for all if it is empty. */
+  private void refreshRoutingFrom(String address, Set<Integer> shardIds) {
     nextRefreshMs = loop.getMonotonicMs() + getSettings().maxRetryDelayMs();
-    pool.send(
-        address,
-        Request.newBuilder().setGetRouting(GetRouting.getDefaultInstance()),
-        this::onRoutingResponse);
+    GetRouting.Builder request = GetRouting.newBuilder().addAllShardIds(shardIds);
+    failedShardIds.clear();
+    pool.send(address, Request.newBuilder().setGetRouting(request), this::onRoutingResponse);
   }
 
   private void onRoutingResponse(Response response) {
@@ -293,19 +275,6 @@ public final class ShardRouter {
     } else if (response.getFailure().getCode() != FailureCode.OUTCOME_UNKNOWN) {
       refreshFailure = response.getFailure();
     }
-  }
-
-  /** Returns the first reachable address from {@code firstIndex} among the seeds and brokers. */
-  private String chooseAddress(int firstIndex) {
-    List<String> addresses = new ArrayList<>(seedAddresses);
-    addresses.addAll(table.getAddresses().values());
-    for (int offset = 0; offset < addresses.size(); offset++) {
-      String address = addresses.get(Math.floorMod(firstIndex + offset, addresses.size()));
-      if (!pool.isUnreachable(address)) {
-        return address;
-      }
-    }
-    return addresses.get(Math.floorMod(firstIndex, addresses.size()));
   }
 
   /** Learns from the responses to one request, and passes them on. */

@@ -1,0 +1,93 @@
+package dev.tiller.protocol.routing;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the broker for requests that any broker answers, so that the routers of a cluster do not
+ * all use the same one. Owned by one loop.
+ */
+final class BrokerChooser {
+  /** One in this many refreshes may open a connection, in case all connected brokers are stale. */
+  private static final int REFRESHES_PER_NEW_CONNECTION = 4;
+
+  /** The first choice is a seed, which all clients share. Later ones are connected brokers. */
+  private static final int REQUESTS_PER_CHOICE = 64;
+
+  private final ConnectionPool pool;
+  private final RoutingTable table;
+  private final List<String> seedAddresses;
+
+  /** Differs between routers. */
+  private final int offset;
+
+  private @Nullable String chosenAddress;
+  private int requestCount;
+  private int failureCount;
+  private int refreshCount;
+  private int unconnectedRefreshCount;
+
+  BrokerChooser(ConnectionPool pool, RoutingTable table, List<String> seedAddresses) {
+    this.pool = pool;
+    this.table = table;
+    this.seedAddresses = List.copyOf(seedAddresses);
+    offset = new SplittableRandom(pool.getLoop().getMonotonicNanos()).nextInt();
+  }
+
+  /** Returns the broker for a request such as a lookup. Successive requests share frames. */
+  String chooseForRequest() {
+    if (++requestCount % REQUESTS_PER_CHOICE == 0) {
+      chosenAddress = findConnectedAddress(offset + failureCount);
+    }
+    return chosenAddress == null ? findReachableAddress(failureCount) : chosenAddress;
+  }
+
+  int getFailureCount() {
+    return failureCount;
+  }
+
+  /** Changes the choice, unless that has happened since the request read {@code failureCount}. */
+  void onRequestFailed(int failureCountAtStart) {
+    if (failureCount == failureCountAtStart) {
+      failureCount++;
+      chosenAddress = null;
+    }
+  }
+
+  /** Returns another broker for each refresh of the routing. */
+  String chooseForRefresh() {
+    int round = refreshCount / REFRESHES_PER_NEW_CONNECTION;
+    String connected =
+        refreshCount % REFRESHES_PER_NEW_CONNECTION == 0
+            ? null
+            : findConnectedAddress(offset + refreshCount - round);
+    refreshCount++;
+    if (connected != null) {
+      return connected;
+    }
+    int firstIndex = table.getAddresses().isEmpty() ? 0 : offset;
+    return findReachableAddress(firstIndex + unconnectedRefreshCount++);
+  }
+
+  /** Returns the connected broker at {@code index} modulo their count, or null. */
+  @Nullable String findConnectedAddress(int index) {
+    List<String> addresses =
+        table.getAddresses().values().stream().filter(pool::isConnected).toList();
+    return addresses.isEmpty() ? null : addresses.get(Math.floorMod(index, addresses.size()));
+  }
+
+  /** Returns the first reachable address from {@code firstIndex} among the seeds and brokers. */
+  private String findReachableAddress(int firstIndex) {
+    List<String> addresses = new ArrayList<>(seedAddresses);
+    addresses.addAll(table.getAddresses().values());
+    for (int count = 0; count < addresses.size(); count++) {
+      String address = addresses.get(Math.floorMod(firstIndex + count, addresses.size()));
+      if (!pool.isUnreachable(address)) {
+        return address;
+      }
+    }
+    return addresses.get(Math.floorMod(firstIndex, addresses.size()));
+  }
+}
