@@ -6,6 +6,7 @@ import dev.tiller.broker.connection.Relays;
 import dev.tiller.broker.connection.ReplicationLinks;
 import dev.tiller.broker.request.HostedService;
 import dev.tiller.broker.request.RequestDispatcher;
+import dev.tiller.broker.request.RequestForwarder;
 import dev.tiller.controller.agent.AgentConfiguration;
 import dev.tiller.controller.agent.AgentEnvironment;
 import dev.tiller.controller.agent.AgentListener;
@@ -143,6 +144,8 @@ public final class Broker {
             environment.controlLoop(),
             host,
             this::onBrokerCall,
+            new RequestForwarder(
+                loop -> getDependencies(loop).router().getGrid(), environment.meterRegistry()),
             settings,
             resources,
             environment.meterRegistry());
@@ -178,8 +181,12 @@ public final class Broker {
         new FlowScheduler(loop, settings.queue().flow()));
   }
 
+  private QueueDependencies getDependencies(EventLoop loop) {
+    return Objects.requireNonNull(queueDependencies.get(loop));
+  }
+
   private ShardService createService(ShardContext context) {
-    QueueDependencies dependencies = Objects.requireNonNull(queueDependencies.get(context.loop()));
+    QueueDependencies dependencies = getDependencies(context.loop());
     return context.shardId() == RouteKeys.CONTROLLER_SHARD_ID
         ? new ControllerService(
             context,
@@ -250,7 +257,12 @@ public final class Broker {
     @Override
     public void onRoutingChanged(Routing routing) {
       queueDependencies.forEach(
-          (loop, dependencies) -> loop.execute(() -> dependencies.router().applyRouting(routing)));
+          (loop, dependencies) -> loop.execute(() -> applyRouting(dependencies.router(), routing)));
+    }
+
+    private void applyRouting(ShardRouter router, Routing routing) {
+      router.applyRouting(routing);
+      router.getGrid().joinGrid(agent.getBrokerId(), settings.minGridBrokers());
     }
 
     @Override

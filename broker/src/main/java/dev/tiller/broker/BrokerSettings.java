@@ -16,6 +16,8 @@ import dev.tiller.storage.wal.WalSettings;
  *     are refused
  * @param maxPendingCommitBytes the same for commits with outputs or state
  * @param queueMemoryBytes the heap for the keys, leases, states and sessions of the shards led here
+ * @param minGridBrokers the cluster size from which small transfers take two hops, which saves most
+ *     of their packets but sends their bodies twice (journal/transfer-grid.md)
  * @param bufferedWal writes the log through the page cache on every file system. It is off because
  *     direct I/O flushes faster (journal/write-ahead-log.md). Turn it on to test power loss with a
  *     tool that discards only cached writes.
@@ -26,6 +28,7 @@ public record BrokerSettings(
     long maxPendingSendBytes,
     long maxPendingCommitBytes,
     long queueMemoryBytes,
+    int minGridBrokers,
     boolean bufferedWal,
     QueueServiceSettings queue,
     ControlSettings control,
@@ -41,6 +44,7 @@ public record BrokerSettings(
           128L << 20,
           Runtime.getRuntime().maxMemory() / 16,
           HeapBudgets.getDefaultQueueBytes(Runtime.getRuntime().maxMemory()),
+          100,
           false,
           QueueServiceSettings.DEFAULT,
           ControlSettings.DEFAULT,

@@ -6,6 +6,7 @@ import dev.tiller.broker.connection.FrameReceiver;
 import dev.tiller.protocol.FrameSpacing;
 import dev.tiller.protocol.Responses;
 import dev.tiller.protocol.packed.CommitView;
+import dev.tiller.protocol.packed.ForwardedRequest;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.packed.SendView;
@@ -31,6 +32,7 @@ public final class RequestDispatcher {
   private final BrokerLoop controlLoop;
   private final ReplicaHost host;
   private final Consumer<Call> brokerCallHandler;
+  private final RequestForwarder forwarder;
   private final ByteBudget sendBudget;
   private final ByteBudget commitBudget;
   private final FrameSpacing frameSpacing;
@@ -47,6 +49,7 @@ public final class RequestDispatcher {
       EventLoop controlEventLoop,
       ReplicaHost host,
       Consumer<Call> brokerCallHandler,
+      RequestForwarder forwarder,
       BrokerSettings settings,
       ClientResources resources,
       MeterRegistry meters) {
@@ -55,6 +58,7 @@ public final class RequestDispatcher {
     eventLoops =
         Stream.concat(shardLoops.stream(), Stream.of(controlEventLoop)).distinct().toList();
     this.host = host;
+    this.forwarder = forwarder;
     this.brokerCallHandler = brokerCallHandler;
     loops =
         IntStream.range(0, eventLoops.size())
@@ -92,6 +96,10 @@ public final class RequestDispatcher {
 
   /** Call it on the loop of the call's connection. */
   void dispatchCall(ConnectionCall call) {
+    if (call.getBody() instanceof ForwardedRequest forwarded) {
+      forwarder.forwardCall(call, forwarded);
+      return;
+    }
     if (!(call.getBody() instanceof ProtobufRequest protobuf)) {
       dispatchShardCall(call);
       return;

@@ -9,7 +9,8 @@ public enum RequestType {
   PROTOBUF(false, ProtobufRequest::readFrom),
   SEND(true, SendView::readFrom),
   COMMIT(true, CommitView::readFrom),
-  UPDATE_SUBSCRIPTION(false, SubscriptionUpdate::readFrom);
+  UPDATE_SUBSCRIPTION(false, SubscriptionUpdate::readFrom),
+  FORWARDED(false, ForwardedRequest::readFrom);
 
   private static final RequestType[] VALUES = values();
 

@@ -94,6 +94,13 @@ public final class ConnectionPool {
     destinations.values().forEach(destination -> destination.close("closed by this side"));
   }
 
+  /** See {@link PoolGroup#shareAllAddresses}. */
+  void shareAllAddresses() {
+    if (group != null) {
+      group.shareAllAddresses();
+    }
+  }
+
   boolean isClosed() {
     return closed;
   }

@@ -16,6 +16,7 @@ public final class PoolGroup {
 
   private final List<ConnectionPool> pools;
   private final Map<String, Integer> indexesByAddress = new HashMap<>();
+  private int unsharedAddressCount = UNSHARED_ADDRESS_COUNT;
 
   /** Creates pools whose connections start with the frame from {@code handshake}. */
   public PoolGroup(
@@ -31,9 +32,14 @@ public final class PoolGroup {
     return pools.get(loopIndex);
   }
 
+  /** Exempts no further address, because the cluster is known to be large. */
+  synchronized void shareAllAddresses() {
+    unsharedAddressCount = 0;
+  }
+
   /** Returns the pool that connects {@code user} to {@code address}. The pools take turns. */
   synchronized ConnectionPool assignOwner(ConnectionPool user, String address) {
     int index = indexesByAddress.computeIfAbsent(address, unused -> indexesByAddress.size());
-    return index < UNSHARED_ADDRESS_COUNT ? user : pools.get(index % pools.size());
+    return index < unsharedAddressCount ? user : pools.get(index % pools.size());
   }
 }

@@ -32,6 +32,7 @@ public final class ShardRouter {
   private final EventLoop loop;
   private final WaitSampler waits;
   private final BrokerChooser brokers;
+  private final ForwardingGrid grid;
   private final RoutingTable table = new RoutingTable();
   private final List<Runnable> rangeListeners = new ArrayList<>();
 
@@ -57,6 +58,7 @@ public final class ShardRouter {
     this.waits = waits;
     this.loop = pool.getLoop();
     brokers = new BrokerChooser(pool, table, seedAddresses);
+    grid = new ForwardingGrid(pool, table);
   }
 
   /** Returns the table. A caller that misses a shard calls {@link #refreshRouting} and retries. */
@@ -66,6 +68,10 @@ public final class ShardRouter {
 
   public ConnectionPool getPool() {
     return pool;
+  }
+
+  public ForwardingGrid getGrid() {
+    return grid;
   }
 
   public RouterSettings getSettings() {
@@ -117,11 +123,12 @@ public final class ShardRouter {
       refuseUnroutedRequest(handler);
       return null;
     }
-    pool.send(
-        address,
-        shard.getShardId(),
-        body,
-        handler == null ? null : new ShardAttempt(shard, address, body.getType(), handler));
+    if (handler == null) {
+      pool.send(address, shard.getShardId(), body, null);
+    } else {
+      ShardAttempt attempt = new ShardAttempt(shard, address, body.getType(), handler);
+      grid.sendRequest(shard.getTargetId(), address, shard.getShardId(), body, attempt);
+    }
     return address;
   }
 
@@ -207,7 +214,7 @@ public final class ShardRouter {
         }
       }
       case UNAVAILABLE, OUTCOME_UNKNOWN -> {
-        if (pool.isUnreachable(address)) {
+        if (pool.isUnreachable(address) || grid.isSuspected(shard.getTargetId())) {
           chooseNextReplica(shard);
         }
       }
@@ -253,7 +260,7 @@ public final class ShardRouter {
 
   private boolean isUsable(int brokerId) {
     String address = table.findAddress(brokerId);
-    return address != null && !pool.isUnreachable(address);
+    return address != null && !pool.isUnreachable(address) && !grid.isSuspected(brokerId);
   }
 
   private boolean isRefreshDue() {

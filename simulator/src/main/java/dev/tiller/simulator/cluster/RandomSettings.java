@@ -20,6 +20,7 @@ final class RandomSettings {
     drawSetting("loop-count", 1, 1, 2);
     drawSetting("max-pending-send-bytes", 1000, 1 << 20);
     drawSetting("max-pending-commit-bytes", 1000, 1 << 20);
+    drawSetting("min-grid-brokers", 3, 100);
     drawSetting("router.frame-spacing.min-latency-ms", 0, 10);
     drawSetting("router.frame-spacing.max-interval-ms", 0, 4, 32);
     drawQueueSettings();
