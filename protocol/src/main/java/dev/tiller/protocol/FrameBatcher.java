@@ -42,7 +42,7 @@ public final class FrameBatcher {
 
   public void addRequest(long requestId, int shardId, RequestBody body) {
     int startOffset = makeRoom(RequestReader.HEADER_BYTES + body.getSizeBytes());
-    FrameItems.writeRequest(frame, requestId, shardId, body);
+    FrameItems.writeRequest(frame, requestId, shardId, body, pacer.getIntervalMs());
     scheduleFrame(frame.getPosition() - startOffset);
   }
 
@@ -69,6 +69,11 @@ public final class FrameBatcher {
     if (response.hasCommit() || response.hasSend() || response.hasTransfer()) {
       pacer.recordLatency(startNanos, loop.getMonotonicNanos());
     }
+  }
+
+  /** Spaces responses as the other end spaces its requests, up to this end's maximum. */
+  public void adoptInterval(int intervalMs) {
+    pacer.adoptInterval(intervalMs, loop.getMonotonicNanos());
   }
 
   /** Writes the collected messages now. */

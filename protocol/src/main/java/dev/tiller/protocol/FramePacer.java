@@ -5,7 +5,7 @@ final class FramePacer {
   private static final long NANOS_PER_MS = 1_000_000;
 
   /** Above 1, so that latency which spacing itself has caused cannot sustain the interval. */
-  private static final double LATENCY_PER_INTERVAL = 1.5;
+  private static final int LATENCY_PER_INTERVAL = 2;
 
   /** A sample moves the estimate by its value over this, plus {@link #MIN_STEP_NANOS}. */
   private static final int STEP_DIVISOR = 16;
@@ -26,8 +26,22 @@ final class FramePacer {
 
   FramePacer(FrameSpacing spacing) {
     minLatencyNanos = spacing.minLatencyMs() * NANOS_PER_MS;
-    maxLatencyNanos =
-        minLatencyNanos + (long) (NANOS_PER_MS * LATENCY_PER_INTERVAL * spacing.maxIntervalMs());
+    maxLatencyNanos = toLatencyNanos(spacing.maxIntervalMs());
+  }
+
+  int getIntervalMs() {
+    long excessNanos = Math.max(0, medianLatencyNanos - minLatencyNanos);
+    return (int) (excessNanos / (LATENCY_PER_INTERVAL * NANOS_PER_MS));
+  }
+
+  /** Replaces the estimate by that of the other end. */
+  void adoptInterval(int intervalMs, long nowNanos) {
+    lastSampleNanos = nowNanos;
+    medianLatencyNanos = Math.min(maxLatencyNanos, toLatencyNanos(intervalMs));
+  }
+
+  private long toLatencyNanos(int intervalMs) {
+    return minLatencyNanos + NANOS_PER_MS * LATENCY_PER_INTERVAL * intervalMs;
   }
 
   void recordLatency(long startNanos, long nowNanos) {
@@ -45,8 +59,7 @@ final class FramePacer {
     if (nowNanos - lastSampleNanos > SAMPLE_TIMEOUT_NANOS) {
       moveEstimateTowards(0);
     }
-    long intervalNanos =
-        (long) (Math.max(0, medianLatencyNanos - minLatencyNanos) / LATENCY_PER_INTERVAL);
+    long intervalNanos = getIntervalMs() * NANOS_PER_MS;
     // Deadlines on a common grid let one wake-up of the loop serve many connections.
     long gridNanos =
         Long.highestOneBit(Math.max(1, intervalNanos / NANOS_PER_MS / 4)) * NANOS_PER_MS;

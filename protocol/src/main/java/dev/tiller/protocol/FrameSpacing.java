@@ -2,9 +2,8 @@ package dev.tiller.protocol;
 
 /**
  * How the minimum interval between a connection's small frames follows the latency of its requests.
- * The interval is two thirds of the median latency above {@code minLatencyMs}, so a fast cluster
- * never waits and a slow one waits a bounded fraction of its latency. See {@code
- * journal/packets.md}.
+ * The interval is half of the median latency above {@code minLatencyMs}, so a fast cluster never
+ * waits and a slow one waits a bounded fraction of its latency. See {@code journal/packets.md}.
  *
  * @param minLatencyMs the median latency up to which frames are written at once
  * @param maxIntervalMs the cap on the interval; 0 turns spacing off

@@ -155,8 +155,7 @@ final class ConnectionCall implements Call {
   /** Runs on the connection's loop. */
   private void sendResponse(Response response) {
     // One small response releases all the commits of a large transfer.
-    connection.sendResponse(
-        requestId, response, response.hasTransfer() ? bodyBytes : 0, arrivalNanos);
+    connection.sendResponse(requestId, response, response.hasTransfer() ? bodyBytes : 0);
     frame.releaseBytes(callBytes);
     if (responseBytes > 0) {
       connection.getReads().releaseResponse(responseBytes);

@@ -113,9 +113,8 @@ final class RequestConnection implements FrameReceiver {
     return lastFrameNanos;
   }
 
-  void sendResponse(long requestId, Response response, int answeredBytes, long arrivalNanos) {
+  void sendResponse(long requestId, Response response, int answeredBytes) {
     if (requestId != 0 && !closed) {
-      batcher.recordResponse(response, arrivalNanos);
       batcher.addResponse(requestId, response, answeredBytes);
     }
   }
@@ -157,14 +156,16 @@ final class RequestConnection implements FrameReceiver {
     }
     FrameReservation reservation = new FrameReservation(loop, frame, account);
     List<ConnectionCall> calls = new ArrayList<>();
+    RequestReader reader = new RequestReader(frame);
     try {
-      for (RequestReader reader = new RequestReader(frame); reader.readHeader(); ) {
+      while (reader.readHeader()) {
         calls.add(new ConnectionCall(this, reader, reservation));
       }
     } catch (MalformedBufferException exception) {
       reservation.releaseBytes(reservedBytes);
       throw exception;
     }
+    batcher.adoptInterval(reader.getFrameIntervalMs());
     reservation.retainFrame(calls, reservedBytes);
     calls.forEach(this::admitCall);
     return true;
@@ -173,8 +174,7 @@ final class RequestConnection implements FrameReceiver {
   /** Refuses the requests that have an ID, and admits the others or closes the connection. */
   private void refuseFrame(SharedBuffer frame) throws InvalidProtocolBufferException {
     SharedBuffer remainder =
-        RequestIds.extractIds(
-            frame, requestId -> sendResponse(requestId, MEMORY_FULL, 0, lastFrameNanos));
+        RequestIds.extractIds(frame, requestId -> sendResponse(requestId, MEMORY_FULL, 0));
     try {
       if (!tryAdmitFrame(remainder, oneWayMemory)) {
         connection.close();

@@ -34,10 +34,17 @@ class FrameBatcherTest {
 
   @Test
   void slowRequestsShareFramesInOrder() {
-    recordLatencies(COMMITTED, 34);
+    recordLatencies(COMMITTED, 42);
     addRequestEachMs(64);
     assertThat(frames).extracting(List::size).containsExactly(1, 15, 16, 16, 16);
     assertThat(frames.stream().flatMap(List::stream)).isSorted();
+  }
+
+  @Test
+  void responsesAdoptTheIntervalOfRequestsUpToTheCap() {
+    batcher.adoptInterval(255);
+    addRequestEachMs(64);
+    assertThat(frames).extracting(List::size).containsExactly(1, 31, 32);
   }
 
   @Test

@@ -11,7 +11,14 @@ public final class FrameItems {
 
   public static void writeRequest(
       BufferWriter frame, long requestId, int shardId, RequestBody body) {
+    writeRequest(frame, requestId, shardId, body, 0);
+  }
+
+  /** See {@link RequestReader#getFrameIntervalMs}. */
+  public static void writeRequest(
+      BufferWriter frame, long requestId, int shardId, RequestBody body, int frameIntervalMs) {
     frame.writeByte(body.getType().getCode());
+    frame.writeByte(frameIntervalMs);
     frame.writeLong(requestId);
     frame.writeInt(shardId);
     int sizeOffset = frame.reserveBytes(Integer.BYTES);

@@ -5,16 +5,17 @@ import dev.tiller.transport.buffer.MalformedBufferException;
 import dev.tiller.transport.buffer.SharedBuffer;
 
 /**
- * Iterates over the requests of a frame: each is its type (u8), request ID (i64), shard ID (i32),
- * body size (i32) and body. Methods throw {@link MalformedBufferException}.
+ * Iterates over the requests of a frame: each is its type (u8), frame interval (u8), request ID
+ * (i64), shard ID (i32), body size (i32) and body. Methods throw {@link MalformedBufferException}.
  */
 public final class RequestReader {
   /** The size of a request without its body. */
-  public static final int HEADER_BYTES = 1 + Long.BYTES + 2 * Integer.BYTES;
+  public static final int HEADER_BYTES = 2 + Long.BYTES + 2 * Integer.BYTES;
 
   private final BufferReader frameReader = new BufferReader();
   private final BufferReader bodyReader = new BufferReader();
   private RequestType type = RequestType.PROTOBUF;
+  private int frameIntervalMs;
   private long requestId;
   private int shardId;
   private int bodyOffset;
@@ -30,6 +31,7 @@ public final class RequestReader {
       return false;
     }
     type = RequestType.readFrom(frameReader);
+    frameIntervalMs = frameReader.readUnsignedByte();
     requestId = frameReader.readLong();
     shardId = frameReader.readInt();
     bodyBytes = frameReader.readInt();
@@ -39,6 +41,11 @@ public final class RequestReader {
 
   public RequestType getType() {
     return type;
+  }
+
+  /** Returns the interval between the sender's small frames, which the responses may use too. */
+  public int getFrameIntervalMs() {
+    return frameIntervalMs;
   }
 
   /** Returns the ID, which is unique within the connection. 0 asks for no response. */
