@@ -87,6 +87,22 @@ record FleetPrinter(FleetSimulation.Result result, List<String> counterNames, Pr
     printTable(table);
   }
 
+  void printFrames() {
+    FleetActivity activity = result.steps().get(result.steps().size() - 1);
+    double commitCount = activity.sumCounts(FleetActivity.COMMITTED_MESSAGES);
+    Table table = new Table();
+    table.addRow("frames", "per second", "per commit");
+    activity
+        .framesByKind()
+        .forEach(
+            (kind, count) ->
+                table.addRow(
+                    kind,
+                    Math.round(count / activity.seconds()),
+                    "%.3f".formatted(count / commitCount)));
+    printTable(table);
+  }
+
   void printVerdicts() {
     result.loads().forEach(load -> ResultPrinter.printVerdict(load, out));
   }

@@ -59,6 +59,9 @@ public final class SimulateFleetCommand implements Callable<Integer> {
   @Option(names = "--per-broker", description = "Also print each broker in the last step.")
   private boolean perBroker;
 
+  @Option(names = "--frames", description = "Also print the frames of the last step by kind.")
+  private boolean frames;
+
   @Option(
       names = "--counter",
       split = ",",
@@ -97,6 +100,9 @@ public final class SimulateFleetCommand implements Callable<Integer> {
       }
       if (perBroker) {
         printer.printBrokers();
+      }
+      if (frames) {
+        printer.printFrames();
       }
       printer.printSteps();
       printer.printVerdicts();

@@ -12,6 +12,7 @@ import dev.tiller.client.internal.DefaultClient;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.cluster.SimulatedCluster;
+import dev.tiller.simulator.network.FrameCounts;
 import dev.tiller.simulator.network.LinkModel;
 import dev.tiller.simulator.network.SimulatedNetwork;
 import dev.tiller.simulator.runtime.Hardware;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -41,6 +43,7 @@ final class Fleet {
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
   private final ClientSettings.Tuning clientTuning;
+  private final FrameCounts frameCounts = new FrameCounts(host -> host.startsWith("broker"));
   private final List<String> addresses;
   private final List<FleetBroker> brokers = new ArrayList<>();
 
@@ -48,6 +51,7 @@ final class Fleet {
     this.scheduler = scheduler;
     clientTuning = ScaledSettings.createClientTuning(spec);
     network = new SimulatedNetwork(scheduler, links);
+    network.startCounting(frameCounts);
     addresses =
         IntStream.rangeClosed(1, spec.brokerCount())
             .mapToObj(number -> "broker" + number + ":1")
@@ -115,6 +119,7 @@ final class Fleet {
   /** Passes the activity of the next {@code durationMs} to {@code consumer} when they end. */
   void measureActivity(long durationMs, Consumer<FleetActivity> consumer) {
     List<FleetBroker.Sample> samples = brokers.stream().map(FleetBroker::takeSample).toList();
+    Map<String, Double> startFrames = frameCounts.computeIncreases(Map.of());
     scheduler.scheduleAfterMs(
         durationMs,
         () -> {
@@ -123,7 +128,9 @@ final class Fleet {
             activities.add(
                 brokers.get(index).measureActivity(samples.get(index), durationMs * 1e6));
           }
-          consumer.accept(new FleetActivity(durationMs / 1e3, activities));
+          consumer.accept(
+              new FleetActivity(
+                  durationMs / 1e3, activities, frameCounts.computeIncreases(startFrames)));
         });
   }
 

@@ -2,10 +2,12 @@ package dev.tiller.simulator.fleet;
 
 import com.google.common.math.Quantiles;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToDoubleFunction;
 
 /** What all brokers did in an interval. */
-public record FleetActivity(double seconds, List<BrokerActivity> brokers) {
+public record FleetActivity(
+    double seconds, List<BrokerActivity> brokers, Map<String, Double> framesByKind) {
   public static final String SPLITS = "tiller.controller.splits";
   public static final String MOVES = "tiller.controller.moves";
   public static final String LEADER_TRANSFERS = "tiller.controller.leader.transfers";

@@ -182,6 +182,7 @@ final class Endpoint implements Connection {
 
     FrameWork work = FrameWork.measureFrame(frame);
     work.chargeRunningTask(scheduler);
+    network.countFrame(path, frame);
     unreadBytes += work.sizeBytes();
     return () -> {
       Endpoint receiver = peer;

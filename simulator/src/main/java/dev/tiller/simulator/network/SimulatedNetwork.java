@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * TCP between simulated hosts. A partition holds frames back, so they arrive late unless their
@@ -44,6 +45,7 @@ public final class SimulatedNetwork implements Network {
   private final Set<Endpoint> openEndpoints = new LinkedHashSet<>();
   private final Map<String, Integer> sendDelaysMs = new HashMap<>();
   private ToIntFunction<TransferRequest> transferListener = request -> 0;
+  private @Nullable FrameCounts frameCounts;
   private int connectDelayMs;
   private double frameFaultProbability;
 
@@ -103,6 +105,11 @@ public final class SimulatedNetwork implements Network {
     return transferListener.applyAsInt(request);
   }
 
+  /** Adds every further frame to {@code counts}. */
+  public void startCounting(FrameCounts counts) {
+    frameCounts = counts;
+  }
+
   /** Resets one connection, which loses its frames in flight. */
   public void resetRandomConnection() {
     if (!openEndpoints.isEmpty()) {
@@ -121,6 +128,12 @@ public final class SimulatedNetwork implements Network {
       } else {
         endpoint.close();
       }
+    }
+  }
+
+  void countFrame(Path path, SentFrame frame) {
+    if (frameCounts != null && !path.loopback) {
+      frameCounts.countFrame(path.sourceHost, path.targetHost, frame);
     }
   }
 
