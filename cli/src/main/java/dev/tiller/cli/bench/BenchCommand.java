@@ -120,6 +120,11 @@ public final class BenchCommand implements Callable<Integer> {
       description = "The number of client I/O threads (default: half of the CPUs, at most 6).")
   private int clientCount = LoadRun.computeDefaultClientCount();
 
+  @Option(
+      names = "--client-per-worker",
+      description = "Give each worker connections of its own, as if it were a separate process.")
+  private boolean clientPerWorker;
+
   @Option(names = "--no-presplit", description = "Create the queues without their expected rates.")
   private boolean noPresplit;
 
@@ -172,7 +177,7 @@ public final class BenchCommand implements Callable<Integer> {
     if (partOptions != null) {
       return runPart(plan, clientBuilder, partOptions);
     }
-    try (LoadRun run = new LoadRun(plan, Part.WHOLE_RUN, clientBuilder, clientCount)) {
+    try (LoadRun run = createRun(plan, Part.WHOLE_RUN, clientBuilder)) {
       run.prepareAndStart();
       LoadResult result = run.finishAndVerify();
       // The queues of a failed run stay for inspection.
@@ -239,8 +244,7 @@ public final class BenchCommand implements Callable<Integer> {
                 .configureBrokers(clusterOptions::configureBroker)
                 .start();
         LoadRun run =
-            new LoadRun(
-                plan, Part.WHOLE_RUN, TillerClient.builder(cluster.getBootstrap()), clientCount)) {
+            createRun(plan, Part.WHOLE_RUN, TillerClient.builder(cluster.getBootstrap()))) {
       run.prepareAndStart();
       if (killAtSeconds != null) {
         run.sleepUntilMeasuredTime(killAtSeconds);
@@ -254,11 +258,19 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
+  private LoadRun createRun(LoadPlan plan, Part part, ClientBuilder clientBuilder) {
+    LoadRun run = new LoadRun(plan, part, clientBuilder, clientCount);
+    if (clientPerWorker) {
+      run.useClientPerWorker();
+    }
+    return run;
+  }
+
   private int runPart(LoadPlan plan, ClientBuilder clientBuilder, PartOptions options)
       throws IOException {
     Instant start = Instant.ofEpochSecond(options.startEpochSeconds);
     Part part = new Part(options.index, options.count);
-    try (LoadRun run = new LoadRun(plan.withRunIdFrom(start), part, clientBuilder, clientCount)) {
+    try (LoadRun run = createRun(plan.withRunIdFrom(start), part, clientBuilder)) {
       Path checkpointFile = options.checkpointFile;
       if (checkpointFile != null && Files.exists(checkpointFile)) {
         run.resume(readJsonFile(checkpointFile, PartCheckpoint.class, "checkpoint"), start);

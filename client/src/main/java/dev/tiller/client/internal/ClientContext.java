@@ -163,6 +163,21 @@ public final class ClientContext {
     }
   }
 
+  /** Returns a context with connections and caches of its own, on these threads. */
+  ClientContext createSibling() {
+    return new ClientContext(
+        new ClientEnvironment(
+            environment.loop(),
+            environment.network(),
+            environment.random(),
+            environment.handlerExecutor(),
+            environment.callbackExecutor(),
+            environment.isLoopThread(),
+            () -> {}),
+        settings,
+        interceptor);
+  }
+
   /** Refuses further tasks, and releases the threads after the tasks that were accepted. */
   void stopThreads() {
     long stamp = stopLock.writeLock();

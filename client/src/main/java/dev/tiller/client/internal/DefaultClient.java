@@ -38,11 +38,20 @@ public final class DefaultClient extends ClosingResource implements TillerClient
   /** Creates a client whose messages pass through {@code interceptor}. */
   public DefaultClient(
       ClientEnvironment environment, ClientSettings settings, Interceptor interceptor) {
-    super(new ClientContext(environment, settings, interceptor));
+    this(new ClientContext(environment, settings, interceptor));
+  }
+
+  private DefaultClient(ClientContext context) {
+    super(context);
     sendBuffer = new SendBuffer(context);
     lowLevelClient = new DefaultLowLevelClient(context);
     adminClient = new DefaultAdminClient(context);
-    environment.loop().execute(this::refreshRouting);
+    context.getLoop().execute(this::refreshRouting);
+  }
+
+  /** Creates a client that shares only its threads with this one. Close it before this one. */
+  public TillerClient createSibling() {
+    return new DefaultClient(context.createSibling());
   }
 
   /** Returns the time of the client's wall clock, which may be simulated. */

@@ -111,6 +111,11 @@ public final class LoadRun implements AutoCloseable {
     return Math.max(1, Math.min(MAX_DEFAULT_CLIENT_COUNT, processorCount / 2));
   }
 
+  /** See {@link LoadTraffic#useClientPerWorker}. */
+  public void useClientPerWorker() {
+    traffic.useClientPerWorker();
+  }
+
   /** Creates the queues, sends the backlog and starts the load at once. */
   public void prepareAndStart() {
     createQueues();
@@ -293,6 +298,7 @@ public final class LoadRun implements AutoCloseable {
   }
 
   private void closeClients() {
+    traffic.closeWorkerClients();
     clients.forEach(client -> client.client().close(Duration.ZERO));
     handlerTimers.forEach(ScheduledExecutorService::shutdownNow);
   }

@@ -1,5 +1,6 @@
 package dev.tiller.verifier.load;
 
+import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.Worker;
 import dev.tiller.client.admin.AdminClient;
@@ -36,12 +37,14 @@ public final class LoadTraffic {
   private final List<LoadClient> clients;
   private final SplittableRandom random;
   private final List<Worker> workers = new ArrayList<>();
+  private final List<TillerClient> workerClients = new ArrayList<>();
   private final List<StallTracker> stallTrackers;
   private final SendTracker sendTracker;
   private final SendGenerator generator;
   private final AdminClient admin;
   private final WaitCollector waits;
   private boolean sampling;
+  private boolean clientPerWorker;
 
   /** Opens the producers. The caller closes {@code clients}. */
   public LoadTraffic(RunContext context, List<LoadClient> clients) {
@@ -76,6 +79,15 @@ public final class LoadTraffic {
     return generator.sendDueMessages();
   }
 
+  /** Gives each further worker connections and caches of its own, like a separate process. */
+  void useClientPerWorker() {
+    clientPerWorker = true;
+  }
+
+  void closeWorkerClients() {
+    workerClients.forEach(client -> client.close(Duration.ZERO));
+  }
+
   /** Starts the workers of every stage. The start of the clock must be set. */
   public void startWorkers() {
     if (!sampling) {
@@ -105,8 +117,7 @@ public final class LoadTraffic {
               .toList();
       StallTracker stalls = stallTrackers.get(stageIndex);
       workers.add(
-          client
-              .client()
+          provideWorkerClient(client)
               .newWorker(queueNames)
               .concurrency(stage.concurrency())
               .leaseDuration(Duration.ofMillis(stage.leaseMs()))
@@ -190,6 +201,15 @@ public final class LoadTraffic {
 
   SendGenerator getGenerator() {
     return generator;
+  }
+
+  private TillerClient provideWorkerClient(LoadClient client) {
+    if (!clientPerWorker) {
+      return client.client();
+    }
+    TillerClient sibling = ((DefaultClient) client.client()).createSibling();
+    workerClients.add(sibling);
+    return sibling;
   }
 
   private void startSampling() {
