@@ -3,6 +3,7 @@ package dev.tiller.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.wire.AgentRequest;
+import dev.tiller.protocol.wire.BrokerRoute;
 import dev.tiller.protocol.wire.ConfigureCluster;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.DescribeBroker;
@@ -213,12 +214,26 @@ class ClusterOperationsTest {
     cluster.getBroker(2).killProcess();
     cluster.splitShard(cluster.shards.get(10), 99, new SplitPoint.BySize());
 
-    Request.Builder request = Request.newBuilder().setGetRouting(GetRouting.getDefaultInstance());
-    Routing routing =
-        cluster
-            .awaitResponse(cluster.startCall(cluster.getBroker(5), request, TestPrincipal.ADMIN))
-            .getRouting();
-    assertThat(routing.getShardsList()).anyMatch(route -> route.getShardId() == 99);
+    assertThat(requestRouting(GetRouting.newBuilder()).getShardsList())
+        .anyMatch(route -> route.getShardId() == 99);
+  }
+
+  @Test
+  void partialRoutingHasOnlyTheNamedShardAndItsBrokers() {
+    Routing routing = requestRouting(GetRouting.newBuilder().addShardIds(10));
+
+    assertThat(routing.getPartial()).isTrue();
+    assertThat(routing.getShardsList()).map(ShardRoute::getShardId).containsOnly(10);
+    assertThat(routing.getBrokersList())
+        .map(BrokerRoute::getBrokerId)
+        .containsExactlyInAnyOrderElementsOf(routing.getShards(0).getReplicaIdsList());
+  }
+
+  private Routing requestRouting(GetRouting.Builder selection) {
+    Request.Builder request = Request.newBuilder().setGetRouting(selection);
+    return cluster
+        .awaitResponse(cluster.startCall(cluster.getBroker(5), request, TestPrincipal.ADMIN))
+        .getRouting();
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.tiller.client.internal.lease.LeaseReference;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.ForwardedRequest;
 import dev.tiller.protocol.packed.FrameItems;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RequestBody;
@@ -191,7 +192,9 @@ final class FramePayloads {
         .setReconnecting(true);
     LongStream.range(0, Limits.MAX_CREDIT).forEach(subscribe::addHeldTokens);
     addFrame(createRequest(routeKey).setSubscribe(subscribe), 3);
-    addPackedFrame(routeKey, new SubscriptionUpdate(0, 0, 0, 0, false), REQUESTS_PER_FRAME);
+    SubscriptionUpdate update = new SubscriptionUpdate(0, 0, 0, 0, false);
+    addPackedFrame(routeKey, update, REQUESTS_PER_FRAME);
+    addPackedFrame(routeKey, new ForwardedRequest(1, update), REQUESTS_PER_FRAME);
   }
 
   private void addReads(LocalBroker relay) {
