@@ -1,5 +1,6 @@
 package dev.tiller.broker.server;
 
+import dev.tiller.transport.buffer.BufferPool;
 import dev.tiller.transport.netty.TrafficCounters;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -23,6 +24,10 @@ final class ProcessMetrics {
     new UptimeMetrics().bindTo(registry);
     FunctionCounter.builder(
             "tiller.heap.allocated.bytes", ALLOCATION, HeapAllocation::sampleTotalBytes)
+        .register(registry);
+    registry.gauge("tiller.buffers.pooled.bytes", BufferPool.DEFAULT, BufferPool::getUsedBytes);
+    FunctionCounter.builder(
+            "tiller.buffers.unpooled.bytes", BufferPool.DEFAULT, BufferPool::getHeapAllocatedBytes)
         .register(registry);
     Map.of(
             "tiller.network.sent.bytes", traffic.sentBytes(),

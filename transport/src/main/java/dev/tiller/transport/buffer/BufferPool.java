@@ -1,5 +1,6 @@
 package dev.tiller.transport.buffer;
 
+import io.netty.util.internal.PlatformDependent;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -20,8 +21,10 @@ public final class BufferPool {
   private static final int MIN_SLOT_SHIFT = 8;
   private static final boolean POISONS_SLOTS = Boolean.getBoolean("tiller.poisonBuffers");
 
-  /** The pool of {@link SharedBuffer#allocate}, limited to an eighth of the maximum heap size. */
-  public static final BufferPool DEFAULT = new BufferPool(Runtime.getRuntime().maxMemory() / 8);
+  /** The pool of {@link SharedBuffer#allocate}. It leaves most direct memory to others. */
+  public static final BufferPool DEFAULT =
+      new BufferPool(
+          Math.min(Runtime.getRuntime().maxMemory() / 8, PlatformDependent.maxDirectMemory() / 4));
 
   private final long maxSlabCount;
   private final List<SizeClass> sizeClasses = new ArrayList<>();
