@@ -22,7 +22,7 @@ final class BackPressure {
   double getPressure() {
     double checkpointPressure =
         2.0
-            * (memory.getTotalBytes() - limits.bufferBytes())
+            * (memory.getWriteBufferBytes() - limits.bufferBytes())
             / (limits.maxBufferBytes() - limits.bufferBytes());
     return Math.max(wal.getPendingFraction(), checkpointPressure);
   }

@@ -164,7 +164,7 @@ final class CheckpointScheduler {
   }
 
   /** Buffered rows count as used disk space, so a small volume allows only few of them. */
-  private long getBufferBytesLimit() {
+  long getBufferBytesLimit() {
     return Math.min(
         limits.bufferBytes(),
         Math.max(MIN_BUFFER_BYTES, host.disk.scaleToCapacity(Long.MAX_VALUE) / 16));

@@ -4,79 +4,130 @@ import dev.tiller.raft.Entry;
 import dev.tiller.raft.RaftMessage;
 import dev.tiller.raft.RaftMessage.AppendRequest;
 import dev.tiller.raft.RaftNode;
-import dev.tiller.raft.RaftStatus.FollowerStatus;
+import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.buffer.SharedBuffer;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a busy leader's append requests to the voters outside a majority until the next tick. By
- * then most of their messages have been processed and deleted, so the bodies need to be neither
- * sent nor written a third time. To Raft this is a slow network. If a member of the majority stops,
- * commits wait for the next tick. See {@code journal/deferred-replication.md}. Owned by the shard's
- * loop.
+ * Delays a busy leader's append requests to the voters outside a majority for as long as the leader
+ * holds their entries. By then most of their messages have been deleted, so the bodies need to be
+ * neither sent nor written a third time. To Raft this is a slow network. If a member of the
+ * majority stops, commits wait for one tick. See {@code journal/deferred-replication.md}. Owned by
+ * the shard's loop.
  */
 final class DeferredAppends {
-  /** A follower that missed a tick stays outside the majority for this many. */
-  private static final int LATENESS_MEMORY_TICKS = 20;
-
-  private record DeferredMessage(int receiverId, RaftMessage message, AppendRequest request) {}
+  /** Deferral ends once the shard has not been busy for this many ticks. */
+  private static final int MAX_QUIET_TICKS = 20;
 
   private final Replica replica;
   private final RaftNode node;
   private final HostContext host;
-  private final IntList deferredVoterIds = new IntArrayList();
-  private final List<DeferredMessage> messages = new ArrayList<>();
-  private final Map<Integer, Long> lateTicksByFollower = new HashMap<>();
-  private long tickCount;
-  private long heldBytes;
+  private final EventLoop eventLoop;
+  private final DeferralSelector selector;
+
+  /** One for each of {@link #deferredVoterIds}. */
+  private final List<DeferredRequests> queues = new ArrayList<>();
+
+  private List<Integer> deferredVoterIds = List.of();
+  private int quietTickCount = MAX_QUIET_TICKS;
   private long lastIndexAtPreviousTick;
+
+  /** When an entry was last committed, or the only uncommitted one was proposed. */
+  private long commitWaitStartMs;
 
   DeferredAppends(Replica replica) {
     this.replica = replica;
     node = replica.node;
     host = replica.shard.loop.host;
+    eventLoop = replica.shard.loop.eventLoop;
+    selector = new DeferralSelector(node, replica.shard.loop.getBrokerId());
   }
 
-  /** Sends {@code message} now or at the next tick, in order with the receiver's other requests. */
+  /** Sends {@code message} now or later, in order with the receiver's other requests. */
   void sendMessage(int receiverId, RaftMessage message) {
-    if (!(message.body() instanceof AppendRequest request)
-        || !deferredVoterIds.contains(receiverId)) {
+    DeferredRequests queue = findQueue(receiverId);
+    if (queue == null || !(message.body() instanceof AppendRequest request)) {
       replica.shard.sendMessage(receiverId, message);
       return;
     }
-    message.retainPayloads();
-    messages.add(new DeferredMessage(receiverId, message, request));
-    heldBytes += request.getSizeBytes();
-    if (heldBytes >= deferredVoterIds.size() * host.settings.raft().maxInflightBytes() / 2) {
-      sendHeldMessages();
+    if (request.previousIndex() == node.getCommitIndex()) {
+      restartCommitWait(eventLoop.getMonotonicMs());
+    }
+    queue.addRequest(message);
+  }
+
+  /** Notes that an entry has been committed. */
+  void restartCommitWait(long nowMs) {
+    commitWaitStartMs = nowMs;
+  }
+
+  /** Compacts the requests up to the held entry at {@code index}, which is about to be released. */
+  void compactRequests(long index) {
+    for (int queueIndex = 0; queueIndex < queues.size(); queueIndex++) {
+      queues.get(queueIndex).compactRequests(index);
     }
   }
 
-  /** Sends what is held, including the node's heartbeat, and decides anew whether to defer. */
+  /** Sends what is compacted, and decides anew whom to defer. */
   void onTick() {
-    tickCount++;
-    stopDeferring();
-    if (replica.getSession() != null && isBusy()) {
-      recordLateFollowers();
-      selectDeferredVoters();
-      if (!isMajorityKeepingUp()) {
-        deferredVoterIds.clear();
-      }
-    }
+    quietTickCount =
+        replica.getSession() != null && isBusy()
+            ? 0
+            : Math.min(MAX_QUIET_TICKS, quietTickCount + 1);
     lastIndexAtPreviousTick = node.getLastIndex();
+    if (quietTickCount == MAX_QUIET_TICKS || replica.getSession() == null) {
+      stopDeferring();
+      selector.forgetLags();
+      return;
+    }
+    setDeferredVoters(selector.selectVoters());
+    queues.forEach(DeferredRequests::onTick);
+    selector.recordSentIndexes(this::getSentIndex);
+    scheduleCommitTimeout();
   }
 
-  /** Sends what is held, and holds nothing more before the next tick. */
+  /** Sends all requests, and delays none before the next tick. */
   void stopDeferring() {
-    sendHeldMessages();
-    deferredVoterIds.clear();
+    queues.forEach(DeferredRequests::sendAllRequests);
+    queues.clear();
+    deferredVoterIds = List.of();
+  }
+
+  void close() {
+    queues.forEach(DeferredRequests::discardRequests);
+    stopDeferring();
+  }
+
+  private void setDeferredVoters(List<Integer> voterIds) {
+    if (voterIds.equals(deferredVoterIds)) {
+      return;
+    }
+    stopDeferring();
+    deferredVoterIds = voterIds;
+    for (int voterId : voterIds) {
+      queues.add(
+          new DeferredRequests(
+              host.settings.raft().maxInflightBytes(),
+              this::compactEntry,
+              message -> replica.shard.sendMessage(voterId, message)));
+    }
+  }
+
+  /** Every wait of one tick's length includes a tick, so one timer per tick suffices. */
+  private void scheduleCommitTimeout() {
+    long commitIndex = node.getCommitIndex();
+    if (!queues.isEmpty() && commitIndex < node.getLastIndex()) {
+      long delayMs = commitWaitStartMs + host.settings.tickMs() - eventLoop.getMonotonicMs();
+      eventLoop.schedule(
+          Math.max(0, delayMs),
+          () -> {
+            if (node.getCommitIndex() == commitIndex) {
+              stopDeferring();
+            }
+          });
+    }
   }
 
   private boolean isBusy() {
@@ -84,60 +135,26 @@ final class DeferredAppends {
     return tickBytes * 1000 / host.settings.tickMs() >= host.settings.deferralBytesPerSecond();
   }
 
-  private void recordLateFollowers() {
-    lateTicksByFollower.values().removeIf(tick -> tick < tickCount - LATENESS_MEMORY_TICKS);
-    for (FollowerStatus follower : node.getStatus().followers()) {
-      if (follower.matchIndex() < lastIndexAtPreviousTick) {
-        lateTicksByFollower.put(follower.replicaId(), tickCount);
+  private long getSentIndex(int voterId) {
+    DeferredRequests queue = findQueue(voterId);
+    return queue == null ? node.getLastIndex() : queue.getSentIndex(node.getLastIndex());
+  }
+
+  private @Nullable DeferredRequests findQueue(int voterId) {
+    for (int queueIndex = 0; queueIndex < queues.size(); queueIndex++) {
+      if (deferredVoterIds.get(queueIndex) == voterId) {
+        return queues.get(queueIndex);
       }
     }
-  }
-
-  /**
-   * Takes the voters that were late most recently, and otherwise those that precede the leader, so
-   * that even leadership gives even disk load.
-   */
-  private void selectDeferredVoters() {
-    List<Integer> voterIds = node.getMembership().getVotersList();
-    int leaderIndex = voterIds.indexOf(replica.shard.loop.getBrokerId());
-    IntStream.range(1, voterIds.size())
-        .mapToObj(distance -> voterIds.get(Math.floorMod(leaderIndex - distance, voterIds.size())))
-        .sorted(Comparator.comparingLong(voterId -> -lateTicksByFollower.getOrDefault(voterId, 0L)))
-        .limit((voterIds.size() - 1) / 2)
-        .mapToInt(Integer::intValue)
-        .forEach(deferredVoterIds::add);
-  }
-
-  private boolean isMajorityKeepingUp() {
-    for (FollowerStatus follower : node.getStatus().followers()) {
-      boolean isBehind =
-          follower.matchIndex() < lastIndexAtPreviousTick
-              && !deferredVoterIds.contains(follower.replicaId());
-      if (isBehind || !follower.verified()) {
-        return false;
-      }
-    }
-    return node.getDurableIndex() >= lastIndexAtPreviousTick && !node.isTransferringLeadership();
-  }
-
-  private void sendHeldMessages() {
-    for (DeferredMessage deferred : messages) {
-      List<Entry> entries = new ArrayList<>(deferred.request().entries());
-      entries.replaceAll(this::compactEntry);
-      RaftMessage compacted = deferred.message().withBody(deferred.request().withEntries(entries));
-      replica.shard.sendMessage(deferred.receiverId(), compacted);
-      compacted.releasePayloads();
-      deferred.message().releasePayloads();
-    }
-    messages.clear();
-    heldBytes = 0;
+    return null;
   }
 
   private Entry compactEntry(Entry entry) {
-    if (!entry.hasPayload()) {
+    SharedBuffer payload = replica.rows.heldEntries.compactPayload(entry.index());
+    if (payload == null) {
+      entry.payload().retain();
       return entry;
     }
-    SharedBuffer payload = replica.rows.compactPayload(entry);
     host.metrics.omittedBytes.increment(entry.payload().getLength() - payload.getLength());
     return entry.withPayload(payload);
   }

@@ -66,6 +66,7 @@ final class LeaderSession extends AbstractRowStore {
   private final ShardService service;
   private List<Runnable> openActions = new ArrayList<>();
   private long committedBatch;
+  private long releasedBatch;
   private long sealedBytes;
   private long proposedBytes;
   private @Nullable SplitRequest splitRequest;
@@ -174,6 +175,8 @@ final class LeaderSession extends AbstractRowStore {
       loop.eventLoop.execute(() -> guardedCallback.accept(new ScanResult(List.of(), null)));
       return;
     }
+    long newerBatchCount = committedBatch - batches.getLastBatchOfTable(from.table());
+    replica.rows.heldEntries.applyEntriesExceptNewest(Math.max(0, newerBatchCount));
     PageScan scan = replica.rows.buffers.startScan(start, end, maxRows, maxBytes);
     host.storage.submitRead(
         () -> scan.readPage(host.storage.getStore()),
@@ -245,6 +248,11 @@ final class LeaderSession extends AbstractRowStore {
     }
   }
 
+  void onTick() {
+    batches.trimCapacity();
+    updateDiskLimits();
+  }
+
   void updateDiskLimits() {
     peerDrainBytesPerMs = loop.drainLimits.getLowestLimit(node.getMembership());
     peerDiskReserve = loop.drainLimits.getLeastReserve(node.getMembership());
@@ -280,9 +288,15 @@ final class LeaderSession extends AbstractRowStore {
     for (int actionIndex = 0; actionIndex < batch.actions().size(); actionIndex++) {
       batch.actions().get(actionIndex).run();
     }
-    batches.releaseBatches(committedBatch);
     if (shouldSeal()) {
       scheduleSeal();
+    }
+  }
+
+  /** Releases the batch of the oldest held entry, unless a later leader proposed that entry. */
+  void onEntryReleased() {
+    if (releasedBatch < committedBatch) {
+      batches.releaseBatches(++releasedBatch);
     }
   }
 

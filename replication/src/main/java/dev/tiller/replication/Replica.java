@@ -19,11 +19,11 @@ import dev.tiller.replication.log.EntryPositions;
 import dev.tiller.replication.rows.BufferStack;
 import dev.tiller.replication.store.Records;
 import dev.tiller.replication.store.SoleCopyMarker;
-import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.shard.mutation.Split;
 import dev.tiller.storage.CorruptionException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +61,7 @@ final class Replica {
   private final ReplicaLoop loop;
   private final HostContext host;
   private final EntryPositions positions;
+  private final LongConsumer releaseHandler = this::onEntryReleased;
   private @Nullable LeaderSession session;
   private @Nullable Membership publishedMembership;
   private int publishedLeaderId;
@@ -119,6 +120,7 @@ final class Replica {
   /** Stops the service and all transfers, and drops the rows that are not being checkpointed. */
   void close() {
     isClosed = true;
+    deferredAppends.close();
     stopSession();
     snapshotSenders.close();
     rows.close();
@@ -242,13 +244,16 @@ final class Replica {
       node.compactLog(releasedIndex);
     }
     node.onTick();
+    rows.releaseEntries(loop.eventLoop.getMonotonicMs(), releaseHandler);
     deferredAppends.onTick();
     rows.onTick();
     snapshotSenders.onTick();
     membershipDriver.onTick(session != null && !session.isSplitting());
     advanceRepairs();
     catchUpLimiter.onTick();
-    updateDiskLimits();
+    if (session != null) {
+      session.onTick();
+    }
     advance();
   }
 
@@ -302,6 +307,9 @@ final class Replica {
     } else if (servingTerm != 0) {
       LOG.debug("Serving shard {} in term {}", shard.shardId, servingTerm);
       host.metrics.serviceStarts.increment();
+      // A session finds only its own entries by key.
+      rows.heldEntries.applyEntries();
+      rows.heldEntries.discardEntries();
       session = new LeaderSession(this, servingTerm);
     }
   }
@@ -364,17 +372,16 @@ final class Replica {
     if (!entry.hasPayload()) {
       return;
     }
-    MutationDecoder decoder = new MutationDecoder().reset(entry.payload());
-    rows.buffers.applyMutations(decoder);
-    host.checkpoints.checkBufferSize();
+    long nowMs = loop.eventLoop.getMonotonicMs();
+    Split split = rows.heldEntries.addEntry(entry.index(), entry.payload(), nowMs);
+    deferredAppends.restartCommitWait(nowMs);
     if (session != null && session.getTerm() == entry.term()) {
       session.onEntryApplied(entry.index());
     }
-    Split split = decoder.getSplit();
+    rows.releaseEntries(nowMs, releaseHandler);
     if (split != null) {
       Runnable onChildrenStarted = session == null ? () -> {} : session.takeSplitCallback(split);
       stopSession();
-      deferredAppends.stopDeferring();
       rows.applySplit(split, onChildrenStarted);
       // Followers create the child only when they learn the commit index.
       node.sendHeartbeats();
@@ -382,10 +389,18 @@ final class Replica {
     }
   }
 
+  private void onEntryReleased(long index) {
+    deferredAppends.compactRequests(index);
+    if (session != null) {
+      session.onEntryReleased();
+    }
+  }
+
   private void stopSession() {
     LeaderSession stopped = session;
     if (stopped != null) {
       session = null;
+      deferredAppends.stopDeferring();
       pastOperationCount += stopped.getOperationCount();
       // The failures that stopping causes carry the leader hint.
       publishRoute();

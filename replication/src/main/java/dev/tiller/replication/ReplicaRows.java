@@ -1,11 +1,11 @@
 package dev.tiller.replication;
 
-import dev.tiller.raft.Entry;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.Verification;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.format.SplitRecord;
 import dev.tiller.replication.rows.BufferStack;
+import dev.tiller.replication.rows.HeldEntries;
 import dev.tiller.replication.rows.WriteBuffer;
 import dev.tiller.replication.store.CheckpointWriter;
 import dev.tiller.replication.store.RangeVerifier;
@@ -15,17 +15,17 @@ import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.mutation.Split;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
-import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A replica's applied state: its range, its write buffers and their checkpoints. The range is empty
- * if the replica has no rows. Owned by the shard's loop.
+ * A replica's applied state: its range, held entries, write buffers and checkpoints. The range is
+ * empty if the replica has no rows. Owned by the shard's loop.
  */
 final class ReplicaRows {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaRows.class);
@@ -35,7 +35,13 @@ final class ReplicaRows {
 
   private static final int SIZE_ESTIMATE_INTERVAL_TICKS = 50;
 
+  /**
+   * How long an entry waits for the deletion of its rows, and so a deferred voter for the entry.
+   */
+  private static final int MAX_HOLD_TICKS = 5;
+
   final BufferStack buffers;
+  final HeldEntries heldEntries;
   private final LocalShard shard;
   private final HostContext host;
   private final RaftNode node;
@@ -50,6 +56,7 @@ final class ReplicaRows {
     this.node = node;
     this.buffers = buffers;
     host = shard.loop.host;
+    heldEntries = new HeldEntries(buffers, host.memory);
     splits = new ArrayList<>(checkpoint.getSplitsList());
     range = Records.toKeyRange(checkpoint.getRange());
     checkpointIndex = checkpoint.getApplied().getIndex();
@@ -69,6 +76,7 @@ final class ReplicaRows {
   }
 
   void onTick() {
+    heldEntries.trimCapacity();
     if (isPresent() && tickCount++ % SIZE_ESTIMATE_INTERVAL_TICKS == 0) {
       KeyRange estimatedRange = range;
       host.storage.submitRead(
@@ -79,17 +87,15 @@ final class ReplicaRows {
   }
 
   void close() {
+    heldEntries.discardEntries();
     buffers.releaseBuffer(buffers.freezeBuffer());
   }
 
-  /**
-   * Returns an entry's payload without the values of rows that are known to be deleted. The caller
-   * must release it.
-   */
-  SharedBuffer compactPayload(Entry entry) {
-    boolean isInActiveBuffer =
-        entry.index() > checkpointIndex && entry.index() <= node.getAppliedIndex();
-    return isInActiveBuffer ? buffers.compactPayload(entry.payload()) : entry.payload().retain();
+  /** Applies and releases the entries that need not be held any longer. */
+  void releaseEntries(long nowMs, LongConsumer beforeRelease) {
+    long expiryMs = nowMs - (long) MAX_HOLD_TICKS * host.settings.tickMs();
+    heldEntries.releaseEntries(expiryMs, host.checkpoints.getBufferBytesLimit(), beforeRelease);
+    host.checkpoints.checkBufferSize();
   }
 
   /** Reads every checkpointed row, one page at a time, and then calls one of the two arguments. */
@@ -123,6 +129,7 @@ final class ReplicaRows {
   private void writeCheckpoint(CheckpointBatch batch) {
     checkpointIndex = node.getAppliedIndex();
     host.shardStore.putCheckpoint(batch, shard.shardId, describeState());
+    heldEntries.applyEntries();
     WriteBuffer frozen = buffers.freezeBuffer();
     CheckpointWriter writer = host.storage.getWriter();
     writer.writeBatch(

@@ -66,6 +66,7 @@ final class ReplicationMetrics {
     registry.gauge(
         PREFIX + "stores.quarantined", storage, open -> open.getSource().countQuarantinedStores());
     registry.gauge(PREFIX + "buffer.bytes", memory, BufferMemory::getTotalBytes);
+    registry.gauge(PREFIX + "held.bytes", memory, BufferMemory::getHeldBytes);
     registry.gauge("tiller.disk.free.bytes", disk, DiskMonitor::getFreeBytes);
     registry.gauge(PREFIX + "replicas", directory, shards -> shards.listRoutes().size());
     registry.gauge(

@@ -10,7 +10,7 @@ import dev.tiller.raft.RaftSettings;
  * @param maxUncommittedBytes one shard's proposed bytes at which its leader proposes no more; sends
  *     are refused once this much is written and uncommitted
  * @param deferralBytesPerSecond the growth of one shard's log from which the voters outside a
- *     majority receive entries only once per tick
+ *     majority receive entries late and compacted
  */
 public record ReplicationSettings(
     int tickMs,

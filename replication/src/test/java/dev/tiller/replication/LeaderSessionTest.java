@@ -12,6 +12,7 @@ import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.RowLookup;
 import dev.tiller.shard.RowStore;
 import dev.tiller.shard.ScanResult;
 import java.util.ArrayList;
@@ -79,6 +80,38 @@ class LeaderSessionTest {
   }
 
   @Test
+  void lookupSeesTheNewestWriteFromTheOpenBatchToTheCheckpoint() {
+    long position = store.insert(KEY, VALUE);
+    assertThat(lookUpRow(KEY)).isEqualTo(RowLookup.FOUND);
+    cluster.advanceMs(4 * SETTINGS.tickMs());
+    assertThat(store.readValue(position).copyToByteString()).isEqualTo(VALUE);
+
+    cluster.advanceMs(3 * SETTINGS.tickMs());
+    assertThat(store.readValue(position)).isNull();
+    assertThat(lookUpRow(KEY)).isEqualTo(RowLookup.FOUND);
+    assertThat(store.getFoundValue().copyToByteString()).isEqualTo(VALUE);
+
+    cluster.awaitCheckpoints();
+    assertThat(lookUpRow(KEY)).isEqualTo(RowLookup.NOT_IN_MEMORY);
+    store.delete(KEY);
+    assertThat(lookUpRow(KEY)).isEqualTo(RowLookup.ABSENT);
+  }
+
+  @Test
+  void scanAppliesOnlyTheHeldEntriesUpToTheLastOneOfItsTable() {
+    store.insert(KEY, VALUE);
+    cluster.advanceMs(10);
+    store.insert(KEY.withTable(3), ByteString.copyFrom(new byte[900]));
+    cluster.advanceMs(10);
+
+    CompletableFuture<ScanResult> page = new CompletableFuture<>();
+    store.scan(KEY, KEY.getSuccessor(), 10, 10_000, page::complete);
+
+    assertThat(cluster.await(page).rows()).containsExactly(new Row(KEY, VALUE));
+    assertThat(leader.getMetric("buffer.bytes") - leader.getMetric("held.bytes")).isLessThan(900);
+  }
+
+  @Test
   void writeOutsideTheRangeIsAnError() {
     assertThatThrownBy(() -> store.put(RowKey.of(1, KEY_COUNT), VALUE))
         .hasMessageContaining("outside");
@@ -114,6 +147,9 @@ class LeaderSessionTest {
     cluster.getBroker(3).checkpointThread.pause();
 
     insertRowsUntilOverloaded();
+    // The deferred follower reaches its limit only after the leader has stopped deferring it.
+    cluster.advanceMs(2 * SETTINGS.tickMs());
+    insertRowsUntilOverloaded();
     cluster.advanceMs(5000);
     assertThat(store.isOverloaded()).isTrue();
     assertThat(follower.getMetric("buffer.bytes"))
@@ -147,5 +183,10 @@ class LeaderSessionTest {
     CompletableFuture<ByteString> value = new CompletableFuture<>();
     store.get(key, value::complete);
     return cluster.await(value);
+  }
+
+  private RowLookup lookUpRow(RowKey key) {
+    store.beginLookup(key.table(), key.routeKey()).writeBytes(key.suffix());
+    return store.endLookup();
   }
 }

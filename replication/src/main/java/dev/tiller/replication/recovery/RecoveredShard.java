@@ -10,6 +10,7 @@ import dev.tiller.replication.log.EntryPositions;
 import dev.tiller.replication.log.EntryRecords;
 import dev.tiller.replication.rows.BufferMemory;
 import dev.tiller.replication.rows.BufferStack;
+import dev.tiller.replication.rows.HeldEntries;
 import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.storage.CorruptionException;
 import java.util.ArrayDeque;
@@ -27,8 +28,13 @@ import org.jspecify.annotations.Nullable;
  * shard's loop.
  */
 public final class RecoveredShard {
+  /** An entry waits for the deletion of its rows within this much WAL, and this much memory. */
+  private static final long MAX_HELD_BYTES = 32 << 20;
+
   private final int shardId;
   private final BufferStack buffers;
+  private final HeldEntries heldEntries;
+  private final MutationDecoder decoder = new MutationDecoder();
   private final RecoveredState raftState = new RecoveredState();
   private final EntryPositions positions = new EntryPositions();
   private final ArrayDeque<Entry> unappliedEntries = new ArrayDeque<>();
@@ -46,6 +52,7 @@ public final class RecoveredShard {
   RecoveredShard(int shardId, BufferMemory memory) {
     this.shardId = shardId;
     this.buffers = new BufferStack(memory);
+    heldEntries = new HeldEntries(buffers, memory);
   }
 
   public int getShardId() {
@@ -121,6 +128,8 @@ public final class RecoveredShard {
   /** Leaves all further entries to be read back from the WAL. */
   void stopApplying() {
     isApplying = false;
+    heldEntries.applyEntries();
+    heldEntries.discardEntries();
     unappliedEntries.clear();
     unappliedBytes = 0;
   }
@@ -192,7 +201,7 @@ public final class RecoveredShard {
     if (isApplying && index > applied.getIndex()) {
       unappliedEntries.add(entry);
       unappliedBytes += entry.getSizeBytes();
-      applyEntries(record.getAppliedIndex());
+      applyEntries(record.getAppliedIndex(), position);
     }
   }
 
@@ -205,19 +214,19 @@ public final class RecoveredShard {
             && !raftState.containsEntry(applied.getIndex(), applied.getTerm()));
   }
 
-  private void applyEntries(long maxIndex) {
+  private void applyEntries(long maxIndex, long position) {
     while (applied.getIndex() < maxIndex
         && !unappliedEntries.isEmpty()
         && unappliedEntries.getFirst().index() == applied.getIndex() + 1) {
       Entry entry = unappliedEntries.removeFirst();
       unappliedBytes -= entry.getSizeBytes();
       if (entry.hasPayload()) {
-        MutationDecoder decoder = new MutationDecoder().reset(entry.payload());
-        if (decoder.getSplit() != null) {
+        if (decoder.reset(entry.payload()).getSplit() != null) {
           stopApplying();
           return;
         }
-        buffers.applyMutations(decoder);
+        heldEntries.addEntry(entry.index(), entry.payload(), position);
+        heldEntries.releaseEntries(position - MAX_HELD_BYTES, MAX_HELD_BYTES, index -> {});
       } else if (entry.hasMembership()) {
         applied.setMembership(entry.membership());
       }

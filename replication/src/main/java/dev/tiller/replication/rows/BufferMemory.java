@@ -2,11 +2,15 @@ package dev.tiller.replication.rows;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Creates the write buffers of one broker and counts their memory. Thread-safe. */
+/**
+ * Creates the write buffers of one broker and counts their memory and that of held entries.
+ * Thread-safe.
+ */
 public final class BufferMemory {
   private final long hashSeed;
   private final AtomicLong activeBytes = new AtomicLong();
-  private final AtomicLong totalBytes = new AtomicLong();
+  private final AtomicLong writeBufferBytes = new AtomicLong();
+  private final AtomicLong heldBytes = new AtomicLong();
 
   public BufferMemory(long hashSeed) {
     this.hashSeed = hashSeed;
@@ -23,8 +27,30 @@ public final class BufferMemory {
   }
 
   /** Returns the size of the active and the frozen buffers. */
+  public long getWriteBufferBytes() {
+    return writeBufferBytes.get();
+  }
+
+  /** Returns the memory that held entries keep in use, including the rest of their frames. */
+  public long getHeldBytes() {
+    return heldBytes.get();
+  }
+
+  /** Returns the memory of the held entries and of all buffers. */
   public long getTotalBytes() {
-    return totalBytes.get();
+    return getHeldBytes() + getWriteBufferBytes();
+  }
+
+  /**
+   * Returns whether held entries are within their limit, which falls from {@code bufferBytes} to 0
+   * as the buffers grow to twice that size. They therefore never cause back-pressure.
+   */
+  boolean canHoldEntries(long bufferBytes) {
+    return getHeldBytes() + getWriteBufferBytes() / 2 < bufferBytes;
+  }
+
+  void addHeldBytes(long addedBytes) {
+    heldBytes.addAndGet(addedBytes);
   }
 
   WriteBuffer createBuffer() {
@@ -33,7 +59,7 @@ public final class BufferMemory {
 
   void onBufferGrown(long addedBytes) {
     activeBytes.addAndGet(addedBytes);
-    totalBytes.addAndGet(addedBytes);
+    writeBufferBytes.addAndGet(addedBytes);
   }
 
   void onBufferFrozen(WriteBuffer buffer) {
@@ -41,6 +67,6 @@ public final class BufferMemory {
   }
 
   void onBufferReleased(WriteBuffer buffer) {
-    totalBytes.addAndGet(-buffer.getSizeBytes());
+    writeBufferBytes.addAndGet(-buffer.getSizeBytes());
   }
 }

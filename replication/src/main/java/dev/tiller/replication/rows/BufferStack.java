@@ -3,6 +3,7 @@ package dev.tiller.replication.rows;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.mutation.BufferedRow;
 import dev.tiller.shard.mutation.MutationDecoder;
+import dev.tiller.shard.mutation.MutationType;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,18 +19,24 @@ public final class BufferStack {
   /** Newest first. The first buffer is the active one. */
   private final List<WriteBuffer> buffers = new ArrayList<>();
 
+  private long reportedBytes;
+
   public BufferStack(BufferMemory memory) {
     this.memory = memory;
     buffers.add(memory.createBuffer());
   }
 
-  /** Applies the remaining mutations of {@code decoder}. */
-  public void applyMutations(MutationDecoder decoder) {
-    WriteBuffer active = buffers.get(0);
-    long previousBytes = active.getSizeBytes();
-    active.applyMutations(decoder);
-    if (active.getSizeBytes() != previousBytes) {
-      memory.onBufferGrown(active.getSizeBytes() - previousBytes);
+  /** Applies the current mutation as {@code type}. A series must end with {@link #reportGrowth}. */
+  void applyMutation(MutationType type, MutationDecoder mutation) {
+    buffers.get(0).applyMutation(type, mutation);
+  }
+
+  /** Adds what the active buffer has allocated to the broker's total. */
+  void reportGrowth() {
+    long sizeBytes = buffers.get(0).getSizeBytes();
+    if (sizeBytes != reportedBytes) {
+      memory.onBufferGrown(sizeBytes - reportedBytes);
+      reportedBytes = sizeBytes;
     }
   }
 
@@ -44,11 +51,6 @@ public final class BufferStack {
     return null;
   }
 
-  /** Returns a payload that the active buffer has applied, without the values of deleted rows. */
-  public SharedBuffer compactPayload(SharedBuffer payload) {
-    return PayloadCompactor.compactPayload(payload, buffers.get(0));
-  }
-
   /** Starts a scan of a non-empty range of one table by copying the buffered part of its page. */
   public PageScan startScan(RowKey from, RowKey to, int maxRows, int maxBytes) {
     PageScan scan = new PageScan(from, to, maxRows, maxBytes);
@@ -61,6 +63,7 @@ public final class BufferStack {
     WriteBuffer frozen = buffers.get(0);
     memory.onBufferFrozen(frozen);
     buffers.add(0, memory.createBuffer());
+    reportedBytes = 0;
     return frozen;
   }
 

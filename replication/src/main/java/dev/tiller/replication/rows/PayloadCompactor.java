@@ -4,45 +4,63 @@ import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.shard.mutation.MutationEncoder;
 import dev.tiller.transport.buffer.BufferWriter;
 import dev.tiller.transport.buffer.SharedBuffer;
-import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Empties the values that an entry writes to rows which a committed entry has since deleted.
+ * Omits the keys and values of the writes that committed mutations replace.
  *
  * <p>The result can stand in for the entry in any log. Every replica that applies it goes on to
- * apply the deletion, and no service reads rows before it has applied every committed entry.
+ * apply the replacements, and no service reads rows before it has applied every committed entry. A
+ * deletion keeps its key, which prevents this failure:
+ *
+ * <ol>
+ *   <li>A replica has the insertion in full, or in a snapshot, but not yet the deletion's entry.
+ *   <li>The replica with the compacted log becomes the leader and sends it that entry.
+ *   <li>The row is never deleted there.
+ * </ol>
  */
 final class PayloadCompactor {
-  /** A smaller value is cheaper to send than to look up. */
-  private static final int MIN_VALUE_BYTES = 64;
+  private final MutationMarks marks;
+  private final MutationDecoder decoder = new MutationDecoder();
+  private final BufferWriter writer = new BufferWriter();
 
-  private PayloadCompactor() {}
+  PayloadCompactor(MutationMarks marks) {
+    this.marks = marks;
+  }
 
-  /** Compacts a payload that has been applied to {@code buffer}. */
-  static SharedBuffer compactPayload(SharedBuffer source, WriteBuffer buffer) {
-
-    MutationDecoder decoder = new MutationDecoder().reset(source);
-    BufferWriter writer = new BufferWriter();
-    BitSet emptiedIndexes = new BitSet();
+  /** Returns a payload that the caller must release, or null if no write is replaced. */
+  @Nullable SharedBuffer compactPayload(
+      SharedBuffer payload, long firstPosition, long endPosition) {
+    if (!hasReplacedWrite(firstPosition, endPosition)) {
+      return null;
+    }
     MutationEncoder.beginPayload(writer);
-    for (int index = 0; decoder.readMutation(); index++) {
-      writer.writeBytes(source, decoder.getKeyOffset(), decoder.getKeyLength());
-      if (decoder.getValueLength() >= MIN_VALUE_BYTES && !buffer.containsRow(decoder)) {
-        emptiedIndexes.set(index);
-      } else {
-        writer.writeBytes(source, decoder.getValueOffset(), decoder.getValueLength());
+    decoder.reset(payload);
+    for (long position = firstPosition; decoder.readMutation(); position++) {
+      if (!marks.isReplaced(position)) {
+        writer.writeBytes(
+            payload, decoder.getKeyOffset(), decoder.getKeyLength() + decoder.getValueLength());
       }
     }
-    if (emptiedIndexes.isEmpty()) {
-      writer.discard();
-      return source.retain();
-    }
-    int splitOffset = MutationEncoder.writeSplit(writer, decoder.reset(source).getSplit());
-    for (int index = 0; decoder.readMutation(); index++) {
-      int valueLength = emptiedIndexes.get(index) ? 0 : decoder.getValueLength();
+    int splitOffset = MutationEncoder.writeSplit(writer, decoder.reset(payload).getSplit());
+    for (long position = firstPosition; decoder.readMutation(); position++) {
+      boolean isOmitted = marks.isReplaced(position);
       MutationEncoder.writeDescriptor(
-          writer, decoder.getType(), decoder.getKeyLength(), valueLength, decoder.getDistance());
+          writer,
+          decoder.getType(),
+          isOmitted ? 0 : decoder.getKeyLength(),
+          isOmitted ? 0 : decoder.getValueLength(),
+          decoder.getDistance());
     }
     return MutationEncoder.finishPayload(writer, splitOffset);
+  }
+
+  private boolean hasReplacedWrite(long firstPosition, long endPosition) {
+    for (long position = firstPosition; position < endPosition; position++) {
+      if (marks.isReplaced(position)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

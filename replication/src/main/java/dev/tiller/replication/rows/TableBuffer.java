@@ -79,15 +79,6 @@ final class TableBuffer {
     return new BufferedRow(isDeleted ? null : records.sliceValue(address));
   }
 
-  boolean containsRow(MutationDecoder mutation) {
-    SharedBuffer payload = mutation.getPayload();
-    int hash =
-        RowKeys.computeHash(hashSeed, payload, mutation.getKeyOffset(), mutation.getKeyLength());
-    long slot =
-        slots[findSlotIndex(hash, payload, mutation.getKeyOffset(), mutation.getKeyLength())];
-    return slot != EMPTY_SLOT && !records.hasType((int) slot, MutationType.DELETE);
-  }
-
   Iterable<byte[]> listKeys(byte[] fromKey, byte[] toKey) {
     if (orderedIndex == null) {
       orderedIndex = new OrderedIndex(records);
@@ -98,18 +89,18 @@ final class TableBuffer {
   }
 
   /** A record keeps the type INSERT for as long as no older version of its row exists anywhere. */
-  void applyMutation(MutationDecoder mutation) {
+  void applyMutation(MutationType mutationType, MutationDecoder mutation) {
     SharedBuffer payload = mutation.getPayload();
     int hash =
         RowKeys.computeHash(hashSeed, payload, mutation.getKeyOffset(), mutation.getKeyLength());
     int slotIndex = findSlotIndex(hash, payload, mutation.getKeyOffset(), mutation.getKeyLength());
     if (slots[slotIndex] == EMPTY_SLOT) {
-      addRow(slotIndex, hash, mutation);
+      addRow(slotIndex, hash, mutationType, mutation);
       return;
     }
     int address = (int) slots[slotIndex];
     boolean wasInserted = records.hasType(address, MutationType.INSERT);
-    boolean isDeletion = mutation.getType() == MutationType.DELETE;
+    boolean isDeletion = mutationType == MutationType.DELETE;
     if (wasInserted && isDeletion) {
       removeRow(slotIndex);
       return;
@@ -139,8 +130,8 @@ final class TableBuffer {
     records.removeRecord(address);
   }
 
-  private void addRow(int slotIndex, int hash, MutationDecoder mutation) {
-    slots[slotIndex] = createSlot(hash, addRecord(mutation.getType(), mutation));
+  private void addRow(int slotIndex, int hash, MutationType type, MutationDecoder mutation) {
+    slots[slotIndex] = createSlot(hash, addRecord(type, mutation));
     if (++rowCount > slots.length / 2) {
       growSlots();
     }

@@ -3,6 +3,7 @@ package dev.tiller.replication.rows;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.mutation.BufferedRow;
 import dev.tiller.shard.mutation.MutationDecoder;
+import dev.tiller.shard.mutation.MutationType;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.Arrays;
@@ -44,22 +45,13 @@ public final class WriteBuffer {
   public void applyMutationsBefore(MutationDecoder decoder, byte[] endKey) {
     while (decoder.readMutation()) {
       byte[] key = decoder.getPayload().copyToArray(decoder.getKeyOffset(), decoder.getKeyLength());
-      if (Arrays.compareUnsigned(key, endKey) < 0) {
-        applyMutation(decoder);
+      if (!decoder.isOmitted() && Arrays.compareUnsigned(key, endKey) < 0) {
+        applyMutation(decoder.getType(), decoder);
       }
     }
   }
 
-  void applyMutations(MutationDecoder decoder) {
-    while (decoder.readMutation()) {
-      applyMutation(decoder);
-    }
-  }
-
-  private void applyMutation(MutationDecoder mutation) {
-    if (mutation.isOmitted()) {
-      return;
-    }
+  void applyMutation(MutationType type, MutationDecoder mutation) {
     int tableNumber = mutation.readTable();
     TableBuffer table = tables[tableNumber];
     if (table == null) {
@@ -67,20 +59,14 @@ public final class WriteBuffer {
       tables[tableNumber] = table;
     }
     sizeBytes -= table.getSizeBytes();
-    table.applyMutation(mutation);
+    table.applyMutation(type, mutation);
     sizeBytes += table.getSizeBytes();
   }
 
-  /** Returns a copy of a row, or null if this buffer does not determine it. */
+  /** Returns a view of a row, or null if this buffer does not determine it. */
   @Nullable BufferedRow findRow(SharedBuffer key) {
     TableBuffer table = tables[key.getByte(0)];
     return table == null ? null : table.findRow(key);
-  }
-
-  /** Returns whether this buffer holds a value for the key of the decoder's current mutation. */
-  boolean containsRow(MutationDecoder mutation) {
-    TableBuffer table = tables[mutation.readTable()];
-    return table != null && table.containsRow(mutation);
   }
 
   /** Returns the keys of rows and deletions in a range of {@code fromKey}'s table, in order. */

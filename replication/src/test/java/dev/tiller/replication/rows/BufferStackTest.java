@@ -149,7 +149,8 @@ class BufferStackTest {
   private void applyMutation(MutationType type, RowKey key, ByteString value) {
     RecentBatches batches = new RecentBatches(1);
     Payloads.addMutation(batches, type, key, value);
-    buffers.applyMutations(new MutationDecoder().reset(Payloads.takePayload(batches, null)));
+    Payloads.applyMutations(
+        buffers, new MutationDecoder().reset(Payloads.takePayload(batches, null)));
   }
 
   private ByteString readRow(RowKey key) {

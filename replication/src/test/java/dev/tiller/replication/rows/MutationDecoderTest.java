@@ -26,7 +26,7 @@ class MutationDecoderTest {
   @Test
   void splitEntryDecodes() {
     MutationDecoder decoder = createDecoder(createPayload());
-    buffers.applyMutations(decoder);
+    Payloads.applyMutations(buffers, decoder);
 
     assertThat(decoder.getSplit()).isEqualTo(SPLIT);
     assertThat(buffers.findRow(Payloads.encodeKey(KEY)).copyValue()).isEqualTo(VALUE);
@@ -38,7 +38,7 @@ class MutationDecoderTest {
     String mutation = "01" + "000f" + "037fffffffffffffff737566666978" + "c801";
 
     MutationDecoder decoder = createDecoder(ByteString.fromHex(split + mutation).concat(VALUE));
-    buffers.applyMutations(decoder);
+    Payloads.applyMutations(buffers, decoder);
 
     assertThat(decoder.getSplit()).isEqualTo(new Split(9, List.of(1L << 40)));
     assertThat(buffers.findRow(Payloads.encodeKey(KEY)).copyValue()).isEqualTo(VALUE);
@@ -51,7 +51,9 @@ class MutationDecoderTest {
     for (int run = 0; run < 20_000; run++) {
       ByteString payload = Mutator.mutateBytes(createPayload(), random);
       try {
-        buffers.applyMutations(createDecoder(payload));
+        HeldEntries held = new HeldEntries(buffers, new BufferMemory(1));
+        held.addEntry(1, SharedBuffer.copyOf(payload), 0);
+        held.applyEntries();
       } catch (MalformedBufferException e) {
         rejectedCount++;
       }

@@ -2,6 +2,7 @@ package dev.tiller.replication.rows;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.shard.mutation.MutationType;
 import dev.tiller.shard.mutation.RecentBatches;
 import dev.tiller.shard.mutation.RowKeys;
@@ -32,5 +33,12 @@ final class Payloads {
 
   static SharedBuffer encodeKey(RowKey key) {
     return SharedBuffer.wrap(RowKeys.encodeToArray(key));
+  }
+
+  static void applyMutations(BufferStack buffers, MutationDecoder decoder) {
+    while (decoder.readMutation()) {
+      buffers.applyMutation(decoder.getType(), decoder);
+      buffers.reportGrowth();
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.tiller.shard.mutation;
 import static com.google.common.base.Preconditions.checkState;
 import static dev.tiller.shard.RowStore.NO_POSITION;
 
+import dev.tiller.shard.RowKey;
 import dev.tiller.transport.buffer.BufferWriter;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.Arrays;
@@ -22,6 +23,7 @@ public final class RecentBatches {
   private final long hashSeed;
   private final BufferWriter writer = new BufferWriter();
   private final MutationIndex index = new MutationIndex();
+  private final long[] lastBatchesByTable = new long[RowKey.MAX_TABLE + 1];
 
   /** A ring, by batch number. */
   private SealedBatch[] sealedBatches = {RELEASED, RELEASED};
@@ -41,6 +43,11 @@ public final class RecentBatches {
     return openBatch;
   }
 
+  /** Returns the newest batch that changes {@code table}, or 0. */
+  public long getLastBatchOfTable(int table) {
+    return lastBatchesByTable[table];
+  }
+
   /** Returns about the size of the open batch, and 0 only if it has no mutation. */
   public int getOpenBytes() {
     return writer.getPosition();
@@ -50,6 +57,7 @@ public final class RecentBatches {
   public BufferWriter beginRow(int table, long routeKey) {
     checkState(keyOffset == NO_OFFSET, "the previous row has not ended");
     RowKeys.checkTable(table);
+    lastBatchesByTable[table] = openBatch;
     beginPayloadIfEmpty();
     keyOffset = writer.getPosition();
     RowKeys.writePrefix(writer, table, routeKey);

@@ -10,12 +10,17 @@ abstract class Allocation {
   private static final ByteBuffer RELEASED = ByteBuffer.allocateDirect(0);
   private static final AtomicIntegerFieldUpdater<Allocation> REFERENCE_COUNT =
       AtomicIntegerFieldUpdater.newUpdater(Allocation.class, "referenceCount");
+  private static final AtomicIntegerFieldUpdater<Allocation> CHARGE_COUNT =
+      AtomicIntegerFieldUpdater.newUpdater(Allocation.class, "chargeCount");
 
   /** Only for absolute access. It is empty after the last release, so that every access throws. */
   ByteBuffer memory;
 
   final int capacity;
   private volatile int referenceCount = 1;
+
+  @SuppressWarnings("unused") // CHARGE_COUNT reads it.
+  private volatile int chargeCount;
 
   Allocation(ByteBuffer memory, int capacity) {
     this.memory = memory;
@@ -38,6 +43,11 @@ abstract class Allocation {
       memory = RELEASED;
       freeMemory(releasedMemory);
     }
+  }
+
+  /** Changes the number of references that are charged to a memory limit, and returns it. */
+  int addCharges(int delta) {
+    return CHARGE_COUNT.addAndGet(this, delta);
   }
 
   /** Heap memory that the garbage collector frees, so that references need no counting. */

@@ -75,6 +75,20 @@ public final class SharedBuffer {
     allocation.addReferences(-1);
   }
 
+  /** Adds a reference. Returns the pinned bytes, or 0 if a slice is already charged with them. */
+  public int retainAndCharge() {
+    retain();
+    return allocation.addCharges(1) == 1 ? getPinnedBytes() : 0;
+  }
+
+  /**
+   * Undoes {@link #retainAndCharge}. Returns the pinned bytes, or 0 if a slice is still charged.
+   */
+  public int releaseCharge() {
+    release();
+    return allocation.addCharges(-1) == 0 ? getPinnedBytes() : 0;
+  }
+
   public int getLength() {
     return length;
   }

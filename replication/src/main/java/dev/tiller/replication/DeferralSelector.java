@@ -1,0 +1,76 @@
+package dev.tiller.replication;
+
+import dev.tiller.raft.RaftNode;
+import dev.tiller.raft.RaftStatus.FollowerStatus;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Selects the voters that a leader's commits need least. It compares voters with each other, so a
+ * slow network alone does not prevent deferral. Owned by the shard's loop.
+ */
+final class DeferralSelector {
+  private final RaftNode node;
+  private final int brokerId;
+  private final Map<Integer, VoterLag> lagsByVoter = new HashMap<>();
+
+  DeferralSelector(RaftNode node, int brokerId) {
+    this.node = node;
+    this.brokerId = brokerId;
+  }
+
+  /** Starts a tick, and returns the voters to defer: none if that might delay commits. */
+  List<Integer> selectVoters() {
+    List<Integer> voterIds = node.getMembership().getVotersList();
+    boolean areAllVerified = true;
+    getLag(brokerId).recordFlushedIndex(node.getDurableIndex());
+    for (FollowerStatus follower : node.getStatus().followers()) {
+      getLag(follower.replicaId()).recordFlushedIndex(follower.matchIndex());
+      areAllVerified &= follower.verified();
+    }
+    lagsByVoter.keySet().retainAll(voterIds);
+    List<Integer> slowestIds = listSlowestMinority(voterIds);
+    return areAllVerified && isMajorityKeepingUp(voterIds, slowestIds) ? slowestIds : List.of();
+  }
+
+  /** Ends a tick. */
+  void recordSentIndexes(IntToLongFunction sentIndexByVoter) {
+    lagsByVoter.forEach(
+        (voterId, lag) -> lag.recordSentIndex(sentIndexByVoter.applyAsLong(voterId)));
+  }
+
+  void forgetLags() {
+    lagsByVoter.clear();
+  }
+
+  /**
+   * Takes the followers with the highest recent lag, and otherwise those that precede the leader,
+   * so that even leadership gives even disk load.
+   */
+  private List<Integer> listSlowestMinority(List<Integer> voterIds) {
+    int leaderIndex = voterIds.indexOf(brokerId);
+    return IntStream.range(1, voterIds.size())
+        .mapToObj(distance -> voterIds.get(Math.floorMod(leaderIndex - distance, voterIds.size())))
+        .sorted(Comparator.comparingInt(voterId -> -getLag(voterId).getPeakLagTicks()))
+        .limit((voterIds.size() - 1) / 2)
+        .sorted()
+        .toList();
+  }
+
+  private boolean isMajorityKeepingUp(List<Integer> voterIds, List<Integer> deferredIds) {
+    int maxLagTicks =
+        deferredIds.stream().mapToInt(id -> getLag(id).getPeakLagTicks()).min().orElse(0);
+    return voterIds.stream()
+        .filter(voterId -> !deferredIds.contains(voterId))
+        .map(this::getLag)
+        .allMatch(lag -> !lag.isStalled() && lag.getLagTicks() <= maxLagTicks);
+  }
+
+  private VoterLag getLag(int voterId) {
+    return lagsByVoter.computeIfAbsent(voterId, unused -> new VoterLag());
+  }
+}
