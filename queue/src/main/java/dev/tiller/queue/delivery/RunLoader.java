@@ -10,6 +10,7 @@ import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.ValueViews;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -109,7 +110,7 @@ public final class RunLoader {
     states.readState(
         entry,
         state -> {
-          run.state = state == null ? null : SharedBuffer.copyOf(state);
+          run.state = state == null ? null : ValueViews.wrapValue(state);
           chargeMemory(run, (state == null ? 0L : state.size()) - maxStateBytes);
           stateRead.resolveDependency();
         });

@@ -71,7 +71,10 @@ public final class LeaseTable {
     return isolatedAttempts;
   }
 
-  /** Leases a key's first {@code messages} to a worker, and returns the signed handle. */
+  /**
+   * Leases a key's first {@code messages} to a worker, and returns the signed handle, which is
+   * valid until the next grant or check of a handle.
+   */
   public LeaseView grantLease(
       KeyEntry entry,
       List<StoredMessage> messages,
@@ -94,12 +97,7 @@ public final class LeaseTable {
     editor.startLease(entry, lease, messages);
     growth.recordGrant(entry, lease, messages, state);
     indexLease(entry);
-    SharedBuffer key = SharedBuffer.wrap(entry.key);
-    long signature =
-        signer.computeSignature(
-            entry.routeKey, key, entry.isUnkeyed(), lease.firstToken, count, lease.principalName);
-    return new LeaseView(
-        entry.routeKey, lease.firstToken, count, signature, entry.isUnkeyed(), key);
+    return signer.signLease(entry.routeKey, entry.key, entry.isUnkeyed(), lease);
   }
 
   /** Adds the lease of a key to the index. */

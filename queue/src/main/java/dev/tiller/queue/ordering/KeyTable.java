@@ -33,6 +33,7 @@ public final class KeyTable {
   private final KeyPager pager;
   private final KeyTimers timers;
   private final KeyIndex index;
+  private final RowEncoder encoder = new RowEncoder();
   private List<KeyEntry> dirtyEntries = new ArrayList<>();
 
   /** Creates an empty cache. */
@@ -265,7 +266,7 @@ public final class KeyTable {
     if (entry.messageCount > 0) {
       BufferWriter writer = entry.beginRow(store, Tables.KEY);
       store.beginValue();
-      RowEncoder.writeKeyRow(writer, entry);
+      encoder.writeKeyRow(writer, entry);
       if (entry.rowExists) {
         store.endPut();
       } else {

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.queue.runtime.ValueViews;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowLookup;
 import dev.tiller.shard.RowStore;
@@ -94,7 +95,7 @@ public final class MessageReader {
       } else {
         readRow(
             Tables.createKey(Tables.MESSAGE, entry.routeKey, entry.wrapKey(), headSequence + index),
-            value -> completeMessage(SharedBuffer.copyOf(value), offset));
+            value -> completeMessage(ValueViews.wrapValue(value), offset));
       }
     }
 

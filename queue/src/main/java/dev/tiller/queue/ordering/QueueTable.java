@@ -24,6 +24,7 @@ public final class QueueTable {
   private final ShardRuntime runtime;
   private final Consumer<QueueState> loadListener;
   private final Int2ObjectMap<QueueState> queues = new Int2ObjectOpenHashMap<>();
+  private final RowEncoder encoder = new RowEncoder();
   private final List<QueueState> dirtyQueues = new ArrayList<>();
 
   QueueTable(ShardRuntime runtime, Consumer<QueueState> loadListener) {
@@ -108,7 +109,7 @@ public final class QueueTable {
       queue.dirty = false;
       BufferWriter writer = runtime.store.beginRow(Tables.QUEUE, queue.range.start());
       runtime.store.beginValue();
-      RowEncoder.writeQueueRow(writer, queue.counts);
+      encoder.writeQueueRow(writer, queue.counts);
       runtime.store.endPut();
     }
     dirtyQueues.clear();

@@ -7,6 +7,7 @@ import dev.tiller.queue.rows.LeaseRow;
 import dev.tiller.queue.rows.QueueRow;
 import dev.tiller.transport.buffer.BufferWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 
 /**
  * Writes the rows that every message changes in the wire format of Protocol Buffers, without
@@ -18,123 +19,157 @@ final class RowEncoder {
   /** An embedded message's size is not known in advance, so its varint is padded to this length. */
   private static final int SIZE_BYTES = 3;
 
-  private RowEncoder() {}
+  /** A tag and a varint. */
+  private static final int MAX_FIELD_BYTES = 15;
 
-  static void writeKeyRow(BufferWriter writer, KeyEntry entry) {
-    writeUnsigned(writer, KeyRow.HEAD_SEQUENCE_FIELD_NUMBER, entry.headSequence);
-    writeUnsigned(writer, KeyRow.MESSAGE_COUNT_FIELD_NUMBER, entry.messageCount);
-    writeFlag(writer, KeyRow.UNKEYED_FIELD_NUMBER, entry.unkeyed);
-    writeUnsigned(writer, KeyRow.MAX_MESSAGE_BYTES_FIELD_NUMBER, entry.maxMessageBytes);
-    writeUnsigned(writer, KeyRow.HEAD_STORED_AT_MS_FIELD_NUMBER, entry.headStoredAtMs);
+  /** Collects a row, because writing single bytes to a pooled buffer is slower than one copy. */
+  private byte[] bytes = {};
+
+  private int length;
+
+  void writeKeyRow(BufferWriter writer, KeyEntry entry) {
+    writeUnsigned(KeyRow.HEAD_SEQUENCE_FIELD_NUMBER, entry.headSequence);
+    writeUnsigned(KeyRow.MESSAGE_COUNT_FIELD_NUMBER, entry.messageCount);
+    writeFlag(KeyRow.UNKEYED_FIELD_NUMBER, entry.unkeyed);
+    writeUnsigned(KeyRow.MAX_MESSAGE_BYTES_FIELD_NUMBER, entry.maxMessageBytes);
+    writeUnsigned(KeyRow.HEAD_STORED_AT_MS_FIELD_NUMBER, entry.headStoredAtMs);
     if (entry.lease != null) {
-      writeTag(writer, KeyRow.LEASE_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-      int sizeOffset = writer.reserveBytes(SIZE_BYTES);
-      writeLeaseRow(writer, entry.lease);
-      int sizeBytes = writer.getPosition() - sizeOffset - SIZE_BYTES;
-      writer.setByte(sizeOffset, sizeBytes | 0x80);
-      writer.setByte(sizeOffset + 1, (sizeBytes >>> 7) | 0x80);
-      writer.setByte(sizeOffset + 2, sizeBytes >>> 14);
+      writeTag(KeyRow.LEASE_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+      int sizeOffset = length;
+      length += SIZE_BYTES;
+      writeLeaseRow(entry.lease);
+      int sizeBytes = length - sizeOffset - SIZE_BYTES;
+      bytes[sizeOffset] = (byte) (sizeBytes | 0x80);
+      bytes[sizeOffset + 1] = (byte) ((sizeBytes >>> 7) | 0x80);
+      bytes[sizeOffset + 2] = (byte) (sizeBytes >>> 14);
     }
-    writeUnsigned(writer, KeyRow.FAILED_ATTEMPTS_FIELD_NUMBER, entry.failedAttempts);
-    writeText(writer, KeyRow.LAST_ERROR_FIELD_NUMBER, entry.lastError);
-    writeUnsigned(writer, KeyRow.RETRY_AT_MS_FIELD_NUMBER, entry.retryAtMs);
-    writeFlag(writer, KeyRow.PARKED_FIELD_NUMBER, entry.parked);
-    writeFlag(writer, KeyRow.HAS_BODY_ROWS_FIELD_NUMBER, entry.hasBodyRows);
-    writeFlag(writer, KeyRow.HAS_STUCK_KEY_ROW_FIELD_NUMBER, entry.hasStuckKeyRow);
-    writeFlag(writer, KeyRow.AWAITING_OPERATOR_FIELD_NUMBER, entry.awaitingOperator);
+    writeUnsigned(KeyRow.FAILED_ATTEMPTS_FIELD_NUMBER, entry.failedAttempts);
+    writeText(KeyRow.LAST_ERROR_FIELD_NUMBER, entry.lastError);
+    writeUnsigned(KeyRow.RETRY_AT_MS_FIELD_NUMBER, entry.retryAtMs);
+    writeFlag(KeyRow.PARKED_FIELD_NUMBER, entry.parked);
+    writeFlag(KeyRow.HAS_BODY_ROWS_FIELD_NUMBER, entry.hasBodyRows);
+    writeFlag(KeyRow.HAS_STUCK_KEY_ROW_FIELD_NUMBER, entry.hasStuckKeyRow);
+    writeFlag(KeyRow.AWAITING_OPERATOR_FIELD_NUMBER, entry.awaitingOperator);
+    flushRow(writer);
   }
 
-  static void writeQueueRow(BufferWriter writer, QueueRow.Builder row) {
-    writeSigned(writer, QueueRow.MESSAGE_COUNT_FIELD_NUMBER, row.getMessageCount());
-    writeSigned(writer, QueueRow.LEASED_COUNT_FIELD_NUMBER, row.getLeasedCount());
-    writeSigned(writer, QueueRow.LEGACY_DELAYED_COUNT_FIELD_NUMBER, row.getLegacyDelayedCount());
-    writeSigned(writer, QueueRow.PARKED_KEY_COUNT_FIELD_NUMBER, row.getParkedKeyCount());
-    writeUnsigned(writer, QueueRow.STORED_TOTAL_FIELD_NUMBER, row.getStoredTotal());
-    writeUnsigned(writer, QueueRow.COMMITTED_TOTAL_FIELD_NUMBER, row.getCommittedTotal());
-    writeUnsigned(writer, QueueRow.FAILED_ATTEMPT_TOTAL_FIELD_NUMBER, row.getFailedAttemptTotal());
-    writeUnsigned(writer, QueueRow.LEGACY_PURGE_NUMBER_FIELD_NUMBER, row.getLegacyPurgeNumber());
-    writeFlag(writer, QueueRow.HAS_STATES_FIELD_NUMBER, row.getHasStates());
-    writeUnsigned(writer, QueueRow.MIN_STORED_AT_MS_FIELD_NUMBER, row.getMinStoredAtMs());
-    writeFlag(writer, QueueRow.HAS_DEAD_LETTERS_FIELD_NUMBER, row.getHasDeadLetters());
-    writeFlag(writer, QueueRow.HAS_IDLE_STATES_FIELD_NUMBER, row.getHasIdleStates());
-    writeSigned(writer, QueueRow.DELAYED_COUNT_FIELD_NUMBER, row.getDelayedCount());
-    writeUnsigned(writer, QueueRow.DELAY_INDEX_ROW_COUNT_FIELD_NUMBER, row.getDelayIndexRowCount());
-    writeFlag(writer, QueueRow.DELAY_INDEX_NEEDS_TRIM_FIELD_NUMBER, row.getDelayIndexNeedsTrim());
-    writeUnsigned(writer, QueueRow.MIN_DUE_MS_FIELD_NUMBER, row.getMinDueMs());
-    writeFixed64(writer, QueueRow.SCAN_ROUTE_KEY_FIELD_NUMBER, row.getScanRouteKey());
+  void writeQueueRow(BufferWriter writer, QueueRow.Builder row) {
+    writeSigned(QueueRow.MESSAGE_COUNT_FIELD_NUMBER, row.getMessageCount());
+    writeSigned(QueueRow.LEASED_COUNT_FIELD_NUMBER, row.getLeasedCount());
+    writeSigned(QueueRow.LEGACY_DELAYED_COUNT_FIELD_NUMBER, row.getLegacyDelayedCount());
+    writeSigned(QueueRow.PARKED_KEY_COUNT_FIELD_NUMBER, row.getParkedKeyCount());
+    writeUnsigned(QueueRow.STORED_TOTAL_FIELD_NUMBER, row.getStoredTotal());
+    writeUnsigned(QueueRow.COMMITTED_TOTAL_FIELD_NUMBER, row.getCommittedTotal());
+    writeUnsigned(QueueRow.FAILED_ATTEMPT_TOTAL_FIELD_NUMBER, row.getFailedAttemptTotal());
+    writeUnsigned(QueueRow.LEGACY_PURGE_NUMBER_FIELD_NUMBER, row.getLegacyPurgeNumber());
+    writeFlag(QueueRow.HAS_STATES_FIELD_NUMBER, row.getHasStates());
+    writeUnsigned(QueueRow.MIN_STORED_AT_MS_FIELD_NUMBER, row.getMinStoredAtMs());
+    writeFlag(QueueRow.HAS_DEAD_LETTERS_FIELD_NUMBER, row.getHasDeadLetters());
+    writeFlag(QueueRow.HAS_IDLE_STATES_FIELD_NUMBER, row.getHasIdleStates());
+    writeSigned(QueueRow.DELAYED_COUNT_FIELD_NUMBER, row.getDelayedCount());
+    writeUnsigned(QueueRow.DELAY_INDEX_ROW_COUNT_FIELD_NUMBER, row.getDelayIndexRowCount());
+    writeFlag(QueueRow.DELAY_INDEX_NEEDS_TRIM_FIELD_NUMBER, row.getDelayIndexNeedsTrim());
+    writeUnsigned(QueueRow.MIN_DUE_MS_FIELD_NUMBER, row.getMinDueMs());
+    writeFixed64(QueueRow.SCAN_ROUTE_KEY_FIELD_NUMBER, row.getScanRouteKey());
     if (row.hasMaxStateBytes()) {
-      writeTag(writer, QueueRow.MAX_STATE_BYTES_FIELD_NUMBER, WireFormat.WIRETYPE_VARINT);
-      writer.writeVarint(row.getMaxStateBytes());
+      writeTag(QueueRow.MAX_STATE_BYTES_FIELD_NUMBER, WireFormat.WIRETYPE_VARINT);
+      writeVarint(row.getMaxStateBytes());
     }
     if (row.hasDelayIndexBuild()) {
-      writer.writeMessage(
-          QueueRow.newBuilder().setDelayIndexBuild(row.getDelayIndexBuild()).build());
+      writeBytes(QueueRow.DELAY_INDEX_BUILD_FIELD_NUMBER, row.getDelayIndexBuild().toByteArray());
     }
+    flushRow(writer);
   }
 
-  private static void writeLeaseRow(BufferWriter writer, Lease lease) {
-    writeUnsigned(writer, LeaseRow.FIRST_TOKEN_FIELD_NUMBER, lease.firstToken);
-    writeUnsigned(writer, LeaseRow.TOKEN_COUNT_FIELD_NUMBER, lease.tokenCount);
-    writeUnsigned(writer, LeaseRow.COMMITTED_COUNT_FIELD_NUMBER, lease.committedCount);
-    writeFixed64(writer, LeaseRow.WORKER_ID_FIELD_NUMBER, lease.workerId);
-    writeUnsigned(writer, LeaseRow.GRANTED_AT_MS_FIELD_NUMBER, lease.grantedAtMs);
-    writeUnsigned(writer, LeaseRow.DEADLINE_MS_FIELD_NUMBER, lease.deadlineMs);
+  private void writeLeaseRow(Lease lease) {
+    writeUnsigned(LeaseRow.FIRST_TOKEN_FIELD_NUMBER, lease.firstToken);
+    writeUnsigned(LeaseRow.TOKEN_COUNT_FIELD_NUMBER, lease.tokenCount);
+    writeUnsigned(LeaseRow.COMMITTED_COUNT_FIELD_NUMBER, lease.committedCount);
+    writeFixed64(LeaseRow.WORKER_ID_FIELD_NUMBER, lease.workerId);
+    writeUnsigned(LeaseRow.GRANTED_AT_MS_FIELD_NUMBER, lease.grantedAtMs);
+    writeUnsigned(LeaseRow.DEADLINE_MS_FIELD_NUMBER, lease.deadlineMs);
     if (lease.bodyNumbers != null) {
       for (long bodyNumber : lease.bodyNumbers) {
-        writeTag(writer, LeaseRow.BODY_NUMBERS_FIELD_NUMBER, WireFormat.WIRETYPE_VARINT);
-        writer.writeVarlong(bodyNumber);
+        writeTag(LeaseRow.BODY_NUMBERS_FIELD_NUMBER, WireFormat.WIRETYPE_VARINT);
+        writeVarint(bodyNumber);
       }
     }
     writeFlag(
-        writer,
-        LeaseRow.STATE_UNCHANGED_FIELD_NUMBER,
-        lease.committedCount > 0 && !lease.stateChanged);
+        LeaseRow.STATE_UNCHANGED_FIELD_NUMBER, lease.committedCount > 0 && !lease.stateChanged);
     if (lease.deadlineMs - lease.grantedAtMs != lease.getGrantedDurationMs()) {
-      writeUnsigned(
-          writer, LeaseRow.GRANTED_DURATION_MS_FIELD_NUMBER, lease.getGrantedDurationMs());
+      writeUnsigned(LeaseRow.GRANTED_DURATION_MS_FIELD_NUMBER, lease.getGrantedDurationMs());
     }
-    writeFlag(writer, LeaseRow.AWAITING_START_FIELD_NUMBER, lease.awaitingStart);
+    writeFlag(LeaseRow.AWAITING_START_FIELD_NUMBER, lease.awaitingStart);
     writeUnsigned(
-        writer,
         LeaseRow.SUBSCRIPTION_SEQUENCE_FIELD_NUMBER,
         Integer.toUnsignedLong(lease.subscriptionSequence));
-    writeText(writer, LeaseRow.PRINCIPAL_NAME_FIELD_NUMBER, lease.principalName);
+    writeText(LeaseRow.PRINCIPAL_NAME_FIELD_NUMBER, lease.principalName);
   }
 
-  private static void writeUnsigned(BufferWriter writer, int fieldNumber, long value) {
+  private void writeUnsigned(int fieldNumber, long value) {
     if (value != 0) {
-      writeTag(writer, fieldNumber, WireFormat.WIRETYPE_VARINT);
-      writer.writeVarlong(value);
+      writeTag(fieldNumber, WireFormat.WIRETYPE_VARINT);
+      writeVarint(value);
     }
   }
 
-  private static void writeSigned(BufferWriter writer, int fieldNumber, long value) {
-    writeUnsigned(writer, fieldNumber, CodedOutputStream.encodeZigZag64(value));
+  private void writeSigned(int fieldNumber, long value) {
+    writeUnsigned(fieldNumber, CodedOutputStream.encodeZigZag64(value));
   }
 
-  private static void writeFlag(BufferWriter writer, int fieldNumber, boolean value) {
+  private void writeFlag(int fieldNumber, boolean value) {
     if (value) {
-      writeUnsigned(writer, fieldNumber, 1);
+      writeUnsigned(fieldNumber, 1);
     }
   }
 
-  private static void writeFixed64(BufferWriter writer, int fieldNumber, long value) {
+  private void writeFixed64(int fieldNumber, long value) {
     if (value != 0) {
-      writeTag(writer, fieldNumber, WireFormat.WIRETYPE_FIXED64);
-      writer.writeLong(Long.reverseBytes(value));
+      writeTag(fieldNumber, WireFormat.WIRETYPE_FIXED64);
+      for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+        bytes[length++] = (byte) (value >>> shift);
+      }
     }
   }
 
-  private static void writeText(BufferWriter writer, int fieldNumber, String value) {
+  private void writeText(int fieldNumber, String value) {
     if (!value.isEmpty()) {
-      byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
-      writeTag(writer, fieldNumber, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-      writer.writeVarint(bytes.length);
-      writer.writeBytes(bytes, 0, bytes.length);
+      writeBytes(fieldNumber, value.getBytes(StandardCharsets.UTF_8));
     }
   }
 
-  private static void writeTag(BufferWriter writer, int fieldNumber, int wireType) {
-    writer.writeVarint((fieldNumber << WIRE_TYPE_BITS) | wireType);
+  private void writeBytes(int fieldNumber, byte[] value) {
+    ensureWritable(MAX_FIELD_BYTES + value.length);
+    writeTag(fieldNumber, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+    writeVarint(value.length);
+    System.arraycopy(value, 0, bytes, length, value.length);
+    length += value.length;
+  }
+
+  /** Also makes room for the number that follows. */
+  private void writeTag(int fieldNumber, int wireType) {
+    ensureWritable(MAX_FIELD_BYTES);
+    writeVarint((fieldNumber << WIRE_TYPE_BITS) | wireType);
+  }
+
+  private void writeVarint(long value) {
+    int offset = length;
+    long remainingBits = value;
+    for (; remainingBits >>> 7 != 0; remainingBits >>>= 7) {
+      bytes[offset++] = (byte) (remainingBits | 0x80);
+    }
+    bytes[offset] = (byte) remainingBits;
+    length = offset + 1;
+  }
+
+  private void ensureWritable(int byteCount) {
+    if (bytes.length - length < byteCount) {
+      bytes = Arrays.copyOf(bytes, 2 * (length + byteCount));
+    }
+  }
+
+  private void flushRow(BufferWriter writer) {
+    writer.writeBytes(bytes, 0, length);
+    length = 0;
   }
 }

@@ -61,6 +61,10 @@ public final class SipHash {
       return (long) WORDS.get(bytes, offset);
     }
     long word = (long) (Long.BYTES + length) << (Long.SIZE - Byte.SIZE);
+    if (offset > 0 && offset < length) {
+      int overlapBits = Byte.SIZE * (offset + Long.BYTES - length);
+      return word | ((long) WORDS.get(bytes, length - Long.BYTES) >>> overlapBits);
+    }
     for (int index = offset; index < length; index++) {
       word |= (bytes[index] & 0xffL) << (Byte.SIZE * (index - offset));
     }

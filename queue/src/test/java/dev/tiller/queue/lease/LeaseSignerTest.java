@@ -4,8 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
+import dev.tiller.protocol.packed.LeaseView;
+import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.rows.ShardRow;
-import dev.tiller.transport.buffer.SharedBuffer;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -19,10 +20,12 @@ class LeaseSignerTest {
         ByteBuffer input = ByteBuffer.allocate(100).putLong(3).putLong(4).putInt(5);
         input.putInt(key.length()).put((byte) 1).put((key + name).getBytes(UTF_8));
 
-        long signature =
-            signer.computeSignature(3, SharedBuffer.wrap(key.getBytes(UTF_8)), true, 4, 5, name);
+        LeaseView handle =
+            signer.signLease(3, key.getBytes(UTF_8), true, new Lease(4, 5, 0, 0, name, 0, 1));
 
-        assertThat(signature).isEqualTo(Hashing.sipHash24(1, 2).hashBytes(input.flip()).asLong());
+        assertThat(handle.key().copyToByteString().toStringUtf8()).isEqualTo(key);
+        assertThat(handle.signature())
+            .isEqualTo(Hashing.sipHash24(1, 2).hashBytes(input.flip()).asLong());
       }
     }
   }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** Takes the fields from the schema, so a field that the encoder lacks fails a test. */
 class RowEncoderTest {
+  private final RowEncoder encoder = new RowEncoder();
   private final Random random = new Random(1);
 
   @Test
@@ -26,7 +27,7 @@ class RowEncoderTest {
           new KeyEntry(0, new byte[1], 1, new QueueState(0, new KeyRange(0, 1), () -> 0));
       entry.applyRow(expected.build());
 
-      ByteString value = encodeRow(writer -> RowEncoder.writeKeyRow(writer, entry));
+      ByteString value = encodeRow(writer -> encoder.writeKeyRow(writer, entry));
 
       assertThat(KeyRow.parseFrom(value)).isEqualTo(expected.build());
     }
@@ -38,7 +39,7 @@ class RowEncoderTest {
       QueueRow.Builder expected = QueueRow.newBuilder();
       fillField(expected, field);
 
-      ByteString value = encodeRow(writer -> RowEncoder.writeQueueRow(writer, expected));
+      ByteString value = encodeRow(writer -> encoder.writeQueueRow(writer, expected));
 
       assertThat(QueueRow.parseFrom(value)).isEqualTo(expected.build());
     }
@@ -48,7 +49,7 @@ class RowEncoderTest {
   void maxStateBytesOfZeroStaysPresent() throws Exception {
     QueueRow.Builder row = QueueRow.newBuilder().setMaxStateBytes(0);
 
-    ByteString value = encodeRow(writer -> RowEncoder.writeQueueRow(writer, row));
+    ByteString value = encodeRow(writer -> encoder.writeQueueRow(writer, row));
 
     assertThat(QueueRow.parseFrom(value).hasMaxStateBytes()).isTrue();
   }
