@@ -89,8 +89,8 @@ final class QueueShard implements KeyListener {
     this.metadata = metadata;
     catalogBarrier = new CatalogBarrier(runtime, metadata);
     keys = new KeyTable(runtime, metadata, this);
-    editor = new KeyEditor(runtime, metadata, keys, loadSampler);
     KeyStates states = new KeyStates(runtime, keys);
+    editor = new KeyEditor(runtime, metadata, keys, states, loadSampler);
 
     outbox = new Outbox(runtime, metadata);
     growth = new GrowthLimiter(runtime.store, runtime.range, outbox);

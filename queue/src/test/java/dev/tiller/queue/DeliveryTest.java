@@ -52,7 +52,9 @@ class DeliveryTest {
   void runsOfOneQueueAreReadConcurrently() {
     cluster.sendMessages(DISPATCH, "k", "1");
     TestWorker worker = cluster.subscribeWorker(DISPATCH, 100);
-    worker.commit(createCommit(worker.takeOnlyGrant()).setState(ByteString.copyFromUtf8("s")));
+    // States of this size are not prefetched, so the grants read them.
+    ByteString state = ByteString.copyFrom(new byte[5000]);
+    worker.commit(createCommit(worker.takeOnlyGrant()).setState(state));
     OutgoingMessage[] messages =
         IntStream.range(0, 20)
             .mapToObj(index -> createMessage(DISPATCH, "uncached" + index, "x"))

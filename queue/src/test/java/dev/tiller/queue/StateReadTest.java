@@ -4,6 +4,7 @@ import static dev.tiller.queue.TestCluster.DISPATCH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.queue.runtime.QueueServiceSettings;
 import dev.tiller.queue.runtime.Tables;
 import java.util.HashMap;
 import java.util.Map;
@@ -35,6 +36,24 @@ class StateReadTest {
 
     processKeys("old", 1000, 0);
     assertThat(cluster.metrics.stateCacheMisses.count()).isEqualTo(earlierReadCount + 1000);
+  }
+
+  @Test
+  void coldStateIsReadWhenItsMessageIsStoredUnlessABacklogPrecedesIt() {
+    processKeys("k", 1000, 0);
+    cluster.failOver(DISPATCH);
+    double earlierReadCount = cluster.metrics.stateCacheMisses.count();
+
+    for (int index = 0; index < 1000; index++) {
+      cluster.sendMessages(DISPATCH, "k" + index, "");
+    }
+    assertThat(cluster.metrics.stateCacheMisses.count() - earlierReadCount)
+        .isEqualTo(QueueServiceSettings.DEFAULT.sizes().pageRows());
+
+    worker.reconnect();
+    cluster.loop.advanceMs(100);
+    assertThat(worker.takeGrants()).hasSize(1000).allMatch(grant -> grant.hasState());
+    assertThat(cluster.metrics.stateCacheMisses.count() - earlierReadCount).isEqualTo(1000);
   }
 
   /** The smaller filter saturates with 120 keys, so it is cleared again and again. */

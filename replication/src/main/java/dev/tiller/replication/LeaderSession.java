@@ -62,6 +62,7 @@ final class LeaderSession extends AbstractRowStore {
   private final ArrayDeque<SealedBatch> sealedBatches = new ArrayDeque<>();
   private final ArrayDeque<ProposedBatch> proposedBatches = new ArrayDeque<>();
   private final Consumer<CorruptionException> damageHandler;
+  private final SealDelay sealDelay;
   private final WaitProbes waits;
   private final ShardService service;
   private List<Runnable> openActions = new ArrayList<>();
@@ -89,6 +90,7 @@ final class LeaderSession extends AbstractRowStore {
     host = loop.host;
     range = replica.rows.getRange();
     damageHandler = replica::onUnreadableRows;
+    sealDelay = new SealDelay(loop.eventLoop, this::scheduleSeal);
     updateDiskLimits();
     waits = loop.waits.openProbes(replica.shard.shardId);
     waits.addProbe(Wait.Stage.REPLICATION, this::getOldestSealMs, this::findMostAdvancedFollower);
@@ -156,6 +158,11 @@ final class LeaderSession extends AbstractRowStore {
           }
         },
         damageHandler);
+  }
+
+  @Override
+  public void getBeforeSeal(RowKey key, ReadCallback callback) {
+    get(key, sealDelay.delayBatch(getOpenBatch(), callback));
   }
 
   @Override
@@ -382,7 +389,8 @@ final class LeaderSession extends AbstractRowStore {
   private boolean shouldSeal() {
     long uncommittedCount = getOpenBatch() - 1 - committedBatch;
     return isCommitRequested
-        && (uncommittedCount < PIPELINE_DEPTH || batches.getOpenBytes() >= EFFICIENT_BATCH_BYTES);
+        && ((uncommittedCount < PIPELINE_DEPTH && !sealDelay.isDelayed(getOpenBatch()))
+            || batches.getOpenBytes() >= EFFICIENT_BATCH_BYTES);
   }
 
   private void scheduleSeal() {

@@ -112,6 +112,33 @@ class LeaderSessionTest {
   }
 
   @Test
+  void batchWaitsForAStalledReadForOnlyAMillisecond() {
+    long batch = store.getOpenBatch();
+    leader.readThread.pause();
+    store.put(KEY, VALUE);
+    store.getBeforeSeal(RowKey.of(2, 6), value -> {});
+
+    cluster.advanceMs(1);
+    assertThat(store.getOpenBatch()).isEqualTo(batch);
+    store.getBeforeSeal(RowKey.of(2, 7), value -> {});
+
+    cluster.advanceMs(1);
+    assertThat(store.getOpenBatch()).isEqualTo(batch + 1);
+  }
+
+  @Test
+  void finishedReadEndsTheWaitOfItsBatch() {
+    store.put(KEY, VALUE);
+    cluster.advanceMs(10);
+    long batch = store.getOpenBatch();
+
+    store.getBeforeSeal(KEY, value -> store.delete(KEY));
+    cluster.advanceMs(1);
+
+    assertThat(store.getOpenBatch()).isEqualTo(batch + 1);
+  }
+
+  @Test
   void writeOutsideTheRangeIsAnError() {
     assertThatThrownBy(() -> store.put(RowKey.of(1, KEY_COUNT), VALUE))
         .hasMessageContaining("outside");

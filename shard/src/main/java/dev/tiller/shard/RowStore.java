@@ -116,6 +116,14 @@ public interface RowStore {
   void get(RowKey key, ReadCallback callback);
 
   /**
+   * Reads like {@link #get}, but a small open batch may wait up to a millisecond for the callback,
+   * so that the writes that need the row can join that batch.
+   */
+  default void getBeforeSeal(RowKey key, ReadCallback callback) {
+    get(key, callback);
+  }
+
+  /**
    * Reads rows of one table from {@code from}, inclusive, to {@code to}, exclusive. Each row, or
    * its absence, is as of some moment between this call and the callback, which never runs inline.
    * A page ends once it has {@code maxRows} rows or at least {@code maxBytes}.

@@ -30,16 +30,22 @@ public final class KeyEditor {
   private final ShardRuntime runtime;
   private final ShardMetadata metadata;
   private final KeyTable keys;
+  private final KeyStates states;
   private final LoadSampler loadSampler;
   private int unpublishedStoredCount;
   private int unpublishedCommittedCount;
 
   /** Creates an editor that reports each stored and committed message to {@code loadSampler}. */
   public KeyEditor(
-      ShardRuntime runtime, ShardMetadata metadata, KeyTable keys, LoadSampler loadSampler) {
+      ShardRuntime runtime,
+      ShardMetadata metadata,
+      KeyTable keys,
+      KeyStates states,
+      LoadSampler loadSampler) {
     this.runtime = runtime;
     this.metadata = metadata;
     this.keys = keys;
+    this.states = states;
     this.loadSampler = loadSampler;
   }
 
@@ -61,6 +67,7 @@ public final class KeyEditor {
       entry.headTimeExact = true;
       entry.maxMessageBytes = 0;
       entry.hasBodyRows = false;
+      states.prefetchState(entry);
     }
     int sizeBytes =
         extras == null

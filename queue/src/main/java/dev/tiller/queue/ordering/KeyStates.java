@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.StateCache;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowLookup;
 import dev.tiller.shard.RowStore;
 import dev.tiller.transport.buffer.BufferWriter;
@@ -56,7 +57,7 @@ public final class KeyStates {
       absentStates.onAbsentStateRead();
       return true;
     }
-    store.beginLookup(Tables.STATE, entry.routeKey).writeBytes(entry.key, 0, entry.key.length);
+    entry.beginLookup(store, Tables.STATE);
     lookup = store.endLookup();
     foundState = lookup == RowLookup.FOUND ? store.getFoundValue() : null;
     return lookup != RowLookup.NOT_IN_MEMORY;
@@ -80,7 +81,7 @@ public final class KeyStates {
         && entry.queue.getMaxStateBytes() <= maxPrefetchedStateBytes
         && !findState(entry)
         && !currentReads.containsKey(entry.routeKey)) {
-      startRead(entry, null);
+      store.getBeforeSeal(getRowKey(entry), registerRead(entry, null));
     }
   }
 
@@ -95,7 +96,7 @@ public final class KeyStates {
     } else if (findState(entry)) {
       callback.onRead(foundState == null ? null : foundState.copyToByteString());
     } else {
-      startRead(entry, callback);
+      store.get(getRowKey(entry), registerRead(entry, callback));
     }
   }
 
@@ -103,8 +104,7 @@ public final class KeyStates {
   public void writeState(KeyEntry entry, @Nullable SharedBuffer state) {
     cache.putState(cacheNamespace, entry.routeKey, entry.key, state);
     currentReads.remove(entry.routeKey);
-    BufferWriter writer = store.beginRow(Tables.STATE, entry.routeKey);
-    writer.writeBytes(entry.key, 0, entry.key.length);
+    BufferWriter writer = entry.beginRow(store, Tables.STATE);
     if (state == null) {
       store.endDelete();
     } else {
@@ -125,11 +125,15 @@ public final class KeyStates {
     }
   }
 
-  private void startRead(KeyEntry entry, RowStore.@Nullable ReadCallback callback) {
+  private StateRead registerRead(KeyEntry entry, RowStore.@Nullable ReadCallback callback) {
     cacheMisses.increment();
     StateRead read = new StateRead(entry, callback);
     currentReads.put(entry.routeKey, read);
-    store.get(entry.getRowKey().withTable(Tables.STATE), read);
+    return read;
+  }
+
+  private static RowKey getRowKey(KeyEntry entry) {
+    return entry.getRowKey().withTable(Tables.STATE);
   }
 
   private final class StateRead implements RowStore.ReadCallback {
