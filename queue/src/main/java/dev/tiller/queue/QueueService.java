@@ -174,7 +174,7 @@ public final class QueueService implements ShardService {
 
   /** Two shards that split at once drain into each other, and a pause must not end leases. */
   private static boolean isServedDuringSplit(Call call) {
-    return call.getRequest().hasTransfer() || call.getRequest().hasRenew();
+    return call.getBody().isBetweenShards() || call.getRequest().hasRenew();
   }
 
   private static long getHeapBytes(Call call) {

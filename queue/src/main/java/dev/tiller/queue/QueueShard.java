@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.TransferView;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.TransferRequest;
@@ -100,7 +101,8 @@ final class QueueShard implements KeyListener {
     legacyDelays = new LegacyDelayBarrier(runtime, metadata);
     admission = new SendAdmission(runtime, keys.getQueues(), outbox);
     transferReceiver =
-        new TransferReceiver(runtime, sources, outbox, writer, admission, growth, legacyDelays);
+        new TransferReceiver(
+            runtime, sources, outbox, holds, writer, admission, growth, legacyDelays);
     producers = new Producers(runtime, metadata, outbox, writer, admission);
 
     leases = new LeaseTable(runtime, metadata, keys, editor, growth);
@@ -174,6 +176,7 @@ final class QueueShard implements KeyListener {
     switch (call.getBody().getType()) {
       case COMMIT -> commitHandler.onCommit(call);
       case UPDATE_SUBSCRIPTION -> subscriptions.onUpdateSubscription(call);
+      case STORE_RECORDS -> handleTransfer(call);
       default -> handleProtobufCall(call);
     }
   }
@@ -260,6 +263,8 @@ final class QueueShard implements KeyListener {
     TransferRequest request = call.getRequest().getTransfer();
     if (!call.getPrincipal().isBroker()) {
       call.fail(FailureCode.PERMISSION_DENIED, "only a broker may make a transfer");
+    } else if (call.getBody() instanceof TransferView transfer) {
+      transferReceiver.onStoreRecords(call, transfer);
     } else if (request.hasAcquireIsolationLock()) {
       isolationLocks.onAcquireLock(call, request.getAcquireIsolationLock());
     } else if (request.hasCheckIsolationClaim()) {

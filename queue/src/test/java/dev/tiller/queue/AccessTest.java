@@ -8,6 +8,8 @@ import static dev.tiller.queue.TestWorker.createCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.TransferHeader;
+import dev.tiller.protocol.packed.TransferView;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request;
@@ -98,6 +100,8 @@ class AccessTest {
     assertDenied(
         cluster.submitRequest(
             0, request.setTransfer(TransferRequest.newBuilder().setCheckQueueId(DISPATCH))));
+    TransferView transfer = new TransferView(new TransferHeader(0, 1, 0, 0, 0, false), List.of());
+    assertDenied(cluster.submitRequest(0, transfer, TestPrincipal.ADMIN));
   }
 
   private TestWorker subscribeRestrictedWorker() {

@@ -10,7 +10,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.wire.PurgeQueue;
 import dev.tiller.protocol.wire.ShardAdminRequest;
-import dev.tiller.queue.rows.OutboxRow;
+import dev.tiller.queue.rows.LegacyOutboxRow;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Catalog;
@@ -32,7 +32,8 @@ class LegacyBodyTest {
   void writeLegacyRows() {
     destination.setReachable(false);
     cluster.openProducer(DISPATCH).send(1, createMessage(BILLING, "b", ""));
-    OutboxRow.Builder row = OutboxRow.newBuilder().setGroupPosition(1).setAtomicCount(1);
+    LegacyOutboxRow.Builder row =
+        LegacyOutboxRow.newBuilder().setGroupPosition(1).setAtomicCount(1);
     row.getRecordBuilder().setPosition(1).setMessage(createMessage(BILLING, "b", ""));
     row.getRecordBuilder().getStagedBodyBuilder().setNumber(1);
     source.rows.put(

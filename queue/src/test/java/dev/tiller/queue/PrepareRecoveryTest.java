@@ -8,11 +8,11 @@ import static dev.tiller.queue.TestCluster.getFailureCode;
 import static dev.tiller.queue.TestCluster.getRouteKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.protocol.packed.TransferHeader;
+import dev.tiller.protocol.packed.TransferView;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;
-import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Call;
 import dev.tiller.testsupport.RecordingCall;
@@ -152,9 +152,7 @@ class PrepareRecoveryTest extends PreparedCommitFixture {
 
     deliverCall(query);
 
-    TransferRequest transfer = transfers.get(0).getRequest().getTransfer();
-    assertThat(transfer.hasStoreRecords()).isTrue();
-    assertThat(transfer.getStoreRecords().getAfterPosition()).isZero();
+    assertThat(getHeader(transfers.get(0)).afterPosition()).isZero();
   }
 
   @Test
@@ -174,8 +172,10 @@ class PrepareRecoveryTest extends PreparedCommitFixture {
     long routeKey = OUTPUT.getRouteKey();
     cluster.splitShard(routeKey, routeKey + 1);
 
-    Request.Builder request = transfer.getRequest().toBuilder();
-    request.getTransferBuilder().getStoreRecordsBuilder().setEndKey(routeKey + 1);
+    TransferHeader header =
+        new TransferHeader(
+            source.range.start(), getHeader(transfer).sourceEpoch(), routeKey + 1, 0, 0, false);
+    TransferView request = new TransferView(header, ((TransferView) transfer.getBody()).records());
 
     assertThat(getFailureCode(cluster.submitRequest(routeKey, request, TestPrincipal.BROKER)))
         .isEqualTo(FailureCode.FENCED_EPOCH);
@@ -200,7 +200,7 @@ class PrepareRecoveryTest extends PreparedCommitFixture {
     cluster.loop.advanceMs(RETRY_TIME_MS);
 
     assertThat(transfers)
-        .extracting(call -> call.getRequest().getTransfer().getStoreRecords().getSourceEpoch())
+        .extracting(call -> getHeader(call).sourceEpoch())
         .containsExactly(fencedEpoch + 1, fencedEpoch + 1);
   }
 

@@ -9,6 +9,8 @@ import static dev.tiller.queue.TestWorker.createCommit;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.TransferHeader;
+import dev.tiller.protocol.packed.TransferView;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.Request;
@@ -62,8 +64,11 @@ abstract class PreparedCommitFixture {
 
   /** Executes a copy of a captured request, whose sender gets no response. */
   RecordingCall deliverCopy(Call call) {
-    return cluster.submitRequest(
-        destination.range.start(), call.getRequest().toBuilder(), TestPrincipal.BROKER);
+    return cluster.submitRequest(destination.range.start(), call.getBody(), TestPrincipal.BROKER);
+  }
+
+  static TransferHeader getHeader(Call transfer) {
+    return ((TransferView) transfer.getBody()).header();
   }
 
   void restoreDestination() {

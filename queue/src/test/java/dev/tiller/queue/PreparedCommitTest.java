@@ -11,6 +11,9 @@ import static dev.tiller.queue.TestCluster.getRouteKey;
 import static dev.tiller.queue.TestWorker.createCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.RecordView;
+import dev.tiller.protocol.packed.TransferHeader;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;
@@ -43,7 +46,7 @@ class PreparedCommitTest extends PreparedCommitFixture {
     assertThat(readState("k")).isEqualTo("s");
     assertThat(drainOutputs()).containsExactly(BODY, BODY);
     assertThat(source.countRows(Tables.OUTBOX) + source.countRows(Tables.MESSAGE)).isZero();
-    assertThat(cluster.metrics.preparedBytes.count()).isEqualTo(2.0 * OUTPUT.getSerializedSize());
+    assertThat(cluster.metrics.preparedBytes.count()).isEqualTo(2.0 * measureOutput(OUTPUT));
     assertThat(cluster.metrics.fallbackBytes.count()).isZero();
   }
 
@@ -83,7 +86,7 @@ class PreparedCommitTest extends PreparedCommitFixture {
     destination.resumeCommits();
 
     assertThat(drainOutputs()).hasSize(2);
-    assertThat(cluster.metrics.preparedBytes.count()).isEqualTo(output.getSerializedSize());
+    assertThat(cluster.metrics.preparedBytes.count()).isEqualTo(measureOutput(output));
   }
 
   @Test
@@ -117,7 +120,7 @@ class PreparedCommitTest extends PreparedCommitFixture {
 
     assertThat(drainOutputs()).containsExactly(BODY, BODY);
     assertThat(secondPart.getFinalResponse().hasCommit()).isTrue();
-    assertThat(cluster.metrics.preparedBytes.count()).isEqualTo(2.0 * OUTPUT.getSerializedSize());
+    assertThat(cluster.metrics.preparedBytes.count()).isEqualTo(2.0 * measureOutput(OUTPUT));
   }
 
   @Test
@@ -185,7 +188,7 @@ class PreparedCommitTest extends PreparedCommitFixture {
 
     List.copyOf(transfers).forEach(this::deliverCall);
 
-    assertThat(cluster.metrics.fallbackBytes.count()).isEqualTo(OUTPUT.getSerializedSize());
+    assertThat(cluster.metrics.fallbackBytes.count()).isEqualTo(measureOutput(OUTPUT));
     destination.store.setDiskReserve(DiskReserve.SUFFICIENT);
     restoreDestination();
     assertThat(commit.getFinalResponse().hasCommit()).isTrue();
@@ -218,10 +221,8 @@ class PreparedCommitTest extends PreparedCommitFixture {
     worker.commit(leaseMessage("k1", OUTPUT));
     worker.commit(leaseMessage("k2", OUTPUT));
 
-    assertThat(transfers.get(1).getRequest().getTransfer().getStoreRecords())
-        .satisfies(
-            transfer ->
-                assertThat(transfer.getCompletedBelow()).isEqualTo(transfer.getAfterPosition()));
+    TransferHeader header = getHeader(transfers.get(1));
+    assertThat(header.completedBelow()).isEqualTo(header.afterPosition());
     assertThat(cluster.splitShard(getRouteKey(DISPATCH, "k1"))).isFalse();
   }
 
@@ -248,5 +249,9 @@ class PreparedCommitTest extends PreparedCommitFixture {
     assertThat(commit.getFinalResponse().hasCommit()).isTrue();
     assertThat(cluster.subscribeWorker(Catalog.SYSTEM_DEAD_LETTER_QUEUE_ID, 1).drainMessages())
         .containsExactly(BODY);
+  }
+
+  private static int measureOutput(OutgoingMessage output) {
+    return RecordView.measureContent(MessageView.copyOf(output), null);
   }
 }

@@ -280,7 +280,7 @@ final class TestCluster {
   }
 
   private void onBrokerCall(Call call) {
-    if (!call.getRequest().hasTransfer()) {
+    if (!call.getBody().isBetweenShards()) {
       call.respond(Response.newBuilder().setRouting(createRouting()));
       return;
     }

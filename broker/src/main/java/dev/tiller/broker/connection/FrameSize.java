@@ -52,6 +52,10 @@ public final class FrameSize {
   }
 
   private static long measureBody(RequestReader reader) throws InvalidProtocolBufferException {
+    if (reader.getType() == RequestType.STORE_RECORDS) {
+      // The message count does not bound the decoded size of its records' extras.
+      throw new InvalidProtocolBufferException("only a broker may transfer records");
+    }
     if (reader.getType() != RequestType.PROTOBUF) {
       return (long) reader.getMessageCount() * MessageView.HEAP_BYTES;
     }

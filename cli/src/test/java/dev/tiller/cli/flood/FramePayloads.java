@@ -13,9 +13,13 @@ import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.ForwardedRequest;
 import dev.tiller.protocol.packed.FrameItems;
+import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RecordView;
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.packed.SubscriptionUpdate;
+import dev.tiller.protocol.packed.TransferHeader;
+import dev.tiller.protocol.packed.TransferView;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.LeaseHandle;
@@ -136,6 +140,7 @@ final class FramePayloads {
     List<OutgoingMessage> largeMessages =
         Collections.nCopies(15, message.clone().setBody(body).build());
     addSend(Collections.nCopies(Limits.MAX_MESSAGES_PER_SEND, message.build()));
+    addTransfer(message.build());
     FloodData.HEADERS.forEach(
         (name, value) -> message.addHeadersBuilder().setName(name).setValue(value));
     for (List<OutgoingMessage> messages :
@@ -171,6 +176,15 @@ final class FramePayloads {
             .setFirstSequence(1)
             .addAllMessages(messages);
     addPackedFrame(routeKey, PackedForms.packSend(send), 1);
+  }
+
+  private void addTransfer(OutgoingMessage message) {
+    RecordView record = new RecordView(1, 0, MessageView.copyOf(message), null);
+    TransferView transfer =
+        new TransferView(
+            new TransferHeader(0, 1, 0, 0, 0, false),
+            Collections.nCopies(Limits.MAX_MESSAGES_PER_SEND, record));
+    addPackedFrame(message.getRouteKey(), transfer, 1);
   }
 
   private void addSubscriptions() {

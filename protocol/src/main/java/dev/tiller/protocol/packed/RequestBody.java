@@ -13,4 +13,10 @@ public interface RequestBody {
   long getSizeBytes();
 
   void writeTo(BufferWriter writer);
+
+  /** Returns whether only the leader of another queue shard may make this request. */
+  default boolean isBetweenShards() {
+    return getType() == RequestType.STORE_RECORDS
+        || ProtobufRequest.unwrapRequest(this).hasTransfer();
+  }
 }

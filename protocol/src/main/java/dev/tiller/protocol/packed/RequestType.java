@@ -10,7 +10,8 @@ public enum RequestType {
   SEND(true, SendView::readFrom),
   COMMIT(true, CommitView::readFrom),
   UPDATE_SUBSCRIPTION(false, SubscriptionUpdate::readFrom),
-  FORWARDED(false, ForwardedRequest::readFrom);
+  FORWARDED(false, ForwardedRequest::readFrom),
+  STORE_RECORDS(true, TransferView::readFrom);
 
   private static final RequestType[] VALUES = values();
 

@@ -4,7 +4,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.CommitView;
 import dev.tiller.protocol.packed.MessageContent;
 import dev.tiller.protocol.packed.MessageView;
-import dev.tiller.protocol.wire.TransferRecord;
+import dev.tiller.protocol.packed.RecordView;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.ordering.StoredMessage;
@@ -72,13 +72,12 @@ public final class GrowthLimiter {
   }
 
   /** Returns whether {@code records}, new above {@code watermark}, must wait in their outbox. */
-  boolean shouldDeferTransfer(List<TransferRecord> records, long watermark) {
+  boolean shouldDeferTransfer(List<RecordView> records, long watermark) {
     return store.getDiskReserve() == DiskReserve.EXHAUSTED
         && records.stream()
             .anyMatch(
                 record ->
-                    record.getPosition() > watermark
-                        && isOutOfSpace(record.getMessage().getRouteKey()));
+                    record.position() > watermark && isOutOfSpace(record.message().routeKey()));
   }
 
   /** Restores the allowance of a queue whose messages are being deleted. */

@@ -3,6 +3,7 @@ package dev.tiller.queue.enqueue;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.RecordView;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.ordering.KeyEditor;
@@ -26,7 +27,7 @@ public final class MessageWriter {
   private final KeyEditor editor;
   private final Outbox outbox;
   private final DelayedMessages delayedMessages;
-  private final List<TransferRecord.Builder> remoteRecords = new ArrayList<>();
+  private final List<RecordView> remoteRecords = new ArrayList<>();
 
   /** Creates a writer. */
   public MessageWriter(
@@ -115,16 +116,16 @@ public final class MessageWriter {
    */
   public void storeMessage(MessageView message, @Nullable TransferRecord extras) {
     if (!isLocal(message)) {
-      remoteRecords.add(createRecord(message, extras));
+      remoteRecords.add(new RecordView(0, 0, message, extras));
       return;
     }
     KeyEntry entry = acquireKey(message.routeKey(), message.key());
     checkState(entry.isLoaded(), "the message's key is neither known nor pinned");
     if (extras != null && extras.getDelayedNumber() != 0) {
-      delayedMessages.addLegacyMessage(entry.queue, createRecord(message, extras).build());
+      delayedMessages.addLegacyMessage(
+          entry.queue, RecordView.mergeExtras(message, extras).build());
     } else if (message.delayMs() > 0) {
-      delayedMessages.addMessage(
-          entry.queue, createRecord(message, extras).clearPosition().build());
+      delayedMessages.addMessage(entry.queue, RecordView.mergeExtras(message, extras).build());
     } else {
       editor.appendMessage(entry, message.content(), extras);
     }
@@ -151,7 +152,7 @@ public final class MessageWriter {
   }
 
   void storeRecord(TransferRecord record) {
-    storeMessage(MessageView.copyOf(record.getMessage()), record);
+    storeMessage(MessageView.copyOf(record.getMessage()), RecordView.selectExtras(record));
   }
 
   private void addOutboxGroup(@Nullable RowKey owner, boolean atomic) {
@@ -174,17 +175,5 @@ public final class MessageWriter {
     return key.getLength() == 0
         ? keys.acquireSyntheticKey(routeKey)
         : keys.acquireKey(routeKey, key);
-  }
-
-  private static TransferRecord.Builder createRecord(
-      MessageView message, @Nullable TransferRecord extras) {
-    if (extras == null) {
-      return TransferRecord.newBuilder().setMessage(message.toMessage());
-    }
-    TransferRecord.Builder record = extras.toBuilder().setMessage(message.toMessage());
-    if (extras.getMessage().hasOrigin()) {
-      record.getMessageBuilder().setOrigin(extras.getMessage().getOrigin());
-    }
-    return record;
   }
 }

@@ -2,14 +2,16 @@ package dev.tiller.queue.enqueue;
 
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.RecordView;
+import dev.tiller.protocol.packed.TransferHeader;
+import dev.tiller.protocol.packed.TransferView;
 import dev.tiller.protocol.wire.FailureCode;
-import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.QueryWatermark;
 import dev.tiller.protocol.wire.Response;
-import dev.tiller.protocol.wire.StoreRecords;
 import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.protocol.wire.TransferResponse;
+import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.outbox.TransferSources;
 import dev.tiller.queue.runtime.Operation;
@@ -19,6 +21,7 @@ import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Call;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Handles the requests of other shards, and stores each of their records exactly once. */
 public final class TransferReceiver {
@@ -26,6 +29,7 @@ public final class TransferReceiver {
   private final GrowthLimiter growth;
   private final TransferSources sources;
   private final Outbox outbox;
+  private final HoldTracker holds;
   private final MessageWriter writer;
   private final SendAdmission admission;
   private final LegacyDelayBarrier legacyDelays;
@@ -35,6 +39,7 @@ public final class TransferReceiver {
       ShardRuntime runtime,
       TransferSources sources,
       Outbox outbox,
+      HoldTracker holds,
       MessageWriter writer,
       SendAdmission admission,
       GrowthLimiter growth,
@@ -43,6 +48,7 @@ public final class TransferReceiver {
     this.growth = growth;
     this.sources = sources;
     this.outbox = outbox;
+    this.holds = holds;
     this.writer = writer;
     this.admission = admission;
     this.legacyDelays = legacyDelays;
@@ -52,14 +58,32 @@ public final class TransferReceiver {
   public void onTransfer(Call call) {
     TransferRequest request = call.getRequest().getTransfer();
     switch (request.getBodyCase()) {
-      case STORE_RECORDS -> onStoreRecords(call, request.getStoreRecords());
-      case AWAIT_COMPLETION -> outbox.onAwaitCompletion(call, request.getAwaitCompletion());
+      case AWAIT_COMPLETION -> holds.onAwaitCompletion(call, request.getAwaitCompletion());
       case CHECK_QUEUE_ID -> onCheckQueue(call, request.getCheckQueueId());
       case QUERY_WATERMARK -> onQueryWatermark(call, request.getQueryWatermark());
       case AWAIT_OUTBOX -> outbox.runWhenAllStored(() -> call.respond(Response.newBuilder()));
       case CHECK_MIGRATION_KEY ->
           legacyDelays.onCheckMigration(call, request.getCheckMigrationKey());
       default -> call.fail(FailureCode.INVALID_REQUEST, "the transfer has no body");
+    }
+  }
+
+  /** Handles a broker's {@link TransferView}. */
+  public void onStoreRecords(Call call, TransferView transfer) {
+    List<RecordView> records = transfer.records();
+    for (int index = 0; index < records.size(); index++) {
+      if (transfer.header().endKey() != runtime.range.end()
+          || !runtime.range.contains(records.get(index).message().routeKey())) {
+        call.fail(runtime.createWrongShard());
+        return;
+      }
+    }
+    TransferSources.Source source = sources.getSource(transfer.header().sourceStartKey());
+    source.advanceCompletion(transfer.header().completedBelow());
+    if (!source.hasWaitingOperation() && canStoreNow(records)) {
+      executeTransfer(call, transfer.header(), records, source);
+    } else {
+      executeAfterReads(call, transfer, source);
     }
   }
 
@@ -92,68 +116,77 @@ public final class TransferReceiver {
     call.fail(FailureCode.FENCED_EPOCH, "source_epoch " + epoch + " belongs to a deposed leader");
   }
 
-  private void onStoreRecords(Call call, StoreRecords transfer) {
-    for (TransferRecord record : transfer.getRecordsList()) {
-      if (transfer.getEndKey() != runtime.range.end()
-          || !runtime.range.contains(record.getMessage().getRouteKey())) {
-        call.fail(runtime.createWrongShard());
-        return;
+  private boolean canStoreNow(List<RecordView> records) {
+    for (int index = 0; index < records.size(); index++) {
+      MessageView message = records.get(index).message();
+      if (!writer.canStoreNow(message) || isQueueDeleted(message)) {
+        return false;
       }
     }
-    TransferSources.Source source = sources.getSource(transfer.getSourceStartKey());
-    source.advanceCompletion(transfer.getCompletedBelow());
+    return true;
+  }
+
+  private void executeAfterReads(Call call, TransferView transfer, TransferSources.Source source) {
     Operation operation = new Operation();
     source.appendOperation(operation);
-    List<TransferRecord> records = new ArrayList<>(transfer.getRecordsList());
-    List<OutgoingMessage> messages = new ArrayList<>(records.size());
+    List<RecordView> records = new ArrayList<>(transfer.records());
+    List<MessageView> messages = new ArrayList<>(records.size());
     for (int index = 0; index < records.size(); index++) {
-      redirectIfQueueDeleted(records, index, operation);
-      messages.add(records.get(index).getMessage());
+      if (isQueueDeleted(records.get(index).message())) {
+        redirectRecord(records, index, operation);
+      }
+      messages.add(records.get(index).message());
     }
-    KeyPins pins = writer.pinKeysOfCopies(messages, operation);
+    KeyPins pins = writer.pinKeys(messages, operation);
     operation.start(
         () -> {
-          if (source.isFenced(transfer.getSourceEpoch())) {
-            // Even a duplicate is refused: its position may be a dropped one below the watermark.
-            refuseEpoch(call, transfer.getSourceEpoch());
-          } else if (transfer.getAfterPosition() > source.getWatermark()) {
-            call.fail(
-                FailureCode.SEQUENCE_GAP,
-                "after_position %d is above the watermark %d"
-                    .formatted(transfer.getAfterPosition(), source.getWatermark()));
-          } else if (growth.shouldDeferTransfer(records, source.getWatermark())) {
-            call.respond(
-                Response.newBuilder().setTransfer(TransferResponse.newBuilder().setDeferred(true)));
-          } else {
-            runtime.respondAfterCommit(call, storeRecords(transfer, records, source));
-          }
+          executeTransfer(call, transfer.header(), records, source);
           pins.releaseKeys();
         });
   }
 
-  /** Replaces a record for a deleted queue by one for the system's dead-letter queue. */
-  private void redirectIfQueueDeleted(
-      List<TransferRecord> records, int index, Operation operation) {
-    TransferRecord record = records.get(index);
-    long routeKey = record.getMessage().getRouteKey();
-    if (!runtime.catalog.isDeleted(RouteKeys.getQueueId(routeKey))) {
-      return;
+  private void executeTransfer(
+      Call call, TransferHeader header, List<RecordView> records, TransferSources.Source source) {
+    if (source.isFenced(header.sourceEpoch())) {
+      // Even a duplicate is refused: its position may be a dropped one below the watermark.
+      refuseEpoch(call, header.sourceEpoch());
+    } else if (header.afterPosition() > source.getWatermark()) {
+      call.fail(
+          FailureCode.SEQUENCE_GAP,
+          "afterPosition %d is above the watermark %d"
+              .formatted(header.afterPosition(), source.getWatermark()));
+    } else if (growth.shouldDeferTransfer(records, source.getWatermark())) {
+      call.respond(
+          Response.newBuilder().setTransfer(TransferResponse.newBuilder().setDeferred(true)));
+    } else {
+      runtime.respondAfterCommit(call, storeRecords(header, records, source));
     }
+  }
+
+  private boolean isQueueDeleted(MessageView message) {
+    return runtime.catalog.isDeleted(RouteKeys.getQueueId(message.routeKey()));
+  }
+
+  /** Replaces a record for a deleted queue by one for the system's dead-letter queue. */
+  private void redirectRecord(List<RecordView> records, int index, Operation operation) {
+    RecordView view = records.get(index);
+    TransferRecord record = RecordView.mergeExtras(view.message(), view.extras()).build();
     TransferRecord redirected =
         record.toBuilder()
             .setMessage(DeadLetterMessages.createForDeletedQueue(record.getMessage()))
             .clearDelayedNumber()
             .clearStagedBody()
             .build();
-    records.set(index, redirected);
+    records.set(index, view.withContent(redirected));
     if (record.hasStagedBody()) {
       // LegacyBodyCleaner deletes the body row. It is missing only if the record is a duplicate.
       operation.addDependency();
       runtime.store.get(
-          Tables.createKey(Tables.BODY, routeKey, record.getStagedBody().getNumber()),
+          Tables.createKey(
+              Tables.BODY, view.message().routeKey(), record.getStagedBody().getNumber()),
           body -> {
             if (body != null) {
-              records.set(index, RowCodec.replaceBody(redirected, body));
+              records.set(index, view.withContent(RowCodec.replaceBody(redirected, body)));
             }
             operation.resolveDependency();
           });
@@ -161,25 +194,38 @@ public final class TransferReceiver {
   }
 
   private Response.Builder storeRecords(
-      StoreRecords transfer, List<TransferRecord> records, TransferSources.Source source) {
+      TransferHeader header, List<RecordView> records, TransferSources.Source source) {
     TransferResponse.Builder response = TransferResponse.newBuilder();
     long watermark = source.getWatermark();
     for (int index = 0; index < records.size(); index++) {
-      TransferRecord record = records.get(index);
-      if (record.getPosition() > watermark) {
-        watermark = record.getPosition();
-        MessageView message = MessageView.copyOf(record.getMessage());
+      RecordView record = records.get(index);
+      MessageView message = record.message();
+      if (record.position() > watermark) {
+        watermark = record.position();
         growth.recordMessage(message);
-        writer.storeMessage(message, record);
-        runtime.flows.onRecordStored(record, response);
+        runtime.flows.onRecordStored(message, response);
+        writer.storeMessage(message, addHold(header, record));
       }
-      if (transfer.getHasSends() || growth.isOutOfSpace(record.getMessage().getRouteKey())) {
-        reportIfRefusing(record.getMessage().getRouteKey(), response);
+      if (header.hasSends() || growth.isOutOfSpace(message.routeKey())) {
+        reportIfRefusing(message.routeKey(), response);
       }
     }
     writer.forwardMessages(null);
     sources.advanceWatermark(source, watermark);
     return Response.newBuilder().setTransfer(response);
+  }
+
+  /** Returns the record's extras with the hold that its transfer gives it, if any. */
+  private static @Nullable TransferRecord addHold(TransferHeader header, RecordView record) {
+    TransferRecord extras = record.extras();
+    if (record.holdPosition() == 0) {
+      return extras;
+    }
+    TransferRecord.Builder held = extras == null ? TransferRecord.newBuilder() : extras.toBuilder();
+    held.getHoldBuilder()
+        .setSourceStartKey(header.sourceStartKey())
+        .setPosition(record.holdPosition());
+    return held.build();
   }
 
   private void reportIfRefusing(long routeKey, TransferResponse.Builder response) {

@@ -3,7 +3,6 @@ package dev.tiller.queue.flow;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.WorkCost;
 import dev.tiller.protocol.packed.MessageView;
-import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.shard.ShardContext;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -72,12 +71,10 @@ public final class ShardFlows {
   }
 
   /** Charges a record from another shard, and reports its queue's pressure in {@code response}. */
-  public void onRecordStored(TransferRecord record, TransferResponse.Builder response) {
-    int queueId = RouteKeys.getQueueId(record.getMessage().getRouteKey());
-    long sizeBytes =
-        (long) record.getMessage().getSerializedSize() + record.getStagedBody().getSizeBytes();
+  public void onRecordStored(MessageView message, TransferResponse.Builder response) {
+    int queueId = RouteKeys.getQueueId(message.routeKey());
     Flow arrivals = getFlows(queueId).arrivals;
-    arrivals.chargeCost(computeStoreCost(1, sizeBytes));
+    arrivals.chargeCost(computeStoreCost(1, message.getSizeBytes()));
     double pressure = arrivals.getDebtPressure();
     if (QueueFlows.DESTINATION_GAIN * pressure >= Flow.MIN_PRESSURE) {
       response.putPressurePercentByQueue(queueId, (int) Math.ceil(pressure * PERCENT));

@@ -165,7 +165,7 @@ public final class CommitHandler {
       return;
     }
     growth.recordCommit(entry, lease, commit);
-    commitWriter.writeCommit(entry, lease, commit);
+    commitWriter.writeCommit(entry, commit);
     runtime.flows.onOutputsStored(entry.queue.queueId, commit.outputs());
     outbox.answerWhenCommittedAndStored(entry.getRowKey(), call, createReply(call));
   }

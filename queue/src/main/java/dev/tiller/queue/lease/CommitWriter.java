@@ -4,21 +4,18 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.tiller.protocol.packed.CommitView;
-import dev.tiller.protocol.packed.MessageView;
-import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.queue.enqueue.MessageWriter;
 import dev.tiller.queue.expiry.KeyActivity;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyStates;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.Lease;
+import dev.tiller.queue.outbox.PreparedCommit;
 import dev.tiller.queue.outbox.PreparedGroup;
 import dev.tiller.queue.outbox.PreparedOutputs;
-import dev.tiller.queue.rows.PreparedCommit;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.shard.RowKey;
 import dev.tiller.transport.buffer.SharedBuffer;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,11 +60,9 @@ public final class CommitWriter {
         });
   }
 
-  void writeCommit(KeyEntry entry, Lease lease, CommitView commit) {
-    List<OutgoingMessage> outputs = commit.outputs().stream().map(MessageView::toMessage).toList();
-    if (prepares.canPrepare(outputs, commit.getStateBytes())) {
-      PreparedCommit prepared = createPreparedCommit(lease, commit);
-      awaitDecision(entry, prepares.prepareGroup(entry.getRowKey(), prepared, outputs));
+  void writeCommit(KeyEntry entry, CommitView commit) {
+    if (prepares.canPrepare(commit)) {
+      awaitDecision(entry, prepares.prepareGroup(entry.getRowKey(), commit));
     } else {
       applyCommit(entry, commit.messageCount(), commit.state(), commit.deletesState());
       writer.storeOutputs(entry, commit.outputs());
@@ -91,7 +86,7 @@ public final class CommitWriter {
     PreparedCommit commit = group.getCommit();
     Lease lease = requireNonNull(entry.getLease(), "a prepared commit's key has no lease");
     checkState(
-        lease.firstToken == commit.getFirstToken() && !lease.prepared,
+        lease.firstToken == commit.firstToken() && !lease.prepared,
         "the lease with token %s does not match its prepared commit",
         lease.firstToken);
     lease.prepared = true;
@@ -102,8 +97,7 @@ public final class CommitWriter {
     Lease lease = requireNonNull(entry.getLease());
     lease.prepared = false;
     if (committed) {
-      SharedBuffer state = commit.hasState() ? SharedBuffer.copyOf(commit.getState()) : null;
-      applyCommit(entry, commit.getMessageCount(), state, commit.getDeleteState());
+      applyCommit(entry, commit.messageCount(), commit.state(), commit.deletesState());
     }
     if (lease.revocationDeferred && entry.getLease() != null) {
       leases.revokeLease(entry);
@@ -118,16 +112,5 @@ public final class CommitWriter {
       states.writeState(entry, newState);
     }
     activity.recordCommit(entry);
-  }
-
-  private static PreparedCommit createPreparedCommit(Lease lease, CommitView commit) {
-    PreparedCommit.Builder prepared =
-        PreparedCommit.newBuilder()
-            .setOutputRouteKey(commit.outputs().get(0).routeKey())
-            .setFirstToken(lease.firstToken)
-            .setMessageCount(commit.messageCount())
-            .setDeleteState(commit.deletesState());
-    SharedBuffer state = commit.state();
-    return (state == null ? prepared : prepared.setState(state.copyToByteString())).build();
   }
 }

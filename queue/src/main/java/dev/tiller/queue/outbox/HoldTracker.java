@@ -2,10 +2,14 @@ package dev.tiller.queue.outbox;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Hold;
+import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.TransferRequest;
+import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.rows.MessageRow;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.Call;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -66,6 +70,31 @@ public final class HoldTracker {
     if (waiters.size() == 1) {
       querySource(hold, 0);
     }
+  }
+
+  /** Answers a destination once the commit that {@code hold} names is complete. */
+  public void onAwaitCompletion(Call call, Hold hold) {
+    long position = hold.getPosition();
+    if (hold.getSourceStartKey() != runtime.range.start()) {
+      call.fail(runtime.createWrongShard());
+    } else if (position >= outbox.getNextPosition()) {
+      call.fail(FailureCode.NOT_LEADER, "a later leader assigned position " + position);
+    } else if (position >= outbox.getCompletedBelow() && outbox.isComplete(position)) {
+      // Only the current leader may answer. Otherwise: (1) a deposed leader gives positions 1 and 2
+      // to one group; (2) its successor starts a group at 2; (3) the deposed leader has no such
+      // group and reports it complete.
+      runtime.store.afterCommit(() -> reportCompletion(call));
+    } else {
+      // Completion is permanent, so even a deposed leader's answer is true and needs no flush.
+      outbox.runWhenComplete(position, () -> reportCompletion(call));
+    }
+  }
+
+  private void reportCompletion(Call call) {
+    call.respond(
+        Response.newBuilder()
+            .setTransfer(
+                TransferResponse.newBuilder().setCompletedBelow(outbox.getCompletedBelow())));
   }
 
   private void querySource(Hold hold, int failureCount) {

@@ -2,27 +2,24 @@ package dev.tiller.queue.outbox;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
+import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.RecordView;
 import dev.tiller.protocol.routing.ShardLocation;
 import dev.tiller.protocol.waits.WaitSampler;
-import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Hold;
-import dev.tiller.protocol.wire.OutgoingMessage;
-import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.TransferRecord;
-import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.protocol.wire.Wait;
-import dev.tiller.queue.rows.OutboxRow;
-import dev.tiller.queue.rows.PreparedCommit;
 import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.Operation;
-import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
+import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Call;
+import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
+import dev.tiller.transport.buffer.BufferReader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -42,6 +39,7 @@ public final class Outbox {
 
   private final ShardRuntime runtime;
   private final ShardRow.Builder shardRow;
+  private final OutboxRows rows;
   private final TransferSender sender;
   private final PreparedOutputs prepares;
   private final WaitingReplies waitingReplies;
@@ -64,6 +62,7 @@ public final class Outbox {
     this.runtime = runtime;
     shardRow = metadata.getRow();
     shardRow.setEpoch(shardRow.getEpoch() + 1);
+    rows = new OutboxRows(runtime.store, runtime.range.start());
     sender = new TransferSender(runtime, this);
     waitingReplies = new WaitingReplies(runtime);
     prepares = new PreparedOutputs(runtime, this, sender, waitingReplies);
@@ -80,10 +79,10 @@ public final class Outbox {
     List<OutboxRecord> records = new ArrayList<>();
     TableScan.scanRows(
         runtime,
-        OutboxRecord.getRowKey(runtime.range, shardRow.getMinOutboxPosition()),
+        rows.getRowKey(shardRow.getMinOutboxPosition()),
         runtime.range.start() + 1,
-        (rows, continuation) -> {
-          rows.forEach(row -> records.add(recoverRecord(row.value())));
+        (page, continuation) -> {
+          page.forEach(row -> records.add(recoverRecord(row)));
           continuation.run();
         },
         () -> {
@@ -98,26 +97,26 @@ public final class Outbox {
 
   /** Returns the hold that ends when the next group to be added is complete. */
   public Hold createNextHold() {
-    return createHold(shardRow.getNextOutboxPosition());
+    return Hold.newBuilder()
+        .setSourceStartKey(runtime.range.start())
+        .setPosition(getNextPosition())
+        .build();
   }
 
   /**
-   * Writes a group of records, and transfers them once the open batch has committed.
+   * Writes a group of borrowed records, and transfers them once the open batch has committed.
    *
    * @param atomic whether none may be delivered before all are stored
    */
-  public void addGroup(
-      @Nullable RowKey owner, List<TransferRecord.Builder> records, boolean atomic) {
+  public void addGroup(@Nullable RowKey owner, List<RecordView> records, boolean atomic) {
     long position = allocatePositions(records.size());
     OutputGroup group = new OutputGroup(position, atomic ? records.size() : 0, owner);
     openGroup(group);
     long byteCount = 0;
-    for (TransferRecord.Builder builder : records) {
-      TransferRecord content = builder.setPosition(position++).build();
-      ByteString value = OutboxRecord.encodeRow(content, group);
-      runtime.store.insert(OutboxRecord.getRowKey(runtime.range, content.getPosition()), value);
-      addOpenRecord(content, group);
-      byteCount += OutboxRecord.measureMessage(content.getMessage());
+    for (RecordView view : records) {
+      OutboxRecord record = addOpenRecord(position++, view.message(), view.extras(), group);
+      rows.insertRecord(record, view);
+      byteCount += record.contentBytes;
     }
     runtime.metrics.outboxBytes.increment((double) byteCount);
   }
@@ -200,24 +199,6 @@ public final class Outbox {
     openRecords = new ArrayList<>();
   }
 
-  /** Answers a destination once the commit that {@code hold} names is complete. */
-  public void onAwaitCompletion(Call call, Hold hold) {
-    if (hold.getSourceStartKey() != runtime.range.start()) {
-      call.fail(runtime.createWrongShard());
-    } else if (hold.getPosition() >= shardRow.getNextOutboxPosition()) {
-      call.fail(FailureCode.NOT_LEADER, "a later leader assigned position " + hold.getPosition());
-    } else if (hold.getPosition() >= getCompletedBelow() && isComplete(hold.getPosition())) {
-      // Only the current leader may answer. Otherwise: (1) a deposed leader gives positions 1 and 2
-      // to one group; (2) its successor starts a group at 2; (3) the deposed leader has no such
-      // group
-      // and reports it complete.
-      runtime.store.afterCommit(() -> reportCompletion(call));
-    } else {
-      // Completion is permanent, so even a deposed leader's answer is true and needs no flush.
-      runWhenComplete(hold.getPosition(), () -> reportCompletion(call));
-    }
-  }
-
   /** Returns the number that distinguishes this leader from the shard's earlier ones. */
   long getEpoch() {
     return shardRow.getEpoch();
@@ -231,22 +212,28 @@ public final class Outbox {
   }
 
   /** Adds a record that is transferred once the open batch has committed. */
-  void addOpenRecord(TransferRecord content, OutputGroup group) {
+  OutboxRecord addOpenRecord(
+      long position, MessageView message, @Nullable TransferRecord extras, OutputGroup group) {
     List<OutboxRecord> batchRecords = openRecords;
     if (batchRecords.isEmpty()) {
       runtime.store.afterCommit(() -> sender.sendRecords(batchRecords));
     }
-    OutboxRecord record = addRecord(content, group);
-    record.content = content;
+    int contentBytes = RecordView.measureContent(message, extras);
+    OutboxRecord record = new OutboxRecord(position, message.routeKey(), contentBytes, group);
     batchRecords.add(record);
+    return addRecord(record);
+  }
+
+  OutboxRows getRows() {
+    return rows;
   }
 
   @Nullable OutputGroup findLastGroup(RowKey owner) {
     return lastGroupsByOwner.get(owner);
   }
 
-  Hold createHold(long position) {
-    return Hold.newBuilder().setSourceStartKey(runtime.range.start()).setPosition(position).build();
+  long getNextPosition() {
+    return shardRow.getNextOutboxPosition();
   }
 
   long getCompletedBelow() {
@@ -279,7 +266,6 @@ public final class Outbox {
         storedPositions.add(record.position);
       }
       record.stored = true;
-      record.content = null;
       while (group != null && --group.dependencyCount == 0) {
         completeGroup(group);
         group = group.successor;
@@ -302,12 +288,6 @@ public final class Outbox {
     return shard == null ? 0 : shard.getShardId();
   }
 
-  private void reportCompletion(Call call) {
-    call.respond(
-        Response.newBuilder()
-            .setTransfer(TransferResponse.newBuilder().setCompletedBelow(getCompletedBelow())));
-  }
-
   private void answerWhenComplete(@Nullable OutputGroup group, Call call, Runnable answer) {
     runWhenComplete(group, group == null ? answer : waitingReplies.addReply(call, answer));
   }
@@ -323,24 +303,22 @@ public final class Outbox {
     group.waiters.forEach(Runnable::run);
   }
 
-  private OutboxRecord recoverRecord(ByteString value) {
-    OutboxRow row = RowCodec.parseHeader(OutboxRow.parser(), value);
-    RowKey owner =
-        row.getOwnerTable() == 0
-            ? null
-            : new RowKey(row.getOwnerTable(), row.getOwnerRouteKey(), row.getOwnerSuffix());
-    if (row.hasPreparedCommit()) {
-      PreparedCommit commit = row.getPreparedCommit();
-      OutputGroup group =
-          prepares.recoverGroup(row.getGroupPosition(), requireNonNull(owner), commit);
-      return addRecord(new OutboxRecord(group.position, commit.getOutputRouteKey(), 0, group));
+  private OutboxRecord recoverRecord(Row row) {
+    long position = Tables.getLeadingNumber(row.key());
+    OutboxRows.Value value = OutboxRows.parseValue(row.value());
+    BufferReader reader = new BufferReader().reset(value.content());
+    if (value.isPrepare()) {
+      PreparedCommit commit = PreparedCommit.readFrom(reader);
+      OutputGroup group = prepares.recoverGroup(position, requireNonNull(value.owner()), commit);
+      return addRecord(new OutboxRecord(position, commit.outputRouteKey(), 0, group));
     }
-    OutputGroup group = incompleteGroups.get(row.getGroupPosition());
+    OutputGroup group = incompleteGroups.get(value.groupPosition());
     if (group == null) {
-      group = new OutputGroup(row.getGroupPosition(), row.getAtomicCount(), owner);
+      group = new OutputGroup(value.groupPosition(), value.atomicCount(), value.owner());
       openGroup(group);
     }
-    return addRecord(row.getRecord(), group);
+    long routeKey = MessageView.readFrom(reader).routeKey();
+    return addRecord(new OutboxRecord(position, routeKey, value.content().getLength(), group));
   }
 
   void openGroup(OutputGroup group) {
@@ -354,13 +332,6 @@ public final class Outbox {
       predecessor.successor = group;
       group.dependencyCount++;
     }
-  }
-
-  private OutboxRecord addRecord(TransferRecord content, OutputGroup group) {
-    OutgoingMessage message = content.getMessage();
-    int messageBytes = OutboxRecord.measureMessage(message);
-    return addRecord(
-        new OutboxRecord(content.getPosition(), message.getRouteKey(), messageBytes, group));
   }
 
   private OutboxRecord addRecord(OutboxRecord record) {
@@ -378,7 +349,7 @@ public final class Outbox {
 
   private void deleteStoredRows() {
     for (int index = 0; index < storedPositions.size(); index++) {
-      runtime.store.delete(OutboxRecord.getRowKey(runtime.range, storedPositions.getLong(index)));
+      rows.deleteRow(storedPositions.getLong(index));
     }
     storedPositions.clear();
   }

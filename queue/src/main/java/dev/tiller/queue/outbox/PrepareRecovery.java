@@ -46,13 +46,13 @@ final class PrepareRecovery {
   }
 
   private int findDestinationId(PreparedGroup group) {
-    ShardLocation shard = runtime.router.getTable().findShard(group.commit.getOutputRouteKey());
+    ShardLocation shard = runtime.router.getTable().findShard(group.commit.outputRouteKey());
     return shard == null ? 0 : shard.getShardId();
   }
 
   private void queryDestination(List<PreparedGroup> groups, int failureCount) {
     LongSummaryStatistics routeKeys =
-        groups.stream().mapToLong(group -> group.commit.getOutputRouteKey()).summaryStatistics();
+        groups.stream().mapToLong(group -> group.commit.outputRouteKey()).summaryStatistics();
     QueryWatermark.Builder query =
         QueryWatermark.newBuilder()
             .setSourceStartKey(runtime.range.start())

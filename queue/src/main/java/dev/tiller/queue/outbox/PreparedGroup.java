@@ -2,8 +2,8 @@ package dev.tiller.queue.outbox;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tiller.queue.rows.PreparedCommit;
 import dev.tiller.shard.RowKey;
+import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,20 +24,24 @@ public final class PreparedGroup extends OutputGroup {
 
   final List<Runnable> decisionWaiters = new ArrayList<>(0);
 
-  /** Empty after the decision, because its state keeps a request's frame reachable. */
-  PreparedCommit commit;
+  /** Its state is valid until the decision. */
+  final PreparedCommit commit;
+
+  /** Until the decision: the contents of the records, then the state. Empty if recovered. */
+  final SharedBuffer buffer;
 
   /** Null after the decision, and until a recovered group's key is loaded. */
   @Nullable DecisionHandler handler;
 
   long fallbackDueMs;
-  long heapBytes;
   boolean dropped;
 
-  PreparedGroup(long position, int outputCount, RowKey owner, PreparedCommit commit, State state) {
+  PreparedGroup(
+      long position, int outputCount, RowKey owner, PreparedCommit commit, SharedBuffer buffer) {
     super(position, outputCount, owner);
     this.commit = commit;
-    this.state = state;
+    this.buffer = buffer;
+    state = buffer.getLength() > 0 ? State.PREPARED : State.BLOCKING;
   }
 
   /** Returns the row key of the commit's ordering key. */
@@ -51,5 +55,14 @@ public final class PreparedGroup extends OutputGroup {
 
   public void setDecisionHandler(DecisionHandler handler) {
     this.handler = handler;
+  }
+
+  SharedBuffer getContent(OutboxRecord record) {
+    return buffer.slice(record.bufferOffset, record.contentBytes);
+  }
+
+  int getOutputBytes() {
+    SharedBuffer newState = commit.state();
+    return buffer.getLength() - (newState == null ? 0 : newState.getLength());
   }
 }

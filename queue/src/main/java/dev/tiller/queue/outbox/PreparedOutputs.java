@@ -4,15 +4,17 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import dev.tiller.protocol.RouteKeys;
-import dev.tiller.protocol.wire.OutgoingMessage;
-import dev.tiller.protocol.wire.TransferRecord;
+import dev.tiller.protocol.packed.CommitView;
+import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.RecordView;
 import dev.tiller.queue.outbox.OutputGroup.State;
-import dev.tiller.queue.rows.PreparedCommit;
 import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.RowKey;
+import dev.tiller.transport.buffer.BufferWriter;
+import dev.tiller.transport.buffer.SharedBuffer;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,8 @@ public final class PreparedOutputs {
   private final CoalescingTimer fallbackTimer;
   private final Long2ObjectLinkedOpenHashMap<PreparedGroup> undecidedGroups =
       new Long2ObjectLinkedOpenHashMap<>();
-  private long heapBytes;
+  private final BufferWriter bufferWriter = new BufferWriter();
+  private long bufferedBytes;
 
   PreparedOutputs(
       ShardRuntime runtime, Outbox outbox, TransferSender sender, WaitingReplies waitingReplies) {
@@ -40,41 +43,53 @@ public final class PreparedOutputs {
     this.sender = sender;
     this.waitingReplies = waitingReplies;
     fallbackTimer = runtime.createTimer(this::fallBackOverdueGroups);
+    runtime.addStopAction(() -> undecidedGroups.values().forEach(group -> group.buffer.release()));
   }
 
   /**
    * Returns whether a commit's outputs can go to one other shard in one transfer without waiting,
    * and outweigh its state, which a prepared commit writes twice.
    */
-  public boolean canPrepare(List<OutgoingMessage> outputs, int stateBytes) {
+  public boolean canPrepare(CommitView commit) {
+    List<MessageView> outputs = commit.outputs();
+    int stateBytes = commit.getStateBytes();
     long outputBytes = measureOutputs(outputs);
-    long newHeapBytes = heapBytes + outputBytes + stateBytes;
+    long newBufferedBytes = bufferedBytes + outputBytes + stateBytes;
     return !outputs.isEmpty()
         && outputBytes - stateBytes >= runtime.prepares.minSavedBytes()
         && (outputs.size() == 1 || outputBytes <= runtime.sizes.maxTransferBytes())
-        && newHeapBytes <= runtime.prepares.maxBytes()
-        && !runtime.pinnedMemory.isShareExhausted(newHeapBytes)
+        && newBufferedBytes <= runtime.prepares.maxBytes()
+        && !runtime.pinnedMemory.isShareExhausted(newBufferedBytes)
         // A fallback cannot be refused for lack of space.
         && !runtime.store.isDiskFull()
         && sender.canSendTogether(outputs);
   }
 
   /** Writes the prepare row of a commit, and transfers its outputs once that has committed. */
-  public PreparedGroup prepareGroup(
-      RowKey owner, PreparedCommit commit, List<OutgoingMessage> outputs) {
+  public PreparedGroup prepareGroup(RowKey owner, CommitView commit) {
+    List<MessageView> outputs = commit.outputs();
+    SharedBuffer buffer = copyOutputsAndState(commit);
+    int stateBytes = commit.getStateBytes();
+    PreparedCommit prepared =
+        new PreparedCommit(
+            outputs.get(0).routeKey(),
+            commit.lease().firstToken(),
+            commit.messageCount(),
+            commit.deletesState(),
+            commit.state() == null
+                ? null
+                : buffer.slice(buffer.getLength() - stateBytes, stateBytes));
     long position = outbox.allocatePositions(outputs.size());
     PreparedGroup group =
-        openGroup(new PreparedGroup(position, outputs.size(), owner, commit, State.PREPARED));
+        openGroup(new PreparedGroup(position, outputs.size(), owner, prepared, buffer));
+    int offset = 0;
     for (int index = 0; index < outputs.size(); index++) {
-      OutgoingMessage output = outputs.get(index);
-      outbox.addOpenRecord(
-          TransferRecord.newBuilder().setPosition(position + index).setMessage(output).build(),
-          group);
+      OutboxRecord record = outbox.addOpenRecord(position + index, outputs.get(index), null, group);
+      record.bufferOffset = offset;
+      offset += record.contentBytes;
     }
-    runtime.store.insert(
-        OutboxRecord.getRowKey(runtime.range, position), OutboxRecord.encodePrepareRow(group));
-    group.heapBytes = measureOutputs(outputs) + commit.getState().size();
-    addHeapBytes(group.heapBytes);
+    outbox.getRows().insertPrepare(group);
+    addBufferedBytes(buffer.getLength());
     group.fallbackDueMs = runtime.loop.getMonotonicMs() + runtime.prepares.timeoutMs();
     fallbackTimer.scheduleWithin(runtime.prepares.timeoutMs());
     return group;
@@ -133,14 +148,14 @@ public final class PreparedOutputs {
 
   /** Opens a group for one record without content, which stands for all outputs. */
   PreparedGroup recoverGroup(long position, RowKey owner, PreparedCommit commit) {
-    return openGroup(new PreparedGroup(position, 1, owner, commit, State.BLOCKING));
+    return openGroup(new PreparedGroup(position, 1, owner, commit, SharedBuffer.EMPTY));
   }
 
   /** Decides the commit of {@code group}, unless it is decided. */
   void onGroupComplete(PreparedGroup group) {
     if (group.state == State.PREPARED) {
       group.state = State.FINISHED;
-      runtime.metrics.preparedBytes.increment(getOutputBytes(group));
+      runtime.metrics.preparedBytes.increment(group.getOutputBytes());
     }
     if (group.handler != null) {
       decideGroup(group);
@@ -153,27 +168,23 @@ public final class PreparedOutputs {
       return;
     }
     for (OutboxRecord record = group.lastRecord; record != null; record = record.previousInGroup) {
-      // Not an insert: a deletion after an insert leaves no tombstone for a checkpointed prepare.
-      runtime.store.put(
-          OutboxRecord.getRowKey(runtime.range, record.position),
-          OutboxRecord.encodeRow(requireNonNull(record.content), group));
-      record.content = null;
+      outbox.getRows().putFallback(record, group.getContent(record));
     }
     // Otherwise: (1) half of a split destination stores the first output; (2) this batch is lost;
     // (3) the next leader finds the prepare stored, and the other outputs are gone.
     group.state = State.BLOCKING;
     runtime.store.afterCommit(() -> sender.unblockGroup(group, State.WRITTEN));
-    runtime.metrics.fallbackBytes.increment(getOutputBytes(group));
+    runtime.metrics.fallbackBytes.increment(group.getOutputBytes());
     decideGroup(group);
   }
 
   private void decideGroup(PreparedGroup group) {
     undecidedGroups.remove(group.position);
-    addHeapBytes(-group.heapBytes);
+    addBufferedBytes(-group.buffer.getLength());
     PreparedGroup.DecisionHandler handler = requireNonNull(group.handler);
     group.handler = null;
-    group.commit = PreparedCommit.getDefaultInstance();
     handler.onDecided(!group.dropped);
+    group.buffer.release();
     group.decisionWaiters.forEach(Runnable::run);
     group.decisionWaiters.clear();
   }
@@ -202,19 +213,27 @@ public final class PreparedOutputs {
         : null;
   }
 
-  private void addHeapBytes(long byteCount) {
-    heapBytes += byteCount;
+  private void addBufferedBytes(long byteCount) {
+    bufferedBytes += byteCount;
     runtime.pinnedMemory.addBytes(byteCount);
   }
 
-  private static double getOutputBytes(PreparedGroup group) {
-    return (double) group.heapBytes - group.commit.getState().size();
+  /** A copy pins no frame, and stays valid after the request is released. */
+  private SharedBuffer copyOutputsAndState(CommitView commit) {
+    for (int index = 0; index < commit.outputs().size(); index++) {
+      RecordView.writeContent(bufferWriter, commit.outputs().get(index), null);
+    }
+    SharedBuffer state = commit.state();
+    if (state != null) {
+      bufferWriter.writeBytes(state);
+    }
+    return bufferWriter.finish();
   }
 
-  private static long measureOutputs(List<OutgoingMessage> outputs) {
+  private static long measureOutputs(List<MessageView> outputs) {
     long byteCount = 0;
     for (int index = 0; index < outputs.size(); index++) {
-      byteCount += OutboxRecord.measureMessage(outputs.get(index));
+      byteCount += RecordView.measureContent(outputs.get(index), null);
     }
     return byteCount;
   }

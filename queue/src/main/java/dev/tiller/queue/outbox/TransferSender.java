@@ -1,8 +1,8 @@
 package dev.tiller.queue.outbox;
 
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.routing.ShardLocation;
-import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.ShardRuntime;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -47,23 +47,17 @@ final class TransferSender {
       }
     }
     idleStreams.forEach(TransferStream::sendTransfers);
-    // A record that has to wait must not keep its request's frame reachable.
-    for (OutboxRecord record : records) {
-      if (record.group.state != OutputGroup.State.PREPARED) {
-        record.content = null;
-      }
-    }
   }
 
   /** Returns whether all {@code messages} are for one other shard whose stream has no backlog. */
-  boolean canSendTogether(List<OutgoingMessage> messages) {
-    long routeKey = messages.get(0).getRouteKey();
+  boolean canSendTogether(List<MessageView> messages) {
+    long routeKey = messages.get(0).routeKey();
     TransferStream stream = runtime.range.contains(routeKey) ? null : findStream(routeKey);
     if (stream == null || stream.hasBacklog()) {
       return false;
     }
     for (int index = 1; index < messages.size(); index++) {
-      routeKey = messages.get(index).getRouteKey();
+      routeKey = messages.get(index).routeKey();
       if (runtime.range.contains(routeKey) || !stream.containsKey(routeKey)) {
         return false;
       }

@@ -38,6 +38,11 @@ public final class TransferSources {
       return epoch < minEpoch;
     }
 
+    /** Returns whether an appended operation has not yet run. */
+    public boolean hasWaitingOperation() {
+      return lastOperation != null && !lastOperation.isFinished();
+    }
+
     /** Orders {@code operation} after those passed here before. */
     public void appendOperation(Operation operation) {
       operation.runAfter(lastOperation);

@@ -3,20 +3,19 @@ package dev.tiller.queue.outbox;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.EncodedTransfer;
+import dev.tiller.protocol.packed.TransferHeader;
 import dev.tiller.protocol.routing.ShardLocation;
-import dev.tiller.protocol.wire.Hold;
 import dev.tiller.protocol.wire.Response;
-import dev.tiller.protocol.wire.StoreRecords;
-import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.transport.buffer.SharedBuffer;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -66,7 +65,7 @@ final class TransferStream {
     checkState(record.position > lastPosition, "position %s is out of order", record.position);
     lastPosition = record.position;
     unsentRecords.add(record);
-    unsentBytes += record.rowBytes;
+    unsentBytes += record.getRowBytes();
     return unsentRecords.size() == 1;
   }
 
@@ -115,7 +114,7 @@ final class TransferStream {
       if (state != OutputGroup.State.FINISHED) {
         return state != OutputGroup.State.BLOCKING;
       }
-      unsentBytes -= unsentRecords.remove().rowBytes;
+      unsentBytes -= unsentRecords.remove().getRowBytes();
     }
     return false;
   }
@@ -128,11 +127,9 @@ final class TransferStream {
   private void startTransfer() {
     long afterPosition = sentRecords.isEmpty() ? 0 : sentRecords.getLast().position;
     List<OutboxRecord> records = takeUnsentRecords();
-    TransferRecord[] contents = new TransferRecord[records.size()];
     Operation operation = new Operation();
-    for (int index = 0; index < contents.length; index++) {
-      readContent(records.get(index), contents, index, operation);
-    }
+    // A row is gone only if a stream that replaced this one has transferred it.
+    SharedBuffer[] contents = outbox.getRows().readContents(records, operation);
     int expectedGeneration = generation;
     operation.start(
         () -> {
@@ -156,48 +153,34 @@ final class TransferStream {
       OutboxRecord record = unsentRecords.remove();
       records.add(record);
       sentRecords.add(record);
-      byteCount += record.rowBytes;
+      byteCount += record.getRowBytes();
     }
     unsentBytes -= byteCount;
     sentBytes += byteCount;
     return records;
   }
 
-  private void readContent(
-      OutboxRecord record, TransferRecord[] contents, int index, Operation operation) {
-    if (record.content != null) {
-      contents[index] = record.content;
-      return;
-    }
-    operation.addDependency();
-    runtime.store.get(
-        OutboxRecord.getRowKey(runtime.range, record.position),
-        value -> {
-          // The row is gone only if a stream that replaced this one has transferred it.
-          if (value != null) {
-            contents[index] = OutboxRecord.parseContent(value);
-          }
-          operation.resolveDependency();
-        });
-  }
-
   private void sendTransfer(
-      long afterPosition, List<OutboxRecord> records, TransferRecord[] contents) {
-    addHolds(records, contents);
-    StoreRecords.Builder transfer =
-        StoreRecords.newBuilder()
-            .setSourceStartKey(runtime.range.start())
-            .setSourceEpoch(outbox.getEpoch())
-            .setEndKey(endKey)
-            .setAfterPosition(afterPosition)
-            .setCompletedBelow(outbox.getCompletedBelow())
-            .setHasSends(records.stream().anyMatch(record -> record.group.atomicCount == 0))
-            .addAllRecords(Arrays.asList(contents));
+      long afterPosition, List<OutboxRecord> records, SharedBuffer[] contents) {
+    boolean hasSends = false;
+    for (OutboxRecord record : records) {
+      hasSends |= record.group.atomicCount == 0;
+    }
+    TransferHeader header =
+        new TransferHeader(
+            runtime.range.start(),
+            outbox.getEpoch(),
+            endKey,
+            afterPosition,
+            outbox.getCompletedBelow(),
+            hasSends);
+    EncodedTransfer transfer = new EncodedTransfer(header, contents);
+    setPositions(records, transfer);
     int expectedGeneration = generation;
     long lastSentPosition = records.get(records.size() - 1).position;
     runtime.sendTransfer(
         destination.getStartKey(),
-        TransferRequest.newBuilder().setStoreRecords(transfer),
+        transfer,
         response -> {
           if (generation != expectedGeneration) {
             return;
@@ -215,20 +198,19 @@ final class TransferStream {
   }
 
   /** Holds the outputs of each commit that this transfer does not complete by itself. */
-  private void addHolds(List<OutboxRecord> records, TransferRecord[] contents) {
+  private static void setPositions(List<OutboxRecord> records, EncodedTransfer transfer) {
     int end;
-    for (int start = 0; start < contents.length; start = end) {
+    for (int start = 0; start < records.size(); start = end) {
       OutputGroup group = records.get(start).group;
       end = start + 1;
-      while (end < contents.length && records.get(end).group == group) {
+      while (end < records.size() && records.get(end).group == group) {
         end++;
       }
-      if (end - start < group.atomicCount) {
-        checkState(group.state == OutputGroup.State.WRITTEN, "a prepared commit was divided");
-        Hold hold = outbox.createHold(group.position);
-        for (int index = start; index < end; index++) {
-          contents[index] = contents[index].toBuilder().setHold(hold).build();
-        }
+      boolean held = end - start < group.atomicCount;
+      checkState(
+          !held || group.state == OutputGroup.State.WRITTEN, "a prepared commit was divided");
+      for (int index = start; index < end; index++) {
+        transfer.setPositions(index, records.get(index).position, held ? group.position : 0);
       }
     }
   }
@@ -238,7 +220,7 @@ final class TransferStream {
     List<OutboxRecord> records = new ArrayList<>();
     while (!sentRecords.isEmpty() && sentRecords.getFirst().position <= storedPosition) {
       OutboxRecord record = sentRecords.remove();
-      sentBytes -= record.rowBytes;
+      sentBytes -= record.getRowBytes();
       runtime.flows.onRecordTransferred(RouteKeys.getQueueId(record.routeKey), response);
       records.add(record);
     }

@@ -2,6 +2,8 @@ package dev.tiller.queue.runtime;
 
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.routing.ResponseHandler;
 import dev.tiller.protocol.routing.ShardRouter;
 import dev.tiller.protocol.waits.WaitProbes;
@@ -102,9 +104,14 @@ public final class ShardRuntime {
   /** Makes one attempt of a request to another shard. A stopped service gets no response. */
   public void sendTransfer(
       long routeKey, TransferRequest.Builder request, ResponseHandler handler) {
+    sendTransfer(routeKey, ProtobufRequest.of(Request.newBuilder().setTransfer(request)), handler);
+  }
+
+  /** Does the same for any request, which it only borrows. */
+  public void sendTransfer(long routeKey, RequestBody request, ResponseHandler handler) {
     router.sendToKey(
         routeKey,
-        Request.newBuilder().setTransfer(request),
+        request,
         response -> {
           if (!stopped) {
             handler.onResponse(response);

@@ -1,6 +1,9 @@
 package dev.tiller.simulator.fault;
 
 import dev.tiller.broker.Broker;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
+import dev.tiller.protocol.packed.TransferView;
 import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.replica.ReplicaManager;
@@ -26,14 +29,15 @@ final class SourceDeposer {
   }
 
   /** May depose the sender of {@code request}, and returns the delay of its connection in ms. */
-  int onTransferSent(TransferRequest request) {
-    if (!(request.hasStoreRecords() || request.hasQueryWatermark())
+  int onTransferSent(RequestBody body) {
+    TransferRequest request = ProtobufRequest.unwrapRequest(body).getTransfer();
+    if (!(body instanceof TransferView || request.hasQueryWatermark())
         || !scheduler.drawChance(probability)) {
       return 0;
     }
     long startKey =
-        request.hasStoreRecords()
-            ? request.getStoreRecords().getSourceStartKey()
+        body instanceof TransferView transfer
+            ? transfer.header().sourceStartKey()
             : request.getQueryWatermark().getSourceStartKey();
     scheduler.addCount("fault.deposed-source", 1);
     scheduler.scheduleAfterMs(0, () -> deposeLeader(startKey));

@@ -1,9 +1,8 @@
 package dev.tiller.simulator.network;
 
 import dev.tiller.protocol.packed.FrameItems;
-import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.packed.RequestReader;
-import dev.tiller.protocol.wire.Request;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.SimulatedThread;
 import dev.tiller.transport.Connection;
@@ -151,9 +150,9 @@ final class Endpoint implements Connection {
 
   private void reportTransfers(SentFrame frame) {
     for (RequestReader reader = frame.readRequests(); reader.readHeader(); ) {
-      Request request = ProtobufRequest.unwrapRequest(reader.decodeBody());
-      if (request.hasTransfer()) {
-        delayTransmissions(network.reportTransfer(request.getTransfer()));
+      RequestBody request = reader.decodeBody();
+      if (request.isBetweenShards()) {
+        delayTransmissions(network.reportTransfer(request));
       }
     }
   }
@@ -161,8 +160,8 @@ final class Endpoint implements Connection {
   /** Other requests are not repeated: a client may rely on a refused attempt staying refused. */
   private void repeatTransfers(SentFrame frame) {
     for (RequestReader reader = frame.readRequests(); reader.readHeader(); ) {
-      Request request = ProtobufRequest.unwrapRequest(reader.decodeBody());
-      if (request.hasTransfer()) {
+      RequestBody request = reader.decodeBody();
+      if (request.isBetweenShards()) {
         scheduler.addCount("fault.repeated-transfer", 1);
         BufferWriter writer = new BufferWriter();
         FrameItems.writeRequest(writer, 0, reader.getShardId(), reader.getEncodedBody());

@@ -2,8 +2,8 @@ package dev.tiller.simulator.network;
 
 import dev.tiller.protocol.packed.CommitView;
 import dev.tiller.protocol.packed.GrantView;
-import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.SendView;
+import dev.tiller.protocol.packed.TransferView;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.Work;
 
@@ -27,8 +27,8 @@ record FrameWork(int sizeBytes, int messageCount) {
     if (item instanceof CommitView commit) {
       return commit.messageCount() + commit.outputs().size();
     }
-    if (item instanceof ProtobufRequest protobuf) {
-      return protobuf.request().getTransfer().getStoreRecords().getRecordsCount();
+    if (item instanceof TransferView transfer) {
+      return transfer.records().size();
     }
     return item instanceof GrantView grant ? grant.messages().size() : 0;
   }

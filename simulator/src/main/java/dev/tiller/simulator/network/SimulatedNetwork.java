@@ -1,6 +1,6 @@
 package dev.tiller.simulator.network;
 
-import dev.tiller.protocol.wire.TransferRequest;
+import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.SimulatedProcess;
 import dev.tiller.simulator.runtime.SimulatedThread;
@@ -44,7 +44,7 @@ public final class SimulatedNetwork implements Network {
   private final Map<List<String>, Path> paths = new HashMap<>();
   private final Set<Endpoint> openEndpoints = new LinkedHashSet<>();
   private final Map<String, Integer> sendDelaysMs = new HashMap<>();
-  private ToIntFunction<TransferRequest> transferListener = request -> 0;
+  private ToIntFunction<RequestBody> transferListener = request -> 0;
   private @Nullable FrameCounts frameCounts;
   private int connectDelayMs;
   private double frameFaultProbability;
@@ -97,11 +97,11 @@ public final class SimulatedNetwork implements Network {
   }
 
   /** Sets what sees each request between shards, and returns a delay for its connection in ms. */
-  public void setTransferListener(ToIntFunction<TransferRequest> listener) {
+  public void setTransferListener(ToIntFunction<RequestBody> listener) {
     transferListener = listener;
   }
 
-  int reportTransfer(TransferRequest request) {
+  int reportTransfer(RequestBody request) {
     return transferListener.applyAsInt(request);
   }
 
