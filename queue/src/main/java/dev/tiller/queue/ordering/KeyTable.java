@@ -103,7 +103,7 @@ public final class KeyTable {
    */
   public boolean isKeyKnown(long routeKey, SharedBuffer key) {
     QueueState queue = queues.getQueue(RouteKeys.getQueueId(routeKey));
-    if (queue.isFullyResident() || key.getLength() == 0) {
+    if ((queue.isFullyResident() && queue.loadingKeyCount == 0) || key.getLength() == 0) {
       return queue.isLoaded();
     }
     KeyEntry entry = findKey(routeKey, key.copyToArray(0, key.getLength()));
@@ -339,6 +339,7 @@ public final class KeyTable {
 
   private void loadEntry(KeyEntry entry) {
     entry.loadWaiters = new ArrayList<>(1);
+    entry.queue.loadingKeyCount++;
     Operation read = new Operation();
     queues.acquireQueue(entry.queue.queueId, read);
     read.start(() -> runtime.store.get(entry.getRowKey(), value -> onRowRead(entry, value)));
@@ -347,6 +348,7 @@ public final class KeyTable {
   private void onRowRead(KeyEntry entry, @Nullable ByteString value) {
     List<Operation> waiters = requireNonNull(entry.loadWaiters);
     entry.loadWaiters = null;
+    entry.queue.loadingKeyCount--;
     if (value != null) {
       applyRow(entry, RowCodec.parseRow(KeyRow.parser(), value));
       reindexKey(entry);

@@ -50,6 +50,9 @@ public final class QueueState {
   /** The shard clock time at which a key that is not in memory may be ready. */
   long nextCycleMs;
 
+  /** The keys whose rows are being read. The queue may become fully resident meanwhile. */
+  int loadingKeyCount;
+
   boolean pageRequested;
   boolean spilledInCycle;
 
