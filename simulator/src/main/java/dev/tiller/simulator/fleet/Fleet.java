@@ -116,6 +116,10 @@ final class Fleet {
         .machine();
   }
 
+  SimulatedBroker getBroker(int index) {
+    return brokers.get(index).machine();
+  }
+
   /** Passes the activity of the next {@code durationMs} to {@code consumer} when they end. */
   void measureActivity(long durationMs, Consumer<FleetActivity> consumer) {
     List<FleetBroker.Sample> samples = brokers.stream().map(FleetBroker::takeSample).toList();

@@ -56,7 +56,11 @@ class AttributionScenarioTest {
 
   @Test
   void blamesASlowDisk() {
-    SimulatedBroker broker = fleet.findBusiestBroker();
+    scheduler.runForMs(5000);
+    // Two fast disks would be a quorum, and no message would wait for the slow one.
+    fleet.getBroker(0).getProcess().pauseForMs(600_000);
+    scheduler.runForMs(10_000);
+    SimulatedBroker broker = fleet.getBroker(1);
 
     Attribution attribution =
         runWithFault(
@@ -66,7 +70,7 @@ class AttributionScenarioTest {
             });
 
     assertThat(getMainCause(attribution).formatLocation())
-        .matches("(flush|read), broker " + getBrokerId(broker));
+        .isEqualTo("flush, broker " + getBrokerId(broker));
     assertThat(attribution.incidents()).containsKey("slow_flush");
   }
 
