@@ -24,7 +24,7 @@ final class RocksDbOptions implements AutoCloseable {
   private static final double CACHE_METADATA_FRACTION = 0.8;
   private static final double BLOOM_BITS_PER_KEY = 10;
   private static final int LEVEL0_COMPACTION_FILE_COUNT = 8;
-  private static final int TOMBSTONE_WINDOW_ROW_COUNT = 32_768;
+  private static final int MIN_TOMBSTONE_WINDOW_ROW_COUNT = 32_768;
   private static final double TOMBSTONE_FRACTION = 0.5;
   private static final double BLOB_GARBAGE_FRACTION = 0.5;
   private static final int MAX_OPEN_FILE_COUNT = 4096;
@@ -38,13 +38,16 @@ final class RocksDbOptions implements AutoCloseable {
    */
   private static final long METADATA_PARTITION_BYTES = 64 << 10;
 
+  /**
+   * Every checkpoint deletes the rows that were in flight at the previous one. The window must
+   * exceed them, or each checkpoint causes a compaction of all states. Small volumes have smaller
+   * memtables and free space sooner. See journal/state-reads.md.
+   */
+  private static final int MEMTABLE_BYTES_PER_WINDOW_ROW = 256;
+
   private final Statistics statistics = new Statistics(EnumSet.allOf(HistogramType.class));
   private final Filter filter = new BloomFilter(BLOOM_BITS_PER_KEY);
-  private final TablePropertiesCollectorFactory tombstoneCollector =
-      TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
-          TOMBSTONE_WINDOW_ROW_COUNT,
-          (long) (TOMBSTONE_WINDOW_ROW_COUNT * TOMBSTONE_FRACTION),
-          TOMBSTONE_FRACTION);
+  private final TablePropertiesCollectorFactory tombstoneCollector;
   private final Cache cache;
   private final RateLimiter rateLimiter;
   private final Options options = new Options();
@@ -52,6 +55,11 @@ final class RocksDbOptions implements AutoCloseable {
   RocksDbOptions(RocksDbSettings settings) {
     cache = new LRUCache(settings.cacheBytes(), CACHE_SHARD_BITS, false, CACHE_METADATA_FRACTION);
     rateLimiter = new RateLimiter(settings.maxWriteBytesPerS(), REFILL_PERIOD_US);
+    long windowRowCount =
+        Math.max(MIN_TOMBSTONE_WINDOW_ROW_COUNT, settings.memtableBytes() / MEMTABLE_BYTES_PER_WINDOW_ROW);
+    tombstoneCollector =
+        TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
+            windowRowCount, (long) (windowRowCount * TOMBSTONE_FRACTION), TOMBSTONE_FRACTION);
     options
         .setStatistics(statistics)
         // A memtable that is written at the disk's full speed delays the log's flushes.
