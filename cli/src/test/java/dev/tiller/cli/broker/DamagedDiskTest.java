@@ -65,7 +65,8 @@ class DamagedDiskTest {
       String fileType, int bodyBytes, int messageIndex) throws IOException {
     sendMessages(bodyBytes);
     cluster.stopBrokers();
-    cluster.startBrokers(EARLY_CHECKPOINTS);
+    // An eighth table file would leave a compaction pending, which exits if it finds the damage.
+    cluster.startBrokers(Map.of("replication.checkpoints.interval-ms", "1000"));
     awaitMetric("checkpoints");
 
     flipBitsAndRestart(fileType, messageIndex);
