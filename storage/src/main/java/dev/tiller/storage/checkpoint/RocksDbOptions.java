@@ -56,7 +56,9 @@ final class RocksDbOptions implements AutoCloseable {
     cache = new LRUCache(settings.cacheBytes(), CACHE_SHARD_BITS, false, CACHE_METADATA_FRACTION);
     rateLimiter = new RateLimiter(settings.maxWriteBytesPerS(), REFILL_PERIOD_US);
     long windowRowCount =
-        Math.max(MIN_TOMBSTONE_WINDOW_ROW_COUNT, settings.memtableBytes() / MEMTABLE_BYTES_PER_WINDOW_ROW);
+        Math.max(
+            MIN_TOMBSTONE_WINDOW_ROW_COUNT,
+            settings.memtableBytes() / MEMTABLE_BYTES_PER_WINDOW_ROW);
     tombstoneCollector =
         TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
             windowRowCount, (long) (windowRowCount * TOMBSTONE_FRACTION), TOMBSTONE_FRACTION);
