@@ -10,6 +10,9 @@ import com.google.protobuf.ByteString;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.testsupport.PackedForms;
+import dev.tiller.testsupport.RecordingCall;
+import dev.tiller.testsupport.TestPrincipal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,6 +25,34 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class PagingTest {
   private static final int KEY_COUNT = 30;
+
+  @Test
+  void outputWaitsForTheReadOfItsKeyAlthoughTheScanOfItsQueueHasEnded() {
+    TestCluster cluster = new TestCluster();
+    cluster.sendToKeys(DISPATCH, "k", 6, 0);
+    List<Grant> grants = cluster.subscribeWorker(DISPATCH, 6).takeGrants();
+
+    commitInSuccessiveTasks(cluster, grants, 0);
+    cluster.loop.runUntilIdle();
+
+    assertThat(cluster.subscribeWorker(TestCluster.AUDIT, 1).drainMessages())
+        .containsExactlyInAnyOrder("0", "1", "2", "3", "4", "5");
+  }
+
+  /** Each commit arrives before the reads of the previous one end. Two share an output key. */
+  private static void commitInSuccessiveTasks(TestCluster cluster, List<Grant> grants, int index) {
+    if (index + 1 < grants.size()) {
+      cluster.loop.execute(() -> commitInSuccessiveTasks(cluster, grants, index + 1));
+    }
+    Commit.Builder commit =
+        createCommit(
+            grants.get(index),
+            TestCluster.createMessage(TestCluster.AUDIT, "k" + index / 2, "" + index));
+    cluster
+        .getShard(DISPATCH)
+        .service
+        .onCall(new RecordingCall(PackedForms.packCommit(commit), TestPrincipal.ADMIN));
+  }
 
   @ParameterizedTest
   @ValueSource(longs = {2_000, 20_000, 1 << 20})

@@ -3,11 +3,11 @@ package dev.tiller.queue.delivery;
 import dev.tiller.protocol.wire.WorkerGroup;
 import dev.tiller.queue.lease.LeaseTable;
 import dev.tiller.queue.runtime.CoalescingTimer;
+import dev.tiller.queue.runtime.QueueMaps;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.MemoryPool;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -39,7 +39,7 @@ final class PollingWorkers {
   private final MemoryPool pool;
   private final MemoryPool.Account memory;
   private final CoalescingTimer sweepTimer;
-  private final Int2ObjectMap<Map<Caller, Poller>> pollersByQueue = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Map<Caller, Poller>> pollersByQueue = QueueMaps.createMap();
 
   PollingWorkers(ShardRuntime runtime, LeaseTable leases) {
     this.leases = leases;

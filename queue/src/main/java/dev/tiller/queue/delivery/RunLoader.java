@@ -67,7 +67,7 @@ public final class RunLoader {
 
   /** Returns the next run of a key, or null if it needs {@link #loadRun}. */
   @Nullable Run borrowRun(KeyEntry entry, int maxRunLength) {
-    if (outbox.hasRecords(entry.getRowKey())) {
+    if (outbox.hasRecords(entry)) {
       return null;
     }
     int count = chooseRunLength(entry, maxRunLength);
@@ -94,7 +94,7 @@ public final class RunLoader {
       KeyEntry entry,
       int maxRunLength,
       Consumer<@Nullable Run> callback) {
-    if (outbox.hasRecords(entry.getRowKey())) {
+    if (outbox.hasRecords(entry)) {
       outbox.runWhenStored(entry.getRowKey(), () -> keys.resumeKey(entry));
       callback.accept(null);
       return;

@@ -1,9 +1,9 @@
 package dev.tiller.queue.delivery;
 
 import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.queue.runtime.QueueMaps;
 import dev.tiller.transport.MemoryPool;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +19,7 @@ final class SubscriptionMemory {
   record Reservation(int queueId, long sizeBytes) {}
 
   private final MemoryPool pool;
-  private final Int2ObjectMap<MemoryPool.Account> accountsByQueue = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<MemoryPool.Account> accountsByQueue = QueueMaps.createMap();
 
   SubscriptionMemory(MemoryPool pool) {
     this.pool = pool;

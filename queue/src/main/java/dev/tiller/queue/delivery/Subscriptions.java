@@ -14,11 +14,11 @@ import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.QueueTable;
+import dev.tiller.queue.runtime.QueueMaps;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.LinkedHashMap;
@@ -40,7 +40,7 @@ public final class Subscriptions {
   private final SubscriptionMemory memory;
   private final PollingWorkers pollingWorkers;
   private final Long2ObjectMap<Subscription> subscriptionsByWorker = new Long2ObjectOpenHashMap<>();
-  private final Int2ObjectMap<QueueSubscribers> subscribersByQueue = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<QueueSubscribers> subscribersByQueue = QueueMaps.createMap();
 
   /** Creates an instance without subscriptions. */
   public Subscriptions(ShardRuntime runtime, KeyTable keys, LeaseTable leases, RunLoader loader) {

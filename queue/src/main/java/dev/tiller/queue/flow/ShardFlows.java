@@ -4,9 +4,9 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.WorkCost;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.TransferResponse;
+import dev.tiller.queue.runtime.QueueMaps;
 import dev.tiller.shard.ShardContext;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -19,7 +19,7 @@ public final class ShardFlows {
 
   private final ShardContext context;
   private final FlowScheduler scheduler;
-  private final Int2ObjectMap<QueueFlows> flowsByQueue = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<QueueFlows> flowsByQueue = QueueMaps.createMap();
   private boolean paused;
 
   /** Creates an instance whose flows {@code scheduler} refills. */
@@ -60,12 +60,15 @@ public final class ShardFlows {
     source.hasOutputs = true;
     for (int index = 0; index < outputs.size(); index++) {
       MessageView output = outputs.get(index);
-      QueueFlows destination = getFlows(RouteKeys.getQueueId(output.routeKey()));
+      int queueId = RouteKeys.getQueueId(output.routeKey());
       if (context.range().contains(output.routeKey())) {
+        QueueFlows destination = getFlows(queueId);
         destination.arrivals.chargeCost(computeStoreCost(1, output.getSizeBytes()));
         source.outputPressure.recordSample(destination.arrivals.getDebtPressure());
       } else {
-        source.outputPressure.recordSample(destination.remotePressure.getPressure());
+        QueueFlows destination = flowsByQueue.get(queueId);
+        source.outputPressure.recordSample(
+            destination == null ? 0 : destination.remotePressure.getPressure());
       }
     }
   }
@@ -87,7 +90,10 @@ public final class ShardFlows {
         response.getPressurePercentByQueueCount() == 0
             ? 0
             : response.getPressurePercentByQueueOrDefault(queueId, 0);
-    getFlows(queueId).remotePressure.recordSample(percent / PERCENT);
+    QueueFlows flows = percent > 0 ? getFlows(queueId) : flowsByQueue.get(queueId);
+    if (flows != null) {
+      flows.remotePressure.recordSample(percent / PERCENT);
+    }
   }
 
   /** Stops or resumes all work that can wait. */

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 /** Accepts or refuses commits. The reply to an accepted one waits until every output is stored. */
 public final class CommitHandler {
   private static final int LATENCY_SAMPLE_INTERVAL = 61;
+  private static final Response COMMITTED =
+      Response.newBuilder().setCommit(CommitResult.getDefaultInstance()).build();
 
   private final ShardRuntime runtime;
   private final GrowthLimiter growth;
@@ -61,9 +63,7 @@ public final class CommitHandler {
   public void onCommit(Call call) {
     CommitView commit = call.getCommit();
     Failure failure = checkRequest(call.getPrincipal(), commit);
-    if (failure == null) {
-      failure = Validation.checkCommit(commit);
-    }
+
     if (failure != null) {
       runtime.failAfterCommit(call, failure);
       return;
@@ -86,7 +86,7 @@ public final class CommitHandler {
 
   /** An output of a later part of a run would reveal an earlier part that is still incomplete. */
   private boolean hasUnstoredEarlierOutputs(KeyEntry entry, CommitView commit) {
-    return commit.firstIndex() > 0 && outbox.hasRecords(entry.getRowKey());
+    return commit.firstIndex() > 0 && outbox.hasRecords(entry);
   }
 
   /** Executes a commit after its reads, its key's earlier requests and its admission. */
@@ -123,7 +123,7 @@ public final class CommitHandler {
       int maxCount = tokenCount - commit.firstIndex();
       failure = Validation.checkRange("message_count", commit.messageCount(), 1, maxCount);
     }
-    return failure;
+    return failure != null ? failure : Validation.checkCommit(commit);
   }
 
   private void executeCommit(Call call, KeyEntry entry, CommitView commit) {
@@ -140,7 +140,7 @@ public final class CommitHandler {
       return;
     }
     if (endIndex <= lease.getCommittedCount()) {
-      outbox.answerWhenCommittedAndStored(entry.getRowKey(), call, () -> answerDuplicate(call));
+      outbox.answerWhenCommittedAndStored(entry, call, () -> answerDuplicate(call));
       return;
     }
     if (isComputedFromReplacedState(commit, lease)) {
@@ -167,7 +167,7 @@ public final class CommitHandler {
     growth.recordCommit(entry, lease, commit);
     commitWriter.writeCommit(entry, commit);
     runtime.flows.onOutputsStored(entry.queue.queueId, commit.outputs());
-    outbox.answerWhenCommittedAndStored(entry.getRowKey(), call, createReply(call));
+    outbox.answerWhenCommittedAndStored(entry, call, createReply(call));
   }
 
   private static boolean isComputedFromReplacedState(CommitView commit, Lease lease) {
@@ -210,8 +210,7 @@ public final class CommitHandler {
   }
 
   private Runnable createReply(Call call) {
-    Runnable reply =
-        () -> call.respond(Response.newBuilder().setCommit(CommitResult.getDefaultInstance()));
+    Runnable reply = () -> call.respond(COMMITTED);
     if (commitCount++ % LATENCY_SAMPLE_INTERVAL != 0) {
       return reply;
     }

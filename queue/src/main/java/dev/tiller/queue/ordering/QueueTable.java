@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.tiller.queue.rows.QueueRow;
 import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.QueueMaps;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
@@ -13,7 +14,6 @@ import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
 import dev.tiller.transport.buffer.BufferWriter;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueueTable {
   private final ShardRuntime runtime;
   private final Consumer<QueueState> loadListener;
-  private final Int2ObjectMap<QueueState> queues = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<QueueState> queues = QueueMaps.createMap();
   private final RowEncoder encoder = new RowEncoder();
   private final List<QueueState> dirtyQueues = new ArrayList<>();
 

@@ -9,6 +9,7 @@ import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.Hold;
 import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.protocol.wire.Wait;
+import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.Operation;
@@ -37,6 +38,8 @@ public final class Outbox {
   /** Deleting a row is not urgent, so it waits this long for a batch that is written anyway. */
   private static final long DELETION_DELAY_MS = 100;
 
+  private static final int OWNER_SLOT_COUNT = 1024;
+
   private final ShardRuntime runtime;
   private final ShardRow.Builder shardRow;
   private final OutboxRows rows;
@@ -47,6 +50,10 @@ public final class Outbox {
   private final Long2ObjectLinkedOpenHashMap<OutputGroup> incompleteGroups =
       new Long2ObjectLinkedOpenHashMap<>();
   private final Map<RowKey, OutputGroup> lastGroupsByOwner = new HashMap<>();
+
+  /** Counts the owners by the low bits of their route keys. Most keys need no other lookup. */
+  private final int[] ownerCounts = new int[OWNER_SLOT_COUNT];
+
   private final LongList storedPositions = new LongArrayList();
   private List<OutboxRecord> openRecords = new ArrayList<>();
   private long recordCount;
@@ -126,6 +133,11 @@ public final class Outbox {
     return lastGroupsByOwner.containsKey(owner);
   }
 
+  /** Returns whether an output of a key is not yet stored. */
+  public boolean hasRecords(KeyEntry owner) {
+    return findLastGroup(owner) != null;
+  }
+
   /** Runs {@code action} once the present records of {@code owner} are stored, which may be now. */
   public void runWhenStored(RowKey owner, Runnable action) {
     runWhenComplete(lastGroupsByOwner.get(owner), action);
@@ -161,7 +173,16 @@ public final class Outbox {
 
   /** Like {@link #answerWhenStored}, but also waits for the open batch to commit. */
   public void answerWhenCommittedAndStored(RowKey owner, Call call, Runnable answer) {
-    OutputGroup group = lastGroupsByOwner.get(owner);
+    answerWhenCommittedAndComplete(findLastGroup(owner), call, answer);
+  }
+
+  /** Like {@link #answerWhenCommittedAndStored(RowKey, Call, Runnable)}, for a key's outputs. */
+  public void answerWhenCommittedAndStored(KeyEntry owner, Call call, Runnable answer) {
+    answerWhenCommittedAndComplete(findLastGroup(owner), call, answer);
+  }
+
+  private void answerWhenCommittedAndComplete(
+      @Nullable OutputGroup group, Call call, Runnable answer) {
     runtime.store.afterCommit(
         group == null ? answer : () -> answerWhenComplete(group, call, answer));
   }
@@ -232,6 +253,14 @@ public final class Outbox {
     return lastGroupsByOwner.get(owner);
   }
 
+  private @Nullable OutputGroup findLastGroup(KeyEntry owner) {
+    return ownerCounts[getOwnerSlot(owner.routeKey)] == 0 ? null : findLastGroup(owner.getRowKey());
+  }
+
+  private static int getOwnerSlot(long routeKey) {
+    return (int) routeKey & (OWNER_SLOT_COUNT - 1);
+  }
+
   long getNextPosition() {
     return shardRow.getNextOutboxPosition();
   }
@@ -296,6 +325,7 @@ public final class Outbox {
     incompleteGroups.remove(group.position);
     if (group.owner != null && group.successor == null) {
       lastGroupsByOwner.remove(group.owner);
+      ownerCounts[getOwnerSlot(group.owner.routeKey())]--;
     }
     if (group instanceof PreparedGroup prepared) {
       prepares.onGroupComplete(prepared);
@@ -331,6 +361,8 @@ public final class Outbox {
     if (predecessor != null) {
       predecessor.successor = group;
       group.dependencyCount++;
+    } else if (group.owner != null) {
+      ownerCounts[getOwnerSlot(group.owner.routeKey())]++;
     }
   }
 
