@@ -20,6 +20,9 @@ final class AbsentStateDetector {
   /** A point read costs about as much as this many rows of a scan. */
   private static final int ROWS_PER_READ = 16;
 
+  private static final int SLOWDOWN_FACTOR = 4;
+  private static final int MAX_SLOWDOWN = 1024;
+
   private final RowStore store;
   private final StateFilter filter;
   private final QueueServiceSettings.Sizes sizes;
@@ -29,6 +32,9 @@ final class AbsentStateDetector {
 
   /** The filter's generation to which {@code cursor} applies. */
   private long generation = -1;
+
+  /** Grows while the filter saturates before scans end, as it does if the keys do not fit. */
+  private long slowdown = 1;
 
   private long rowsUntilPage;
   private boolean scanning;
@@ -40,7 +46,7 @@ final class AbsentStateDetector {
     this.sizes = sizes;
     startKey = RowKey.of(Tables.STATE, range.start());
     endKey = RowKey.of(Tables.STATE, range.end());
-    cursor = startKey;
+    cursor = endKey;
   }
 
   /** Returns true only if no key with {@code routeKey} has a state, committed or not. */
@@ -60,10 +66,10 @@ final class AbsentStateDetector {
     if (scanning || rowsUntilPage > 0) {
       return;
     }
-    rowsUntilPage = sizes.pageRows();
     filter.clearIfSaturated();
     if (generation != filter.getGeneration()) {
       generation = filter.getGeneration();
+      slowdown = cursor.equals(endKey) ? 1 : Math.min(MAX_SLOWDOWN, SLOWDOWN_FACTOR * slowdown);
       cursor = startKey;
       scanning = true;
       // A scan sees only committed rows, and a cleared filter has lost the uncommitted ones.
@@ -72,6 +78,7 @@ final class AbsentStateDetector {
       scanning = true;
       scanPage();
     }
+    rowsUntilPage = slowdown * sizes.pageRows();
   }
 
   private void scanPage() {

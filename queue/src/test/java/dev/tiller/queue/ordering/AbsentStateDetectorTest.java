@@ -25,7 +25,7 @@ class AbsentStateDetectorTest {
   private final StateFilter filter = QueueMemory.createForLoops(10_000, 1).get(0).stateFilter();
   private final AbsentStateDetector detector =
       new AbsentStateDetector(
-          store, new KeyRange(0, 10), filter, QueueServiceSettings.DEFAULT.sizes());
+          store, new KeyRange(0, 1000), filter, QueueServiceSettings.DEFAULT.sizes());
 
   @AfterEach
   void stopStore() {
@@ -57,6 +57,21 @@ class AbsentStateDetectorTest {
     clearFilter();
 
     assertThat(detector.isAbsent(KEY_WITH_STATE)).isFalse();
+  }
+
+  @Test
+  void scansSlowDownIfTheKeysDoNotFitTheFilter() {
+    for (long routeKey = 0; routeKey < 1000; routeKey++) {
+      store.put(RowKey.of(Tables.STATE, routeKey), ByteString.EMPTY);
+    }
+
+    for (int count = 0; count < 10_000; count++) {
+      detector.onAbsentStateRead();
+      loop.runUntilIdle();
+    }
+
+    // Each page saturates the filter, and the full rate would be 625 pages.
+    assertThat(filter.getGeneration()).isBetween(2L, 10L);
   }
 
   private void writeState() {
