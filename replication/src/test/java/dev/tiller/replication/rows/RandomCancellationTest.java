@@ -66,7 +66,7 @@ class RandomCancellationTest {
   void replicasAgreeWithAMap(int seed) {
     random = new SplittableRandom(seed);
     for (int index = 0; index < 2 << seed % 6; index++) {
-      keys.add(new RowKey(1 + index % 2, index / 8, ByteString.copyFrom(new byte[index % 8 * 3])));
+      keys.add(new RowKey(1 + index % 2, index / 8, ByteString.copyFrom(new byte[index % 8 * 19])));
     }
     for (int step = 0; step < 10_000; step++) {
       TestRows replica = replicas.get(random.nextInt(replicas.size()));

@@ -1,5 +1,11 @@
 package dev.tiller.shard.mutation;
 
+import static dev.tiller.shard.mutation.MutationEncoder.DISTANCE_BITS;
+import static dev.tiller.shard.mutation.MutationEncoder.KEY_LENGTH_BITS;
+import static dev.tiller.shard.mutation.MutationEncoder.PACKED_BYTES;
+import static dev.tiller.shard.mutation.MutationEncoder.UNPACKED_BYTES;
+import static dev.tiller.shard.mutation.MutationEncoder.VALUE_LENGTH_BITS;
+
 import dev.tiller.transport.buffer.BufferReader;
 import dev.tiller.transport.buffer.MalformedBufferException;
 import dev.tiller.transport.buffer.SharedBuffer;
@@ -23,10 +29,16 @@ public final class MutationDecoder {
   private static final byte FORMAT_1_SPLIT_ENTRY = 2;
 
   private final BufferReader data = new BufferReader();
-  private final BufferReader descriptors = new BufferReader();
+  private int descriptorOffset;
+  private int descriptorEndOffset;
   private boolean isFormat1;
   private @Nullable Split split;
-  private MutationType type = MutationType.PUT;
+
+  /**
+   * Not the enum, because G1 executes a memory fence for each reference stored in an old object.
+   */
+  private int typeCode;
+
   private int keyOffset;
   private int keyLength;
   private int valueOffset;
@@ -42,7 +54,7 @@ public final class MutationDecoder {
         switch (entryType) {
           case MutationEncoder.ENTRY -> locateDescriptors(payload);
           case FORMAT_1_ENTRY -> null;
-          case FORMAT_1_SPLIT_ENTRY -> new Split(data.readInt(), List.of(data.readLong()));
+          case FORMAT_1_SPLIT_ENTRY -> readSplit(1);
           default -> throw new MalformedBufferException("unknown entry type " + entryType);
         };
     return this;
@@ -58,21 +70,28 @@ public final class MutationDecoder {
     if (isFormat1) {
       return readFormat1Mutation();
     }
-    if (!descriptors.hasRemaining()) {
+    if (descriptorEndOffset - descriptorOffset < PACKED_BYTES) {
+      checkEnd();
       return false;
     }
-    int tag = descriptors.readVarint();
-    type = MutationType.fromCode(tag & ((1 << MutationEncoder.TYPE_BITS) - 1));
-    keyLength = tag >>> MutationEncoder.TYPE_BITS;
-    valueLength = type == MutationType.DELETE ? 0 : descriptors.readVarint();
-    distance = descriptors.readVarint();
+    // The trailer follows the last descriptor, so eight bytes can always be read.
+    long fields = getPayload().getLong(descriptorOffset) >>> (Long.SIZE - PACKED_BYTES * Byte.SIZE);
+    typeCode = (int) (fields >>> (DISTANCE_BITS + VALUE_LENGTH_BITS + KEY_LENGTH_BITS));
+    if (typeCode == 0) {
+      readUnpackedDescriptor();
+    } else {
+      keyLength = extractBits(fields, DISTANCE_BITS + VALUE_LENGTH_BITS, KEY_LENGTH_BITS);
+      valueLength = extractBits(fields, DISTANCE_BITS, VALUE_LENGTH_BITS);
+      distance = extractBits(fields, 0, DISTANCE_BITS);
+      descriptorOffset += PACKED_BYTES;
+    }
     keyOffset = data.skipBytes(keyLength);
     valueOffset = data.skipBytes(valueLength);
     return true;
   }
 
   public MutationType getType() {
-    return type;
+    return MutationType.fromCode(typeCode);
   }
 
   /** Returns whether the mutation lacks its key and value, and must not be applied. */
@@ -115,24 +134,48 @@ public final class MutationDecoder {
     return valueLength;
   }
 
-  /** Limits both readers to their parts of {@code payload}, and returns the split between them. */
+  private static int extractBits(long fields, int shift, int bitCount) {
+    return (int) (fields >>> shift) & ((1 << bitCount) - 1);
+  }
+
+  private void checkEnd() {
+    if (descriptorOffset != descriptorEndOffset || data.hasRemaining()) {
+      throw new MalformedBufferException("bytes remain after the last mutation of " + getPayload());
+    }
+  }
+
+  private void readUnpackedDescriptor() {
+    BufferReader reader =
+        new BufferReader()
+            .reset(getPayload(), descriptorOffset, descriptorEndOffset - descriptorOffset);
+    typeCode = reader.readUnsignedShort();
+    keyLength = reader.readUnsignedShort();
+    valueLength = reader.readInt();
+    distance = reader.readInt();
+    descriptorOffset += UNPACKED_BYTES;
+  }
+
+  /** Finds the keys and values and the descriptors, and returns the split between them. */
   private @Nullable Split locateDescriptors(SharedBuffer payload) {
     data.skipBytes(data.getRemainingBytes() - Integer.BYTES);
-    int endOffset = data.getPosition();
+    descriptorEndOffset = data.getPosition();
     int splitOffset = data.readInt();
-    if (splitOffset < 1 || splitOffset > endOffset) {
+    if (splitOffset < 1 || splitOffset > descriptorEndOffset) {
       throw new MalformedBufferException("splitOffset " + splitOffset + " is outside " + payload);
     }
-    data.reset(payload, 1, splitOffset - 1);
     int keyCount =
-        descriptors.reset(payload, splitOffset, endOffset - splitOffset).readUnsignedByte();
-    if (keyCount == 0) {
-      return null;
-    }
-    int firstChildShardId = descriptors.readInt();
+        data.reset(payload, splitOffset, descriptorEndOffset - splitOffset).readUnsignedByte();
+    Split foundSplit = keyCount == 0 ? null : readSplit(keyCount);
+    descriptorOffset = data.getPosition();
+    data.reset(payload, 1, splitOffset - 1);
+    return foundSplit;
+  }
+
+  private Split readSplit(int keyCount) {
+    int firstChildShardId = data.readInt();
     List<Long> splitKeys = new ArrayList<>();
     while (splitKeys.size() < keyCount) {
-      splitKeys.add(descriptors.readLong());
+      splitKeys.add(data.readLong());
     }
     return new Split(firstChildShardId, splitKeys);
   }
@@ -141,7 +184,7 @@ public final class MutationDecoder {
     if (!data.hasRemaining()) {
       return false;
     }
-    type = MutationType.fromCode(data.readUnsignedByte());
+    typeCode = data.readUnsignedByte();
     keyLength = data.readUnsignedShort();
     keyOffset = data.skipBytes(keyLength);
     valueLength = data.readVarint();

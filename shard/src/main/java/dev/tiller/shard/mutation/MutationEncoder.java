@@ -11,16 +11,21 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * payload    = ENTRY:1 (key value)* split descriptor* splitOffset:4
  * split      = keyCount:1 (firstChildShardId:4 splitKey:8*)?
- * descriptor = (4 * keyLength + type):varint valueLength:varint distance:varint
+ * descriptor = packedFields:5 | 0:1 type:1 keyLength:2 valueLength:4 distance:4
  * </pre>
  *
- * <p>A deletion has no {@code valueLength}. A {@code distance} other than 0 counts mutations,
- * across entries, back to the previous mutation of the same row, which is not a deletion. A {@code
- * keyLength} of 0 marks a write that was omitted because a committed mutation replaces it.
+ * <p>The packed fields are the same four, in 2, 7, 13 and 18 bits, and are decoded with one load. A
+ * {@code distance} other than 0 counts mutations, across entries, back to the previous mutation of
+ * the same row, which is not a deletion. A {@code keyLength} of 0 marks a write that was omitted
+ * because a committed mutation replaces it.
  */
 public final class MutationEncoder {
   static final byte ENTRY = 4;
-  static final int TYPE_BITS = 2;
+  static final int PACKED_BYTES = 5;
+  static final int UNPACKED_BYTES = 12;
+  static final int DISTANCE_BITS = 18;
+  static final int VALUE_LENGTH_BITS = 13;
+  static final int KEY_LENGTH_BITS = 7;
 
   private MutationEncoder() {}
 
@@ -44,11 +49,22 @@ public final class MutationEncoder {
 
   public static void writeDescriptor(
       BufferWriter writer, MutationType type, int keyLength, int valueLength, int distance) {
-    writer.writeVarint(keyLength << TYPE_BITS | type.getCode());
-    if (type != MutationType.DELETE) {
-      writer.writeVarint(valueLength);
+    if ((keyLength >>> KEY_LENGTH_BITS
+            | valueLength >>> VALUE_LENGTH_BITS
+            | distance >>> DISTANCE_BITS)
+        != 0) {
+      writer.writeInt(type.getCode() << Short.SIZE | keyLength);
+      writer.writeInt(valueLength);
+      writer.writeInt(distance);
+      return;
     }
-    writer.writeVarint(distance);
+    long fields = type.getCode();
+    fields = fields << KEY_LENGTH_BITS | keyLength;
+    fields = fields << VALUE_LENGTH_BITS | valueLength;
+    fields = fields << DISTANCE_BITS | distance;
+    int endOffset = writer.getPosition() + PACKED_BYTES;
+    writer.writeLong(fields << (Long.SIZE - PACKED_BYTES * Byte.SIZE));
+    writer.truncate(endOffset);
   }
 
   /** Returns the payload, which the caller must release. */

@@ -1,6 +1,7 @@
 package dev.tiller.shard.mutation;
 
 import dev.tiller.shard.RowStore;
+import java.util.Arrays;
 
 /**
  * Describes a sliding window of mutations, which have consecutive positions, and chains those whose
@@ -9,6 +10,8 @@ import dev.tiller.shard.RowStore;
  */
 final class MutationIndex {
   private static final int MIN_CAPACITY = 16;
+
+  private static final int FILTER_WORD_COUNT = 32;
 
   // The fields of a record.
   private static final int HASH = 0;
@@ -25,9 +28,15 @@ final class MutationIndex {
   /** The low 32 bits of each bucket's newest position. A chain link has the same form. */
   private int[] buckets = new int[2 * MIN_CAPACITY];
 
+  /**
+   * One bit for the hash of each unlinked record. Linking many at once overlaps their cache misses.
+   */
+  private final long[] unlinkedFilter = new long[FILTER_WORD_COUNT];
+
   private int capacity = MIN_CAPACITY;
   private int peakCount;
   private long firstPosition = 1;
+  private long firstUnlinkedPosition = 1;
   private long nextPosition = 1;
 
   long getNextPosition() {
@@ -49,13 +58,14 @@ final class MutationIndex {
     records[start + KEY_OFFSET] = keyOffset;
     records[start + KEY_LENGTH_AND_TYPE] = keyLength << Byte.SIZE | type.getCode();
     records[start + VALUE_LENGTH] = valueLength;
-    linkRecord(nextPosition);
+    unlinkedFilter[getFilterIndex(hash)] |= 1L << hash;
     return nextPosition++;
   }
 
   void removeBefore(long position) {
     peakCount = Math.max(peakCount, getCount());
     firstPosition = position;
+    firstUnlinkedPosition = Math.max(firstUnlinkedPosition, position);
   }
 
   /** Halves the capacity if little of it has been used since the previous call. */
@@ -68,7 +78,19 @@ final class MutationIndex {
 
   /** Returns the newest position with {@code hash}, or {@link RowStore#NO_POSITION}. */
   long findNewest(int hash) {
-    return followChain(nextPosition, buckets[hash & (buckets.length - 1)], hash);
+    if ((unlinkedFilter[getFilterIndex(hash)] & 1L << hash) != 0) {
+      linkRecords();
+    }
+    return followChain(firstUnlinkedPosition, buckets[hash & (buckets.length - 1)], hash);
+  }
+
+  /** Adds the newest mutations to their chains, which {@link #findOlder} needs. */
+  void linkRecords() {
+    for (long position = firstUnlinkedPosition; position < nextPosition; position++) {
+      linkRecord(position);
+    }
+    firstUnlinkedPosition = nextPosition;
+    Arrays.fill(unlinkedFilter, 0);
   }
 
   /** Returns the next older position with the same hash, or {@link RowStore#NO_POSITION}. */
@@ -132,8 +154,9 @@ final class MutationIndex {
     for (long position = firstPosition; position < nextPosition; position++) {
       int oldStart = ((int) position & oldMask) * FIELD_COUNT;
       System.arraycopy(oldRecords, oldStart, records, getRecordStart(position), FIELD_COUNT);
-      linkRecord(position);
     }
+    firstUnlinkedPosition = firstPosition;
+    linkRecords();
   }
 
   private int getCount() {
@@ -142,5 +165,9 @@ final class MutationIndex {
 
   private int getRecordStart(long position) {
     return ((int) position & (capacity - 1)) * FIELD_COUNT;
+  }
+
+  private static int getFilterIndex(int hash) {
+    return (hash >>> Byte.SIZE) & (FILTER_WORD_COUNT - 1);
   }
 }

@@ -11,6 +11,9 @@ public enum MutationType {
   /** Deletes a row that may exist. */
   DELETE(3);
 
+  /** In order of their codes. */
+  private static final MutationType[] TYPES = values();
+
   private final byte code;
 
   MutationType(int code) {
@@ -22,11 +25,9 @@ public enum MutationType {
   }
 
   static MutationType fromCode(int code) {
-    return switch (code) {
-      case 1 -> INSERT;
-      case 2 -> PUT;
-      case 3 -> DELETE;
-      default -> throw new MalformedBufferException("unknown mutation type " + code);
-    };
+    if (code < 1 || code > TYPES.length) {
+      throw new MalformedBufferException("unknown mutation type " + code);
+    }
+    return TYPES[code - 1];
   }
 }

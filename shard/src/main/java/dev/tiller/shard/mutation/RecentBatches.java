@@ -25,6 +25,9 @@ public final class RecentBatches {
   private final MutationIndex index = new MutationIndex();
   private final long[] lastBatchesByTable = new long[RowKey.MAX_TABLE + 1];
 
+  /** For a group of mutations that are being sealed, the older position with the same hash. */
+  private final long[] candidates = new long[32];
+
   /** A ring, by batch number. */
   private SealedBatch[] sealedBatches = {RELEASED, RELEASED};
 
@@ -33,6 +36,9 @@ public final class RecentBatches {
   private long firstOpenPosition = 1;
   private int keyOffset = NO_OFFSET;
   private int valueOffset = NO_OFFSET;
+
+  @SuppressWarnings("unused") // It keeps the compiler from removing the loads that prefetch keys.
+  private int prefetchSum;
 
   /** Clients choose keys, so they must not know {@code hashSeed}. */
   public RecentBatches(long hashSeed) {
@@ -94,11 +100,9 @@ public final class RecentBatches {
     beginPayloadIfEmpty();
     int splitOffset = MutationEncoder.writeSplit(writer, split);
     long endPosition = index.getNextPosition();
-    for (long position = firstOpenPosition; position < endPosition; position++) {
-      MutationType type = index.getType(position);
-      int distance = type == MutationType.INSERT ? 0 : findDistanceToReplacedWrite(position);
-      MutationEncoder.writeDescriptor(
-          writer, type, index.getKeyLength(position), index.getValueLength(position), distance);
+    index.linkRecords();
+    for (long position = firstOpenPosition; position < endPosition; position += candidates.length) {
+      writeDescriptors(position, (int) Math.min(candidates.length, endPosition - position));
     }
     SharedBuffer payload = MutationEncoder.finishPayload(writer, splitOffset);
     int capacity = sealedBatches.length;
@@ -167,10 +171,37 @@ public final class RecentBatches {
     return getPayload(position).slice(offset, index.getValueLength(position));
   }
 
-  private int findDistanceToReplacedWrite(long position) {
+  /** Each step is a loop of independent loads, so that their cache misses overlap. */
+  private void writeDescriptors(long firstPosition, int count) {
+    for (int offset = 0; offset < count; offset++) {
+      long position = firstPosition + offset;
+      candidates[offset] =
+          index.getType(position) == MutationType.INSERT ? NO_POSITION : index.findOlder(position);
+    }
+    int sum = 0;
+    for (int offset = 0; offset < count; offset++) {
+      long candidate = candidates[offset];
+      if (candidate != NO_POSITION) {
+        sum += getPayload(candidate).getByte(index.getKeyOffset(candidate));
+      }
+    }
+    prefetchSum = sum;
+    for (int offset = 0; offset < count; offset++) {
+      long position = firstPosition + offset;
+      int distance = findDistanceToReplacedWrite(position, candidates[offset]);
+      MutationEncoder.writeDescriptor(
+          writer,
+          index.getType(position),
+          index.getKeyLength(position),
+          index.getValueLength(position),
+          distance);
+    }
+  }
+
+  private int findDistanceToReplacedWrite(long position, long candidate) {
     int offset = index.getKeyOffset(position);
     int keyLength = index.getKeyLength(position);
-    long previous = index.findOlder(position);
+    long previous = candidate;
     while (previous != NO_POSITION && !hasKey(previous, writer.getBuffer(), offset, keyLength)) {
       previous = index.findOlder(previous);
     }
