@@ -256,7 +256,7 @@ final class LeaderSession extends AbstractRowStore {
   }
 
   void onTick() {
-    batches.trimCapacity();
+    trimMemory();
     updateDiskLimits();
   }
 

@@ -34,7 +34,6 @@ public final class RecoveredShard {
   private final int shardId;
   private final BufferStack buffers;
   private final HeldEntries heldEntries;
-  private final MutationDecoder decoder = new MutationDecoder();
   private final RecoveredState raftState = new RecoveredState();
   private final EntryPositions positions = new EntryPositions();
   private final ArrayDeque<Entry> unappliedEntries = new ArrayDeque<>();
@@ -221,7 +220,7 @@ public final class RecoveredShard {
       Entry entry = unappliedEntries.removeFirst();
       unappliedBytes -= entry.getSizeBytes();
       if (entry.hasPayload()) {
-        if (decoder.reset(entry.payload()).getSplit() != null) {
+        if (new MutationDecoder().reset(entry.payload()).getSplit() != null) {
           stopApplying();
           return;
         }

@@ -31,7 +31,7 @@ public final class HeldEntries {
   private final BufferMemory memory;
   private final MutationDecoder decoder = new MutationDecoder();
   private final MutationMarks marks = new MutationMarks();
-  private final PayloadCompactor compactor = new PayloadCompactor(marks);
+  private final PayloadCompactor compactor = new PayloadCompactor(marks, decoder);
   private final Long2ObjectLinkedOpenHashMap<HeldEntry> entriesByIndex =
       new Long2ObjectLinkedOpenHashMap<>();
 
@@ -52,7 +52,7 @@ public final class HeldEntries {
     long firstPosition = marks.getNextPosition();
     decoder.reset(payload);
     while (decoder.readMutation()) {
-      marks.addMutation(decoder.getType(), decoder.getDistance());
+      marks.addMutation(decoder);
     }
     HeldEntry entry = new HeldEntry(payload, firstPosition, marks.getNextPosition(), time);
     entriesByIndex.put(index, entry);
@@ -128,6 +128,7 @@ public final class HeldEntries {
   /** Frees part of the memory that only a higher load needed. */
   public void trimCapacity() {
     marks.trimCapacity();
+    decoder.clear();
   }
 
   private void removeOldestEntry() {

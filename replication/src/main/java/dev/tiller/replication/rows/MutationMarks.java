@@ -1,5 +1,6 @@
 package dev.tiller.replication.rows;
 
+import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.shard.mutation.MutationType;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class MutationMarks {
   private static final int MIN_CAPACITY = 64;
+
+  /** A smaller value, such as a producer session, is cheaper to apply than to wait for. */
+  private static final int MIN_AWAITED_BYTES = 64;
 
   /** A later mutation replaces this write. */
   private static final int REPLACED = 1;
@@ -30,8 +34,10 @@ final class MutationMarks {
     return nextPosition;
   }
 
-  /** Adds a mutation that replaces the one {@code distance} positions earlier, unless that is 0. */
-  void addMutation(MutationType type, int distance) {
+  /** Adds the current mutation, and marks the write that it replaces. */
+  void addMutation(MutationDecoder mutation) {
+    MutationType type = mutation.getType();
+    int distance = mutation.getDistance();
     int marks = 0;
     if (type == MutationType.INSERT) {
       marks = ABSENT_BEFORE | AWAITS_DELETION;
@@ -40,6 +46,10 @@ final class MutationMarks {
       int inheritedMarks = ABSENT_BEFORE | (type == MutationType.PUT ? AWAITS_DELETION : 0);
       marks = ring[replacedIndex] & inheritedMarks;
       ring[replacedIndex] = REPLACED;
+    }
+    // The deletion of an omitted row that is no longer held would leave a tombstone.
+    if (mutation.getValueLength() < MIN_AWAITED_BYTES && !mutation.isOmitted()) {
+      marks &= ~AWAITS_DELETION;
     }
     if (nextPosition - firstPosition == ring.length) {
       byte[] grown = new byte[2 * ring.length];

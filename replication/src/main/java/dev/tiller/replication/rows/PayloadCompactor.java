@@ -21,10 +21,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class PayloadCompactor {
   private final MutationMarks marks;
-  private final MutationDecoder decoder = new MutationDecoder();
+  private final MutationDecoder decoder;
   private final BufferWriter writer = new BufferWriter();
 
-  PayloadCompactor(MutationMarks marks) {
+  PayloadCompactor(MutationMarks marks, MutationDecoder decoder) {
+    this.decoder = decoder;
     this.marks = marks;
   }
 

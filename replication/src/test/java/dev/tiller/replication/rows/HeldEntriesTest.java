@@ -40,6 +40,13 @@ class HeldEntriesTest {
   }
 
   @Test
+  void smallInsertionIsNotHeld() {
+    commitMutation(INSERT, KEY, STATE);
+
+    assertThat(leader.releaseEntries(0, UNLIMITED_BYTES)).containsExactly(1L);
+  }
+
+  @Test
   void expiredInsertionStillCancelsInTheWriteBuffer() {
     commitMutation(INSERT, KEY, BODY);
     commitMutation(PUT, KEY, STATE);
@@ -73,6 +80,7 @@ class HeldEntriesTest {
 
     follower.commitEntry(leader.compactEntry(1));
     follower.writeCheckpoint();
+    follower.releaseEntries(0, UNLIMITED_BYTES);
     follower.commitEntry(leader.compactEntry(2));
     follower.held.applyEntries();
 

@@ -95,6 +95,12 @@ public abstract class AbstractRowStore implements RowStore {
         : new BufferedRow(batches.readValue(position));
   }
 
+  /** Frees memory that an idle shard does not need. Call it periodically, between tasks. */
+  protected final void trimMemory() {
+    batches.trimCapacity();
+    foundValue = null;
+  }
+
   protected final void releaseBuffers() {
     batches.clear();
     lookupKey.discard();

@@ -60,6 +60,11 @@ public final class MutationDecoder {
     return this;
   }
 
+  /** Drops the reference to the payload, which may be a large array. */
+  public void clear() {
+    data.reset(SharedBuffer.EMPTY);
+  }
+
   /** Returns the split that follows the mutations, if any. */
   public @Nullable Split getSplit() {
     return split;

@@ -6,7 +6,6 @@ import static dev.tiller.shard.RowStore.NO_POSITION;
 import dev.tiller.shard.RowKey;
 import dev.tiller.transport.buffer.BufferWriter;
 import dev.tiller.transport.buffer.SharedBuffer;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,10 +104,8 @@ public final class RecentBatches {
       writeDescriptors(position, (int) Math.min(candidates.length, endPosition - position));
     }
     SharedBuffer payload = MutationEncoder.finishPayload(writer, splitOffset);
-    int capacity = sealedBatches.length;
-    if (openBatch - firstBatch == capacity) {
-      sealedBatches = Arrays.copyOf(sealedBatches, 2 * capacity);
-      System.arraycopy(sealedBatches, 0, sealedBatches, capacity, capacity);
+    if (openBatch - firstBatch == sealedBatches.length) {
+      growRing();
     }
     sealedBatches[getRingIndex(openBatch++)] = new SealedBatch(payload, endPosition);
     firstOpenPosition = endPosition;
@@ -220,6 +217,14 @@ public final class RecentBatches {
     return position >= firstOpenPosition
         ? writer.getBuffer()
         : sealedBatches[getRingIndex(index.getBatch(position))].payload();
+  }
+
+  private void growRing() {
+    SealedBatch[] oldRing = sealedBatches;
+    sealedBatches = new SealedBatch[2 * oldRing.length];
+    for (long batch = firstBatch; batch < openBatch; batch++) {
+      sealedBatches[getRingIndex(batch)] = oldRing[(int) batch & (oldRing.length - 1)];
+    }
   }
 
   private int getRingIndex(long batch) {
