@@ -10,7 +10,17 @@ final class ReadBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
   /** Copying this much from the CPU's cache costs about as much as another system call. */
   private static final int TEMPORARY_BUFFER_BYTES = 64 << 10;
 
+  /**
+   * Netty's default for sockets, which a replaced allocator does not inherit. With one read, a
+   * connection's throughput falls as the loop's iterations grow. See journal/flow-control.md.
+   */
+  private static final int MAX_READS_PER_POLL = 16;
+
   private @Nullable FrameDecoder decoder;
+
+  ReadBufferAllocator() {
+    super(MAX_READS_PER_POLL);
+  }
 
   /** Enables reads into the frames of {@code decoder}, which must get the socket's raw bytes. */
   void setDecoder(FrameDecoder decoder) {
