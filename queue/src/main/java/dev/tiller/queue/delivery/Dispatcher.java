@@ -127,6 +127,7 @@ final class Dispatcher {
       }
       attachment.awaitCredit();
     }
+    reportDelayedGrant(subscribers);
     hints.onQueueStarved(subscribers);
   }
 
@@ -163,7 +164,11 @@ final class Dispatcher {
   }
 
   private boolean canStartGrant(QueueSubscribers subscribers) {
-    if (subscribers.queue.getReadyKeyCount() == 0 || !loader.canStartLoad(subscribers)) {
+    if (subscribers.queue.getReadyKeyCount() == 0) {
+      return false;
+    }
+    if (!loader.canStartLoad(subscribers)) {
+      reportDelayedGrant(subscribers);
       return false;
     }
     // A paced queue waits for its turn even if there is memory again.
@@ -183,6 +188,7 @@ final class Dispatcher {
     }
     if (!subscribers.awaitingTurn) {
       subscribers.awaitingTurn = true;
+      reportDelayedGrant(subscribers);
       flow.awaitTurn(
           () -> {
             subscribers.awaitingTurn = false;
@@ -190,6 +196,21 @@ final class Dispatcher {
           });
     }
     return false;
+  }
+
+  private void reportDelayedGrant(QueueSubscribers subscribers) {
+    runtime.flows.onGrantDelayed(subscribers.queue.queueId, () -> isWaitingForBroker(subscribers));
+  }
+
+  /** Returns whether a queue has ready keys that do not merely wait for slow or absent workers. */
+  private boolean isWaitingForBroker(QueueSubscribers subscribers) {
+    if (subscribers.queue.getReadyKeyCount() == 0) {
+      return false;
+    }
+    return subscribers.availableAttachments.isEmpty()
+        ? runtime.flows.isLeaseDelayedByLoop(
+            subscribers.leaseDuration.getDurationNanos(runtime.loop))
+        : subscribers.awaitingTurn || !loader.canStartLoad(subscribers);
   }
 
   private void retryPacedQueues() {
@@ -227,6 +248,7 @@ final class Dispatcher {
       grantProbe.onKeyTaken(attachment.subscribers);
     }
     lowDiskPacer.onGrantStarted();
+    attachment.subscribers.leaseDuration.onGrantStarted(queue.leaseCount, runtime.loop);
     subscription.credit--;
     subscription.reservedCredit++;
     loadGrant(attachment, entry);

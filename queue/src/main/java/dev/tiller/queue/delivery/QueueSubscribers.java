@@ -23,6 +23,8 @@ final class QueueSubscribers {
   /** The one among them that is next considered for a hint. */
   int nextUnassignedIndex;
 
+  final LeaseDurationEstimator leaseDuration = new LeaseDurationEstimator();
+
   int subscriptionCount;
 
   /** The size of the next round of hints, or 0 if none is scheduled. */

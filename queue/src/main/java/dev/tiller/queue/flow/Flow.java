@@ -1,7 +1,9 @@
 package dev.tiller.queue.flow;
 
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * A token bucket for one kind of work of one queue on one shard. Work starts while the balance is
@@ -12,6 +14,7 @@ public final class Flow {
   static final double MIN_PRESSURE = 0.125;
 
   private static final double NANOS_PER_S = 1e9;
+  private static final long NO_LIMIT = Long.MAX_VALUE;
 
   /** How a pressure limits a flow. */
   enum Role {
@@ -25,9 +28,11 @@ public final class Flow {
   private final Role role;
   private final FlowSettings settings;
   private final DoubleSupplier pressureSource;
+  private final LongSupplier quotaSource;
   private final ArrayDeque<Runnable> waiters = new ArrayDeque<>(0);
   private long balanceBytes;
   private long unfinishedBytes;
+  private long totalChargedBytes;
 
   /** The time up to which the rate limit has been used. */
   private long refilledAtNanos;
@@ -40,6 +45,13 @@ public final class Flow {
   private boolean paused;
 
   Flow(FlowScheduler scheduler, Role role, DoubleSupplier pressureSource) {
+    this(scheduler, role, pressureSource, () -> NO_LIMIT);
+  }
+
+  /** Creates a flow that gets at most the minimum rate beyond the quotas of {@code quotaSource}. */
+  Flow(
+      FlowScheduler scheduler, Role role, DoubleSupplier pressureSource, LongSupplier quotaSource) {
+    this.quotaSource = quotaSource;
     this.role = role;
     this.scheduler = scheduler;
     this.pressureSource = pressureSource;
@@ -61,6 +73,7 @@ public final class Flow {
   /** Charges work that has started. */
   public void chargeCost(long costBytes) {
     balanceBytes = Math.max(-settings.getMaxDebtBytes(), balanceBytes - costBytes);
+    totalChargedBytes += costBytes;
     registerFlow();
     scheduler.onCostCharged(costBytes);
   }
@@ -68,6 +81,23 @@ public final class Flow {
   /** Counts started work as a pressure on this flow, until a call with the negated cost. */
   public void addUnfinishedCost(long costBytes) {
     unfinishedBytes += costBytes;
+  }
+
+  /**
+   * Returns a source of quotas for another flow. While {@code condition} holds, each is what this
+   * flow was charged since the previous one.
+   */
+  LongSupplier createQuotaSource(BooleanSupplier condition) {
+    return new LongSupplier() {
+      private long reportedBytes;
+
+      @Override
+      public long getAsLong() {
+        long quotaBytes = totalChargedBytes - reportedBytes;
+        reportedBytes = totalChargedBytes;
+        return condition.getAsBoolean() ? quotaBytes : NO_LIMIT;
+      }
+    };
   }
 
   /** Returns the debt as a pressure from 0 to 1. */
@@ -98,10 +128,9 @@ public final class Flow {
     inRound = true;
     double pressure = getMissingBytes() == 0 ? 0 : getPressure();
     double elapsedS = (scheduler.getRoundNanos() - refilledAtNanos) / NANOS_PER_S;
-    allowedBytes =
-        pressure < MIN_PRESSURE
-            ? Long.MAX_VALUE
-            : (long) Math.ceil(getBytesPerS(pressure) * elapsedS);
+    double quotaBytes = (double) quotaSource.getAsLong() + settings.minBytesPerS() * elapsedS;
+    double limitBytes = pressure < MIN_PRESSURE ? quotaBytes : getBytesPerS(pressure) * elapsedS;
+    allowedBytes = (long) Math.ceil(Math.min(quotaBytes, limitBytes));
     refilledAtNanos = scheduler.getRoundNanos();
     return true;
   }

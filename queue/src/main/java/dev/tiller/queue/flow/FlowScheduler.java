@@ -1,5 +1,7 @@
 package dev.tiller.queue.flow;
 
+import static com.google.common.primitives.Doubles.constrainToRange;
+
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,8 +15,19 @@ import java.util.List;
  */
 public final class FlowScheduler {
   private static final int SLICES_PER_ROUND = 64;
-  private static final long SHORT_ITERATION_NANOS = 10_000_000;
-  private static final int MAX_ROUND_FACTOR = 4;
+
+  /** A saturated loop's rounds last this long, so its system calls serve many messages each. */
+  private static final long TARGET_ROUND_NANOS = 4_000_000;
+
+  private static final double MAX_ROUND_CHANGE_FACTOR = 1.125;
+  private static final int MAX_ROUND_FACTOR = 32;
+  private static final long LONG_ITERATION_NANOS = 10_000_000;
+  private static final int MAX_LONG_ITERATION_FACTOR = 4;
+
+  /** Above the 1 ms to which a loop with spare time extends its iterations. */
+  private static final long SATURATED_DELAY_NANOS = 2_000_000;
+
+  private static final double DELAY_WINDOW_NANOS = 100e6;
   private static final long RATE_LIMITED_ROUND_INTERVAL_MS = 1;
 
   private final EventLoop loop;
@@ -28,6 +41,15 @@ public final class FlowScheduler {
   private long chargedBytes;
   private long roundNanos;
   private long roundBytes;
+  private double roundFactor = 1;
+  private long scheduledAtNanos;
+
+  /** The moving average of the time for which a round has waited for the loop. */
+  private double delayNanos;
+
+  /** Whether the flows took the whole of the last round. */
+  private boolean exhausted;
+
   private int limitedFlowCount;
   private boolean roundScheduled;
   private boolean timerScheduled;
@@ -59,6 +81,11 @@ public final class FlowScheduler {
     return limitedFlowCount;
   }
 
+  /** Returns the recent wait of a round for the loop, or 0 unless the loop is saturated. */
+  double getSaturationDelayNanos() {
+    return delayNanos < SATURATED_DELAY_NANOS ? 0 : delayNanos;
+  }
+
   void addFlow(Flow flow) {
     flows.add(flow);
   }
@@ -74,6 +101,7 @@ public final class FlowScheduler {
   void scheduleRound() {
     if (!roundScheduled) {
       roundScheduled = true;
+      scheduledAtNanos = loop.getMonotonicNanos();
       loop.executeAfterPoll(
           () -> {
             roundScheduled = false;
@@ -86,8 +114,10 @@ public final class FlowScheduler {
     chargedBytes = 0;
     long nowNanos = loop.getMonotonicNanos();
     roundBytes = computeRoundBytes(nowNanos - roundNanos);
+    double weight = Math.min(1, (nowNanos - roundNanos) / DELAY_WINDOW_NANOS);
+    delayNanos += weight * ((nowNanos - scheduledAtNanos) - delayNanos);
     roundNanos = nowNanos;
-    boolean exhausted = refillFlows();
+    exhausted = refillFlows();
     limitedFlowCount = 0;
     for (Flow flow : roundFlows) {
       limitedFlowCount += flow.hasReachedSharedLimit() ? 1 : 0;
@@ -102,12 +132,22 @@ public final class FlowScheduler {
   }
 
   /**
-   * Other work, such as that for many connections or followers, can make every iteration long.
-   * Small rounds would then starve the flows without making the loop fast.
+   * Adjusts the size of consecutive rounds to {@link #TARGET_ROUND_NANOS}. Other work, such as that
+   * for many connections or followers, can make every iteration long. Small rounds would then
+   * starve the flows without making the loop fast.
    */
   private long computeRoundBytes(long elapsedNanos) {
-    double factor = (double) elapsedNanos / SHORT_ITERATION_NANOS;
-    return (long) (settings.roundBytes() * Math.max(1, Math.min(MAX_ROUND_FACTOR, factor)));
+    if (elapsedNanos > (exhausted ? 0 : TARGET_ROUND_NANOS)) {
+      double changeFactor =
+          constrainToRange(
+              (double) TARGET_ROUND_NANOS / elapsedNanos,
+              1 / MAX_ROUND_CHANGE_FACTOR,
+              MAX_ROUND_CHANGE_FACTOR);
+      roundFactor = constrainToRange(roundFactor * changeFactor, 1, MAX_ROUND_FACTOR);
+    }
+    double minFactor =
+        Math.min(MAX_LONG_ITERATION_FACTOR, (double) elapsedNanos / LONG_ITERATION_NANOS);
+    return (long) (settings.roundBytes() * Math.max(roundFactor, minFactor));
   }
 
   /** Gives slices in rotation, and returns whether the flows took the whole round. */

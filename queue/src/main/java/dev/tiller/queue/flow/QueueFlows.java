@@ -3,6 +3,7 @@ package dev.tiller.queue.flow;
 import dev.tiller.shard.RowStore;
 import dev.tiller.transport.EventLoop;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** The flows of one queue on one shard, and the pressures that limit each. Owned by its loop. */
 final class QueueFlows {
@@ -37,14 +38,27 @@ final class QueueFlows {
 
   boolean hasOutputs;
 
+  /** Whether ready keys and credit are both waiting for the broker. */
+  BooleanSupplier deliveriesWaiting = () -> false;
+
   QueueFlows(FlowScheduler scheduler, RowStore store, EventLoop loop) {
     this.store = store;
     remotePressure = new MeanPressure(loop);
     outputPressure = new MeanPressure(loop);
-    // Arrivals ignore the output pressure, which would sustain itself in a cycle of queues.
-    arrivals = new Flow(scheduler, Flow.Role.FINISHING, store::getWritePressure);
     deliveries = new Flow(scheduler, Flow.Role.FINISHING, this::getDeliveryPressure);
-    sends = new Flow(scheduler, Flow.Role.ADMITTING, this::getSendPressure);
+    // Arrivals ignore the output pressure, which would sustain itself in a cycle of queues.
+    arrivals =
+        new Flow(
+            scheduler,
+            Flow.Role.FINISHING,
+            store::getWritePressure,
+            deliveries.createQuotaSource(this::shouldLimitArrivals));
+    sends =
+        new Flow(
+            scheduler,
+            Flow.Role.ADMITTING,
+            this::getSendPressure,
+            deliveries.createQuotaSource(this::areDeliveriesWaiting));
   }
 
   List<Flow> listFlows() {
@@ -56,8 +70,19 @@ final class QueueFlows {
     return sends.isIdle()
         && arrivals.isIdle()
         && deliveries.isIdle()
+        && !areDeliveriesWaiting()
         && remotePressure.getPressure() == 0
         && outputPressure.getPressure() == 0;
+  }
+
+  private boolean areDeliveriesWaiting() {
+    return deliveriesWaiting.getAsBoolean();
+  }
+
+  /** In a cycle of queues, deliveries that wait for their outputs' arrivals must not slow those. */
+  private boolean shouldLimitArrivals() {
+    return areDeliveriesWaiting()
+        && DESTINATION_GAIN * outputPressure.getPressure() < Flow.MIN_PRESSURE;
   }
 
   private double getDeliveryPressure() {

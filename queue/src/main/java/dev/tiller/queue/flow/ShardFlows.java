@@ -8,6 +8,7 @@ import dev.tiller.queue.runtime.QueueMaps;
 import dev.tiller.shard.ShardContext;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -16,6 +17,9 @@ import java.util.function.Consumer;
  */
 public final class ShardFlows {
   private static final double PERCENT = 100;
+
+  /** A lease waits for a loop about 30 times, and the other loops can be much slower. */
+  private static final int LOOP_DELAYS_PER_LEASE = 128;
 
   private final ShardContext context;
   private final FlowScheduler scheduler;
@@ -44,6 +48,19 @@ public final class ShardFlows {
   /** Returns the flow of a queue's grants and commits. */
   public Flow getDeliveryFlow(int queueId) {
     return getFlows(queueId).deliveries;
+  }
+
+  /**
+   * Reports that a grant has to wait. For as long as {@code deliveriesWaiting} holds, the queue's
+   * sends and arrivals get only the tokens that its deliveries use.
+   */
+  public void onGrantDelayed(int queueId, BooleanSupplier deliveriesWaiting) {
+    getFlows(queueId).deliveriesWaiting = deliveriesWaiting;
+  }
+
+  /** Returns whether the loop is saturated, and its delay can explain a lease's duration. */
+  public boolean isLeaseDelayedByLoop(long leaseNanos) {
+    return leaseNanos < LOOP_DELAYS_PER_LEASE * scheduler.getSaturationDelayNanos();
   }
 
   /** Makes the write pressure slow a queue's deliveries in full, until the queue is idle. */

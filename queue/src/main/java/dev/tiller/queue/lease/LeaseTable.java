@@ -274,6 +274,7 @@ public final class LeaseTable {
   private void countLeaseBytes(KeyEntry entry, Lease lease, long sign) {
     long numberBytes = sign * Long.BYTES * (lease.tokenCount - 1);
     runtime.pinnedMemory.addBytes(numberBytes);
+    entry.queue.leaseCount += sign;
     entry.queue.leaseBytes += sign * entry.getBaseBytes() + numberBytes;
   }
 }

@@ -26,6 +26,9 @@ public final class QueueState {
   /** The heap of the queue's leases in memory. */
   public long leaseBytes;
 
+  /** The number of those leases. */
+  public long leaseCount;
+
   final ReadyList readyKeys;
   final AgeCutoff ageCutoff = new AgeCutoff();
   final QueueRow.Builder counts = QueueRow.newBuilder();

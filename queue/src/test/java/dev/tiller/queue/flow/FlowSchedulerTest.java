@@ -6,6 +6,7 @@ import dev.tiller.testsupport.ManualEventLoop;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class FlowSchedulerTest {
@@ -46,6 +47,27 @@ class FlowSchedulerTest {
     loop.runUntilIdle();
 
     assertThat(Collections.frequency(startedItems.subList(0, 5050), largeItems)).isBetween(49, 51);
+  }
+
+  @Test
+  void flowGetsOnlyWhatAnotherIsChargedWhileTheConditionHolds() {
+    AtomicBoolean condition = new AtomicBoolean(true);
+    Flow deliveries = startFlow(0, 0);
+    addItems(
+        new Flow(
+            scheduler, Flow.Role.ADMITTING, () -> 0, deliveries.createQuotaSource(condition::get)),
+        1000,
+        1000);
+    loop.runUntilIdle();
+    startedItems.clear();
+
+    deliveries.chargeCost(30_000);
+    loop.runUntilIdle();
+    assertThat(startedItems).hasSize(30);
+
+    condition.set(false);
+    loop.advanceMs(1);
+    assertThat(startedItems).hasSize(1000 - ROUND_BYTES / 4 / 1000);
   }
 
   @Test
@@ -105,7 +127,10 @@ class FlowSchedulerTest {
   }
 
   private Flow startFlow(int itemCount, int itemBytes) {
-    Flow flow = new Flow(scheduler, Flow.Role.ADMITTING, () -> pressure);
+    return addItems(new Flow(scheduler, Flow.Role.ADMITTING, () -> pressure), itemCount, itemBytes);
+  }
+
+  private Flow addItems(Flow flow, int itemCount, int itemBytes) {
     for (int index = 0; index < itemCount; index++) {
       flow.awaitTurn(
           () -> {
