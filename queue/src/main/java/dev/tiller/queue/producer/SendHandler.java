@@ -1,6 +1,7 @@
 package dev.tiller.queue.producer;
 
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.Responses;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.packed.SendView;
@@ -58,25 +59,33 @@ public final class SendHandler {
       onReleased.run();
       return;
     }
+    RowKey sessionKey = Session.getRowKey(send.session());
+    Session readySession = sessions.findReadySession(sessionKey);
+    if (readySession != null && writer.canStoreNow(send.messages())) {
+      sessions.pinUntilCommit(readySession);
+      answerSend(call, readySession, throttled, onReleased);
+      return;
+    }
     Operation operation = new Operation();
     KeyPins pins = writer.pinKeys(send.messages(), operation);
-    RowKey sessionKey = Session.getRowKey(send.session());
     sessions.runOperation(
         sessionKey,
         operation,
         session -> {
-          Response.Builder response = executeSend(call, session);
-          if (throttled && response.hasSend()) {
-            response.setSend(response.getSend().toBuilder().setThrottled(true));
-          }
+          answerSend(call, session, throttled, onReleased);
           pins.releaseKeys();
-          runtime.store.afterCommit(onReleased);
-          if (response.hasSend() || session.row == null) {
-            outbox.answerWhenCommittedAndStored(session.rowKey, call, () -> call.respond(response));
-          } else {
-            runtime.respondAfterCommit(call, response);
-          }
         });
+  }
+
+  private void answerSend(Call call, Session session, boolean throttled, Runnable onReleased) {
+    Response response = executeSend(call, session, throttled);
+    runtime.store.afterCommit(onReleased);
+    Runnable answer = () -> call.respond(response);
+    if (response.hasSend() || session.row == null) {
+      outbox.answerWhenCommittedAndStored(session.rowKey, call, answer);
+    } else {
+      runtime.store.afterCommit(answer);
+    }
   }
 
   private @Nullable Failure checkRequest(Call call, SendView send) {
@@ -94,11 +103,11 @@ public final class SendHandler {
     return failure;
   }
 
-  private Response.Builder executeSend(Call call, Session session) {
+  private Response executeSend(Call call, Session session, boolean throttled) {
     SendView send = call.getSend();
     SessionRow row = session.row;
     if (row == null) {
-      return Failures.createResponse(FailureCode.SESSION_EXPIRED, UNKNOWN_SESSION_DETAIL);
+      return Failures.createResponse(FailureCode.SESSION_EXPIRED, UNKNOWN_SESSION_DETAIL).build();
     }
     long storedCount = row.getLastSequence() + 1 - send.firstSequence();
     int duplicateCount = (int) Math.min(send.messages().size(), Math.max(0, storedCount));
@@ -107,9 +116,9 @@ public final class SendHandler {
       failure = checkAdmission(send, duplicateCount);
     }
     if (failure != null) {
-      return Response.newBuilder().setFailure(failure);
+      return Response.newBuilder().setFailure(failure).build();
     }
-    SendResult.Builder result = SendResult.newBuilder().setDuplicateCount(duplicateCount);
+
     for (int index = duplicateCount; index < send.messages().size(); index++) {
       writer.storeMessage(send.messages().get(index), null);
     }
@@ -118,8 +127,13 @@ public final class SendHandler {
         session,
         row.toBuilder()
             .setLastSequence(row.getLastSequence() + send.messages().size() - duplicateCount));
+    if (duplicateCount == 0 && !throttled) {
+      return Responses.SENT;
+    }
     runtime.metrics.duplicateMessages.increment(duplicateCount);
-    return Response.newBuilder().setSend(result);
+    return Response.newBuilder()
+        .setSend(SendResult.newBuilder().setDuplicateCount(duplicateCount).setThrottled(throttled))
+        .build();
   }
 
   private static @Nullable Failure checkSession(Call call, SendView send, SessionRow row) {

@@ -17,8 +17,11 @@ final class Session {
   /** Null if the session does not exist. */
   @Nullable SessionRow row;
 
-  /** The operations that wait, run or have an uncommitted batch. */
+  /** The operations that wait or run, and the uncommitted batches that have used it. */
   int pinCount;
+
+  /** The last batch that has pinned the session. */
+  long pinningBatch;
 
   @Nullable Operation lastOperation;
 

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.objects.ReferenceLinkedOpenHashSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The cache of session rows, which evicts the least recently used. */
 final class SessionTable {
@@ -38,8 +39,26 @@ final class SessionTable {
     operation.start(
         () -> {
           body.accept(session);
-          unpinAfterCommit(session);
+          pinUntilCommit(session);
+          session.pinCount--;
         });
+  }
+
+  /** Returns the session if it is in memory and no operation waits for it, or else null. */
+  @Nullable Session findReadySession(RowKey rowKey) {
+    Session session = sessions.get(rowKey);
+    return session != null && session.lastOperation != null && session.lastOperation.isFinished()
+        ? session
+        : null;
+  }
+
+  /** Keeps a session in memory until reads see the open batch. */
+  void pinUntilCommit(Session session) {
+    if (session.pinningBatch != runtime.store.getOpenBatch()) {
+      session.pinningBatch = runtime.store.getOpenBatch();
+      pinSession(session);
+      unpinAfterCommit(session);
+    }
   }
 
   /** Saves the read of a key that has never been used. An operation on it must follow. */
