@@ -13,6 +13,7 @@ import dev.tiller.protocol.waits.WaitLog;
 import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.Wait;
+import dev.tiller.transport.BatchedTimers;
 import dev.tiller.transport.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
@@ -37,6 +38,7 @@ public final class ClientContext {
   private final Map<Integer, SendWindow> sendWindowsByShard = new HashMap<>();
   private final ResourceRegistry resources = new ResourceRegistry();
   private final HandlerIsolation handlerIsolation;
+  private final BatchedTimers renewalTimers;
   private final StampedLock stopLock = new StampedLock();
   private boolean stopped;
   private long lastWorkerId;
@@ -52,6 +54,7 @@ public final class ClientContext {
     waits = new WaitSampler(environment.loop(), waitLog);
     router = new ShardRouter(pool, settings.bootstrapAddresses(), waits);
     queues = new QueueDirectory(environment.loop(), router, settings.requestTimeoutMs());
+    renewalTimers = new BatchedTimers(environment.loop());
     handlerIsolation = new HandlerIsolation(environment.loop());
   }
 
@@ -61,6 +64,10 @@ public final class ClientContext {
 
   public long getMonotonicMs() {
     return environment.loop().getMonotonicMs();
+  }
+
+  public BatchedTimers getRenewalTimers() {
+    return renewalTimers;
   }
 
   public RandomGenerator getRandom() {

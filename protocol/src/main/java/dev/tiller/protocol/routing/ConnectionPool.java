@@ -8,6 +8,7 @@ import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.transport.BatchedTimers;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.Network;
 import java.util.HashMap;
@@ -26,6 +27,7 @@ public final class ConnectionPool {
   private final RouterSettings settings;
   private final @Nullable PoolGroup group;
   private final Map<String, Destination> destinations = new HashMap<>();
+  private final BatchedTimers timeoutTimers;
   private boolean closed;
 
   /** Creates a pool whose connections start with the frame from {@code handshake}. */
@@ -45,6 +47,7 @@ public final class ConnectionPool {
     this.handshake = handshake;
     this.settings = settings;
     this.group = group;
+    timeoutTimers = new BatchedTimers(loop);
   }
 
   /**
@@ -99,6 +102,10 @@ public final class ConnectionPool {
     if (group != null) {
       group.shareAllAddresses();
     }
+  }
+
+  BatchedTimers getTimeoutTimers() {
+    return timeoutTimers;
   }
 
   boolean isClosed() {

@@ -44,10 +44,11 @@ public final class RetryingRequest implements ResponseHandler {
       ConnectionPool pool, long timeoutMs, Consumer<ResponseHandler> attempt, Callback callback) {
     this.pool = pool;
     this.timeoutMs = timeoutMs;
-    lastAttemptMs = pool.getLoop().getMonotonicMs() + timeoutMs - timeoutMs / 10;
+    long nowMs = pool.getLoop().getMonotonicMs();
+    lastAttemptMs = nowMs + timeoutMs - timeoutMs / 10;
     this.attempt = attempt;
     this.callback = callback;
-    timeoutTimer = pool.getLoop().schedule(timeoutMs, this::onTimeout);
+    timeoutTimer = pool.getTimeoutTimers().schedule(nowMs, timeoutMs, this::onTimeout);
   }
 
   /** Starts a request, of which {@code attempt} makes one attempt with the given handler. */

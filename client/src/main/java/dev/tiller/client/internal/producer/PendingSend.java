@@ -6,6 +6,7 @@ import dev.tiller.client.internal.QueueDirectory;
 import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.transport.IntrusiveList;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * resolved later, because its sequence must be filled before any successor is stored. Owned by the
  * loop once it is queued there.
  */
-final class PendingSend {
+final class PendingSend extends IntrusiveList.Node<PendingSend> {
   /** The value of {@link #suppliedSequence} if the session assigns the sequence. */
   static final long NO_SEQUENCE = 0;
 

@@ -7,10 +7,9 @@ import dev.tiller.client.internal.ClientContext;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.transport.EventLoop;
+import dev.tiller.transport.IntrusiveList;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +35,7 @@ final class SendTracker {
   private final Runnable timeoutListener;
 
   /** In the order of the calls, which is also that of the deadlines. */
-  private final Set<PendingSend> unreportedSends = new LinkedHashSet<>();
+  private final IntrusiveList<PendingSend> unreportedSends = new IntrusiveList<>();
 
   private final Deque<Flush> flushes = new ArrayDeque<>(1);
   private long nextOrdinal;
@@ -54,7 +53,7 @@ final class SendTracker {
     long timeoutMs = context.getSettings().sendTimeoutMs();
     send.ordinal = nextOrdinal++;
     send.deadlineMs = context.getMonotonicMs() + timeoutMs;
-    unreportedSends.add(send);
+    unreportedSends.addLast(send);
     if (timeoutTimer == null) {
       timeoutTimer = context.getLoop().schedule(timeoutMs, this::expireSends);
     }
@@ -166,7 +165,7 @@ final class SendTracker {
   private void expireSends() {
     long nowMs = context.getMonotonicMs();
     failSendsUntil(nowMs, "no result within " + context.getSettings().sendTimeoutMs() + " ms");
-    PendingSend oldest = findOldestSend();
+    PendingSend oldest = unreportedSends.peekFirst();
     timeoutTimer =
         oldest == null
             ? null
@@ -175,10 +174,10 @@ final class SendTracker {
   }
 
   private void failSendsUntil(long maxDeadlineMs, String reason) {
-    PendingSend send = findOldestSend();
+    PendingSend send = unreportedSends.peekFirst();
     while (send != null && send.deadlineMs <= maxDeadlineMs) {
       reportFailure(send, describeInterruption(send, reason));
-      send = findOldestSend();
+      send = unreportedSends.peekFirst();
     }
   }
 
@@ -216,15 +215,11 @@ final class SendTracker {
   /** Listeners run as new tasks, because they may close the session that is reporting a send. */
   private void runFlushListeners() {
     while (!flushes.isEmpty()) {
-      PendingSend oldest = findOldestSend();
+      PendingSend oldest = unreportedSends.peekFirst();
       if (oldest != null && oldest.ordinal < flushes.getFirst().endOrdinal()) {
         return;
       }
       context.getLoop().execute(flushes.removeFirst().listener());
     }
-  }
-
-  private @Nullable PendingSend findOldestSend() {
-    return unreportedSends.isEmpty() ? null : unreportedSends.iterator().next();
   }
 }

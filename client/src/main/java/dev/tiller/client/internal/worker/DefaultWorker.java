@@ -11,12 +11,11 @@ import dev.tiller.client.internal.subscription.SubscriptionListener;
 import dev.tiller.client.internal.subscription.SubscriptionSet;
 import dev.tiller.protocol.packed.GrantView;
 import dev.tiller.protocol.packed.LeaseView;
+import dev.tiller.transport.IntrusiveList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -34,7 +33,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   private final SubscriptionSet subscriptions;
   private final RunLengthEstimator runLengthEstimator;
   private final CommitWindow commitWindow;
-  private final Set<LeasedRun> runs = new LinkedHashSet<>();
+  private final IntrusiveList<LeasedRun> runs = new IntrusiveList<>();
 
   /** Runs whose handlers have finished. Its size is at most the concurrency. */
   private final Queue<LeasedRun> endedExecutions = new ConcurrentLinkedQueue<>();
@@ -115,7 +114,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   @Override
   public void onGrant(String queue, GrantView grant, CreditAccount origin) {
     LeasedRun run = new LeasedRun(context, this, queue, grant, origin);
-    runs.add(run);
+    runs.addLast(run);
     if (closing || paused) {
       run.stopHandlers();
     } else {
@@ -147,7 +146,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   public void startClosing() {
     closing = true;
     subscriptions.cancelAll();
-    runs.forEach(LeasedRun::stopHandlers);
+    runs.stream().forEach(LeasedRun::stopHandlers);
     checkDrained();
   }
 
@@ -156,7 +155,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
     closing = true;
     subscriptions.cancelAll();
     commitWindow.discardWaitingCommits();
-    runs.forEach(LeasedRun::abortRun);
+    runs.stream().forEach(LeasedRun::abortRun);
     runs.clear();
     completePauses();
     markClosed();
@@ -235,7 +234,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
     paused = true;
     pendingPauses.add(drained);
     subscriptions.setPaused(true);
-    runs.forEach(LeasedRun::stopHandlers);
+    runs.stream().forEach(LeasedRun::stopHandlers);
     checkDrained();
   }
 

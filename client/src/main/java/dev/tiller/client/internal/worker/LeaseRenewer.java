@@ -45,8 +45,9 @@ final class LeaseRenewer {
 
   void scheduleRenewal() {
     long tickMs = intervalMs / TICKS_PER_INTERVAL;
-    long delayMs = intervalMs - Math.floorMod(context.getMonotonicMs(), tickMs);
-    timer = context.getLoop().schedule(delayMs, this::sendRenewal);
+    long nowMs = context.getMonotonicMs();
+    long delayMs = intervalMs - Math.floorMod(nowMs, tickMs);
+    timer = context.getRenewalTimers().schedule(nowMs, delayMs, this::sendRenewal);
   }
 
   void stopRenewing() {

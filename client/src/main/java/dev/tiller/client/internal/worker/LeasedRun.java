@@ -11,13 +11,14 @@ import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.transport.EventLoop;
+import dev.tiller.transport.IntrusiveList;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one grant from delivery to its end: handlers, renewal, commits, and a nack for the messages
  * that were not committed. Owned by the loop.
  */
-final class LeasedRun {
+final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
 
   /** A run that takes this many times the target commits what is finished and returns the rest. */
   private static final int OVERRUN_FACTOR = 4;
