@@ -1,30 +1,53 @@
-# Wire format and buffers
+# Wire format
 
 ## Problem
 
-Messages of 1-4 KB cross a broker several times: in from a client, out to followers, into the log, out to a worker. The format
+Messages of 1-4 KB cross a broker several times: in from a client, out to another shard, into the log, out to a worker. The format
 must evolve across releases, survive malformed input, and cost little per message and per packet.
+
+Release 0.1.0 used Protocol Buffers over one heap array per frame, parsed with aliasing. It was chosen by estimating a copy of
+2.5 KB at 0.1-0.2 µs. That guess left out the allocation of the arrays and the builders around each request: in a profile of the
+main job, codecs and Netty took 18 of 67 µs per commit.
 
 ## Options
 
-These were compared by reasoning. Only the chosen one was built.
+| Option | Result |
+|---|---|
+| Protocol Buffers for everything | The profile above |
+| SBE or LightProto | Not built. Agrona needs `--add-opens` in the users' JVMs, and both have mutable, reused messages. |
+| Packed columns, with one call per shard and frame | Not built. Every commit waits for the log and is answered alone, so it needs a handle anyway, and on a large cluster a frame has about one request. |
+| Reusable flyweights over the frame | Not built. A handler that waits would have to detach them, and the sending side would need a second set of types. |
+| **Items with a fixed header. The frequent ones decode to small immutable records of slices; the others stay Protocol Buffers.** | Chosen. `docs/architecture.md` has the layout. |
 
-| Option | For | Against |
-|---|---|---|
-| Hand-written codecs over reference-counted direct buffers | No copy and no garbage | Every queue, cache and retry path owns a count. A mistake is silent corruption. Each decoder needs its own bounds checks. |
-| SBE | Fastest decoding | Fields must be read in order, and Agrona needs `--add-opens` in the users' JVMs. |
-| LightProto | Slices of Netty buffers | Mutable, reused messages and reference counts again |
-| **Protocol Buffers over one heap array per frame, parsed with aliasing** | Immutable messages pass between threads. Payloads are slices. | One copy in and one out per hop, and a slice keeps its whole frame alive. |
+- One record serves both directions, and decoding checks every bound on the connection's loop. A shard's loop sees no undecoded byte.
+- The call holds the frame and its memory reservation, so a handler that waits retains nothing itself.
+- The request ID moved into the header. The usual result of a commit or send is then a constant of two bytes, which needs no packed form.
+- Applications keep deliveries for as long as they like, so the client copies each grant to the heap. No grant pins a frame.
+- Grants are encoded on the shard's loop and copied once more into the connection's frame. That copy is 0.7-0.8% of the brokers' CPU.
+- The handshake kept its encoding, so either side of protocol 1 gets `UNSUPPORTED_VERSION`.
 
-A copy of 2.5 KB was estimated at 0.1-0.2 µs, against a budget of 17 µs per commit, so the safe option was taken. The price
-is a rule: whatever is kept for long is copied out of its frame (`Frames.copySlice`).
+## Gains
+
+The main job at 100,000 commits/s on three brokers of 4 cores, on a shared machine, one run per row. Values are per commit, parent
+against change.
+
+| Change | Storage | Brokers' CPU, µs | Brokers' allocation, KB | Load generator's CPU, µs |
+|---|---|---|---|---|
+| Packed sends, commits, credit updates and grants | tmpfs | 77.3 → 68.7 | 29.6 → 18.7 | 33.8 → 32.9 |
+| The same | Disk | 68.3 → 71.9 | 31.7 → 24.9 | 26.8 → 23.9 |
+
+That parent already converted requests to the new records by copying, which inflates its allocation: it was 22 KB before. In the
+run on disk the change fell behind (p99 4.4 s against 0.28 s); a repetition without the parent had 64.2 µs, 20.0 KB and a p99 of 0.16 s.
+
+## Malformed input
+
+`MutatedFrameTest` changes the bytes of valid frames and executes what still decodes. Jazzer 0.22.1 ran the same two entry points and
+`FrameSize` for 180 s, 2.5 million inputs, without a finding.
 
 ## Framing
 
 - A frame holds all requests of one loop iteration. Batching therefore grows with load and adds no delay when idle.
 - Each commit is its own request, because an unavailable destination must delay only the commits that wrote to it.
-- `FrameDecoder` copies from the socket buffer straight into the frame's array. Netty's length-field decoder first
-  accumulates, which would be a second copy.
 - The first draft sent requests directly behind the Hello. A refused connection then left every request's outcome unknown. The
   client now waits for the acceptance, so "could not connect" is a definite `UNAVAILABLE`, at one round trip per connection.
 - Transfers and control requests use the client protocol, so leader discovery, liveness and retries are written once.
