@@ -115,7 +115,9 @@ final class QueueShard implements KeyListener {
             legacyDelays,
             new StateSweeper(
                 runtime, metadata, keys, states, writer.getDelayedMessages(), activity));
-    commitWriter = new CommitWriter(keys, states, activity, leases, writer, outbox.getPrepares());
+    commitWriter =
+        new CommitWriter(
+            runtime.store, keys, states, activity, leases, writer, outbox.getPrepares());
     commitHandler = new CommitHandler(runtime, keys, leases, commitWriter, writer, outbox, growth);
     stateReader = new StateReader(runtime, outbox);
     deadLetterMover = new DeadLetterMover(runtime, keys, editor, writer, growth);

@@ -51,6 +51,26 @@ class PreparedCommitTest extends PreparedCommitFixture {
   }
 
   @Test
+  void finishOnAnIdleShardWaitsBrieflyForAnotherBatch() {
+    assertThat(worker.commit(leaseMessage("k", OUTPUT)).getFinalResponse().hasCommit()).isTrue();
+    assertThat(source.countRows(Tables.MESSAGE)).isEqualTo(1);
+
+    cluster.loop.advanceMs(100);
+
+    assertThat(source.countRows(Tables.MESSAGE) + source.countRows(Tables.OUTBOX)).isZero();
+  }
+
+  @Test
+  void nextMessageOfTheKeyIsGrantedAtOnceWithTheNewState() {
+    Commit.Builder commit = leaseMessage("k", OUTPUT);
+    cluster.sendMessages(DISPATCH, "k", "next");
+
+    worker.commit(commit);
+
+    assertThat(worker.takeOnlyGrant().getState().toStringUtf8()).isEqualTo("s");
+  }
+
+  @Test
   void outputIsNotSentBeforeThePrepareHasCommitted() {
     List<Call> transfers = captureTransfers();
     Commit.Builder commit = leaseMessage("k", OUTPUT);

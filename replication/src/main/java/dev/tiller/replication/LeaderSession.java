@@ -130,6 +130,14 @@ final class LeaderSession extends AbstractRowStore {
   }
 
   @Override
+  public void runWithoutSealing(Runnable task) {
+    boolean wasCommitRequested = isCommitRequested;
+    task.run();
+    isCommitRequested =
+        wasCommitRequested || (isWritable && batches.getOpenBytes() >= EFFICIENT_BATCH_BYTES);
+  }
+
+  @Override
   public void afterCommit(Runnable action) {
     if (isWritable) {
       openActions.add(action);

@@ -97,6 +97,14 @@ public interface RowStore {
   long requestCommit();
 
   /**
+   * Runs {@code task}, whose writes and actions join the open batch but need not make it a log
+   * entry. The caller must ensure that something else does so soon.
+   */
+  default void runWithoutSealing(Runnable task) {
+    task.run();
+  }
+
+  /**
    * Runs {@code action} once the open batch is committed and applied, in order of registration.
    * Even a batch without writes becomes a log entry, so the action also proves that this broker
    * still led the shard when it was registered.

@@ -123,6 +123,14 @@ public final class InMemoryRowStore extends AbstractRowStore {
   }
 
   @Override
+  public void runWithoutSealing(Runnable task) {
+    boolean wasSealScheduled = sealScheduled;
+    sealScheduled = true;
+    task.run();
+    sealScheduled = wasSealScheduled;
+  }
+
+  @Override
   public long getCommittedBatch() {
     return committedBatch;
   }

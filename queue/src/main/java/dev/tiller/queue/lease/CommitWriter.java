@@ -15,6 +15,7 @@ import dev.tiller.queue.outbox.PreparedGroup;
 import dev.tiller.queue.outbox.PreparedOutputs;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.RowStore;
 import dev.tiller.transport.buffer.SharedBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * the commit can be prepared. Then its key and lease stay as they are until the decision.
  */
 public final class CommitWriter {
+  private final RowStore store;
   private final KeyTable keys;
   private final KeyStates states;
   private final KeyActivity activity;
@@ -32,12 +34,14 @@ public final class CommitWriter {
 
   /** Creates a writer. */
   public CommitWriter(
+      RowStore store,
       KeyTable keys,
       KeyStates states,
       KeyActivity activity,
       LeaseTable leases,
       MessageWriter writer,
       PreparedOutputs prepares) {
+    this.store = store;
     this.keys = keys;
     this.states = states;
     this.activity = activity;
@@ -97,7 +101,9 @@ public final class CommitWriter {
     Lease lease = requireNonNull(entry.getLease());
     lease.prepared = false;
     if (committed) {
-      applyCommit(entry, commit.messageCount(), commit.state(), commit.deletesState());
+      // The reply does not wait for these writes, and a new leader would repeat them.
+      store.runWithoutSealing(
+          () -> applyCommit(entry, commit.messageCount(), commit.state(), commit.deletesState()));
     }
     if (lease.revocationDeferred && entry.getLease() != null) {
       leases.revokeLease(entry);

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * Each group of records has an owner: the row key of the ordering key or session that produced it.
  */
 public final class Outbox {
-  /** Deleting a row is not urgent, so it waits this long for a batch that is written anyway. */
+  /** Deleted rows and finished prepares wait this long for a batch that is written anyway. */
   private static final long DELETION_DELAY_MS = 100;
 
   private static final int OWNER_SLOT_COUNT = 1024;
