@@ -1,5 +1,7 @@
 # Staged outputs
 
+Prepared commits have replaced staging; see `one-write-commit.md`.
+
 ## Problem
 
 The outbox writes a remote output's body to two logs, the source's and the destination's. On `freight.json` that is a third of all
