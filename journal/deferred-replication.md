@@ -17,9 +17,9 @@ Only the last was built; the comparison is reasoning.
 The last changes neither Raft nor the follower. An entry without a value whose row a committed entry deletes is equivalent to the
 original, so it can be stored, replayed and forwarded like any other.
 
-Requests are released together, once per tick. A sliding delay would omit more, but would leave the third replica holding empty values
-without their deletions at all times, which matters if an operator ever has to vouch for it alone. As it is, that can happen only if it
-receives part of a tick.
+At first, requests were released together, once per tick. A sliding delay would omit more, but would leave the third replica holding empty values
+without their deletions at all times, which matters if an operator ever has to vouch for it alone. That could happen only if it
+received part of a tick.
 
 ## Measurement
 
@@ -40,3 +40,32 @@ virtual machine with one disk: `freight.json`, three brokers of 4 cores, 6 s per
 It saves a fifth of the disk and network bytes, not the third that we expected: a message that is still alive at the tick is sent, and
 at these rates latency is half a tick. We also expected the disk to be the limit, and so a peak higher by half. The limit is CPU, the
 gain there is about 5%, and the latencies do not differ beyond the noise. It stays on for the bytes.
+
+## A sliding delay
+
+On separate machines a commit took 12 KB of disk. A message lived longer than a tick there, and a majority that needed over a tick to
+flush counted as late, which ended deferral.
+
+A request now waits as long as the leader [holds its entry](held-entries.md), and replaced writes lose their keys too. Voters are compared
+with each other instead of with the tick. A timer ends deferral after one tick without a commit. Deferral continues through 2 s of low
+traffic, because each interruption sends all live bodies. A heartbeat per tick keeps the deferred voter from campaigning.
+
+`1b787fc` against its parent in `simulate-fleet --warmup 12 --duration 10`, whose results are deterministic. The runs with three brokers
+add `--rate 400 --queues 100 --cost-scale 10`.
+
+| Brokers, round trip | Omitted from the third copy | WAL MB | p50 ms | p99 ms |
+|---|---|---|---|---|
+| 3, 3-40 ms | 7% → 94% | 108 → 82 | 266 → 303 | 449 → 471 |
+| 3, 40-100 ms | 0% → 76% | 87 → 68 | 754 → 766 | 1,016 → 983 |
+| 20, 3-40 ms | 3% → 93% | 313 → 275 | 311 → 293 | 512 → 489 |
+
+On one host, disk bytes per commit fell from 7.2 to 6.5 KB. A threshold of 64 KiB/s changed nothing on 20 simulated brokers.
+
+The costs:
+
+- Lags are measured in whole ticks, so the leader may defer the nearer of two followers. That probably explains the first row's median.
+- While a shard is busy, the third replica almost always lacks rows whose deletions it has not received. It cannot serve alone, and a
+  forced recovery from it would have to tolerate keys whose messages are missing.
+- It has more to catch up on when a member of the majority fails: up to 9 MiB per shard instead of 6.
+
+Dropping the deletion of an omitted row as well is unsound; `PayloadCompactor` lists the steps of the failure.

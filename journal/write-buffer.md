@@ -7,7 +7,7 @@ checkpoint, and so survive young collections. The aim was under 1 µs per commit
 
 ## Options
 
-`WriteBufferBenchmark` applies seven mutations per commit, one with a 1-4 KB value, with 2,000 live messages and 400,000 new
+`WriteBufferBenchmark`, since replaced by [`RowsBenchmark`](held-entries.md), applied seven mutations per commit, one with a 1-4 KB value, with 2,000 live messages and 400,000 new
 state rows per checkpoint. JDK 17, G1, 1 GiB heap, 4 cores of a virtual machine whose load average was 55; three rounds each.
 
 | Buffer | Apply, ns per commit | GC pauses, ns per commit |
