@@ -64,11 +64,6 @@ public final class ReplicaHost implements AutoCloseable {
     return getReplicaLoop(shardId).eventLoop;
   }
 
-  /** Returns the loop that most messages from a peer's loop are for. */
-  public EventLoop getReceivingLoop(int sourceLoopIndex) {
-    return host.loops.get(Math.floorMod(sourceLoopIndex, host.loops.size())).eventLoop;
-  }
-
   /**
    * Returns the service that takes a shard's next call, or null unless it runs on {@code
    * currentLoop}. Use it once per call and never from inside a service, because it may seal the
@@ -97,15 +92,18 @@ public final class ReplicaHost implements AutoCloseable {
   }
 
   /**
-   * Handles a borrowed frame that an authenticated broker gave to its {@link PeerLink}.
+   * Handles a borrowed frame that an authenticated broker gave to its {@link PeerLink}. Returns the
+   * loop of its last message, or {@code currentLoop} if none was handled.
    *
    * @throws MalformedBufferException if it is malformed
    */
-  public void onPeerFrame(EventLoop currentLoop, int sourceBrokerId, SharedBuffer encodedFrame) {
+  public EventLoop onPeerFrame(
+      EventLoop currentLoop, int sourceBrokerId, SharedBuffer encodedFrame) {
     PeerFrame frame = PeerFrame.decodeFrame(encodedFrame);
     if (!commands.isStarted()) {
-      return;
+      return currentLoop;
     }
+    EventLoop lastLoop = currentLoop;
     List<ShardMessage> messages = frame.messages();
     int startIndex = 0;
     while (startIndex < messages.size()) {
@@ -127,7 +125,9 @@ public final class ReplicaHost implements AutoCloseable {
             });
       }
       startIndex = endIndex;
+      lastLoop = loop.eventLoop;
     }
+    return lastLoop;
   }
 
   /** Reports that a connection with a broker ended. Its followers here campaign at once. */
