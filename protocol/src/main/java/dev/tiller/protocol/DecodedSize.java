@@ -76,7 +76,7 @@ public final class DecodedSize {
     public DecodedSize measureMessage(ByteString encoded) throws InvalidProtocolBufferException {
       DecodedSize size = new DecodedSize();
       try {
-        size.fieldCount = size.addFields(this, encoded.newCodedInput());
+        size.addFields(this, encoded.newCodedInput());
       } catch (IOException exception) {
         throw new InvalidProtocolBufferException(exception);
       }
@@ -96,16 +96,10 @@ public final class DecodedSize {
     }
   }
 
-  private int fieldCount;
   private long objectCount;
   private long copiedBytes;
 
   private DecodedSize() {}
-
-  /** Returns the number of fields of the outermost message, each element of a list included. */
-  public int getFieldCount() {
-    return fieldCount;
-  }
 
   public long getObjectCount() {
     return objectCount;
@@ -115,10 +109,10 @@ public final class DecodedSize {
     return objectCount * OBJECT_BYTES + copiedBytes;
   }
 
-  private int addFields(Schema schema, CodedInputStream input) throws IOException {
-    int count = 0;
+  private void addFields(Schema schema, CodedInputStream input) throws IOException {
+
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-      count++;
+
       Kind kind = schema.getKind(tag);
       if (kind == Kind.NUMBER) {
         input.skipField(tag);
@@ -130,7 +124,6 @@ public final class DecodedSize {
         addDelimitedField(kind, schema.children[WireFormat.getTagFieldNumber(tag)], input);
       }
     }
-    return count;
   }
 
   private void addDelimitedField(Kind kind, @Nullable Schema child, CodedInputStream input)

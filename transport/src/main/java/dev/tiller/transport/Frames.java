@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
-import com.google.protobuf.UnsafeByteOperations;
 
 /** Decoding without copying payloads. */
 public final class Frames {
@@ -18,10 +17,5 @@ public final class Frames {
     T message = parser.parseFrom(input);
     input.checkLastTagWas(0);
     return message;
-  }
-
-  /** Copies a slice, so that retaining it does not retain its whole frame. */
-  public static ByteString copySlice(ByteString slice) {
-    return UnsafeByteOperations.unsafeWrap(slice.toByteArray());
   }
 }
