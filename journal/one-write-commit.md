@@ -89,3 +89,21 @@ range of bytes, copied from the request to the row, from there to the frame, and
 | Heap allocation per commit, KB | 15.3 | 5.6 |
 | CPU per commit, µs | 83 | 78 |
 | p50 / p99, ms | 62 / 169 | 32 / 82 |
+
+### Workloads that lost staging
+
+These compare whole releases, so they include every other change of the data path.
+
+| Workload | Offered commits/s | Measure | 0.1.0 | Now |
+|---|---|---|---|---|
+| `named-producers.json` (d8ad7dd with the deferred finish) | 100,000 | Commits/s | 91,000 | |
+| | 140,000 | Commits/s; p99, ms | 75,000; 4,489 | 144,000; 387 |
+| | | Disk per commit, KB | 10.8 | 8.8 |
+| | 190,000 | Commits/s | | 141,000 |
+| `fan-out.json` (5ae2fa3) | 100,000 | p50 / p99, ms | 123 / 301 | 24 / 83 |
+| | | CPU, µs; disk, KB, per commit | 79; 9.6 | 63; 11.7 |
+| | 160,000 | Commits/s | 103,000 | 89,000 |
+| | | Disk per commit, KB | 10.3 | 13.7 |
+
+**Fan-out is 14% slower than 0.1.0 in overload**, and writes a third more. Both overloaded workloads wrote 1.2 to 1.3 GB/s, so the shared
+disk is the likely limit; that was not verified.
