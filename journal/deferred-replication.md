@@ -63,7 +63,8 @@ On one host, disk bytes per commit fell from 7.2 to 6.5 KB. A threshold of 64 Ki
 
 The costs:
 
-- Lags are measured in whole ticks, so the leader may defer the nearer of two followers. That probably explains the first row's median.
+- Lags are measured in whole ticks, so the leader may defer the nearer of two followers. We did not find the cause of the first row's median.
+- On a network so slow that nothing used to be deferred, a pause in the majority now delays commits by a tick and a round trip.
 - While a shard is busy, the third replica almost always lacks rows whose deletions it has not received. It cannot serve alone, and a
   forced recovery from it would have to tolerate keys whose messages are missing.
 - It has more to catch up on when a member of the majority fails: up to 9 MiB per shard instead of 6.

@@ -52,3 +52,17 @@ than their noise. Writing rows in place was not timed by itself.
   old objects; with an int it is 1.4%.
 
 The rest is mostly cache misses: the leader's index (2.7%), and the slots and records of surviving rows (2.3%).
+Prefetching each entry's surviving keys, slots and records (`held-entries-prefetch.patch`, against `d8ad7dd`) gained nothing in
+`RowsBenchmark`: 836-842 ns to apply against 725-745, in a run whose unchanged steps were also 7-13% slower. It was not tried in a broker.
+
+## Other loads
+
+The parent of `1b787fc` against the last variant above, on tmpfs, one run each unless two are shown. All runs were verified.
+
+| Load | Measure | Before | After |
+|---|---|---|---|
+| A backlog of 250,000 beside 40,000 sends/s, with a broker killed | Drain s; CPU µs per commit; peak JVM GB | 20.6; 124; 2.40 | 17.9; 111; 2.38 |
+| 256 KiB payloads, 300 sends/s | CPU µs per commit; p99 ms | 4,375; 9.3 | 4,480; 9.9 |
+| The same at 2,000 sends/s, which overloads both | CPU µs per commit; p99 ms | 3,165; 4,129 | 3,097; 3,572 |
+| 45,000 sends/s, with a broker killed | Longest stall ms | 699, 823 | 871, 547 |
+| | p99 ms | 1,983, 3,293 | 2,343, 3,457 |
