@@ -49,8 +49,7 @@ public final class ClusterMetadata implements Catalog {
   private final Map<Integer, ShardRecord> shardsById = new HashMap<>();
   private final NavigableMap<Long, ShardRecord> shardsByStartKey = new TreeMap<>();
 
-  /** Queue IDs differ only in their high bits, so they would collide in this map. */
-  private final Map<Integer, QueueDescriptor> queuesByNumber = new ConcurrentHashMap<>();
+  private final QueueIndex queuesById = new QueueIndex();
 
   private final NavigableMap<String, QueueRecord> queuesByName = new ConcurrentSkipListMap<>();
   private final Map<ByteString, TokenRecord> tokensByHash = new ConcurrentHashMap<>();
@@ -199,7 +198,7 @@ public final class ClusterMetadata implements Catalog {
 
   @Override
   public @Nullable QueueDescriptor findQueue(int queueId) {
-    return queuesByNumber.get(RouteKeys.toQueueNumber(queueId));
+    return queuesById.findQueue(queueId);
   }
 
   @Override
@@ -216,7 +215,7 @@ public final class ClusterMetadata implements Catalog {
   @Override
   public boolean isDeleted(int queueId) {
     int queueNumber = RouteKeys.toQueueNumber(queueId);
-    return queueNumber <= cluster.getLastQueueNumber() && !queuesByNumber.containsKey(queueNumber);
+    return queueNumber <= cluster.getLastQueueNumber() && findQueue(queueId) == null;
   }
 
   @Override
@@ -300,7 +299,7 @@ public final class ClusterMetadata implements Catalog {
       }
       case QUEUE -> {
         QueueDescriptor queue = record.getQueue().getQueue();
-        queuesByNumber.put(RouteKeys.toQueueNumber(queue.getQueueId()), queue);
+        queuesById.putQueue(queue);
         if (queue.getSettings().getStateTtlMs() > 0) {
           stateTtlQueueIds.add(queue.getQueueId());
         } else {
@@ -326,7 +325,7 @@ public final class ClusterMetadata implements Catalog {
       case BROKER -> brokers.remove(record.getBroker().getBrokerId());
       case QUEUE -> {
         QueueDescriptor queue = record.getQueue().getQueue();
-        queuesByNumber.remove(RouteKeys.toQueueNumber(queue.getQueueId()));
+        queuesById.removeQueue(queue.getQueueId());
         stateTtlQueueIds.remove(queue.getQueueId());
         queuesByName.remove(queue.getName());
       }

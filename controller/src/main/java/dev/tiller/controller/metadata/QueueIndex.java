@@ -1,0 +1,53 @@
+package dev.tiller.controller.metadata;
+
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.QueueDescriptor;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queues by ID, which every message looks up several times. One thread writes, and any may
+ * read.
+ */
+final class QueueIndex {
+  /** Queue IDs differ only in their high bits, so they would collide in this map. */
+  private final Map<Integer, QueueDescriptor> queuesByNumber = new ConcurrentHashMap<>();
+
+  /**
+   * Has one of the queues whose numbers end in each index, and spares its lookup the map's nodes.
+   */
+  private volatile AtomicReferenceArray<@Nullable QueueDescriptor> slots =
+      new AtomicReferenceArray<>(1);
+
+  @Nullable QueueDescriptor findQueue(int queueId) {
+    AtomicReferenceArray<@Nullable QueueDescriptor> currentSlots = slots;
+    QueueDescriptor queue = currentSlots.get(getSlotIndex(currentSlots, queueId));
+    return queue != null && queue.getQueueId() == queueId
+        ? queue
+        : queuesByNumber.get(RouteKeys.toQueueNumber(queueId));
+  }
+
+  void putQueue(QueueDescriptor queue) {
+    queuesByNumber.put(RouteKeys.toQueueNumber(queue.getQueueId()), queue);
+    slots.set(getSlotIndex(slots, queue.getQueueId()), queue);
+    if (queuesByNumber.size() > slots.length()) {
+      AtomicReferenceArray<@Nullable QueueDescriptor> newSlots =
+          new AtomicReferenceArray<>(2 * slots.length());
+      for (QueueDescriptor other : queuesByNumber.values()) {
+        newSlots.set(getSlotIndex(newSlots, other.getQueueId()), other);
+      }
+      slots = newSlots;
+    }
+  }
+
+  void removeQueue(int queueId) {
+    QueueDescriptor queue = queuesByNumber.remove(RouteKeys.toQueueNumber(queueId));
+    slots.compareAndSet(getSlotIndex(slots, queueId), queue, null);
+  }
+
+  private static int getSlotIndex(AtomicReferenceArray<?> array, int queueId) {
+    return RouteKeys.toQueueNumber(queueId) & (array.length() - 1);
+  }
+}
