@@ -26,6 +26,8 @@ final class RowEncoder {
   private byte[] bytes = {};
 
   private int length;
+  private String lastText = "";
+  private byte[] lastTextBytes = {};
 
   void writeKeyRow(BufferWriter writer, KeyEntry entry) {
     writeUnsigned(KeyRow.HEAD_SEQUENCE_FIELD_NUMBER, entry.headSequence);
@@ -133,9 +135,14 @@ final class RowEncoder {
   }
 
   private void writeText(int fieldNumber, String value) {
-    if (!value.isEmpty()) {
-      writeBytes(fieldNumber, value.getBytes(StandardCharsets.UTF_8));
+    if (value.isEmpty()) {
+      return;
     }
+    if (!value.equals(lastText)) {
+      lastText = value;
+      lastTextBytes = value.getBytes(StandardCharsets.UTF_8);
+    }
+    writeBytes(fieldNumber, lastTextBytes);
   }
 
   private void writeBytes(int fieldNumber, byte[] value) {
