@@ -13,12 +13,12 @@ run's CPU or allocation per commit. Unchanged code differed by up to 0.15 µs be
 |---|---|---|---|---|
 | Catalog map keyed by queue number | 1.02 | 0.56, 0.53 | | |
 | An array of descriptors in front of that map | 0.59, 0.47 | 0.26 | | |
-| Own SipHash-2-4; the signatures are unchanged | 0.97 | 0.26 to 0.51 | 730 | 0 |
+| Own SipHash-2-4; the signatures are unchanged | 0.97 | 0.26 to 0.51 | 730 | 73, for the handle |
 | Open-addressing key table; an entry and its key bytes instead of five objects | 1.07 | 0.85 to 1.04 | 290 | 240 |
-| A worker's leases in a linked list | 0.49 | 0.12 to 0.21 | 20 | 0 |
-| Lease timers sorted only after a tick | 0.18 | 0.22 to 0.30 | 8 | 1 |
+| A worker's leases in a linked list | 0.49 | 0.12 to 0.21 | | |
+| Lease timers sorted only after a tick | 0.18 | 0.22 to 0.30 | | |
 | Meters updated once per batch | 0.14 | 0.01 to 0.06 | | |
-| Key and queue rows encoded by hand | 1.52, 1.61 | 1.02 | 810 | 44 |
+| Key and queue rows encoded by hand | 1.52, 1.61 | 1.02 | 810 | 36 |
 | Those rows collected in an array, then copied | 1.02 | 0.89 to 0.95 | | |
 | Message rows with a fixed header, written in place | 1.76 | 1.92 to 2.18, with the body's copy and the state's prefetch | 890 | 50 |
 | Queue and flow maps hashed by queue number | 0.46 | 0.20 | | |
@@ -43,6 +43,9 @@ One run each, on tmpfs. These compare whole builds, so they include the packed f
 | 10,000 queues, 100,000 | 0.1.0 | 100,000, 80 ms, 75 | 100,000, 25 ms, 66 |
 | 160,000 | 0.1.0 | 138,000, 8,028 ms, 67 | 160,000, 52 ms, 50 |
 | 240,000 | 0.1.0 | 132,000, 6,554 ms, 72 | 240,000, 2,785 ms, 42 |
+| One queue, 100,000 | 0.1.0 | 100,000, 64 ms, 78 | 100,000, 26 ms, 66 |
+| 160,000 | 0.1.0 | 156,000, 1,004 ms, 63 | 160,000, 48 ms, 48 |
+| 240,000 | 0.1.0 | 167,000, 5,243 ms, 61 | 226,000, 1,638 ms, 37 |
 | 100-byte payloads, 100,000 | 0.1.0 | 100,000, 32 ms, 77 | 100,000, 17 ms, 63 |
 | 160,000 | 0.1.0 | 159,000, 70 ms, 55 | 160,000, 26 ms, 42 |
 | 240,000 | 0.1.0 | 240,000, 75 ms, 36 | 240,000, 75 ms, 32 |
