@@ -157,6 +157,45 @@ class FlowControlTest {
     assertThat(commit.getFinalResponse().hasCommit()).isTrue();
   }
 
+  @Test
+  void saturatedLoopAdmitsSendsToAQueueWithoutWorkers() {
+    cluster.loop.setPollDelayMs(5);
+
+    assertThat(sendBacklog().getFinalResponse().hasSend()).isTrue();
+  }
+
+  @Test
+  void unsaturatedLoopAdmitsSendsToAQueueWithoutCredit() {
+    cluster.loop.setPollDelayMs(1);
+    cluster.subscribeWorker(DISPATCH, 1);
+
+    assertThat(sendBacklog().getFinalResponse().hasSend()).isTrue();
+  }
+
+  @Test
+  void saturatedLoopDelaysSendsForCreditOnlyWhileLeasesAreShort() {
+    cluster.loop.setPollDelayMs(5);
+    cluster.subscribeWorker(DISPATCH, 1);
+
+    RecordingCall lastSend = sendBacklog();
+    assertThat(lastSend.isEnded()).isFalse();
+
+    cluster.loop.advanceMs(550);
+    assertThat(lastSend.getFinalResponse().hasSend()).isTrue();
+  }
+
+  /** Sends about 50 rounds of messages, waits 400 ms, and returns the last send. */
+  private RecordingCall sendBacklog() {
+    TestProducer producer = cluster.openProducer(DISPATCH);
+    List<RecordingCall> sends = new ArrayList<>();
+    for (int sequence = 1; sequence <= 20; sequence++) {
+      sends.add(
+          producer.send(sequence, createMessage(DISPATCH, "k" + sequence, "x".repeat(100_000))));
+    }
+    cluster.loop.advanceMs(400);
+    return sends.get(sends.size() - 1);
+  }
+
   private void endWritePressure(int queueId) {
     cluster.getShard(queueId).store.setWritePressure(0);
     cluster.loop.advanceMs(1);

@@ -16,6 +16,22 @@ public final class ManualEventLoop implements EventLoop {
   private long nextSequence;
   private long wallClockOffsetMs;
 
+  private long pollDelayMs;
+
+  /** Makes each task of {@link #executeAfterPoll} wait, as on a saturated loop. */
+  public void setPollDelayMs(long pollDelayMs) {
+    this.pollDelayMs = pollDelayMs;
+  }
+
+  @Override
+  public void executeAfterPoll(Runnable task) {
+    if (pollDelayMs == 0) {
+      execute(task);
+    } else {
+      schedule(pollDelayMs, task);
+    }
+  }
+
   @Override
   public void execute(Runnable task) {
     scheduleNanos(0, task);

@@ -71,6 +71,20 @@ class FlowSchedulerTest {
   }
 
   @Test
+  void roundsGrowOnAFastLoopAndShrinkOnASlowOne() {
+    loop.setPollDelayMs(1);
+    startFlow(10_000, ROUND_BYTES);
+    loop.advanceMs(100);
+    assertThat(startedItems).hasSizeGreaterThan(2000);
+
+    loop.setPollDelayMs(8);
+    loop.advanceMs(400);
+    startedItems.clear();
+    loop.advanceMs(80);
+    assertThat(startedItems).hasSize(10);
+  }
+
+  @Test
   void pressureLimitsTheRateOnlyWhileItLasts() {
     pressure = 1;
     startFlow(1000, 1000);
