@@ -39,6 +39,21 @@ against change.
 That parent already converted requests to the new records by copying, which inflates its allocation: it was 22 KB before. In the
 run on disk the change fell behind (p99 4.4 s against 0.28 s); a repetition without the parent had 64.2 µs, 20.0 KB and a p99 of 0.16 s.
 
+Two smaller changes were timed together on tmpfs, one run each. One affects only brokers and the other only clients. Neither moved
+the total CPU beyond the noise, so their own shares are given too.
+
+| Change | Its share of the CPU profile | Totals per commit |
+|---|---|---|
+| A send with its session and keys in memory needs no operation, pins or response builder | Sends and response encoding, 2.5 → 1.6% | Brokers at 100,000 commits/s: 71.0 → 73.0 µs, 5.2 → 5.0 KB. At 150,000: 51.7 → 52.0 µs, 4.3 → 3.9 KB. |
+| The client batches its timers, and keeps runs and sends in intrusive lists | Timers and those sets, 3.9 → 0.8% | Load generator on 4 cores at 150,000 commits/s: 23.6 → 23.1 µs; p99 186 → 520 ms |
+
+Passing grants to the connection as parts of a frame, without the second copy, gained nothing measurable
+(`wire-format-grant-parts.patch`). In two pairs of runs at 180,000 commits/s, the affected code's share went from 3.6 to 2.6% and
+from 3.1 to 3.5%, and the total from 47.2 to 47.5 µs and from 49.6 to 46.1 µs. The connection's own copy probably takes over the cache misses.
+
+At that rate, codecs, dispatch and the handling of sends take 13-14% of the brokers' CPU, about 6.5 µs per commit, without Netty and
+the kernel. Encoding grants takes 2.1%, decoding requests under 2%, and the hand-offs between loops about 1%.
+
 ## Malformed input
 
 `MutatedFrameTest` changes the bytes of valid frames and executes what still decodes. Jazzer 0.22.1 ran the same two entry points and
