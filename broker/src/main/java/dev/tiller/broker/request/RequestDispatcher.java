@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class RequestDispatcher {
   private final List<EventLoop> eventLoops;
   private final List<BrokerLoop> loops;
+  private final List<LeaderWatchers> watchersByLoop;
   private final BrokerLoop controlLoop;
   private final ReplicaHost host;
   private final Consumer<Call> brokerCallHandler;
@@ -64,6 +65,8 @@ public final class RequestDispatcher {
         IntStream.range(0, eventLoops.size())
             .mapToObj(index -> new BrokerLoop(index, eventLoops))
             .toList();
+    watchersByLoop =
+        eventLoops.stream().map(loop -> new LeaderWatchers(loop, host::getLeaderHint)).toList();
     controlLoop = loops.get(eventLoops.indexOf(controlEventLoop));
     sendBudget =
         new ByteBudget(settings.maxPendingSendBytes(), meters.counter("tiller.sends.overloaded"));
@@ -106,6 +109,7 @@ public final class RequestDispatcher {
     }
     switch (protobuf.request().getBodyCase()) {
       case PING -> call.respond(Responses.EMPTY);
+      case WATCH_LEADER -> watchersByLoop.get(call.getLoop().getIndex()).addCall(call);
       case BODY_NOT_SET -> call.fail(FailureCode.INVALID_REQUEST, "the request has no known body");
       case GET_ROUTING, LOOKUP_QUEUE, GET_METRICS, AGENT ->
           call.moveToLoop(controlLoop, () -> brokerCallHandler.accept(call));

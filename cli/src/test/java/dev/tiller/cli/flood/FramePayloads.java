@@ -50,7 +50,7 @@ final class FramePayloads {
   private static final List<String> SMALL_TYPES =
       List.of(
           """
-          ping get_routing get_metrics lookup_queue close_session transfer
+          ping get_routing get_metrics lookup_queue close_session transfer watch_leader
           agent.init_cluster agent.vouch_for_disk agent.describe_broker agent.internal
           controller.put_queue controller.get_queue controller.delete_queue controller.internal
           controller.get_cluster_status controller.drain_broker controller.remove_broker

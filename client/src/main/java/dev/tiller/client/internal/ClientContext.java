@@ -7,6 +7,7 @@ import dev.tiller.client.internal.worker.HandlerIsolation;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.routing.ClusterPin;
 import dev.tiller.protocol.routing.ConnectionPool;
+import dev.tiller.protocol.routing.LeaderWatches;
 import dev.tiller.protocol.routing.ShardLocation;
 import dev.tiller.protocol.routing.ShardRouter;
 import dev.tiller.protocol.waits.WaitLog;
@@ -28,12 +29,16 @@ import java.util.random.RandomGenerator;
  * belong to the loop.
  */
 public final class ClientContext {
+  /** A smaller cluster can afford the pings, which detect a failed link sooner than watches. */
+  private static final int MIN_BROKERS_FOR_WATCHES = 10;
+
   private final ClientEnvironment environment;
   private final ClientSettings settings;
   private final Interceptor interceptor;
   private final WaitLog waitLog = new WaitLog();
   private final WaitSampler waits;
   private final ShardRouter router;
+  private final LeaderWatches leaderWatches;
   private final QueueDirectory queues;
   private final Map<Integer, SendWindow> sendWindowsByShard = new HashMap<>();
   private final ResourceRegistry resources = new ResourceRegistry();
@@ -53,6 +58,7 @@ public final class ClientContext {
             environment.loop(), environment.network(), new ClusterPin(hello), settings.router());
     waits = new WaitSampler(environment.loop(), waitLog);
     router = new ShardRouter(pool, settings.bootstrapAddresses(), waits);
+    leaderWatches = new LeaderWatches(pool, router.getTable(), MIN_BROKERS_FOR_WATCHES);
     queues = new QueueDirectory(environment.loop(), router, settings.requestTimeoutMs());
     renewalTimers = new BatchedTimers(environment.loop());
     handlerIsolation = new HandlerIsolation(environment.loop());
@@ -115,6 +121,10 @@ public final class ClientContext {
 
   public ShardRouter getRouter() {
     return router;
+  }
+
+  public LeaderWatches getLeaderWatches() {
+    return leaderWatches;
   }
 
   public QueueDirectory getQueues() {

@@ -36,6 +36,9 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
   /** A large request delays the answer to a ping behind it. This is the slowest link allowed. */
   private static final int MIN_BYTES_PER_MS = 1024;
 
+  /** A connection may become dormant after this many pings without deliveries: about 10 s. */
+  private static final int MIN_IDLE_PINGS = 16;
+
   private static final RequestBody PING =
       ProtobufRequest.of(Request.newBuilder().setPing(Ping.getDefaultInstance()));
 
@@ -47,6 +50,7 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
   private final String address;
   private final Handshake handshake;
   private final RouterSettings settings;
+  private final DormantConnections dormantConnections;
   private final Connection connection;
   private final FrameBatcher batcher;
   private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
@@ -67,6 +71,7 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
   private int silenceMs;
 
   private int largestRequestBytes;
+  private int idlePingCount;
 
   BrokerConnection(
       EventLoop loop,
@@ -74,11 +79,13 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
       String address,
       int relayTargetId,
       Handshake handshake,
-      RouterSettings settings) {
+      RouterSettings settings,
+      DormantConnections dormantConnections) {
     this.loop = loop;
     this.address = address;
     this.handshake = handshake;
     this.settings = settings;
+    this.dormantConnections = dormantConnections;
     Hello hello = handshake.createHello().toBuilder().setRelayTargetId(relayTargetId).build();
     connection =
         new HedgedConnection(loop, network, address, hello, settings.connectTimeoutMs(), this);
@@ -125,6 +132,10 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
     }
   }
 
+  void sendPing() {
+    send(0, PING, response -> {});
+  }
+
   void close(String reason) {
     close(Failures.create(FailureCode.UNAVAILABLE, "connection to " + address + ": " + reason));
   }
@@ -137,6 +148,8 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
     closedAtMs = loop.getMonotonicMs();
     batcher.flush();
     connection.close();
+    dormantConnections.onConnectionClosed(
+        this, established && silenceMs >= settings.silenceTimeoutMs());
     failRequests(
         established ? cause.toBuilder().setCode(FailureCode.OUTCOME_UNKNOWN).build() : cause);
   }
@@ -174,6 +187,7 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
 
   @Override
   public void onDeliveries(long requestId, SubscriptionStatus status, List<GrantView> grants) {
+    idlePingCount = 0;
     PendingRequest pending = pendingRequests.get(requestId);
     if (pending != null) {
       pending.handler().onDeliveries(status, grants);
@@ -276,10 +290,27 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
       close("no response for " + silenceMs + " ms");
     } else if (!pendingRequests.isEmpty()) {
       if (silenceMs == settings.pingIntervalMs()) {
-        send(0, PING, response -> {});
+        if (tryBecomeDormant()) {
+          return;
+        }
+        sendPing();
       }
       scheduleCheck();
     }
+  }
+
+  private boolean tryBecomeDormant() {
+    if (idlePingCount < MIN_IDLE_PINGS) {
+      idlePingCount++;
+      return false;
+    }
+    if (!List.copyOf(pendingRequests.values()).stream()
+        .allMatch(pending -> pending.handler().tryWaitWithoutPings())) {
+      return false;
+    }
+    silenceMs = 0;
+    dormantConnections.addConnection(this);
+    return true;
   }
 
   private int getUploadAllowanceMs() {

@@ -28,6 +28,7 @@ public final class ConnectionPool {
   private final @Nullable PoolGroup group;
   private final Map<String, Destination> destinations = new HashMap<>();
   private final BatchedTimers timeoutTimers;
+  private final DormantConnections dormantConnections;
   private boolean closed;
 
   /** Creates a pool whose connections start with the frame from {@code handshake}. */
@@ -48,6 +49,7 @@ public final class ConnectionPool {
     this.settings = settings;
     this.group = group;
     timeoutTimers = new BatchedTimers(loop);
+    dormantConnections = new DormantConnections(loop);
   }
 
   /**
@@ -127,7 +129,8 @@ public final class ConnectionPool {
 
   /** Connects to {@code address}, which relays to {@code relayTargetId} unless that is 0. */
   BrokerConnection openConnection(String address, int relayTargetId) {
-    return new BrokerConnection(loop, network, address, relayTargetId, handshake, settings);
+    return new BrokerConnection(
+        loop, network, address, relayTargetId, handshake, settings, dormantConnections);
   }
 
   @Nullable String findConnectedAddress(String address) {

@@ -14,5 +14,13 @@ public interface ResponseHandler {
   /** Receives the final response. */
   void onResponse(Response response);
 
+  /**
+   * Called when the request's connection has long been idle. Returns whether the request would
+   * learn of the broker's failure without that connection's pings.
+   */
+  default boolean tryWaitWithoutPings() {
+    return false;
+  }
+
   default void onDeliveries(SubscriptionStatus status, List<GrantView> grants) {}
 }

@@ -40,8 +40,8 @@ public final class ShardLocation {
     return targetId;
   }
 
-  int getReplicaCount() {
-    return replicaIds.size();
+  List<Integer> getReplicaIds() {
+    return replicaIds;
   }
 
   void applyRoute(ShardRoute route) {

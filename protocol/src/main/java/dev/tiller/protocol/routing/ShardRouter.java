@@ -240,7 +240,7 @@ public final class ShardRouter {
   }
 
   private void chooseNextReplica(ShardLocation shard) {
-    for (int count = 0; count < shard.getReplicaCount(); count++) {
+    for (int count = 0; count < shard.getReplicaIds().size(); count++) {
       shard.rotateTarget();
       if (isUsable(shard.getTargetId())) {
         break;
@@ -312,6 +312,11 @@ public final class ShardRouter {
         updateTarget(shard, address, response);
       }
       handler.onResponse(response);
+    }
+
+    @Override
+    public boolean tryWaitWithoutPings() {
+      return handler.tryWaitWithoutPings();
     }
 
     @Override

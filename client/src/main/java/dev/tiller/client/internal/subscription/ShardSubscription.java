@@ -140,6 +140,11 @@ final class ShardSubscription implements ResponseHandler {
   }
 
   @Override
+  public boolean tryWaitWithoutPings() {
+    return answered && address != null && context.getLeaderWatches().tryWatchLeader(shard, address);
+  }
+
+  @Override
   public void onDeliveries(SubscriptionStatus status, List<GrantView> grants) {
     failureCount = 0;
     heldTokens = null;
