@@ -26,8 +26,18 @@ One simulated run each, at the same rate per pair:
 | 48 | 0.88 → 0.60 | 250, 455 → 279, 494 | 36% → 36% |
 | 100 | 0.90 → 0.48 | 236, 432 → 274, 504 | 47% → 45% |
 
-The round trip was up to 50 ms with 24 brokers and 30 ms otherwise. The simulator charges 50 µs per frame and nothing for a pure ACK, so it probably
-understates the gain on a tunnelled network. It cannot hold 200 brokers at this rate. The threshold of 100 brokers is an estimate.
+The round trip was up to 50 ms with 24 brokers and 30 ms otherwise. The simulator charges 50 µs per frame and nothing for a pure ACK.
+It cannot hold 200 brokers at this rate. The threshold of 100 brokers is an estimate.
+
+On 200 real brokers, 4445516 ran `tidemark.json` once with the grid and then once without, on the same machines, for 30 s per rate. Both verified,
+and the grid stays.
+
+| Offered commits/s | Grid | Direct |
+|---|---|---|
+| 1.2 million: p50, p99 | 145, 549 ms | 160, 631 ms |
+| 1.2 million: packets/s; network bytes per commit | 14,100; 8.9 KB | 15,700; 7.7 KB |
+| 1.7 million: p50, p99 | 172 ms, 0.78 s | 279 ms, 6.7 s |
+| 2.2 million: reached; p50 | 2.19 million; 226 ms | 2.01 million; 823 ms |
 
 ## Failures
 
