@@ -18,7 +18,10 @@ final class ReadBufferAllocator extends DefaultMaxMessagesRecvByteBufAllocator {
    */
   private static final int MAX_READS_PER_POLL = 16;
 
-  /** A decoder consumes all of its input, so the channels of a loop share one buffer. */
+  /**
+   * A decoder consumes all of its input, so the channels of a loop share one buffer. That requires
+   * synchronous reads, which io_uring does not have.
+   */
   private static final FastThreadLocal<ByteBuf> LOOP_BUFFER =
       new FastThreadLocal<>() {
         @Override
