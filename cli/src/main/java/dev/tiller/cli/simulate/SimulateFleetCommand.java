@@ -53,6 +53,10 @@ public final class SimulateFleetCommand implements Callable<Integer> {
       description = "The first pause, from the end of the warm-up. Default: 0.")
   private double pauseAtSeconds;
 
+  @Option(names = "--slowdown-interval", paramLabel = "SECONDS", converter = Seconds.class,
+      description = "Slow a random broker's cores and network for 5 to 15 s at this interval.")
+  private @Nullable Double slowdownIntervalSeconds;
+
   @Option(names = "--timeline", description = "Also print each second.")
   private boolean timeline;
 
@@ -83,6 +87,9 @@ public final class SimulateFleetCommand implements Callable<Integer> {
     FleetSpec spec = fleetOptions.createSpec();
     List<LoadPlan> plans = loadOptions.createPlans(spec.seed());
     FleetSimulation simulation = new FleetSimulation(spec);
+    if (slowdownIntervalSeconds != null) {
+      simulation.enableSlowdowns(Math.round(slowdownIntervalSeconds * 1000));
+    }
     configureLogging(simulation);
     FleetSimulation.Result result = simulation.runLoads(plans, parsePause(plans.get(0).schedule()));
     if (json) {

@@ -37,6 +37,7 @@ public final class FleetSimulation {
 
   private final FleetSpec spec;
   private final Scheduler scheduler;
+  private long slowdownIntervalMs;
   private long loadStartMs = Long.MAX_VALUE;
 
   public FleetSimulation(FleetSpec spec) {
@@ -48,6 +49,12 @@ public final class FleetSimulation {
   /** Returns the simulated time since the start of the warm-up, or 0 before it. */
   public long getElapsedMs() {
     return Math.max(0, scheduler.getNowMs() - loadStartMs);
+  }
+
+  /** Slows a random broker every {@code intervalMs} after the warm-up: {@link HostSlowdowns}. */
+  public void enableSlowdowns(long intervalMs) {
+    FleetSpec.requireRange("the slowdown interval in ms", (double) intervalMs, 1000, 3_600_000);
+    slowdownIntervalMs = intervalMs;
   }
 
   /** Runs {@code plans} side by side, each with its own clients. Call it once. */
@@ -75,6 +82,9 @@ public final class FleetSimulation {
     long endMs = schedule.computeEndUs() / 1000;
     for (long startMs = 0; startMs + 1000 <= endMs; startMs += 1000) {
       scheduler.scheduleAfterMs(startMs, () -> fleet.measureActivity(1000, seconds::add));
+    }
+    if (slowdownIntervalMs > 0) {
+      new HostSlowdowns(scheduler, fleet, links, spec).scheduleSlowdowns(schedule.steps().get(0).startUs() / 1000, endMs, slowdownIntervalMs);
     }
     scheduler.runForMs(endMs);
     return new Result(loads.stream().map(FleetLoad::finishAndVerify).toList(), steps, seconds);

@@ -25,6 +25,7 @@ final class JitteryLinks implements LinkModel {
   private final Scheduler scheduler;
   private final FleetSpec spec;
   private final Map<String, Congestion> congestionByHost = new HashMap<>();
+  private final Map<String, Integer> extraLatenciesMs = new HashMap<>();
   private boolean jitterStarted;
 
   JitteryLinks(Scheduler scheduler, FleetSpec spec) {
@@ -37,6 +38,11 @@ final class JitteryLinks implements LinkModel {
     jitterStarted = true;
   }
 
+  /** Adds {@code latencyMs} to each direction of every link of {@code host}. */
+  void setExtraLatency(String host, int latencyMs) {
+    extraLatenciesMs.put(host, latencyMs);
+  }
+
   @Override
   public long drawLatencyNanos(String sourceHost, String targetHost) {
     if (sourceHost.equals(targetHost)) {
@@ -46,7 +52,8 @@ final class JitteryLinks implements LinkModel {
     // The square of the maximum of two uniform variables is uniform.
     double roundTripMs =
         spec.minRoundTripMs() + level * level * (spec.maxRoundTripMs() - spec.minRoundTripMs());
-    return (long) (roundTripMs / 2 * Scheduler.NANOS_PER_MS);
+    int extraLatencyMs = extraLatenciesMs.getOrDefault(sourceHost, 0) + extraLatenciesMs.getOrDefault(targetHost, 0);
+    return (long) ((roundTripMs / 2 + extraLatencyMs) * Scheduler.NANOS_PER_MS);
   }
 
   @Override
