@@ -55,10 +55,21 @@ final class LeaderBalancer {
       boolean due =
           metric.getSpareCapacity(source) < 0
               || (imbalanceMs >= windowMs && !source.isAwaitingTraffic());
-      if (due && !planTransfers(source) && !source.hasDegradedShard()) {
+      if (due && !planTransfers(source) && !source.hasDegradedShard() && !isHoldingPeerLoad(source)) {
         planMoveOrSplit(source, imbalanceMs);
       }
     }
+  }
+
+  /**
+   * Returns whether {@code source} should keep its excess until a peer can take it back. Most stalls
+   * are brief, and spreading their load would take as many actions again.
+   */
+  private boolean isHoldingPeerLoad(ProjectedBroker source) {
+    return metric.isExcessHarmless(source)
+        && source.listLedShards().stream()
+            .flatMap(shard -> shard.listVotersExcept(source).stream())
+            .anyMatch(ProjectedBroker::hasReducedCapacity);
   }
 
   /** Returns whether transfers would help, even if they have to wait. */
@@ -66,13 +77,17 @@ final class LeaderBalancer {
     List<Option> singles = new ArrayList<>();
     List<Option> chains = new ArrayList<>();
     boolean critical = metric.isCritical(source);
+    boolean holdingPeerLoad = isHoldingPeerLoad(source);
     for (Transfer first : listTransfers(source, critical)) {
+      if (holdingPeerLoad && !metric.isUnderloaded(first.target())) {
+        continue;
+      }
       double weight = first.shard().weight;
       if (metric.isShiftWorthwhile(first.shard(), source, first.target())) {
         double peakExcess =
             Math.max(metric.getExcess(source) - weight, metric.getExcess(first.target()) + weight);
         singles.add(new Option(List.of(first), peakExcess));
-      } else {
+      } else if (!holdingPeerLoad) {
         listTransfers(first.target(), critical)
             .forEach(second -> addChainIfWorthwhile(chains, source, first, second));
       }
@@ -157,6 +172,7 @@ final class LeaderBalancer {
     }
     if (!anyShardFits
         && metric.isOverloaded(source)
+        && !source.view.capacity().stalled()
         && source.listLedShards().stream().allMatch(ProjectedShard::isStable)) {
       splitPlanner.planSplitOfBusiest(
           shiftableShards.stream()

@@ -102,9 +102,19 @@ final class LoadMetric {
     return getExcess(broker) > MARGIN_FRACTION * fairLoad || isCritical(broker);
   }
 
+  boolean isUnderloaded(ProjectedBroker broker) {
+    return loadFunction.applyAsDouble(broker) < UNDERLOAD_FRACTION * fairLoad - noise;
+  }
+
   boolean isCritical(ProjectedBroker broker) {
     return loadFunction.applyAsDouble(broker)
         > CRITICAL_LOAD_FACTOR * capacityFunction.applyAsDouble(broker);
+  }
+
+  /** Returns whether a broker shows no queueing, and has no more than a critical peer may add. */
+  boolean isExcessHarmless(ProjectedBroker broker) {
+    return getSpareCapacity(broker) > 0
+        && getExcess(broker) < (CRITICAL_EXCESS_FRACTION + MARGIN_FRACTION) * fairLoad;
   }
 
   /** Returns the eligible brokers in ascending order of excess when this metric was created. */
@@ -126,7 +136,7 @@ final class LoadMetric {
   boolean isImbalanced(ProjectedBroker source, ProjectedBroker target) {
     return isOverloaded(source)
         || (loadFunction.applyAsDouble(source) > fairLoad
-            && loadFunction.applyAsDouble(target) < UNDERLOAD_FRACTION * fairLoad - noise
+            && isUnderloaded(target)
             && getExcess(target) < -UNDERLOAD_ROOM_FRACTION * fairLoad);
   }
 
@@ -139,7 +149,8 @@ final class LoadMetric {
 
   /** Returns whether {@code target} can take {@code load} for the sake of {@code source}. */
   boolean canTakeLoad(ProjectedBroker source, ProjectedBroker target, double load) {
-    return !target.view.capacity().exceeded() && load < computeRoom(target, getCeiling(source));
+    BrokerCapacity capacity = target.view.capacity();
+    return !capacity.exceeded() && !capacity.stalled() && load < computeRoom(target, getCeiling(source));
   }
 
   /** Returns whether {@code shard}'s load should go from {@code source} to {@code target}. */

@@ -77,6 +77,11 @@ final class ProjectedBroker {
     return !shards.stream().allMatch(shard -> shard.isMoving() || shard.isFullyReplicated());
   }
 
+  /** Returns whether it runs, but has had less than the mean capacity since a stall or saturation. */
+  boolean hasReducedCapacity() {
+    return view.isRunning() && view.capacity().relativeLoad() < 1;
+  }
+
   /** Returns whether most of its load is only expected. {@link AdvancePlanner} places that. */
   boolean isAwaitingTraffic() {
     return 2

@@ -90,6 +90,7 @@ final class CapacityEstimator {
     final LoopUsage usage;
     boolean hasNewUsage;
     boolean exceeded;
+    boolean stalled;
     boolean everExceeded;
     int steadySampleCount;
     int holdSampleCount;
@@ -179,7 +180,7 @@ final class CapacityEstimator {
           utilizations.get(Math.floorMod(report.getLoopIndex(), utilizations.size())));
     }
     return new BrokerCapacity(
-        estimate.capacity, estimate.exceeded, utilizationsByShard, Collections.min(utilizations));
+        estimate.capacity, estimate.exceeded, estimate.stalled, utilizationsByShard, Collections.min(utilizations));
   }
 
   /** Returns whether a broker has a full loop, leads enough to be the cause, and is not stalled. */
@@ -267,6 +268,7 @@ final class CapacityEstimator {
       capacity = Math.min(capacity, computeMedian(DoubleStream.of(stalledCapacities)));
     }
     estimate.exceeded = capacity < sample.load();
+    estimate.stalled = recentSamples.stream().anyMatch(Sample::isStalled);
     estimate.everExceeded |= estimate.exceeded;
     // Busy loops alone do not show that a broker cannot lead the mean load.
     estimate.capacity = Math.max(estimate.everExceeded ? MIN_CAPACITY : 1, capacity);
