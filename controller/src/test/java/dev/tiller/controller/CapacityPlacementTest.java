@@ -96,6 +96,26 @@ class CapacityPlacementTest {
   }
 
   @Test
+  void peersWithSpareCapacityKeepTheLoadOfAStalledBrokerUntilItRecovers() {
+    FakeCluster cluster = FakeCluster.startCluster(15, 3);
+    DeclaredLoad load = new DeclaredLoad(cluster, 200, 15 * OPERATIONS_PER_BROKER / 2);
+    cluster.loop.advanceMs(15_000);
+    load.startTraffic();
+    cluster.loop.advanceMs(10_000);
+    FakeBroker stalled = cluster.getBroker(6);
+    int ledShardCount = stalled.listLedShards().size();
+
+    stalled.machine.pauseDelayMs = 60;
+    assertThat(countActionsDuring(cluster, 15_000)).isEqualTo(ledShardCount);
+    assertThat(stalled.listLedShards()).isEmpty();
+
+    stalled.machine.pauseDelayMs = 0;
+    cluster.loop.advanceMs(30_000);
+    assertThat(stalled.getLeaderLoad()).isGreaterThan(0.6 * OPERATIONS_PER_BROKER);
+    assertThat(cluster.computePeakRatio(FakeBroker::getLeaderLoad)).isLessThan(1.2);
+  }
+
+  @Test
   void briefDelaysCauseNoAction() {
     FakeCluster cluster = startLoadedCluster(6);
     for (FakeBroker broker : cluster.brokers) {

@@ -53,7 +53,10 @@ public final class SimulateFleetCommand implements Callable<Integer> {
       description = "The first pause, from the end of the warm-up. Default: 0.")
   private double pauseAtSeconds;
 
-  @Option(names = "--slowdown-interval", paramLabel = "SECONDS", converter = Seconds.class,
+  @Option(
+      names = "--slowdown-interval",
+      paramLabel = "SECONDS",
+      converter = Seconds.class,
       description = "Slow a random broker's cores and network for 5 to 15 s at this interval.")
   private @Nullable Double slowdownIntervalSeconds;
 

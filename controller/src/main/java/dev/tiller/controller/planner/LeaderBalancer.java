@@ -55,15 +55,18 @@ final class LeaderBalancer {
       boolean due =
           metric.getSpareCapacity(source) < 0
               || (imbalanceMs >= windowMs && !source.isAwaitingTraffic());
-      if (due && !planTransfers(source) && !source.hasDegradedShard() && !isHoldingPeerLoad(source)) {
+      if (due
+          && !planTransfers(source)
+          && !source.hasDegradedShard()
+          && !isHoldingPeerLoad(source)) {
         planMoveOrSplit(source, imbalanceMs);
       }
     }
   }
 
   /**
-   * Returns whether {@code source} should keep its excess until a peer can take it back. Most stalls
-   * are brief, and spreading their load would take as many actions again.
+   * Returns whether {@code source} should keep its excess until a peer can take it back. Most
+   * stalls are brief, and spreading their load would take as many actions again.
    */
   private boolean isHoldingPeerLoad(ProjectedBroker source) {
     return metric.isExcessHarmless(source)

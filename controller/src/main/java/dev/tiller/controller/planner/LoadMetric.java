@@ -150,7 +150,9 @@ final class LoadMetric {
   /** Returns whether {@code target} can take {@code load} for the sake of {@code source}. */
   boolean canTakeLoad(ProjectedBroker source, ProjectedBroker target, double load) {
     BrokerCapacity capacity = target.view.capacity();
-    return !capacity.exceeded() && !capacity.stalled() && load < computeRoom(target, getCeiling(source));
+    return !capacity.exceeded()
+        && !capacity.stalled()
+        && load < computeRoom(target, getCeiling(source));
   }
 
   /** Returns whether {@code shard}'s load should go from {@code source} to {@code target}. */

@@ -77,7 +77,9 @@ final class ProjectedBroker {
     return !shards.stream().allMatch(shard -> shard.isMoving() || shard.isFullyReplicated());
   }
 
-  /** Returns whether it runs, but has had less than the mean capacity since a stall or saturation. */
+  /**
+   * Returns whether it runs, but has had less than the mean capacity since a stall or saturation.
+   */
   boolean hasReducedCapacity() {
     return view.isRunning() && view.capacity().relativeLoad() < 1;
   }

@@ -180,7 +180,11 @@ final class CapacityEstimator {
           utilizations.get(Math.floorMod(report.getLoopIndex(), utilizations.size())));
     }
     return new BrokerCapacity(
-        estimate.capacity, estimate.exceeded, estimate.stalled, utilizationsByShard, Collections.min(utilizations));
+        estimate.capacity,
+        estimate.exceeded,
+        estimate.stalled,
+        utilizationsByShard,
+        Collections.min(utilizations));
   }
 
   /** Returns whether a broker has a full loop, leads enough to be the cause, and is not stalled. */

@@ -84,7 +84,8 @@ public final class FleetSimulation {
       scheduler.scheduleAfterMs(startMs, () -> fleet.measureActivity(1000, seconds::add));
     }
     if (slowdownIntervalMs > 0) {
-      new HostSlowdowns(scheduler, fleet, links, spec).scheduleSlowdowns(schedule.steps().get(0).startUs() / 1000, endMs, slowdownIntervalMs);
+      new HostSlowdowns(scheduler, fleet, links, spec)
+          .scheduleSlowdowns(schedule.steps().get(0).startUs() / 1000, endMs, slowdownIntervalMs);
     }
     scheduler.runForMs(endMs);
     return new Result(loads.stream().map(FleetLoad::finishAndVerify).toList(), steps, seconds);

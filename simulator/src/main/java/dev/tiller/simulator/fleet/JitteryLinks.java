@@ -52,7 +52,8 @@ final class JitteryLinks implements LinkModel {
     // The square of the maximum of two uniform variables is uniform.
     double roundTripMs =
         spec.minRoundTripMs() + level * level * (spec.maxRoundTripMs() - spec.minRoundTripMs());
-    int extraLatencyMs = extraLatenciesMs.getOrDefault(sourceHost, 0) + extraLatenciesMs.getOrDefault(targetHost, 0);
+    int extraLatencyMs =
+        extraLatenciesMs.getOrDefault(sourceHost, 0) + extraLatenciesMs.getOrDefault(targetHost, 0);
     return (long) ((roundTripMs / 2 + extraLatencyMs) * Scheduler.NANOS_PER_MS);
   }
 
