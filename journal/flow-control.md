@@ -113,3 +113,82 @@ trade, but was not kept: by reasoning it leaves a cold disk idle and slows the r
 | RocksDB's tuned write rate | 384 MiB/s |
 
 The client's window and the first three constants were timed only together with the rest.
+
+# The peak and past it
+
+Unless stated otherwise, **each figure is one run** on an otherwise idle machine with data on tmpfs, since its disk stalls for seconds after a minute of
+load. Different tables used different machines. Temporary counters recorded each loop's CPU time, rounds and limits.
+
+## Three causes
+
+1. **A loop read each socket once per iteration.** A replaced Netty allocator does not inherit the default of 16 reads. Replication and commits thus
+   stayed in the sockets while further rounds were admitted. The attribution showed it as `replication` without a slow flush beneath.
+2. **A round of constant size kept a saturated loop from batching.** The busiest loop exhausted all of its 673 rounds a second at 85% CPU, while the
+   others used 29 to 61%. Equal shares, our suspect, were not changed.
+3. **Deliveries lacked credit, because saturated brokers made the leases long.** That looked like slow workers, so sends were admitted.
+
+| `freight.json`, three brokers | 200,000 offered: commits/s, p99 | 260,000 offered | Its CPU and disk per commit |
+|---|---|---|---|
+| Parent | 113,000, 11 s | 124,000 | 84 µs, 10.5 KB |
+| 16 reads per poll | 182,000, 9.2 s | 179,000 | 52 µs, 7.0 KB |
+| Also rounds of 4 ms, and sends limited by deliveries (kept) | 199,000, 93 ms | 252,000 | 42 µs, 7.1 KB |
+| The same with four shards per broker | 199,000, 1.0 s | 243,000 | 43 µs, 6.8 KB |
+| Rounds of 2 ms, on a later build and another machine | 199,000, 289 ms | 225,000 | 43 µs, 6.9 KB |
+
+On a busy host, the reads alone gained no throughput: 150,000 commits/s in both runs, at 63 and 53 µs. Rounds and limits were timed only together.
+Before any of this, constant rounds of 4 MiB had raised the peak on disk from 167,000 to 186,000.
+
+`tidemark.json`, scaled to 900 queues per stage, ran on nine brokers of 2 cores. Both builds have the 16 reads.
+
+| Commits/s offered | Without the rounds and limits | With them |
+|---|---|---|
+| 180,000 | 131,000, p99 22 s, 128 µs, 9.4 KB | 180,000, p99 1.2 s, 95 µs, 7.0 KB |
+| 260,000 | 92,000, 185 µs, 11.2 KB | 234,000, 74 µs, 7.1 KB |
+
+07bf5f9 and c63fb608, which also has a cheaper data path, alternated three times **on disk** at 160,000 commits/s. Their p99 was 9.4, 1.6 and 0.62 s against
+4.4, 0.18 and 0.14 s. The host withheld 48 and 79 CPU seconds from the first pair.
+
+## Which waiting deliveries limit sends
+
+`simulate-fleet --brokers 12 --speed-ratio 1.2 --max-round-trip-ms 10 --rate 900,1200,1500,1800 --warmup 20`; commits/s at the last two rates.
+
+| Rule | Without any | With it |
+|---|---|---|
+| Only those with credit | 2,083, 2,115 | 2,137, 2,133 |
+| Also all without credit (rejected: slow workers would stop their producers) | The same | 2,254, 2,284 |
+| Without credit, if leases last under 32 delays of a saturated loop; a later build | 2,421, 2,302 | 2,479, 2,291 |
+| Under 128 delays (kept) | The same | 2,573, 2,517 |
+
+We had expected the first rule to suffice. The price of the last is that a queue with too few fast workers cannot grow its backlog on a loop that
+other queues saturate. The rate of a bulk load into such a queue was not measured.
+
+## What still misses
+
+**`overload`.** Quiet messages wait for the saturated loops that hold their followers and connections (`loop`, 63% in the first row). Shards of their own,
+tried above, do not avoid those. Shorter rounds help, but cost the main job its peak.
+
+| Rounds | Peak | Overload | Quiet p99 | Remark |
+|---|---|---|---|---|
+| 4 ms, 15 s of overload | 191,000 | 91% | 191 ms | |
+| 4 ms | 131,000 | 114% | 250 ms | A light scenario ran on other cores. The low peak is unexplained. |
+| 2 ms, 15 s | 164,000 | 66% | 76 ms | The host withheld 147 CPU seconds. One shard had 29% of the load and was not split, for an unknown reason. |
+
+**`steady-drain`** had 55 to 127% of the mean, all waiting for `dispatch`. The lowest seconds are the last, when some shards have finished. Eight shards per
+broker gave 48 to 138%, with two splits during the drain. Four read batches of 8 keys gave 64 to 124%, on a later build.
+
+**Live traffic in `deep-backlog --scale 0.25`,** on disk. Rows marked * ran on a busy host.
+
+| Variant | Load: sends/s, live p99, cause | Drain: commits/s, live p99, cause |
+|---|---|---|
+| Default* | 81,000, 236 ms, `write_buffer` | 176,000, 367 ms, `read` |
+| Reader, checkpoint and RocksDB threads at a lower priority* | 72,000, 136 ms, `loop` | 132,000, 324 ms, `loop` |
+| Default: eight read batches of 32 keys per loop | 59,000, 406 ms, `flush` | 85,000, 231 ms, `loop` |
+| One of 32 | 69,000, 795 ms, `flush` | 38,000, 45 ms |
+| Two of 8, rounds of 2 ms | 65,000, 807 ms, `flush` | 55,000, 74 ms |
+| Four of 8, store writes of 100 MB/s | 31,000, 205 ms, `write_buffer` | 68,000, 87 ms |
+
+Fewer reads in flight (`MAX_BATCHES_IN_FLIGHT` and `MAX_BATCH_KEYS` in `ReadBatcher`) meet the drain's latency target. They were not kept: by reasoning,
+32 reads per iteration would cap the state reads of a loop with long iterations, and that was not measured on a fleet.
+
+**Still met, on tmpfs:** `many-outputs` with a quiet p99 of 95 ms, `constant-backlog-15` and `-60` with 21 and 78 s, and `overloaded-shard` with 10 s.
+On disk and with ParallelGC in the load process, `many-outputs` missed with 166 ms, 81% of it in `client_loop`.

@@ -88,8 +88,10 @@ On that machine `overloaded-shard` spread after 9 s.
 
 ## Open
 
-- The runs of e25c3554 miss by far, and two did not reach the offered rate. The queue had only 16 to 18 shards on 12 brokers and the
-  controller hardly acted, so an uneven spread is the first suspect. Their attribution was not kept.
+- The runs of e25c3554 miss by far, and their attribution was not kept. We suspected their 16 to 18 shards, probably wrongly. Three later runs
+  had 17 shards each. On one shared disk, p99 was 6.8 and 7.8 s, and all of the slowest 1% waited for `flush`, for up to 2 s. On tmpfs it was 183 ms.
+  The second run on disk had two remedies that did not suffice: held entries, which write fewer bytes, and the changes in `flow-control.md`.
+  The split planner was not changed.
 - The third and fourth runs miss too. Their slowest messages waited for loops (90% and 47%) and flushes (8% and 37%). The median rose too, which
   splits cannot explain. The responsible change was not identified, and no remedy was tried.
 - In step 1, about a third of the children had no leader for one election timeout. The cause was not found.
