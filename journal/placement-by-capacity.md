@@ -72,6 +72,39 @@ may. That change has not run on real machines at this size.
 A `queue-spread` run on oversubscribed cores ended with one broker at 2.4 times the mean, probably because all loops were 80% busy and so no
 broker had spare capacity. A broker that has never been saturated or stalled may now always lead the mean load.
 
+## Brief stalls
+
+A later run on 200 machines held 1.2 million commits/s, but had stalls of 2.5 to 4.3 s, and 43 and 21 changes a minute. About four hosts a
+minute lost 1.2 to 2.2 of their 4 cores for 5 to 30 s. The longest stalls coincided with the evacuations, so we suspected those. Half of
+the changes then rebalanced the receivers.
+
+`simulate-fleet --speed-ratio 1.2 --queues 200 --clients 6 --rate 500,500,500 --duration 20 --warmup 10 --slowdown-interval 20` reproduces
+both misses. Each figure is one seed, from seed 1.
+
+| Option | Changes in 60 s | Longest stall, s |
+|---|---|---|
+| Before | 27, 32, 24 | 4.7, 3.9, 6.0 |
+| No reaction to stalls | 0 | 4.8 |
+| No balancing below 1.6 times the fair load, unless saturated | 18 | 5.2 |
+| A: that tolerance only for a stalled broker's peers that show no queueing | 17 | 4.7 |
+| B: no load onto a broker that stalled in the last 2 s, and no split to balance it | 26 | 4.7 |
+| **A and B** | **19, 16, 19** | **4.2, 3.8, 5.4** |
+| Transfer only to a follower that is at most one tick behind | 27 | 5.2 |
+| Detect a stall after 1 s instead of 2 | 31, 28 | 5.3, 4.0 |
+| After 6 s; slow heartbeats still count after 5 | 25 | 5.2 |
+| A and B, with detection after 7 s, and after 8 s for heartbeats | 12, 10 | 5.2, 4.6 |
+
+- **The suspicion was wrong in the simulator:** stalls are as long without any reaction. A grant, a commit and its transfer cross the slow host
+  several times, and the first leadership leaves about 4 s after the slowdown begins.
+- The general tolerance would also leave a healthy cluster uneven. B gains nothing measurable here. It stays because the real run moved
+  two shards onto a stalled broker, and paused another for 830 ms to split it.
+- Later detection nearly reaches 10 changes a minute, but raised the worst p99 from 3.3 and 2.7 s to 3.6 and 3.5 s, and leaves too little of the 10 s in which a
+  paused broker must be relieved. Otherwise each stall costs about four transfers, and two or three when the load returns.
+- With `--brokers 9 --rate 400,400,400 --duration 10 --warmup 20 --pause-at 12`, the last p99 went from 451 to 469 ms for `--pause 18/30`,
+  and from 4.5 to 3.4 s for `300/400`, against 463 ms without a pause. In the latter the first transfer comes after 7 s, and the backlog is still draining.
+- At 2.2 million commits/s, the three brokers with the tail had all received shards from stalled neighbours, and had 0.1 to 0.5 cores idle at worst. A
+  broker's shards have only about four peers, so its load cannot spread further by transfers.
+
 ## Open
 
 - In the simulator at 1,200 sends/s, three seeds made 9, 36 and 47 changes in the minute after the ramp, and ended with p99 of 1.0, 2.1 and 9.5 s.
