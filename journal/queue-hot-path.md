@@ -16,7 +16,7 @@ run's CPU or allocation per commit. Unchanged code differed by up to 0.15 µs be
 | Own SipHash-2-4; the signatures are unchanged | 0.97 | 0.26 to 0.51 | 730 | 73, for the handle |
 | Open-addressing key table; an entry and its key bytes instead of five objects | 1.07 | 0.85 to 1.04 | 290 | 240 |
 | A worker's leases in a linked list | 0.49 | 0.12 to 0.21 | | |
-| Lease timers sorted only after a tick | 0.18 | 0.22 to 0.30 | | |
+| Lease timers sorted only after a tick (reverted) | 0.18 | 0.22 to 0.30 | | |
 | Meters updated once per batch | 0.14 | 0.01 to 0.06 | | |
 | Key and queue rows encoded by hand | 1.52, 1.61 | 1.02 | 810 | 36 |
 | Those rows collected in an array, then copied | 1.02 | 0.89 to 0.95 | | |
@@ -31,6 +31,7 @@ Load sampling costs 0.02 µs and was left alone.
 
 The key table gains little time, because its keyed hash costs 0.17 µs. The unsorted timer list shows no gain at this rate, where the
 leases of one millisecond already shared a tree node. It should save a node per lease on a quiet shard, which was not measured.
+It was reverted: `queue-hot-path-unsorted-timers.patch`.
 
 ## Variants
 

@@ -189,14 +189,6 @@ public final class KeyEntry {
     return failedAttempts > 0;
   }
 
-  /** Returns the shard clock time at which the lease or the backoff ends, or 0 if neither can. */
-  long getDueMs() {
-    if (lease == null) {
-      return retryAtMs;
-    }
-    return lease.prepared ? 0 : lease.deadlineMs;
-  }
-
   boolean isReady() {
     return messageCount > 0 && lease == null && retryAtMs == 0 && !parked && !suspended;
   }

@@ -191,7 +191,8 @@ public final class KeyTable {
     if (entry.retryAtMs != 0 && entry.retryAtMs <= metadata.getClockMs()) {
       entry.retryAtMs = 0;
     }
-    timers.updateTimer(entry);
+    long dueMs = entry.lease != null ? entry.lease.deadlineMs : entry.retryAtMs;
+    timers.setTimer(entry, entry.isPrepared() ? 0 : dueMs);
     if (entry.isReady() && !entry.inReadyList) {
       if (pager.admitReadyKey(entry)) {
         addReadyKey(entry);
@@ -310,7 +311,7 @@ public final class KeyTable {
       if (entry.pinCount == 0 && entry.uncommittedBatch == 0) {
         index.removeEntry(entry);
         entry.queue.unlinkResidentKey(entry);
-        timers.cancelTimer(entry);
+        timers.setTimer(entry, 0);
         pager.onKeyEvicted(entry);
         entry.queue.calibrateDepth();
       }

@@ -11,8 +11,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The lease deadlines and backoff ends of the keys in memory, on the shard clock. A new timer joins
- * an unsorted list. Only those that still exist after a tick, or when one is due, are sorted.
+ * The lease deadlines and backoff ends of the keys in memory, on the shard clock. The keys of one
+ * millisecond form a linked list, so most changes do not touch the sorted map.
  */
 final class KeyTimers {
   /** The keys that are due at one time, in the order of their insertion. */
@@ -31,13 +31,7 @@ final class KeyTimers {
   private final Consumer<KeyEntry> dueHandler;
   private final CoalescingTimer timer;
   private final NavigableMap<Long, Bucket> buckets = new TreeMap<>();
-  private final Bucket unsortedKeys = new Bucket(0);
-
-  /**
-   * When the unsorted keys are sorted at the latest, or 0 if none was added since the last sort.
-   */
-  private long sortAtMs;
-
+  private Bucket recentBucket = new Bucket(0);
   private long scheduledMs = Long.MAX_VALUE;
 
   KeyTimers(ShardRuntime runtime, ShardMetadata metadata, Consumer<KeyEntry> dueHandler) {
@@ -48,41 +42,29 @@ final class KeyTimers {
   }
 
   boolean isEmpty() {
-    return buckets.isEmpty() && unsortedKeys.first == null;
+    return buckets.isEmpty();
   }
 
-  /** Sets the timer of {@code entry} to {@link KeyEntry#getDueMs}. */
-  void updateTimer(KeyEntry entry) {
-    long dueMs = entry.getDueMs();
+  /** Replaces the timer of {@code entry}. A {@code dueMs} of 0 cancels it. */
+  void setTimer(KeyEntry entry, long dueMs) {
     Bucket bucket = entry.timerBucket;
-    if (dueMs == 0) {
-      cancelTimer(entry);
-    } else if (bucket == null || bucket.dueMs != dueMs) {
-      if (bucket != unsortedKeys) {
-        cancelTimer(entry);
-        linkEntry(entry, unsortedKeys);
+    if (bucket != null) {
+      if (bucket.dueMs == dueMs) {
+        return;
       }
-      if (sortAtMs == 0) {
-        sortAtMs = metadata.getClockMs() + runtime.timing.tickMs();
-      }
-      scheduleTimer(Math.min(dueMs, sortAtMs));
+      unlinkEntry(entry, bucket);
+    }
+    if (dueMs != 0) {
+      linkEntry(entry, getBucket(dueMs));
+      scheduleTimer(dueMs);
     }
   }
 
-  void cancelTimer(KeyEntry entry) {
-    if (entry.timerBucket != null) {
-      unlinkEntry(entry, entry.timerBucket);
+  private Bucket getBucket(long dueMs) {
+    if (recentBucket.dueMs != dueMs || recentBucket.first == null) {
+      recentBucket = buckets.computeIfAbsent(dueMs, Bucket::new);
     }
-  }
-
-  private void sortKeys() {
-    sortAtMs = 0;
-    for (KeyEntry entry = unsortedKeys.first; entry != null; entry = unsortedKeys.first) {
-      cancelTimer(entry);
-      if (entry.getDueMs() != 0) {
-        linkEntry(entry, buckets.computeIfAbsent(entry.getDueMs(), Bucket::new));
-      }
-    }
+    return recentBucket;
   }
 
   private static void linkEntry(KeyEntry entry, Bucket bucket) {
@@ -112,7 +94,7 @@ final class KeyTimers {
     entry.timerBucket = null;
     entry.previousInBucket = null;
     entry.nextInBucket = null;
-    if (bucket.first == null && bucket != unsortedKeys) {
+    if (bucket.first == null) {
       buckets.remove(bucket.dueMs);
     }
   }
@@ -126,7 +108,6 @@ final class KeyTimers {
 
   /** Handles one page of keys per commit, so that a mass expiry leaves room for other work. */
   private void fireDueTimers() {
-    sortKeys();
     long nowMs = metadata.getClockMs();
     for (int count = 0; !buckets.isEmpty() && buckets.firstKey() <= nowMs; count++) {
       if (count == runtime.sizes.pageRows()) {
@@ -134,7 +115,7 @@ final class KeyTimers {
         return;
       }
       KeyEntry entry = requireNonNull(buckets.firstEntry().getValue().first);
-      cancelTimer(entry);
+      setTimer(entry, 0);
       dueHandler.accept(entry);
     }
     scheduledMs = Long.MAX_VALUE;
