@@ -54,6 +54,9 @@ from 3.1 to 3.5%, and the total from 47.2 to 47.5 µs and from 49.6 to 46.1 µs.
 At that rate, codecs, dispatch and the handling of sends take 13-14% of the brokers' CPU, about 6.5 µs per commit, without Netty and
 the kernel. Encoding grants takes 2.1%, decoding requests under 2%, and the hand-offs between loops about 1%.
 
+`CommitHandler` had its own copy of the constant commit response, so the frame writer did not recognize it and used Protocol Buffers.
+Encoding responses was 5% of the 3.3 KB allocated per commit in one profile at 183,000 commits/s. It now uses the shared constant.
+
 ## Malformed input
 
 `MutatedFrameTest` changes the bytes of valid frames and executes what still decodes. Jazzer 0.22.1 ran the same two entry points and

@@ -1,6 +1,7 @@
 package dev.tiller.queue.lease;
 
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.Responses;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.packed.CommitView;
@@ -27,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 /** Accepts or refuses commits. The reply to an accepted one waits until every output is stored. */
 public final class CommitHandler {
   private static final int LATENCY_SAMPLE_INTERVAL = 61;
-  private static final Response COMMITTED =
-      Response.newBuilder().setCommit(CommitResult.getDefaultInstance()).build();
 
   private final ShardRuntime runtime;
   private final GrowthLimiter growth;
@@ -210,7 +209,7 @@ public final class CommitHandler {
   }
 
   private Runnable createReply(Call call) {
-    Runnable reply = () -> call.respond(COMMITTED);
+    Runnable reply = () -> call.respond(Responses.COMMITTED);
     if (commitCount++ % LATENCY_SAMPLE_INTERVAL != 0) {
       return reply;
     }
