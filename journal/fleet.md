@@ -177,7 +177,7 @@ Two earlier single runs each found a wrong guess:
 
 ### 200 brokers
 
-One run of 1c8ea932; `docs/performance.md` has the figures. 07bf5f9 had p99 9 to 20 s at 800,000 commits/s, and 28 to 48 s at a saturation of 1.05
+One run of 1c8ea932, at 320 and 268 µs per commit, with 1,800 expired leases at saturation. 07bf5f9 had p99 9 to 20 s at 800,000 commits/s, and 28 to 48 s at a saturation of 1.05
 million, on other machines. Now p99 is 1.3 s and 67 to 95 s, and the saturation is the same.
 
 - The commit rate was level within two seconds of the step to 1.2 million, so the limit is not a slow collapse.
@@ -187,3 +187,30 @@ million, on other machines. Now p99 is 1.3 s and 67 to 95 s, and the saturation 
 - The controller made 793 changes in two minutes, most of them between neighbours that share replicas. A slow broker keeps its follower work.
 
 Not tried at this size: d0c51044's placement, a frame spacing above 40 ms, fewer loops, moving followers off slow brokers, and assigning workers to shards.
+
+## The rebuilt data path
+
+### 24 brokers
+
+Two runs of d8ad7dd on the same machines, in this order, for 20 s per rate. Both held every rate, verified, and had no controller change. The
+previous build had saturated at 181,000 to 198,000 commits/s on other machines.
+
+| At 144,000, 220,000 and 300,000 commits/s | p99, ms | CPU per commit, µs | Frames sent per commit |
+|---|---|---|---|
+| Default settings | 203, 365, 438 | 173, 129, 102 | 1.89, 1.18, 0.84 |
+| `loop-count=2`, and deferral from 64 KiB/s | 202, 289, 528 | 147, 110, 89 | 1.74, 1.03, 0.64 |
+
+The second saves 13 to 15% of the CPU time, but has no better tail, and four loops reach a higher peak on three brokers. The defaults stay. Packets
+per second hardly depend on the rate (13,000 to 14,000 per machine), so the cost per commit falls as the rate rises.
+
+### 200 brokers
+
+`docs/performance.md` has the run of 4445516, and `transfer-grid.md` the same build with direct transfers, which reached 2.01 million. So the grid
+is the smaller part of the gain over 1.06 million. The rest is the data path, worker assignment, the spreading of queue lookups and the new admission
+of sends together, on other machines; they were not separated at this size.
+
+- A profile of two brokers at 1.2 million had 41% in the loops' system calls and wake-ups, 19% in codecs and Netty, 11% in the flusher and 11% in queue logic.
+- We first guessed that the stalls of 2.5 to 4.3 s were checkpoints. The CPU logs of the seven brokers that we examined refute that: each had 1.2 to 2.2
+  cores stolen by its host at the time. Its loops paused for 0.1 to 0.3 s and its replication took 0.5 to 2.8 s, which a message crosses several times.
+- About half of the controller's changes evacuated those brokers, and the others rebalanced the receivers. `placement-by-capacity.md` has the remedies
+  that were tried in the simulator afterwards. The one that was kept removes a third of the changes there, and has not run at this size.
