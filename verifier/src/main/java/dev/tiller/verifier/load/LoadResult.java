@@ -66,6 +66,7 @@ public record LoadResult(
               sum.plan().schedule().steps().get(index),
               total.steps().get(index),
               sum.brokerUsage().get(index),
+              sum.part().count(),
               attributor.attributeStep(index)));
     }
     Verdict verdict = EffectChecker.checkEffects(sum.effects());

@@ -35,7 +35,11 @@ public record StepResult(
   public record Latency(double p50, double p99, double p999, double max) {}
 
   public static StepResult compute(
-      Interval interval, Measurements.Step step, BrokerUsage usage, Attribution attribution) {
+      Interval interval,
+      Measurements.Step step,
+      BrokerUsage usage,
+      int partCount,
+      Attribution attribution) {
     Histogram latenciesUs = step.decodeLatencies();
     double commitCount = (double) step.commitCount();
     return new StepResult(
@@ -50,7 +54,7 @@ public record StepResult(
         toMillis(step.maxStallUs()),
         divideIncrease(usage, commitCount * 1000, MetricNames.CPU_TIME_NS),
         divideIncrease(usage, commitCount, MetricNames.ALLOCATED_BYTES),
-        divideIncrease(usage, commitCount * 1000, MetricNames.CLIENT_CPU_TIME_NS),
+        divideIncrease(usage, commitCount * 1000 / partCount, MetricNames.CLIENT_CPU_TIME_NS),
         divideIncrease(usage, commitCount, MetricNames.WAL_BYTES, MetricNames.CHECKPOINT_BYTES),
         divideIncrease(usage, commitCount, MetricNames.SENT_BYTES),
         divideIncrease(usage, commitCount, MetricNames.RECEIVED_BYTES),

@@ -64,6 +64,7 @@ public record HistoryReport(
             plan.getLoad().schedule().steps().get(0),
             totals.steps().get(0),
             Json.MAPPER.readValue(usageFile.toFile(), BrokerUsage.class),
+            1,
             measurements.computeAttribution(brokerSamples)),
         verdict,
         totals.countEvents(Event.SAVED_SEND),
