@@ -214,3 +214,14 @@ of sends together, on other machines; they were not separated at this size.
   cores stolen by its host at the time. Its loops paused for 0.1 to 0.3 s and its replication took 0.5 to 2.8 s, which a message crosses several times.
 - About half of the controller's changes evacuated those brokers, and the others rebalanced the receivers. `placement-by-capacity.md` has the remedies
   that were tried in the simulator afterwards. The one that was kept removes a third of the changes there, and has not run at this size.
+
+### Power loss on 12 brokers
+
+The commit protocol had changed, so one run of 272a8da repeated the power losses on real machines: 12 brokers with `buffered-wal`, whose unflushed
+writes were discarded, with the grid on and 40,000 commits/s. It verified 5.5 million commits, and no send was refused or of unknown outcome.
+
+| Fault | Longest stall |
+|---|---|
+| One broker loses power; then the controller's | 1.6 s; 2.1 s |
+| A zone is cut off for 12 s | 2.8 s |
+| All brokers lose power, and start again 3 s later | 10.6 s |
