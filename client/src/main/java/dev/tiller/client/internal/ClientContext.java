@@ -29,9 +29,6 @@ import java.util.random.RandomGenerator;
  * belong to the loop.
  */
 public final class ClientContext {
-  /** A smaller cluster can afford the pings, which detect a failed link sooner than watches. */
-  private static final int MIN_BROKERS_FOR_WATCHES = 10;
-
   private final ClientEnvironment environment;
   private final ClientSettings settings;
   private final Interceptor interceptor;
@@ -58,7 +55,12 @@ public final class ClientContext {
             environment.loop(), environment.network(), new ClusterPin(hello), settings.router());
     waits = new WaitSampler(environment.loop(), waitLog);
     router = new ShardRouter(pool, settings.bootstrapAddresses(), waits);
-    leaderWatches = new LeaderWatches(pool, router.getTable(), MIN_BROKERS_FOR_WATCHES);
+    leaderWatches =
+        new LeaderWatches(
+            pool,
+            router.getTable(),
+            settings.tuning().minWatchBrokers(),
+            settings.tuning().minIdlePings());
     queues = new QueueDirectory(environment.loop(), router, settings.requestTimeoutMs());
     renewalTimers = new BatchedTimers(environment.loop());
     handlerIsolation = new HandlerIsolation(environment.loop());

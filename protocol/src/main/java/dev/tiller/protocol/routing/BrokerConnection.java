@@ -36,9 +36,6 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
   /** A large request delays the answer to a ping behind it. This is the slowest link allowed. */
   private static final int MIN_BYTES_PER_MS = 1024;
 
-  /** A connection may become dormant after this many pings without deliveries: about 10 s. */
-  private static final int MIN_IDLE_PINGS = 16;
-
   private static final RequestBody PING =
       ProtobufRequest.of(Request.newBuilder().setPing(Ping.getDefaultInstance()));
 
@@ -300,12 +297,9 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
   }
 
   private boolean tryBecomeDormant() {
-    if (idlePingCount < MIN_IDLE_PINGS) {
-      idlePingCount++;
-      return false;
-    }
     if (!List.copyOf(pendingRequests.values()).stream()
-        .allMatch(pending -> pending.handler().tryWaitWithoutPings())) {
+        .allMatch(pending -> pending.handler().tryWaitWithoutPings(idlePingCount))) {
+      idlePingCount++;
       return false;
     }
     silenceMs = 0;

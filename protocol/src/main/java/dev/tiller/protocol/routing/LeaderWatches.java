@@ -18,22 +18,29 @@ public final class LeaderWatches {
   private final ConnectionPool pool;
   private final RoutingTable table;
   private final int minBrokerCount;
+  private final int minIdlePings;
   private final Set<Watch> pendingWatches = new HashSet<>();
 
-  /** Creates an instance that watches nothing in a cluster of under {@code minBrokerCount}. */
-  public LeaderWatches(ConnectionPool pool, RoutingTable table, int minBrokerCount) {
+  /**
+   * Creates an instance that watches nothing in a cluster of under {@code minBrokerCount}, or
+   * before a connection has sent {@code minIdlePings} pings without a delivery.
+   */
+  public LeaderWatches(
+      ConnectionPool pool, RoutingTable table, int minBrokerCount, int minIdlePings) {
     this.pool = pool;
     this.table = table;
     this.minBrokerCount = minBrokerCount;
+    this.minIdlePings = minIdlePings;
   }
 
   /**
    * Makes sure that {@code leaderAddress} is pinged as soon as a follower of {@code shard} loses
-   * that leader. Returns false if no follower can be asked.
+   * that leader. Returns false below the thresholds, or if no follower can be asked.
    */
-  public boolean tryWatchLeader(ShardLocation shard, String leaderAddress) {
+  public boolean tryWatchLeader(ShardLocation shard, String leaderAddress, int idlePingCount) {
     int leaderId = shard.getTargetId();
-    if (table.getAddresses().size() < minBrokerCount
+    if (idlePingCount < minIdlePings
+        || table.getAddresses().size() < minBrokerCount
         || !leaderAddress.equals(table.findAddress(leaderId))) {
       return false;
     }
@@ -68,8 +75,8 @@ public final class LeaderWatches {
           }
 
           @Override
-          public boolean tryWaitWithoutPings() {
-            return true;
+          public boolean tryWaitWithoutPings(int idlePingCount) {
+            return idlePingCount >= minIdlePings;
           }
         });
   }

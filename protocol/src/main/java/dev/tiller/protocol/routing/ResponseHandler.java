@@ -15,10 +15,11 @@ public interface ResponseHandler {
   void onResponse(Response response);
 
   /**
-   * Called when the request's connection has long been idle. Returns whether the request would
-   * learn of the broker's failure without that connection's pings.
+   * Called before a ping of the request's connection, which has sent {@code idlePingCount} pings
+   * since its last delivery. Returns whether the request would learn of the broker's failure
+   * without that connection's pings.
    */
-  default boolean tryWaitWithoutPings() {
+  default boolean tryWaitWithoutPings(int idlePingCount) {
     return false;
   }
 

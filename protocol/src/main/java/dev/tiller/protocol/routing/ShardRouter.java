@@ -315,8 +315,8 @@ public final class ShardRouter {
     }
 
     @Override
-    public boolean tryWaitWithoutPings() {
-      return handler.tryWaitWithoutPings();
+    public boolean tryWaitWithoutPings(int idlePingCount) {
+      return handler.tryWaitWithoutPings(idlePingCount);
     }
 
     @Override

@@ -125,7 +125,9 @@ public final class SimulatedCluster {
             defaults.targetRunMs(),
             defaults.recallDelayMs(),
             defaults.errorRetryMs(),
-            defaults.receiveLingerMs());
+            defaults.receiveLingerMs(),
+            scheduler.drawValue(2, defaults.minWatchBrokers()),
+            scheduler.drawValue(0, 0, 1));
     return createClient(
         thread,
         new ClientSettings(

@@ -140,8 +140,10 @@ final class ShardSubscription implements ResponseHandler {
   }
 
   @Override
-  public boolean tryWaitWithoutPings() {
-    return answered && address != null && context.getLeaderWatches().tryWatchLeader(shard, address);
+  public boolean tryWaitWithoutPings(int idlePingCount) {
+    return answered
+        && address != null
+        && context.getLeaderWatches().tryWatchLeader(shard, address, idlePingCount);
   }
 
   @Override
