@@ -85,7 +85,7 @@ two. We assume contention on the host, although it reported only 8 to 26 s of wa
 one slow second. **A cold start at full load is the weak point**: on a slow machine it leaves a backlog that lasts minutes.
 
 `--ramp` takes the start out of the measurement, as the Kafka benchmark's warm-up rate does; it does not make a start faster. With it, the
-five-minute p99 follows the steal time (`docs/performance.md`). Even 80,000 commits/s missed 100 ms while the host withheld three or four cores.
+five-minute p99 follows the steal time ([below](#release-010)). Even 80,000 commits/s missed 100 ms while the host withheld three or four cores.
 
 **Five minutes of Kafka failed.** Its peak would write 270 GB, so we set a retention of 25 s. After ten minutes its brokers had written
 about 70% of the run's bytes, and we stopped it. The file system discards deleted blocks and the host was busy, so we do not count that
@@ -141,7 +141,61 @@ Timed in the same way, these showed no gain beyond the spread: connections on th
 recall timeout, both retunings of frame spacing, both rules for the low throttle margin, a WAL of constant size, prefetching, timer
 buckets, overwriting the state cache, the ordered index, huge pages and larger heap regions.
 
-## Not tried
+## Release 0.1.0
+
+These figures precede the [rebuilt data path](data-path.md). Tiller and Kafka 4.4 with transactions alternated three times on the setup
+above, with 6 to 10 s per rate. Every run verified every effect.
+
+| | Tiller | Kafka, fsync on | Target | |
+|---|---|---|---|---|
+| p99 at 100,000 commits/s offered | 97, 79, 92 ms | 4.0, 3.5, 3.9 s | | |
+| p99 at 120,000 commits/s | 122, 109, 101 ms | Not reached | 100 ms at twice Kafka's peak | Missed |
+| Short peak at any latency, thousand commits/s | 164, 159, 159 | 89, 99, 91; tuned further, 106 and 110 | | |
+| The same on tmpfs | 166, 172, 181 | 233, 261, 260, of 260 offered | Three times Kafka | Missed |
+| Broker CPU per commit at the peak on disk | 62, 59, 59 µs | 79, 46, 47 µs | 17 µs | Missed |
+| The same on tmpfs | 63, 59, 54 µs | 38, 32, 32 µs | | |
+| p50 at 2,000 sends/s | 4.5, 4.0, 4.2 ms | 552 ms | 3 ms | Missed |
+| p99 at 2,000 sends/s | 7.7, 7.1, 8.0 ms | 754 ms | 10 ms | Met |
+| Stall after `kill -9` at 98,000 commits/s | 364, 298, 375 ms | Not measured | 1 s | Met |
+| Time with p99 above 100 ms after `kill -9` at 84,000 commits/s | 1 s | Not measured | 5 s | Met |
+
+Five-minute runs of Tiller, with the CPU time that the host withheld:
+
+| Commits/s offered | Warm-up | Thousand commits/s | p50 | p99 | Steal time, s |
+|---|---|---|---|---|---|
+| 80,000 | Ramp | 80, 80, 80 | 150, 62, 30 ms | 7,143, 238, **63** ms | 1,495, 983, 29 |
+| 100,000 | Ramp | 100 | 48 ms | 126 ms | 182 |
+| 100,000 | Full rate | 100, 100 | 37, 41 ms | 266, 129 ms | 132, 143 |
+| 100,000, on another machine | Full rate | 79, 103, 100 | 29 s, 35 ms, 30 ms | 77 s, 25 s, **59 ms** | |
+| 160,000 | Ramp | 144, 110, 124 | 16, 52, 43 s | 48, 107, 87 s | 370, 682, 489 |
+
+At saturation, a commit took 64, 75 and 72 µs of CPU and 9.5 to 9.9 KB of disk writes.
+
+Kafka ran after each saturated run, for the 55 s that the disk could hold, with 110,000 commits/s offered. It made 50,000, 78,000 and
+76,000 commits/s at 121, 88 and 89 µs each, with steal times of 395, 50 and 104 s. Its five-minute peak is not measured.
+
+The files in `workloads/variants` each ran three times on the same cores and disk, with `--warmup 9 --duration 4` and three rising
+rates, while the host limited the main job to 140,000 commits/s. Latency is that of the middle rate: 100,000 commits/s, or 1,400 with
+256 KiB payloads. The last rate is in thousands of commits/s, at any latency. Every effect was verified.
+
+| Variant | p50, ms | p99, ms | Offered | Reached |
+|---|---|---|---|---|
+| 100 B payloads | 23, 19, 26 | 47, 39, 54 | 260 | 257, 255, 222 |
+| 256 KiB payloads | 20, 11, 15 | 39, 35, 249 | 2.6 | 1.6, 2.0, 1.7, which writes 1.4 to 1.6 GB/s |
+| One queue | 55, 142, 89 | 209, 504, 762 | 170 | 118, 118, 124 |
+| 10,000 queues | 50, 165, 70 | 173, 1,540, 148 | 170 | 135, 117, 124 |
+| Outputs to the same key | 31, 44, 41 | 61, 78, 84 | 170 | 153, 147, 140 |
+| Named producers only | 133, 114, 120 | 643, 428, 416 | 170 | 109, 111, 116 |
+| 49 outputs per commit | 122, 95, 230 | 276, 510, 438 | 140 | 108, 120, 102 |
+
+`freight-peak.json` on five brokers of 4 cores ran its full two minutes and burst at 74,000 commits/s, with p99 above 100 ms in 4 of
+those seconds. In three runs of 6 s per rate, p99 was 59, 69 and 350 ms at 80,000 commits/s, and 87, 101 and 142 ms at 100,000, where
+the disk took 1.1 GB/s. The host withheld CPU during the slowest of them.
+
+At 160,000 commits/s on three brokers, a commit took 59 µs of CPU, 8.6 KB of disk writes, 0.012 flushes and 9.0 KB of sent bytes.
+That bounded the rate at 203,000 commits/s for 12 cores, and at 175,000 to 220,000 for a disk of 1.5 to 1.9 GB/s.
+
+## Not tried before release 0.1.0
 
 Assigning shards to loops by measured load; one transfer request for all shards of a destination broker; native epoll; and polling instead
 of sleeping at low rates. A broker that holds both shards of an unstaged output still writes the body twice.
