@@ -56,7 +56,10 @@ class LegacyBodyTest {
     cluster.loop.advanceMs(CLEANING_TIME_MS);
 
     int queueId = queueDeleted ? Catalog.SYSTEM_DEAD_LETTER_QUEUE_ID : BILLING;
-    assertThat(cluster.subscribeWorker(queueId, 1).drainMessages()).containsExactly("decided");
+    TestWorker worker = cluster.subscribeWorker(queueId, 1);
+    cluster.failOver(queueId);
+
+    assertThat(worker.drainMessages()).containsExactly("decided");
     assertThat(destination.countRows(Tables.BODY)).isZero();
     assertThat(destination.countRows(Tables.BODY_MARKER)).isZero();
   }
@@ -72,6 +75,7 @@ class LegacyBodyTest {
         ShardAdminRequest.newBuilder().setPurgeQueue(PurgeQueue.getDefaultInstance()));
 
     assertThat(destination.countRows(Tables.BODY)).isZero();
+    assertThat(destination.countRows(Tables.BODY_MARKER)).isZero();
   }
 
   private void writeBody(long number, String body) {

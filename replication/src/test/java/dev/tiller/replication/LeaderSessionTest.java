@@ -179,8 +179,10 @@ class LeaderSessionTest {
     insertRowsUntilOverloaded();
     cluster.advanceMs(5000);
     assertThat(store.isOverloaded()).isTrue();
-    assertThat(follower.getMetric("buffer.bytes"))
-        .isLessThan(2 * SETTINGS.checkpoints().maxBufferBytes());
+    for (TestBroker stalled : List.of(follower, cluster.getBroker(3))) {
+      assertThat(stalled.getMetric("buffer.bytes"))
+          .isLessThan(2 * SETTINGS.checkpoints().maxBufferBytes());
+    }
 
     follower.checkpointThread.resume();
     cluster.waitUntil(() -> !store.isOverloaded());

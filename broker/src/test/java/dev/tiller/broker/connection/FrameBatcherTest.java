@@ -3,11 +3,14 @@ package dev.tiller.broker.connection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.protocol.FrameBatcher;
 import dev.tiller.protocol.FrameSpacing;
 import dev.tiller.protocol.Responses;
-import dev.tiller.protocol.packed.ResponseReader;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestReader;
 import dev.tiller.protocol.wire.CommitResult;
+import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.testsupport.ManualEventLoop;
 import dev.tiller.transport.buffer.SharedBuffer;
@@ -20,7 +23,7 @@ class FrameBatcherTest {
       Response.newBuilder().setCommit(CommitResult.getDefaultInstance()).build();
 
   private final ManualEventLoop loop = new ManualEventLoop();
-  private final List<List<Long>> frames = new ArrayList<>();
+  private final List<ByteString> frames = new ArrayList<>();
   private FrameBatcher batcher =
       new FrameBatcher(loop, new FrameSpacing(10, 32), this::recordFrame);
   private int requestCount;
@@ -36,15 +39,15 @@ class FrameBatcherTest {
   void slowRequestsShareFramesInOrder() {
     recordLatencies(COMMITTED, 42);
     addRequestEachMs(64);
-    assertThat(frames).extracting(List::size).containsExactly(1, 15, 16, 16, 16);
-    assertThat(frames.stream().flatMap(List::stream)).isSorted();
+    assertThat(listRequestIds()).extracting(List::size).containsExactly(1, 15, 16, 16, 16);
+    assertThat(listRequestIds().stream().flatMap(List::stream)).isSorted();
   }
 
   @Test
   void responsesAdoptTheIntervalOfRequestsUpToTheCap() {
     batcher.adoptInterval(255);
     addRequestEachMs(64);
-    assertThat(frames).extracting(List::size).containsExactly(1, 31, 32);
+    assertThat(listRequestIds()).extracting(List::size).containsExactly(1, 31, 32);
   }
 
   @Test
@@ -65,7 +68,7 @@ class FrameBatcherTest {
     addRequests(40);
     loop.advanceMs(32);
     addRequests(1);
-    assertThat(frames).extracting(List::size).containsExactly(1, 41, 1);
+    assertThat(listRequestIds()).extracting(List::size).containsExactly(1, 41, 1);
   }
 
   @Test
@@ -135,18 +138,25 @@ class FrameBatcherTest {
 
   private void addRequests(int count) {
     for (int index = 0; index < count; index++) {
-      batcher.addResponse(++requestCount, Responses.EMPTY, 0);
+      batcher.addRequest(++requestCount, 0, ProtobufRequest.of(Request.newBuilder()));
     }
     loop.runUntilIdle();
   }
 
   private void recordFrame(SharedBuffer frame) {
+    frames.add(frame.copyToByteString());
+  }
+
+  private List<List<Long>> listRequestIds() {
+    return frames.stream().map(FrameBatcherTest::decodeRequestIds).toList();
+  }
+
+  private static List<Long> decodeRequestIds(ByteString frame) {
     List<Long> requestIds = new ArrayList<>();
-    for (int offset = 0;
-        offset + ResponseReader.HEADER_BYTES <= frame.getLength();
-        offset += ResponseReader.HEADER_BYTES) {
-      requestIds.add(frame.getLong(offset + 1));
+    for (RequestReader reader = new RequestReader(SharedBuffer.copyOf(frame));
+        reader.readHeader(); ) {
+      requestIds.add(reader.getRequestId());
     }
-    frames.add(requestIds);
+    return requestIds;
   }
 }

@@ -50,7 +50,7 @@ final class FramePayloads {
   private static final List<String> SMALL_TYPES =
       List.of(
           """
-          ping get_routing get_metrics lookup_queue close_session transfer watch_leader
+          ping get_routing get_metrics lookup_queue close_session transfer
           agent.init_cluster agent.vouch_for_disk agent.describe_broker agent.internal
           controller.put_queue controller.get_queue controller.delete_queue controller.internal
           controller.get_cluster_status controller.drain_broker controller.remove_broker
@@ -206,6 +206,9 @@ final class FramePayloads {
         .setReconnecting(true);
     LongStream.range(0, Limits.MAX_CREDIT).forEach(subscribe::addHeldTokens);
     addFrame(createRequest(routeKey).setSubscribe(subscribe), 3);
+    Request.Builder watch = createRequest(routeKey);
+    watch.getWatchLeaderBuilder().setLeaderId(Leaders.awaitLedShard(client, routeKey).leaderId());
+    addFrame(watch, REQUESTS_PER_FRAME);
     SubscriptionUpdate update = new SubscriptionUpdate(0, 0, 0, 0, false);
     addPackedFrame(routeKey, update, REQUESTS_PER_FRAME);
     addPackedFrame(routeKey, new ForwardedRequest(1, update), REQUESTS_PER_FRAME);

@@ -15,6 +15,8 @@ import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class MutationDecoderTest {
   private static final Split SPLIT = new Split(9, List.of(-5L, 1L << 40));
@@ -24,46 +26,70 @@ class MutationDecoderTest {
   private final BufferStack buffers = new BufferStack(new BufferMemory(1));
 
   @Test
-  void splitEntryDecodes() {
-    MutationDecoder decoder = createDecoder(createPayload());
-    Payloads.applyMutations(buffers, decoder);
+  void splitEntryDecodesFromASliceOfHeapOrDirectMemory() {
+    ByteString payload = createPayload();
+    byte[] padded = VALUE.concat(payload).concat(VALUE).toByteArray();
+    SharedBuffer direct = SharedBuffer.allocate(padded.length);
+    direct.putBytes(0, padded, 0, padded.length);
 
-    assertThat(decoder.getSplit()).isEqualTo(SPLIT);
-    assertThat(buffers.findRow(Payloads.encodeKey(KEY)).copyValue()).isEqualTo(VALUE);
+    for (SharedBuffer frame : List.of(SharedBuffer.wrap(padded), direct)) {
+      MutationDecoder decoder =
+          new MutationDecoder().reset(frame.slice(VALUE.size(), payload.size()));
+      Payloads.applyMutations(buffers, decoder);
+
+      assertThat(decoder.getSplit()).isEqualTo(SPLIT);
+      assertThat(buffers.findRow(Payloads.encodeKey(KEY)).copyValue()).isEqualTo(VALUE);
+      buffers.releaseBuffer(buffers.freezeBuffer());
+    }
+    direct.release();
   }
 
   @Test
   void splitEntryOfFormat1Decodes() {
-    String split = "02" + "00000009" + "0000010000000000";
-    String mutation = "01" + "000f" + "037fffffffffffffff737566666978" + "c801";
-
-    MutationDecoder decoder = createDecoder(ByteString.fromHex(split + mutation).concat(VALUE));
+    MutationDecoder decoder = createDecoder(createFormat1Payload());
     Payloads.applyMutations(buffers, decoder);
 
     assertThat(decoder.getSplit()).isEqualTo(new Split(9, List.of(1L << 40)));
     assertThat(buffers.findRow(Payloads.encodeKey(KEY)).copyValue()).isEqualTo(VALUE);
   }
 
-  @Test
-  void fuzzedPayloadIsAppliedWithinItsSizeOrReportedAsCorrupt() {
+  @ParameterizedTest
+  @MethodSource("createPayloads")
+  void fuzzedPayloadIsAppliedWithinItsSizeOrReportedAsCorrupt(ByteString original) {
     Random random = new Random(1);
     int rejectedCount = 0;
     for (int run = 0; run < 20_000; run++) {
-      ByteString payload = Mutator.mutateBytes(createPayload(), random);
-      try {
-        HeldEntries held = new HeldEntries(buffers, new BufferMemory(1));
-        held.addEntry(1, SharedBuffer.copyOf(payload), 0);
-        held.applyEntries();
-      } catch (MalformedBufferException e) {
-        rejectedCount++;
-      }
-      WriteBuffer buffer = buffers.freezeBuffer();
-      CheckpointBatch batch = new CheckpointBatch();
-      buffer.addToBatch(batch);
-      buffers.releaseBuffer(buffer);
-      assertThat(batch.getSizeBytes()).isLessThanOrEqualTo(payload.size());
+      rejectedCount += tryApplyPayload(Mutator.mutateBytes(original, random)) ? 0 : 1;
     }
     assertThat(rejectedCount).isBetween(2000, 18_000);
+  }
+
+  static List<ByteString> createPayloads() {
+    return List.of(createPayload(), createFormat1Payload());
+  }
+
+  /** Returns false if {@code payload} is malformed. */
+  boolean tryApplyPayload(ByteString payload) {
+    boolean applied = true;
+    try {
+      HeldEntries held = new HeldEntries(buffers, new BufferMemory(1));
+      held.addEntry(1, SharedBuffer.copyOf(payload), 0);
+      held.applyEntries();
+    } catch (MalformedBufferException e) {
+      applied = false;
+    }
+    WriteBuffer buffer = buffers.freezeBuffer();
+    CheckpointBatch batch = new CheckpointBatch();
+    buffer.addToBatch(batch);
+    buffers.releaseBuffer(buffer);
+    assertThat(batch.getSizeBytes()).isLessThanOrEqualTo(payload.size());
+    return applied;
+  }
+
+  private static ByteString createFormat1Payload() {
+    String split = "02" + "00000009" + "0000010000000000";
+    String mutation = "01" + "000f" + "037fffffffffffffff737566666978" + "c801";
+    return ByteString.fromHex(split + mutation).concat(VALUE);
   }
 
   private static ByteString createPayload() {

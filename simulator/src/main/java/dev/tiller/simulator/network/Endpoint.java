@@ -64,7 +64,9 @@ final class Endpoint implements Connection {
 
     SentFrame frame = SentFrame.copyParts(nextFrameKind, parts);
     nextFrameKind = frame.getNextKind();
-    reportTransfers(frame);
+    if (network.isDecodingRequests()) {
+      reportTransfers(frame);
+    }
     if (frame.kind() == SentFrame.Kind.HELLO
         || frame.kind() == SentFrame.Kind.RESPONSES
         || !network.drawFrameFault()) {

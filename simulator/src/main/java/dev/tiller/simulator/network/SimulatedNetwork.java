@@ -48,6 +48,7 @@ public final class SimulatedNetwork implements Network {
   private @Nullable FrameCounts frameCounts;
   private int connectDelayMs;
   private double frameFaultProbability;
+  private boolean decodingRequests = true;
 
   public SimulatedNetwork(Scheduler scheduler) {
     this(scheduler, new RandomLinks(scheduler));
@@ -108,6 +109,15 @@ public final class SimulatedNetwork implements Network {
   /** Adds every further frame to {@code counts}. */
   public void startCounting(FrameCounts counts) {
     frameCounts = counts;
+  }
+
+  /** Delivers malformed requests, which otherwise fail the run, to their receiver. */
+  public void allowMalformedRequests() {
+    decodingRequests = false;
+  }
+
+  boolean isDecodingRequests() {
+    return decodingRequests;
   }
 
   /** Resets one connection, which loses its frames in flight. */
