@@ -41,6 +41,15 @@ skew, which hides short reorderings.
 
 ## Runs on earlier commits
 
+Neither of these runs with `--faults all` on commit f2480ec had a violation. Each had every kind of fault, and about half of the
+faults hit clients. The brokers and clients of a run shared one saturated 8-core virtual machine. The saved rate and the latency
+include the outages.
+
+| Seed | Workload | Brokers | Data on | Seconds | Offered sends/s | Saved sends/s | Commits | Faults | Longest stall | p99 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 41 | `chaos-small` | 3 | tmpfs | 930 | 14,000 | 12,530 | 23,742,907 | 256 | 19 s | 51 s |
+| 42 | `freight` | 5 | disk | 510 | 12,000 | 9,940 | 10,694,875 | 116 | 21 s | 26 s |
+
 These runs with `--faults all` total 98.5 minutes, 1,188 faults, 56 million saved sends and 123 million commits. None had a
 violation. They ran on successive development commits, on 8 to 10 heavily shared cores each with the data on tmpfs. The saved rate
 averages over the outages, and exceeded 10,000 sends/s in runs that total 32 minutes. The next section discusses their stalls of up to 106 s.

@@ -62,6 +62,10 @@ Encoding responses was 5% of the 3.3 KB allocated per commit in one profile at 1
 `MutatedFrameTest` changes the bytes of valid frames and executes what still decodes. Jazzer 0.22.1 ran the same two entry points and
 `FrameSize` for 180 s, 2.5 million inputs, without a finding.
 
+A second Jazzer run, on 0ad8c22, gave 2.0 million inputs in 120 s to the decoders of transfers, forwarded requests, leader watches, peer frames and
+the mutations of both formats, also without a finding. It executed no request. The seeded equivalents are in `TransferViewTest`, `PeerFrameTest`,
+`MutationDecoderTest` and `MutatedRequestScenarioTest`, which sends its requests to simulated brokers.
+
 ## Framing
 
 - A frame holds all requests of one loop iteration. Batching therefore grows with load and adds no delay when idle.
