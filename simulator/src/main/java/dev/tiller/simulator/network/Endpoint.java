@@ -181,7 +181,12 @@ final class Endpoint implements Connection {
 
   private Runnable createDelivery(SentFrame frame) {
 
-    FrameWork work = FrameWork.measureFrame(frame);
+    // A frame that is not decoded costs as much as an empty one.
+    FrameWork work =
+        FrameWork.measureFrame(
+            network.isDecodingRequests()
+                ? frame
+                : SentFrame.copyParts(SentFrame.Kind.REQUESTS, List.of()));
     work.chargeRunningTask(scheduler);
     network.countFrame(path, frame);
     unreadBytes += work.sizeBytes();
