@@ -76,6 +76,9 @@ final class MetadataBarrier {
     if (metadata.getCluster().getTombstoneHorizon() > confirmedVersion
         || metadata.getTombstones().tailMap(confirmedVersion, false).values().stream()
             .anyMatch(tombstone -> tombstone.getQueue().getQueue().getName().equals(name))) {
+      // The removal of a broker can raise the horizon, and starts no round itself.
+      requestedVersion = Math.max(requestedVersion, metadata.getCluster().getTombstoneHorizon());
+      startRoundIfNeeded();
       throw new RefusalException(
           FailureCode.UNAVAILABLE,
           "queue \"%s\" cannot be created until %s confirms an earlier deletion"
