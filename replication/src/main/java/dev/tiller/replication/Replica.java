@@ -297,7 +297,7 @@ final class Replica {
     if (node.isTransferringLeadership() || (session != null && session.isSplitting())) {
       deferredAppends.stopDeferring();
     }
-    long servingTerm = repair.isDamaged() ? 0 : node.getServingTerm();
+    long servingTerm = repair.getServingTerm();
     if (session != null && session.getTerm() != servingTerm) {
       stopSession();
     }

@@ -26,6 +26,8 @@ final class ReplicaRepair {
   private boolean isDamaged;
   private int remainingPermitTicks;
   private long leaderTickCount;
+  private long repairedTerm;
+  private long repairedLastIndex;
 
   ReplicaRepair(
       RaftNode node,
@@ -49,6 +51,17 @@ final class ReplicaRepair {
   void setDamaged(boolean isDamaged) {
     this.isDamaged = isDamaged;
     onDamageChanged.accept(isDamaged);
+  }
+
+  /**
+   * Returns the term in which a service may run, or 0. A new service must not start while entries
+   * of the one that the damage stopped are unapplied.
+   */
+  long getServingTerm() {
+    long term = node.getServingTerm();
+    boolean hasUnappliedEntries =
+        term == repairedTerm && node.getAppliedIndex() < repairedLastIndex;
+    return isDamaged || hasUnappliedEntries ? 0 : term;
   }
 
   /** Under load, no permit would cover a log that keeps growing. */
@@ -104,10 +117,11 @@ final class ReplicaRepair {
     }
   }
 
-  /** A new service must not start while entries of the stopped one are unapplied. */
+  /** Unapplied entries may commit only after a snapshot, which a damaged leader does not send. */
   private void onRowsComplete() {
-    if (isDamaged
-        && (node.getServingTerm() == 0 || node.getAppliedIndex() == node.getLastIndex())) {
+    if (isDamaged) {
+      repairedTerm = node.getServingTerm();
+      repairedLastIndex = node.getLastIndex();
       setDamaged(false);
     }
   }
