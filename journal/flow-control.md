@@ -192,3 +192,18 @@ Fewer reads in flight (`MAX_BATCHES_IN_FLIGHT` and `MAX_BATCH_KEYS` in `ReadBatc
 
 **Still met, on tmpfs:** `many-outputs` with a quiet p99 of 95 ms, `constant-backlog-15` and `-60` with 21 and 78 s, and `overloaded-shard` with 10 s.
 On disk and with ParallelGC in the load process, `many-outputs` missed with 166 ms, 81% of it in `client_loop`.
+
+## Scenarios on the rebuilt data path
+
+Three runs each of 0ad8c22, on 22 cores of a machine that also ran tests, and one run of 272a8da on disk. Every run verified.
+
+| Scenario | 0ad8c22 | 272a8da on disk |
+|---|---|---|
+| `queue-ramp`, tmpfs | p99 47, 50, 60 ms | 186 ms |
+| `overloaded-shard`, tmpfs | Spread in 6, 6, 5 s | 16 s, waiting for `flush` |
+| `paused-broker-18`, tmpfs | p99 rose 2.6, 1.8, 2.3 times | 4.5 times, waiting for one broker's loop |
+| `paused-broker-300`, tmpfs | No rise | 3.4 times, waiting for `flush` |
+| `many-outputs`, disk | Quiet p99 206, 105, 100 ms | |
+| `overload`, disk | 71, 91, 65% of the peak; quiet p99 918, 811, 881 ms | |
+| `constant-backlog-15`, disk | Longest wait 19, 20, 20 s | |
+| `steady-drain`, disk | 65-152%, 66-123%, 15-169% of the mean | |
