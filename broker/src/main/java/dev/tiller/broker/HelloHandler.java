@@ -70,6 +70,7 @@ record HelloHandler(
         agent.getClusterId(),
         new ReplicationReceiver(connection.getConnection(), hello.getSourceBrokerId(), host),
         Connection.MAX_FRAME_BYTES);
+    connection.getConnection().moveToLoop(host.getReceivingLoop(hello.getSourceLoopIndex()));
   }
 
   private void serveRequests(AcceptedConnection connection, Hello hello, Principal principal) {

@@ -64,6 +64,11 @@ public final class ReplicaHost implements AutoCloseable {
     return getReplicaLoop(shardId).eventLoop;
   }
 
+  /** Returns the loop that most messages from a peer's loop are for. */
+  public EventLoop getReceivingLoop(int sourceLoopIndex) {
+    return host.loops.get(Math.floorMod(sourceLoopIndex, host.loops.size())).eventLoop;
+  }
+
   /**
    * Returns the service that takes a shard's next call, or null unless it runs on {@code
    * currentLoop}. Use it once per call and never from inside a service, because it may seal the
@@ -92,18 +97,15 @@ public final class ReplicaHost implements AutoCloseable {
   }
 
   /**
-   * Handles a borrowed frame that an authenticated broker gave to its {@link PeerLink}. Returns the
-   * loop of its last message, or {@code currentLoop} if none was handled.
+   * Handles a borrowed frame that an authenticated broker gave to its {@link PeerLink}.
    *
    * @throws MalformedBufferException if it is malformed
    */
-  public EventLoop onPeerFrame(
-      EventLoop currentLoop, int sourceBrokerId, SharedBuffer encodedFrame) {
+  public void onPeerFrame(EventLoop currentLoop, int sourceBrokerId, SharedBuffer encodedFrame) {
     PeerFrame frame = PeerFrame.decodeFrame(encodedFrame);
     if (!commands.isStarted()) {
-      return currentLoop;
+      return;
     }
-    EventLoop lastLoop = currentLoop;
     List<ShardMessage> messages = frame.messages();
     int startIndex = 0;
     while (startIndex < messages.size()) {
@@ -125,9 +127,7 @@ public final class ReplicaHost implements AutoCloseable {
             });
       }
       startIndex = endIndex;
-      lastLoop = loop.eventLoop;
     }
-    return lastLoop;
   }
 
   /** Reports that a connection with a broker ended. Its followers here campaign at once. */

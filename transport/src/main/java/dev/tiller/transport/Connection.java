@@ -57,8 +57,7 @@ public interface Connection {
 
   /**
    * Asks that {@code targetLoop}, a loop of the same network, own this connection after the current
-   * task. It is only an optimization, which an implementation may ignore. Output that is waiting
-   * for the socket may be delayed until the next frame.
+   * task. It is only an optimization, which an implementation may ignore.
    */
   default void moveToLoop(EventLoop targetLoop) {}
 

@@ -80,7 +80,7 @@ public final class ReplicationLinks implements PeerLink {
   }
 
   private final class Link implements ConnectionHandler {
-
+    private final int loopIndex;
     private final int peerId;
     private final EventLoop loop;
     private final ReconnectBackoff backoff;
@@ -91,7 +91,7 @@ public final class ReplicationLinks implements PeerLink {
     private boolean established;
 
     Link(int loopIndex, int peerId) {
-
+      this.loopIndex = loopIndex;
       this.peerId = peerId;
       loop = loops.get(loopIndex);
       backoff = new ReconnectBackoff(loop, MIN_RECONNECT_DELAY_MS, MAX_RECONNECT_DELAY_MS);
@@ -158,7 +158,8 @@ public final class ReplicationLinks implements PeerLink {
       ReplicationHello.Builder replication =
           ReplicationHello.newBuilder()
               .setSourceBrokerId(directory.getBrokerId())
-              .setTargetBrokerId(peerId);
+              .setTargetBrokerId(peerId)
+              .setSourceLoopIndex(loopIndex);
       Hello hello = directory.createHello().toBuilder().setReplication(replication).build();
       connection =
           new HedgedConnection(loop, network, address, hello, CONFIRMATION_TIMEOUT_MS, this);

@@ -3,7 +3,6 @@ package dev.tiller.broker.connection;
 import dev.tiller.protocol.wire.ConnectionStatus;
 import dev.tiller.replication.ReplicaHost;
 import dev.tiller.transport.Connection;
-import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.buffer.SharedBuffer;
 
 /** The receiving end of one of a peer's {@link ReplicationLinks}. */
@@ -11,7 +10,6 @@ public final class ReplicationReceiver implements FrameReceiver {
   private final Connection connection;
   private final int peerId;
   private final ReplicaHost host;
-  private final LoopAffinity affinity = new LoopAffinity();
   private long nextConfirmationMs = Long.MIN_VALUE;
 
   public ReplicationReceiver(Connection connection, int peerId, ReplicaHost host) {
@@ -22,14 +20,11 @@ public final class ReplicationReceiver implements FrameReceiver {
 
   @Override
   public void onFrame(SharedBuffer frame) {
-    EventLoop handlingLoop = host.onPeerFrame(connection.getLoop(), peerId, frame);
+    host.onPeerFrame(connection.getLoop(), peerId, frame);
     long nowMs = connection.getLoop().getMonotonicMs();
     if (nowMs >= nextConfirmationMs) {
       nextConfirmationMs = nowMs + ReplicationLinks.CONFIRMATION_INTERVAL_MS;
       connection.send(ConnectionStatus.getDefaultInstance());
-    }
-    if (affinity.recordFrame(handlingLoop)) {
-      connection.moveToLoop(handlingLoop);
     }
   }
 

@@ -38,7 +38,6 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   private @Nullable InputLimiter inputLimiter;
   private @Nullable OutputLimiter outputLimiter;
   private boolean receivedData;
-  private boolean moving;
   private boolean closed;
 
   NettyConnection(
@@ -106,21 +105,16 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   @Override
   public void moveToLoop(EventLoop targetLoop) {
     Channel movingChannel = channel;
-    if (closed || moving || movingChannel == null || targetLoop.equals(loop)) {
+    if (closed || movingChannel == null || targetLoop.equals(loop)) {
       return;
     }
-    moving = true;
     movingChannel
         .deregister()
         .addListener(
             unused -> {
-              moving = false;
               if (movingChannel.isOpen()) {
                 loop = (NettyEventLoop) targetLoop;
                 loop.getDelegate().register(movingChannel);
-              } else {
-                // Netty does not report the end of a channel that is already deregistered.
-                reportClosed("closed by the peer");
               }
             });
   }

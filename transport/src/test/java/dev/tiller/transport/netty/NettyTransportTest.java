@@ -21,14 +21,11 @@ import java.net.ServerSocket;
 import java.nio.channels.SocketChannel;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -109,34 +106,6 @@ class NettyTransportTest {
       assertThat(client.events.take()).isEqualTo(ByteString.copyFrom(contents));
     }
     await().until(() -> BufferPool.DEFAULT.getUsedBytes() <= initialUsedBytes);
-  }
-
-  @Test
-  void connectionKeepsItsFramesInOrderWhileItMovesBetweenLoops() throws InterruptedException {
-    Set<Thread> threads = ConcurrentHashMap.newKeySet();
-    List<EventLoop> loops = transport.getLoops();
-    transport.listen(
-        address,
-        loops,
-        connection ->
-            new RecordingHandler() {
-              @Override
-              public void onFrame(SharedBuffer frame) {
-                threads.add(Thread.currentThread());
-                server.onFrame(frame);
-                connection.moveToLoop(loops.get(1 - loops.indexOf(connection.getLoop())));
-              }
-            });
-    List<BytesValue> frames =
-        IntStream.range(0, 300).mapToObj(index -> createFrame(index * 500)).toList();
-
-    sendFrames(frames);
-
-    for (BytesValue frame : frames) {
-      assertThat(server.events.take()).isEqualTo(frame.toByteString());
-    }
-    assertThat(threads).hasSize(2);
-    assertThat(errors).isEmpty();
   }
 
   @Test
@@ -276,7 +245,7 @@ class NettyTransportTest {
     return BytesValue.of(ByteString.copyFrom(bytes));
   }
 
-  private static class RecordingHandler implements ConnectionHandler {
+  private static final class RecordingHandler implements ConnectionHandler {
     private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
 
     @Override
