@@ -36,7 +36,7 @@ profiles, about none, 60% and 84% of the time in peer messages followed a hand-o
 handles most of its frames. In the third case, at 2,000 commits/s, that share fell to about a quarter, and signalling between loops from 5.5% to 4.6% of the profile.
 
 Timing showed no gain: at 120,000 commits/s the loops used 49.6, 47.1 and 47.5 µs before and 48.4, 45.4 and 47.8 after. We did not
-check whether that run's loops were already aligned. The change was reverted: `threads-loop-affinity.patch`. The figures of 4445516, 272a8da and 0ad8c22 include it. It may matter where brokers of a larger cluster hold different shards, and so cannot be aligned. It was not timed there.
+check whether that run's loops were already aligned. The change was reverted: `threads-loop-affinity.patch`. The figures of 272a8da and 0ad8c22 include it. It may matter where brokers of a larger cluster hold different shards, and so cannot be aligned. It was not timed there.
 
 ## Options that were not adopted
 
