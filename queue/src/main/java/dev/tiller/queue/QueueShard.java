@@ -125,21 +125,14 @@ final class QueueShard implements KeyListener {
     subscriptions = new Subscriptions(runtime, keys, leases, loader);
 
     QueuePurger purger =
-        new QueuePurger(
-            runtime,
-            writer.getDelayedMessages(),
-            keys,
-            editor,
-            leases,
-            growth,
-            outbox.getPrepares());
+        new QueuePurger(runtime, writer.getDelayedMessages(), keys, editor, leases, growth, outbox);
     cleaner = new DeletedQueueCleaner(runtime, keys.getQueues(), purger, subscriptions);
     adminHandler =
         new AdminHandler(
             runtime,
             new QueueStatistics(runtime, keys, outbox, subscriptions),
             new QueueRanker(runtime, keys),
-            new MessagePeeker(runtime, keys, holds, outbox.getPrepares()),
+            new MessagePeeker(runtime, keys, holds, outbox),
             new KeyInspector(runtime, metadata, keys, outbox, holds, writer.getDelayedMessages()),
             new StateLister(runtime, outbox),
             new KeyResolver(runtime, keys, editor),

@@ -99,6 +99,7 @@ public final class DeletedQueueCleaner {
   private void deleteMessages(RowKey from, Runnable onDeleted) {
     purger.purgePage(
         from,
+        null,
         progress -> {
           RowKey nextKey = progress.nextKey();
           runtime.store.afterCommit(

@@ -3,6 +3,7 @@ package dev.tiller.queue.admin;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.Hold;
 import dev.tiller.protocol.wire.PeekMessages;
 import dev.tiller.protocol.wire.PeekedMessage;
 import dev.tiller.queue.ordering.KeyEntry;
@@ -10,7 +11,7 @@ import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.MessageReader;
 import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.outbox.HoldTracker;
-import dev.tiller.queue.outbox.PreparedOutputs;
+import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.AdminCall;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -23,21 +24,22 @@ public final class MessagePeeker {
   private final ShardRuntime runtime;
   private final KeyTable keys;
   private final HoldTracker holds;
-  private final PreparedOutputs prepares;
+  private final Outbox outbox;
   private final MessageReader reader;
 
   /** Creates a peeker. */
-  public MessagePeeker(
-      ShardRuntime runtime, KeyTable keys, HoldTracker holds, PreparedOutputs prepares) {
+  public MessagePeeker(ShardRuntime runtime, KeyTable keys, HoldTracker holds, Outbox outbox) {
     this.runtime = runtime;
     this.keys = keys;
     this.holds = holds;
-    this.prepares = prepares;
+    this.outbox = outbox;
     reader = new MessageReader(runtime.store);
   }
 
   void peekMessages(AdminCall call, PeekMessages request) {
-    prepares.answerWhenQueueDecided(call.getQueueId(), call.call, () -> readPage(call, request));
+    outbox
+        .getPrepares()
+        .answerWhenQueueDecided(call.getQueueId(), call.call, () -> readPage(call, request));
   }
 
   private void readPage(AdminCall call, PeekMessages request) {
@@ -62,6 +64,7 @@ public final class MessagePeeker {
   private void readKeys(AdminCall call, List<KeyEntry> entries, int maxCount) {
     Operation operation = new Operation();
     List<List<PeekedMessage>> results = new ArrayList<>();
+    List<Hold> pendingHolds = new ArrayList<>();
     int remainingCount = maxCount;
     long remainingBytes = runtime.sizes.pageBytes();
     for (KeyEntry entry : entries) {
@@ -72,7 +75,7 @@ public final class MessagePeeker {
           remainingBytes <= 0 ? 0 : 1 + remainingBytes / (1L + entry.getMaxMessageBytes());
       long availableCount = entry.getMessageCount() - firstIndex;
       int count = (int) Longs.min(availableCount, remainingCount, fittingCount);
-      results.add(readMessages(entry, firstIndex, count, operation));
+      results.add(readMessages(entry, firstIndex, count, pendingHolds, operation));
       remainingCount -= count;
       remainingBytes -= (long) count * entry.getMaxMessageBytes();
       if (count < availableCount) {
@@ -87,13 +90,15 @@ public final class MessagePeeker {
         () -> {
           results.forEach(call.response::addAllMessages);
           entries.forEach(keys::releaseKey);
-          call.respond();
+          outbox
+              .getWaitingReplies()
+              .addReply(call.call, holds.requestReleases(pendingHolds), call::respond);
         });
   }
 
-  /** Returns a list that is filled before {@code operation} runs. */
+  /** Returns a list that is filled, like {@code pendingHolds}, before {@code operation} runs. */
   private List<PeekedMessage> readMessages(
-      KeyEntry entry, long firstIndex, int count, Operation operation) {
+      KeyEntry entry, long firstIndex, int count, List<Hold> pendingHolds, Operation operation) {
     List<PeekedMessage> result = new ArrayList<>();
     ByteString key = entry.isUnkeyed() ? ByteString.EMPTY : entry.wrapKey();
     operation.addDependency();
@@ -104,8 +109,7 @@ public final class MessagePeeker {
         messages -> {
           for (StoredMessage message : messages) {
             if (holds.isHeld(message.attributes())) {
-              operation.addDependency();
-              holds.runWhenReleased(message.attributes().getHold(), operation::resolveDependency);
+              pendingHolds.add(message.attributes().getHold());
             }
             result.add(
                 PeekedMessage.newBuilder()

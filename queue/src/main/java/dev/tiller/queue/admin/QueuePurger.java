@@ -2,6 +2,7 @@ package dev.tiller.queue.admin;
 
 import com.google.common.primitives.Longs;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.queue.enqueue.DelayedMessages;
 import dev.tiller.queue.enqueue.GrowthLimiter;
 import dev.tiller.queue.lease.LeaseTable;
@@ -10,11 +11,13 @@ import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.MessageReader;
 import dev.tiller.queue.ordering.StoredMessage;
-import dev.tiller.queue.outbox.PreparedOutputs;
+import dev.tiller.queue.outbox.Outbox;
+import dev.tiller.queue.outbox.WaiterList;
 import dev.tiller.queue.runtime.AdminCall;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.Call;
 import dev.tiller.shard.RowKey;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
@@ -42,7 +45,7 @@ public final class QueuePurger {
   private final KeyEditor editor;
   private final LeaseTable leases;
   private final GrowthLimiter growth;
-  private final PreparedOutputs prepares;
+  private final Outbox outbox;
   private final MessageReader reader;
   private final LongLinkedOpenHashSet nonces = new LongLinkedOpenHashSet(1);
 
@@ -54,14 +57,14 @@ public final class QueuePurger {
       KeyEditor editor,
       LeaseTable leases,
       GrowthLimiter growth,
-      PreparedOutputs prepares) {
+      Outbox outbox) {
     this.runtime = runtime;
     this.delayedMessages = delayedMessages;
     this.keys = keys;
     this.editor = editor;
     this.leases = leases;
     this.growth = growth;
-    this.prepares = prepares;
+    this.outbox = outbox;
     reader = new MessageReader(runtime.store);
   }
 
@@ -74,15 +77,19 @@ public final class QueuePurger {
         call.getCursorKey(
             call.cursor.getDelayedMessagesPurged() ? Tables.KEY : Tables.DELAYED_MESSAGE);
     if (nonces.remove(call.cursor.getNonce())) {
-      purgePage(from, progress -> reportProgress(call, progress));
+      purgePage(from, call.call, progress -> reportProgress(call, progress));
     } else {
       call.logQueueChange("purge_queue", call.call.getRequest().getShardAdmin().getPurgeQueue());
       reportProgress(call, new Progress(0, from));
     }
   }
 
-  /** Purges delayed messages or keys, depending on the table of {@code from}. */
-  void purgePage(RowKey from, Consumer<Progress> callback) {
+  /**
+   * Purges delayed messages or keys, depending on the table of {@code from}.
+   *
+   * @param call fails instead of a long wait for another shard; null waits without a timeout
+   */
+  void purgePage(RowKey from, @Nullable Call call, Consumer<Progress> callback) {
     int queueId = RouteKeys.getQueueId(from.routeKey());
     growth.recordPurge(queueId);
     if (from.table() == Tables.DELAYED_MESSAGE) {
@@ -96,8 +103,29 @@ public final class QueuePurger {
           keys,
           from,
           runtime.sizes.pageRows(),
-          page -> prepares.runWhenQueueDecided(queueId, () -> purgeKeys(page, callback)));
+          page -> runWhenDecided(queueId, page, call, () -> purgeKeys(page, callback)));
     }
+  }
+
+  private void runWhenDecided(int queueId, KeyPage page, @Nullable Call call, Runnable action) {
+    List<WaiterList> decisions = outbox.getPrepares().listPendingDecisions(queueId);
+    if (call != null) {
+      outbox
+          .getWaitingReplies()
+          .addReply(
+              call,
+              decisions,
+              action,
+              FailureCode.UNAVAILABLE,
+              () -> page.entries().forEach(keys::releaseKey));
+      return;
+    }
+    Operation operation = new Operation();
+    for (WaiterList decision : decisions) {
+      operation.addDependency();
+      decision.addWaiter(operation::resolveDependency);
+    }
+    operation.start(action);
   }
 
   private void purgeKeys(KeyPage page, Consumer<Progress> callback) {

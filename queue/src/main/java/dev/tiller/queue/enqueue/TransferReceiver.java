@@ -61,7 +61,8 @@ public final class TransferReceiver {
       case AWAIT_COMPLETION -> holds.onAwaitCompletion(call, request.getAwaitCompletion());
       case CHECK_QUEUE_ID -> onCheckQueue(call, request.getCheckQueueId());
       case QUERY_WATERMARK -> onQueryWatermark(call, request.getQueryWatermark());
-      case AWAIT_OUTBOX -> outbox.runWhenAllStored(() -> call.respond(Response.newBuilder()));
+      case AWAIT_OUTBOX ->
+          outbox.answerWhenAllStored(call, () -> call.respond(Response.newBuilder()));
       case CHECK_MIGRATION_KEY ->
           legacyDelays.onCheckMigration(call, request.getCheckMigrationKey());
       default -> call.fail(FailureCode.INVALID_REQUEST, "the transfer has no body");

@@ -10,12 +10,13 @@ import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.rows.MessageRow;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out when the commit that a hold names is complete, by asking its source. A release is never
@@ -33,7 +34,7 @@ public final class HoldTracker {
   private final ShardRuntime runtime;
   private final Outbox outbox;
   private final TransferSources sources;
-  private final Map<HoldId, List<Runnable>> waitersByHold = new HashMap<>();
+  private final Map<HoldId, WaiterList> waitersByHold = new HashMap<>();
 
   /** Recent commits that completed while an earlier one of their source was incomplete. */
   private final Set<HoldId> releasedHolds = new LinkedHashSet<>();
@@ -58,18 +59,34 @@ public final class HoldTracker {
         && !releasedHolds.contains(new HoldId(hold));
   }
 
-  /** Runs {@code action} once the commit that {@code hold} names is complete. */
+  /** Runs {@code action} once the commit that {@code hold} names is complete. It has no timeout. */
   public void runWhenReleased(Hold hold, Runnable action) {
-    if (hold.getSourceStartKey() == runtime.range.start()) {
-      outbox.runWhenComplete(hold.getPosition(), action);
-      return;
+    WaiterList release = requestRelease(hold);
+    if (release == null) {
+      action.run();
+    } else {
+      release.addWaiter(action);
     }
-    List<Runnable> waiters =
-        waitersByHold.computeIfAbsent(new HoldId(hold), unused -> new ArrayList<>(1));
-    waiters.add(action);
-    if (waiters.size() == 1) {
+  }
+
+  /** Returns the completions of the commits that {@code holds} name, for {@link WaitingReplies}. */
+  public List<WaiterList> requestReleases(List<Hold> holds) {
+    return holds.stream().map(this::requestRelease).filter(Objects::nonNull).toList();
+  }
+
+  /** Asks the source of {@code hold}. Returns null if that is this shard, and it is released. */
+  private @Nullable WaiterList requestRelease(Hold hold) {
+    if (hold.getSourceStartKey() == runtime.range.start()) {
+      return outbox.findCompletion(hold.getPosition());
+    }
+    HoldId holdId = new HoldId(hold);
+    WaiterList release = waitersByHold.get(holdId);
+    if (release == null) {
+      release = new WaiterList();
+      waitersByHold.put(holdId, release);
       querySource(hold, 0);
     }
+    return release;
   }
 
   /** Answers a destination once the commit that {@code hold} names is complete. */
@@ -86,7 +103,9 @@ public final class HoldTracker {
       runtime.store.afterCommit(() -> reportCompletion(call));
     } else {
       // Completion is permanent, so even a deposed leader's answer is true and needs no flush.
-      outbox.runWhenComplete(position, () -> reportCompletion(call));
+      outbox
+          .getWaitingReplies()
+          .addReply(call, requestReleases(List.of(hold)), () -> reportCompletion(call));
     }
   }
 
@@ -120,6 +139,6 @@ public final class HoldTracker {
         releasedHolds.remove(releasedHolds.iterator().next());
       }
     }
-    requireNonNull(waitersByHold.remove(hold)).forEach(Runnable::run);
+    requireNonNull(waitersByHold.remove(hold)).runWaiters();
   }
 }

@@ -12,7 +12,6 @@ import dev.tiller.protocol.wire.Wait;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.runtime.CoalescingTimer;
-import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
@@ -102,6 +101,10 @@ public final class Outbox {
     return prepares;
   }
 
+  public WaitingReplies getWaitingReplies() {
+    return waitingReplies;
+  }
+
   /** Returns the hold that ends when the next group to be added is complete. */
   public Hold createNextHold() {
     return Hold.newBuilder()
@@ -149,18 +152,14 @@ public final class Outbox {
     if (group == null || group.overdue) {
       action.run();
     } else {
-      group.runWhenComplete(waitingReplies.limitWait(group, action));
+      waitingReplies.limitWait(group, group.waiters, action);
     }
   }
 
-  /** Runs {@code action} once all present records are stored, which may be now. */
-  public void runWhenAllStored(Runnable action) {
-    Operation operation = new Operation();
-    for (OutputGroup group : incompleteGroups.values()) {
-      operation.addDependency();
-      group.runWhenComplete(operation::resolveDependency);
-    }
-    operation.start(action);
+  /** Like {@link #answerWhenStored} for all present records. */
+  public void answerWhenAllStored(Call call, Runnable answer) {
+    waitingReplies.addReply(
+        call, incompleteGroups.values().stream().map(group -> group.waiters).toList(), answer);
   }
 
   /**
@@ -273,8 +272,10 @@ public final class Outbox {
     return !incompleteGroups.containsKey(groupPosition);
   }
 
-  void runWhenComplete(long groupPosition, Runnable action) {
-    runWhenComplete(incompleteGroups.get(groupPosition), action);
+  /** Returns the completion of the group at {@code groupPosition}, or null if it is complete. */
+  @Nullable WaiterList findCompletion(long groupPosition) {
+    OutputGroup group = incompleteGroups.get(groupPosition);
+    return group == null ? null : group.waiters;
   }
 
   private static void runWhenComplete(@Nullable OutputGroup group, Runnable action) {
@@ -318,7 +319,11 @@ public final class Outbox {
   }
 
   private void answerWhenComplete(@Nullable OutputGroup group, Call call, Runnable answer) {
-    runWhenComplete(group, group == null ? answer : waitingReplies.addReply(call, answer));
+    if (group == null || group.dependencyCount == 0) {
+      answer.run();
+    } else {
+      waitingReplies.addReply(call, List.of(group.waiters), answer);
+    }
   }
 
   private void completeGroup(OutputGroup group) {
@@ -330,7 +335,7 @@ public final class Outbox {
     if (group instanceof PreparedGroup prepared) {
       prepares.onGroupComplete(prepared);
     }
-    group.waiters.forEach(Runnable::run);
+    group.waiters.runWaiters();
   }
 
   private OutboxRecord recoverRecord(Row row) {

@@ -2,8 +2,6 @@ package dev.tiller.queue.outbox;
 
 import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.shard.RowKey;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +28,7 @@ sealed class OutputGroup permits PreparedGroup {
   final int atomicCount;
 
   final @Nullable RowKey owner;
-  final List<Runnable> waiters = new ArrayList<>(1);
+  final WaiterList waiters = new WaiterList();
   int dependencyCount;
   State state = State.WRITTEN;
 
@@ -64,7 +62,7 @@ sealed class OutputGroup permits PreparedGroup {
     if (dependencyCount == 0) {
       action.run();
     } else {
-      waiters.add(action);
+      waiters.addWaiter(action);
     }
   }
 }

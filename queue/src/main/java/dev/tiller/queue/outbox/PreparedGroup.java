@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tiller.shard.RowKey;
 import dev.tiller.transport.buffer.SharedBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +20,7 @@ public final class PreparedGroup extends OutputGroup {
     void onDecided(boolean committed);
   }
 
-  final List<Runnable> decisionWaiters = new ArrayList<>(0);
+  final WaiterList decisionWaiters = new WaiterList();
 
   /** Its state is valid until the decision. */
   final PreparedCommit commit;

@@ -9,7 +9,6 @@ import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.RecordView;
 import dev.tiller.queue.outbox.OutputGroup.State;
 import dev.tiller.queue.runtime.CoalescingTimer;
-import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.RowKey;
@@ -111,7 +110,7 @@ public final class PreparedOutputs {
     if (group == null || group.overdue) {
       action.run();
     } else {
-      group.decisionWaiters.add(waitingReplies.limitWait(group, action));
+      waitingReplies.limitWait(group, group.decisionWaiters, action);
     }
   }
 
@@ -124,26 +123,21 @@ public final class PreparedOutputs {
     if (group == null) {
       answer.run();
     } else {
-      group.decisionWaiters.add(waitingReplies.addReply(call, answer));
+      waitingReplies.addReply(call, List.of(group.decisionWaiters), answer);
     }
   }
 
   /** Like {@link #answerWhenDecided} for all keys of a queue. */
   public void answerWhenQueueDecided(int queueId, Call call, Runnable answer) {
-    runWhenQueueDecided(
-        queueId, undecidedGroups.isEmpty() ? answer : waitingReplies.addReply(call, answer));
+    waitingReplies.addReply(call, listPendingDecisions(queueId), answer);
   }
 
-  /** Runs {@code action} once the present prepared commits of a queue are decided. */
-  public void runWhenQueueDecided(int queueId, Runnable action) {
-    Operation operation = new Operation();
-    for (PreparedGroup group : undecidedGroups.values()) {
-      if (RouteKeys.getQueueId(group.getOwner().routeKey()) == queueId) {
-        operation.addDependency();
-        group.decisionWaiters.add(operation::resolveDependency);
-      }
-    }
-    operation.start(action);
+  /** Returns the decisions of the present prepared commits of a queue. */
+  public List<WaiterList> listPendingDecisions(int queueId) {
+    return undecidedGroups.values().stream()
+        .filter(group -> RouteKeys.getQueueId(group.getOwner().routeKey()) == queueId)
+        .map(group -> group.decisionWaiters)
+        .toList();
   }
 
   /** Opens a group for one record without content, which stands for all outputs. */
@@ -185,8 +179,7 @@ public final class PreparedOutputs {
     group.handler = null;
     handler.onDecided(!group.dropped);
     group.buffer.release();
-    group.decisionWaiters.forEach(Runnable::run);
-    group.decisionWaiters.clear();
+    group.decisionWaiters.runWaiters();
   }
 
   private PreparedGroup openGroup(PreparedGroup group) {

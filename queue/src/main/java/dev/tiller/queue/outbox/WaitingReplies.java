@@ -5,95 +5,140 @@ import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
 import java.util.ArrayDeque;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
- * Frees the requests of replies that wait for the outbox, and limits how long they wait. The calls
- * that an unavailable destination blocks, and their retries, would otherwise take the memory of all
- * others.
+ * The only way for a call to wait for another shard. It frees the call's request, limits the wait,
+ * and keeps nothing after the timeout. The calls that an unavailable shard blocks, and their
+ * retries, would otherwise take the memory of all others.
  */
-final class WaitingReplies {
+public final class WaitingReplies {
   private static final long TIMEOUT_MS = 5000;
 
   private final ShardRuntime runtime;
   private final CoalescingTimer timer;
-  private final ArrayDeque<Reply> replies = new ArrayDeque<>();
+  private final ArrayDeque<Wait> waits = new ArrayDeque<>();
 
   WaitingReplies(ShardRuntime runtime) {
     this.runtime = runtime;
-    timer = runtime.createTimer(this::expireReplies);
+    timer = runtime.createTimer(this::expireWaits);
   }
 
-  /** Returns an action that runs {@code answer}, unless the call has timed out by then. */
-  Runnable addReply(Call call, Runnable answer) {
-    while (!replies.isEmpty() && replies.getFirst().call == null) {
-      replies.remove();
+  /**
+   * Runs {@code answer} once all {@code events} have occurred, which may be now. After the timeout,
+   * {@code call} fails with {@code OUTCOME_UNKNOWN} instead.
+   */
+  public void addReply(Call call, List<WaiterList> events, Runnable answer) {
+    addReply(call, events, answer, FailureCode.OUTCOME_UNKNOWN, () -> {});
+  }
+
+  /**
+   * Does the same with {@code timeoutCode}, which may be {@code UNAVAILABLE} only if the call has
+   * written nothing.
+   *
+   * @param cleanup runs instead of {@code answer}, and releases what that would have released
+   */
+  public void addReply(
+      Call call,
+      List<WaiterList> events,
+      Runnable answer,
+      FailureCode timeoutCode,
+      Runnable cleanup) {
+    if (events.isEmpty()) {
+      answer.run();
+      return;
     }
     call.releaseRequest();
-    Reply reply = new Reply(call, answer, runtime.loop.getMonotonicMs() + TIMEOUT_MS);
-    replies.add(reply);
-    if (replies.size() == 1) {
-      timer.scheduleWithin(TIMEOUT_MS);
-    }
-    return reply;
+    startWait(
+        events,
+        answer,
+        () -> {
+          cleanup.run();
+          call.fail(
+              timeoutCode,
+              "another shard has not stored the messages that the request waits for within "
+                  + TIMEOUT_MS
+                  + " ms");
+        });
   }
 
-  /** Returns a waiter of {@code group} that runs {@code action}, as the timeout otherwise does. */
-  Runnable limitWait(OutputGroup group, Runnable action) {
-    // The action runs once, and the timer does not retain it afterwards.
-    AtomicReference<Runnable> pendingAction = new AtomicReference<>(action);
-    Runnable finishWait = () -> pendingAction.getAndSet(() -> {}).run();
-    runtime.scheduleTask(
-        TIMEOUT_MS,
+  /** Runs {@code action} at {@code event} of {@code group}, or after the timeout. */
+  void limitWait(OutputGroup group, WaiterList event, Runnable action) {
+    startWait(
+        List.of(event),
+        action,
         () -> {
           group.overdue = true;
-          finishWait.run();
+          action.run();
         });
-    return finishWait;
   }
 
-  private void expireReplies() {
+  private void startWait(List<WaiterList> events, Runnable onFinished, Runnable onTimeout) {
+    while (!waits.isEmpty() && waits.getFirst().isEnded()) {
+      waits.remove();
+    }
+    Wait wait = new Wait(events, onFinished, onTimeout, runtime.loop.getMonotonicMs() + TIMEOUT_MS);
+    waits.add(wait);
+    if (waits.size() == 1) {
+      timer.scheduleWithin(TIMEOUT_MS);
+    }
+    wait.run();
+  }
+
+  private void expireWaits() {
     long nowMs = runtime.loop.getMonotonicMs();
-    while (!replies.isEmpty() && replies.getFirst().deadlineMs <= nowMs) {
-      replies.remove().expireCall();
+    while (!waits.isEmpty() && waits.getFirst().deadlineMs <= nowMs) {
+      waits.remove().expireWait();
     }
-    if (!replies.isEmpty()) {
-      timer.scheduleWithin(replies.getFirst().deadlineMs - nowMs);
+    if (!waits.isEmpty()) {
+      timer.scheduleWithin(waits.getFirst().deadlineMs - nowMs);
     }
   }
 
-  private static final class Reply implements Runnable {
+  /** A waiter of the first of its events that has not occurred. */
+  private static final class Wait implements Runnable {
     private final long deadlineMs;
-    private @Nullable Call call;
-    private @Nullable Runnable answer;
+    private List<WaiterList> events;
+    private int eventIndex;
+    private Runnable onFinished;
+    private Runnable onTimeout;
 
-    Reply(Call call, Runnable answer, long deadlineMs) {
-      this.call = call;
-      this.answer = answer;
+    Wait(List<WaiterList> events, Runnable onFinished, Runnable onTimeout, long deadlineMs) {
+      this.events = events;
+      this.onFinished = onFinished;
+      this.onTimeout = onTimeout;
       this.deadlineMs = deadlineMs;
     }
 
     @Override
     public void run() {
-      if (answer != null) {
-        answer.run();
+      while (eventIndex < events.size() && events.get(eventIndex).isFinished()) {
+        eventIndex++;
       }
-      releaseCall();
+      if (eventIndex < events.size()) {
+        events.get(eventIndex).addWaiter(this);
+      } else {
+        endWait(onFinished);
+      }
     }
 
-    void expireCall() {
-      if (call != null) {
-        call.fail(
-            FailureCode.OUTCOME_UNKNOWN,
-            "another shard has not stored the request's messages within " + TIMEOUT_MS + " ms");
-      }
-      releaseCall();
+    boolean isEnded() {
+      return events.isEmpty();
     }
 
-    private void releaseCall() {
-      call = null;
-      answer = null;
+    void expireWait() {
+      if (!isEnded()) {
+        events.get(eventIndex).removeWaiter(this);
+        endWait(onTimeout);
+      }
+    }
+
+    /** An ended wait stays in the queue behind earlier ones, so it drops its references. */
+    private void endWait(Runnable action) {
+      events = List.of();
+      onFinished = () -> {};
+      onTimeout = () -> {};
+      action.run();
     }
   }
 }

@@ -58,7 +58,7 @@ public final class ProducerAdmin {
         request.getName(),
         (session, row) -> {
           call.response.addProducers(describeSession(session.rowKey, row));
-          outbox.runWhenStored(session.rowKey, call::respond);
+          outbox.answerWhenStored(session.rowKey, call.call, call::respond);
         });
   }
 
