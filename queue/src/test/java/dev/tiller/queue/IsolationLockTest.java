@@ -57,6 +57,27 @@ class IsolationLockTest {
   }
 
   @Test
+  void receivesThatConfirmIsolationStillTakeTurns() {
+    Subscribe.Builder receive =
+        Subscribe.newBuilder()
+            .setCredit(1)
+            .setLeaseMs(LEASE_MS)
+            .setPolling(true)
+            .setConfirmsIsolation(true);
+    TestWorker holder = cluster.subscribeWorker(receive.clone().addQueueIds(DISPATCH));
+    cluster.loop.advanceMs(RETRY_MS);
+    Grant heldGrant = holder.takeOnlyGrant();
+    TestWorker waiter = cluster.subscribeWorker(receive.clone().addQueueIds(BILLING));
+    cluster.loop.advanceMs(LEASE_MS / 2);
+    assertThat(waiter.takeGrants()).isEmpty();
+
+    holder.commit(heldGrant);
+    cluster.loop.advanceMs(RETRY_MS);
+
+    assertThat(waiter.takeOnlyGrant().getIsolated()).isTrue();
+  }
+
+  @Test
   void uncommittedClaimExcludesAnotherClaim() {
     TestShard shard = cluster.getShard(TRACKING);
     shard.pauseCommitsAfter(0);

@@ -62,11 +62,30 @@ public final class ClientGroup implements AutoCloseable {
     return ResponseRetention.startWithBudget(budget, starter);
   }
 
-  /** Receives with a client of a group, for a worker that is then listed with {@code host}. */
+  /**
+   * Receives with a client of a group, for a worker that is then listed with {@code host}. With
+   * {@code confirmsIsolation}, an isolated delivery counts as an attempt only once it is renewed.
+   */
   public static CompletableFuture<List<Delivery>> receiveForHost(
-      TillerClient client, String host, String queue, ReceiveOptions options) {
-    return ((DefaultLowLevelClient) client.getLowLevelClient())
-        .receiveForHost(host, queue, options);
+      TillerClient client,
+      String host,
+      String queue,
+      ReceiveOptions options,
+      boolean confirmsIsolation) {
+    return getOperations(client).receiveForHost(host, queue, options, confirmsIsolation);
+  }
+
+  /**
+   * Closes an anonymous session, or fails with {@code CONFLICT} if its message {@code sequence} is
+   * stored. No message has the sequence 0.
+   */
+  public static CompletableFuture<Void> closeSessionUnlessStored(
+      TillerClient client, String producerId, long sequence) {
+    return getOperations(client).closeSessionUnlessStored(producerId, sequence);
+  }
+
+  private static DefaultLowLevelClient getOperations(TillerClient client) {
+    return (DefaultLowLevelClient) client.getLowLevelClient();
   }
 
   /** Stops the thread, and with it every client. */

@@ -29,6 +29,7 @@ public final class MessageApi {
     api.addRoute(POST, "/v1/queues/:queue/receive", MessageApi::receiveMessages);
     api.addRoute(POST, "/v1/leases/:lease/release", MessageApi::releaseLease);
     api.addRoute(POST, "/v1/leases/:lease/renew", MessageApi::renewLease);
+    api.addRoute(POST, "/v1/renewals", MessageApi::renewLeases);
     api.addRoute(POST, "/v1/leases/:lease/nack", MessageApi::nackLease);
     api.addRoute(GET, "/v1/queues/:queue/keys/:key/state", MessageApi::readState);
   }
@@ -49,12 +50,14 @@ public final class MessageApi {
   }
 
   private static CompletableFuture<?> receiveMessages(ApiRequest request) throws IOException {
+    RequestBodies.Receive body = request.parseBody(RequestBodies::parseReceive);
     CompletableFuture<List<Delivery>> receive =
         ClientGroup.receiveForHost(
             request.getClient(),
             request.getRemoteHost(),
             request.getPathParameter("queue"),
-            request.parseBody(RequestBodies::parseReceive));
+            body.options(),
+            body.confirmsIsolation());
     // Otherwise the long poll of a dead worker would lease the next message to nobody.
     return request
         .cancelOnDisconnect(receive)
@@ -96,6 +99,22 @@ public final class MessageApi {
     return getOperations(request)
         .renew(request.getPathParameter("lease"), request.parseBody(RequestBodies::parseRenew))
         .thenApply(remaining -> Map.of());
+  }
+
+  /** Starts all renewals at once, so that one on an unavailable shard delays no other. */
+  private static CompletableFuture<?> renewLeases(ApiRequest request) throws IOException {
+    List<CompletableFuture<Object>> results = new ArrayList<>();
+    for (RequestBodies.Renewal renewal : request.parseBody(RequestBodies::parseRenewals)) {
+      results.add(
+          getOperations(request)
+              .renew(renewal.lease(), renewal.leaseDuration())
+              .handle(
+                  (remaining, failure) ->
+                      failure == null
+                          ? Map.of("remaining_ms", remaining.toMillis())
+                          : Problem.fromFailure(failure)));
+    }
+    return FutureLists.collectResults(results).thenApply(list -> Map.of("results", list));
   }
 
   private static CompletableFuture<?> nackLease(ApiRequest request) throws IOException {

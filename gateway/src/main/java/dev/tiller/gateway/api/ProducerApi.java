@@ -6,6 +6,7 @@ import static io.vertx.core.http.HttpMethod.POST;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tiller.client.admin.ProducerAdmin;
+import dev.tiller.client.proxy.ClientGroup;
 import dev.tiller.gateway.http.ApiRequest;
 import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.json.JsonInput;
@@ -38,8 +39,11 @@ public final class ProducerApi {
   }
 
   private static CompletableFuture<?> closeAnonymousSession(ApiRequest request) throws IOException {
-    request.requireEmptyBody();
-    return request.getClient().getLowLevelClient().closeAnonymousSession(getName(request));
+    long sequence =
+        request
+            .parseBody(input -> parseSingleField(input, "unstored_sequence", JsonInput::readLong))
+            .orElse(0L);
+    return ClientGroup.closeSessionUnlessStored(request.getClient(), getName(request), sequence);
   }
 
   private static CompletableFuture<?> openProducer(ApiRequest request) throws IOException {

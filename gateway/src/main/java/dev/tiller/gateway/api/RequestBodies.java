@@ -19,6 +19,10 @@ final class RequestBodies {
 
   record Commit(String lease, int messageCount, StateChange stateChange, List<Message> outputs) {}
 
+  record Receive(ReceiveOptions options, boolean confirmsIsolation) {}
+
+  record Renewal(String lease, Duration leaseDuration) {}
+
   enum NackAction {
     RETRY,
     DEAD_LETTER,
@@ -30,6 +34,8 @@ final class RequestBodies {
   private static final long MAX_WAIT_MS = 60_000;
 
   private static final int MAX_COMMITS_PER_REQUEST = 1000;
+
+  private static final int MAX_RENEWALS_PER_REQUEST = 1000;
 
   private RequestBodies() {}
 
@@ -53,43 +59,52 @@ final class RequestBodies {
     return new Send(epoch, firstSequence, messages);
   }
 
-  static ReceiveOptions parseReceive(JsonInput input) throws IOException {
+  static Receive parseReceive(JsonInput input) throws IOException {
     ReceiveOptions options = ReceiveOptions.DEFAULT;
+    boolean confirmsIsolation = false;
     for (String field = input.readNonNullFieldName();
         field != null;
         field = input.readNonNullFieldName()) {
-      options =
-          switch (field) {
-            case "max_messages" -> options.withMaxMessages(input.readInt());
-            case "max_messages_per_key" -> options.withMaxMessagesPerKey(input.readInt());
-            case "wait_ms" -> options.withWaitTime(input.readMilliseconds());
-            case "lease_ms" -> options.withLeaseDuration(input.readMilliseconds());
-            default ->
-                throw input.createUnknownFieldError(
-                    "max_messages, max_messages_per_key, wait_ms, lease_ms");
-          };
+      switch (field) {
+        case "max_messages" -> options = options.withMaxMessages(input.readInt());
+        case "max_messages_per_key" -> options = options.withMaxMessagesPerKey(input.readInt());
+        case "wait_ms" -> options = options.withWaitTime(input.readMilliseconds());
+        case "lease_ms" -> options = options.withLeaseDuration(input.readMilliseconds());
+        case "confirms_isolation" -> confirmsIsolation = input.readBoolean();
+        default ->
+            throw input.createUnknownFieldError(
+                "max_messages, max_messages_per_key, wait_ms, lease_ms, confirms_isolation");
+      }
     }
     long waitMs = options.waitTime().toMillis();
     if (waitMs < 0 || waitMs > MAX_WAIT_MS) {
       throw input.createError("wait_ms is " + waitMs + " but must be from 0 to " + MAX_WAIT_MS);
     }
-    return options;
+    return new Receive(options, confirmsIsolation);
   }
 
   static List<Commit> parseCommits(JsonInput input) throws IOException {
-    List<Commit> commits = null;
+    return parseBatch(
+        input, "commits", MAX_COMMITS_PER_REQUEST, element -> parseCommit(element, null));
+  }
+
+  /** Parses an object whose only field is the array {@code name}. */
+  private static <T> List<T> parseBatch(
+      JsonInput input, String name, int maxCount, JsonInput.ObjectParser<T> elementParser)
+      throws IOException {
+    List<T> elements = null;
     for (String field = input.readNonNullFieldName();
         field != null;
         field = input.readNonNullFieldName()) {
-      if (!field.equals("commits")) {
-        throw input.createUnknownFieldError("commits");
+      if (!field.equals(name)) {
+        throw input.createUnknownFieldError(name);
       }
-      commits = input.readObjects(MAX_COMMITS_PER_REQUEST, element -> parseCommit(element, null));
+      elements = input.readObjects(maxCount, elementParser);
     }
-    if (commits == null) {
-      throw input.createError("\"commits\" is required");
+    if (elements == null) {
+      throw input.createError("\"" + name + "\" is required");
     }
-    return commits;
+    return elements;
   }
 
   /** Parses a commit, which names its own lease if {@code pathLease} is null. */
@@ -146,6 +161,28 @@ final class RequestBodies {
       leaseDuration = input.readMilliseconds();
     }
     return leaseDuration;
+  }
+
+  static List<Renewal> parseRenewals(JsonInput input) throws IOException {
+    return parseBatch(input, "renewals", MAX_RENEWALS_PER_REQUEST, RequestBodies::parseRenewal);
+  }
+
+  private static Renewal parseRenewal(JsonInput input) throws IOException {
+    String lease = null;
+    Duration leaseDuration = Duration.ZERO;
+    for (String field = input.readNonNullFieldName();
+        field != null;
+        field = input.readNonNullFieldName()) {
+      switch (field) {
+        case "lease" -> lease = input.readText();
+        case "lease_ms" -> leaseDuration = input.readMilliseconds();
+        default -> throw input.createUnknownFieldError("lease, lease_ms");
+      }
+    }
+    if (lease == null) {
+      throw input.createError("a renewal has no \"lease\" field");
+    }
+    return new Renewal(lease, leaseDuration);
   }
 
   static Nack parseNack(JsonInput input) throws IOException {

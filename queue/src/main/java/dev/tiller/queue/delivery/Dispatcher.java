@@ -289,7 +289,7 @@ final class Dispatcher {
   private boolean needsTurn(Subscription subscription, KeyEntry entry) {
     IsolatedAttempts isolation = leases.getIsolatedAttempts();
     return isolation.isIsolated(entry)
-        && !subscription.confirmsIsolation
+        && (subscription.polling || !subscription.confirmsIsolation)
         && !subscription.closed
         && !isolation.hasTurn(entry, subscription.getCaller());
   }
@@ -365,7 +365,7 @@ final class Dispatcher {
     }
     boolean isolated = leases.getIsolatedAttempts().isIsolated(entry);
     if (isolated && subscription.confirmsIsolation) {
-      leases.getIsolatedAttempts().awaitConfirmation(entry);
+      leases.getIsolatedAttempts().awaitConfirmation(entry, subscription.polling);
     }
 
     GrantWriter writer = responder.addGrant(subscription, run.heapBytes);

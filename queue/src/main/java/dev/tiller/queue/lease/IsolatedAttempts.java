@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Separates the last attempts of messages whose leases expired, because one of them may have
- * crashed the worker that held them all. A worker that confirms isolation separates them itself.
- * Other consumers may be threads of one process, so such a lease needs the turn: the {@link
+ * crashed the worker that held them all. A subscribed worker that confirms isolation separates them
+ * itself. Other consumers may be threads of one process, so such a lease needs the turn: the {@link
  * IsolationLocks} of its queue and its caller. One key per queue and shard competes for them.
  */
 public final class IsolatedAttempts {
@@ -139,10 +139,15 @@ public final class IsolatedAttempts {
     return claim.entry;
   }
 
-  /** Leaves the isolation of a new lease to its worker, whose first renewal confirms it. */
-  public void awaitConfirmation(KeyEntry entry) {
+  /**
+   * Counts the attempt of a new lease only from its first renewal. A {@code polling} worker knows
+   * nothing of its process's other receives, so its lease keeps the turn.
+   */
+  public void awaitConfirmation(KeyEntry entry, boolean polling) {
     editor.setAwaitingStart(entry, true);
-    releaseTurn(entry);
+    if (!polling) {
+      releaseTurn(entry);
+    }
   }
 
   void onLeaseStarted(KeyEntry entry) {

@@ -164,6 +164,10 @@ public final class SessionHandler {
       if (failure != null) {
         return Response.newBuilder().setFailure(failure);
       }
+      long sequence = call.getRequest().getCloseSession().getUnstoredSequence();
+      if (sequence > 0 && sequence <= row.getLastSequence()) {
+        return Failures.createResponse(FailureCode.CONFLICT, "sequence " + sequence + " is stored");
+      }
       sessions.deleteRow(session);
     }
     return Response.newBuilder();

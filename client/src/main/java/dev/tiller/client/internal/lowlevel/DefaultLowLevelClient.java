@@ -127,8 +127,15 @@ public final class DefaultLowLevelClient implements LowLevelClient {
 
   @Override
   public CompletableFuture<Void> closeAnonymousSession(String producerId) {
+    return closeSessionUnlessStored(producerId, 0);
+  }
+
+  /** Closes a session, or fails with {@code CONFLICT} if its message {@code sequence} is stored. */
+  public CompletableFuture<Void> closeSessionUnlessStored(String producerId, long sequence) {
     return Operation.catchRefusal(
         () -> {
+          Errors.throwIfRefused(
+              Validation.checkRange("unstored_sequence", sequence, 0, Long.MAX_VALUE));
           SessionId session = ProducerIds.parseId(producerId);
           return Operation.start(
               context,
@@ -136,7 +143,10 @@ public final class DefaultLowLevelClient implements LowLevelClient {
                   operation.callKey(
                       session.getRouteKey(),
                       Request.newBuilder()
-                          .setCloseSession(CloseSession.newBuilder().setSession(session)),
+                          .setCloseSession(
+                              CloseSession.newBuilder()
+                                  .setSession(session)
+                                  .setUnstoredSequence(sequence)),
                       operation.afterWrite(response -> operation.complete(null))));
         });
   }
@@ -165,12 +175,12 @@ public final class DefaultLowLevelClient implements LowLevelClient {
 
   @Override
   public CompletableFuture<List<Delivery>> receive(String queue, ReceiveOptions options) {
-    return receiveForHost("", queue, options);
+    return receiveForHost("", queue, options, false);
   }
 
   /** Receives for a worker at {@code proxiedHost}, or for this process if that is empty. */
   public CompletableFuture<List<Delivery>> receiveForHost(
-      String proxiedHost, String queue, ReceiveOptions options) {
+      String proxiedHost, String queue, ReceiveOptions options, boolean confirmsIsolation) {
     return Operation.catchRefusal(
         () -> {
           Errors.throwIfRefused(Validation.checkName("queue", queue));
@@ -185,7 +195,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
           return Operation.start(
               context,
               operation ->
-                  new ReceiveOperation(context, operation, queue, options)
+                  new ReceiveOperation(context, operation, queue, options, confirmsIsolation)
                       .startCollecting(proxiedHost));
         });
   }

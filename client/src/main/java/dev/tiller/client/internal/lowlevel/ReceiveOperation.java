@@ -54,6 +54,7 @@ final class ReceiveOperation implements SubscriptionListener {
   private final ClientContext context;
   private final Operation<List<Delivery>> operation;
   private final String queue;
+  private final boolean confirmsIsolation;
   private final long waitMs;
   private final int maxGrantCount;
   private final SubscriptionSet subscriptions;
@@ -71,10 +72,12 @@ final class ReceiveOperation implements SubscriptionListener {
       ClientContext context,
       Operation<List<Delivery>> operation,
       String queue,
-      ReceiveOptions options) {
+      ReceiveOptions options,
+      boolean confirmsIsolation) {
     this.context = context;
     this.operation = operation;
     this.queue = queue;
+    this.confirmsIsolation = confirmsIsolation;
     waitMs = options.waitTime().toMillis();
     int runLength = Math.min(options.maxMessagesPerKey(), options.maxMessages());
     maxGrantCount = options.maxMessages() / runLength;
@@ -147,6 +150,11 @@ final class ReceiveOperation implements SubscriptionListener {
   @Override
   public Stream<LeaseView> streamHeldLeases() {
     return grants.values().stream().map(GrantView::lease);
+  }
+
+  @Override
+  public boolean confirmsIsolation() {
+    return confirmsIsolation;
   }
 
   private void onWaitElapsed() {
