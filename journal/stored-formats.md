@@ -32,3 +32,12 @@ that of `wal`, and counted those of a copy after a replay and a checkpoint. The 
 
 Two delayed messages belong to a purged queue and two to a deleted one. `manifest.properties` has the lease handles, the anonymous
 producer's ID, and the last fencing tokens of a deleted and a re-created queue.
+
+## Format 2
+
+`stored-format-2-generator.patch` applies to 14245a5 and writes `data-format-2.zip`, with two clusters of three brokers. Their queue shards have one replica
+and their controller has three, so stopping broker 3 leaves outputs in broker 1's outbox with no setting changed but the checkpoint interval.
+
+Each cluster has messages, states, an open lease, delayed messages, a dead letter, a parked key, a token, both kinds of producer, a split queue, moved shards, and
+two commits with three undelivered outputs. In `checkpoint`, the generator counted those three outbox rows and both delayed messages in the checkpoint store. In `wal` it
+counted none of them: only the rows that a split or a move had checkpointed.

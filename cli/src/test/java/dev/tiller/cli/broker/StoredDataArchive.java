@@ -17,19 +17,17 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
-/** Extracts the archived data directories of a single broker, and runs a broker on them. */
+/** Extracts the archived data directories and runs brokers on them. */
 final class StoredDataArchive {
   private static final String HOST = "127.74.0.1";
   private static final int PORT = 27390;
-
-  /** Stored in the data as the broker's identity. */
-  private static final String ADDRESS = HOST + ":" + PORT;
 
   static final Duration TIMEOUT = Duration.ofMinutes(1);
 
@@ -46,32 +44,46 @@ final class StoredDataArchive {
     }
   }
 
-  /** Holds the UDP port of the fixed address as a lock against other builds on this machine. */
   static void runBroker(Path dataDirectory, Consumer<TillerClient> action) {
+    runBrokers(HOST, List.of(dataDirectory), action);
+  }
+
+  /**
+   * Runs one broker per directory, on consecutive ports of {@code host}: the data stores these
+   * addresses. Holds the first one's UDP port as a lock against other builds on this machine.
+   */
+  static void runBrokers(String host, List<Path> dataDirectories, Consumer<TillerClient> action) {
     try (DatagramSocket unused =
-        await("the release of " + ADDRESS)
+        await("the release of " + host)
             .atMost(TIMEOUT)
             .ignoreException(BindException.class)
             .until(
-                () -> new DatagramSocket(new InetSocketAddress(HOST, PORT)),
+                () -> new DatagramSocket(new InetSocketAddress(host, PORT)),
                 DatagramSocket::isBound)) {
-      runBrokerUnderLock(dataDirectory, action);
+      runBrokersUnderLock(host, dataDirectories, action);
     }
   }
 
-  private static void runBrokerUnderLock(Path dataDirectory, Consumer<TillerClient> action) {
-    BrokerIdentity identity =
-        new BrokerIdentity(ADDRESS, ADDRESS, "", List.of(), ClusterCredential.NONE);
+  private static void runBrokersUnderLock(
+      String host, List<Path> dataDirectories, Consumer<TillerClient> action) {
     List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
-    BrokerServer broker =
-        new BrokerServer(
-            new BrokerServer.Configuration(
-                dataDirectory, identity, BrokerSettings.DEFAULT, TlsContexts.DISABLED),
-            new SimpleMeterRegistry(),
-            fatalErrors::add);
-    try (broker;
-        TillerClient client = TillerClient.builder(ADDRESS).requestTimeout(TIMEOUT).build()) {
+    List<BrokerServer> brokers = new ArrayList<>();
+    try (TillerClient client =
+        TillerClient.builder(host + ":" + PORT).requestTimeout(TIMEOUT).build()) {
+      for (Path directory : dataDirectories) {
+        String address = host + ":" + (PORT + brokers.size());
+        BrokerIdentity identity =
+            new BrokerIdentity(address, address, "", List.of(), ClusterCredential.NONE);
+        brokers.add(
+            new BrokerServer(
+                new BrokerServer.Configuration(
+                    directory, identity, BrokerSettings.DEFAULT, TlsContexts.DISABLED),
+                new SimpleMeterRegistry(),
+                fatalErrors::add));
+      }
       action.accept(client);
+    } finally {
+      brokers.forEach(BrokerServer::close);
     }
     assertThat(fatalErrors).isEmpty();
   }

@@ -28,8 +28,10 @@ import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,8 +39,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Every release must open the archived data directories, which release 0.1.0 wrote. They are never
- * regenerated; journal/stored-formats.md describes their contents.
+ * Every release must open the archived data directories, which earlier releases wrote. They are
+ * never regenerated; journal/stored-formats.md describes their contents.
  */
 class StoredDataTest {
   private static final String KEY = "container";
@@ -54,7 +56,7 @@ class StoredDataTest {
         directory,
         client -> {
           for (String prefix : List.of("checkpoint.", "wal.")) {
-            verifyDescriptions(client.getAdminClient(), prefix);
+            verifyDescriptions(client.getAdminClient(), prefix, prefix);
             verifyMessages(client.getLowLevelClient(), prefix);
           }
           assertThat(client.getAdminClient().getClusterStatus(true).join().shards())
@@ -67,10 +69,7 @@ class StoredDataTest {
   void inFlightWorkOfFormatVersion1TakesEffectOnce(String dataSet) throws IOException {
     extractArchive("data-format-1-in-flight.zip", directory);
     Path dataDirectory = directory.resolve(dataSet);
-    Properties manifest = new Properties();
-    try (Reader reader = Files.newBufferedReader(dataDirectory.resolve("manifest.properties"))) {
-      manifest.load(reader);
-    }
+    Properties manifest = readManifest(dataDirectory);
 
     runBroker(
         dataDirectory,
@@ -87,6 +86,64 @@ class StoredDataTest {
           }
           verifyFencingTokens(client, manifest);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoint", "wal"})
+  void clusterOfFormatVersion2OpensWhole(String dataSet) throws IOException {
+    extractArchive("data-format-2.zip", directory);
+    Path clusterDirectory = directory.resolve(dataSet);
+    Properties manifest = readManifest(clusterDirectory);
+
+    StoredDataArchive.runBrokers(
+        "127.74.0.2",
+        Stream.of("broker-1", "broker-2", "broker-3").map(clusterDirectory::resolve).toList(),
+        client -> {
+          LowLevelClient operations = client.getLowLevelClient();
+          verifyDescriptions(client.getAdminClient(), "", "ready");
+          verifyFormat2Commits(operations, manifest);
+          verifyAnonymousSession(operations, manifest);
+          assertThat(operations.readState("ready", KEY).join().orElseThrow())
+              .asString(UTF_8)
+              .isEqualTo("booked");
+          consumeExactly(operations, "ready", "x".repeat(2000), "last");
+          consumeExactly(operations, "delayed", "immediate", "earlier", "later");
+          verifyRedrive(client);
+          verifySplitQueue(client);
+          long nextSequence = Long.parseLong(manifest.getProperty("producer.next-sequence"));
+          assertThat(operations.openProducer("producer", 1).join())
+              .isEqualTo(new ProducerSession(2, nextSequence));
+        });
+  }
+
+  private static Properties readManifest(Path dataDirectory) throws IOException {
+    Properties manifest = new Properties();
+    try (Reader reader = Files.newBufferedReader(dataDirectory.resolve("manifest.properties"))) {
+      manifest.load(reader);
+    }
+    return manifest;
+  }
+
+  /** Commit 1 of the run is complete. Commit 2 and the commit of another key are in the outbox. */
+  private static void verifyFormat2Commits(LowLevelClient operations, Properties manifest) {
+    assertThat(List.of("source.lease.1", "source.lease.2", "prepared.lease", "source.lease.3"))
+        .map(name -> commitLease(operations, manifest.getProperty(name)).duplicate())
+        .containsExactly(true, true, true, false);
+    assertThat(List.of(KEY, "prepared"))
+        .map(key -> new String(operations.readState("source", key).join().orElseThrow(), UTF_8))
+        .containsExactly("state 2", "prepared");
+    consumeExactly(operations, "first", "first 1", "first 2");
+    assertThat(consumeMessages(operations, "second", 3))
+        .containsSubsequence("second 1", "second 2")
+        .contains("y".repeat(2000));
+    consumeExactly(operations, "source");
+  }
+
+  private static void verifySplitQueue(TillerClient client) {
+    assertThat(client.getAdminClient().getQueue("split").join().shardCount()).isEqualTo(2);
+    assertThat(consumeMessages(client.getLowLevelClient(), "split", 16))
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, 16).mapToObj(number -> "message " + number).toList());
   }
 
   private static void verifyRedrive(TillerClient client) {
@@ -147,13 +204,14 @@ class StoredDataTest {
     consumeExactly(operations, "anonymous", "anonymous 1", "anonymous 2");
   }
 
-  private static void verifyDescriptions(AdminClient admin, String prefix) {
+  private static void verifyDescriptions(AdminClient admin, String prefix, String grantPrefix) {
     assertThat(admin.getQueue(prefix + "ready").join().maxAttempts()).isEqualTo(7);
     assertThatThrownBy(admin.getQueue(prefix + "deleted")::join)
         .hasMessageContaining("does not exist");
     assertThat(admin.listTokens().join())
         .extracting(TokenInfo::name, TokenInfo::grants)
-        .contains(tuple(prefix + "token", List.of(new TokenGrant(prefix, true, false, false))));
+        .contains(
+            tuple(prefix + "token", List.of(new TokenGrant(grantPrefix, true, false, false))));
     assertThat(admin.getMessageAdmin().describeKey(prefix + "parked", KEY).join())
         .extracting(KeyInfo::status, KeyInfo::failedAttempts, KeyInfo::lastError)
         .containsExactly(KeyInfo.Status.PARKED, 1, "invalid");
@@ -187,12 +245,22 @@ class StoredDataTest {
   /** Commits the messages of {@code queue}, which must be {@code expectedBodies} and no others. */
   private static void consumeExactly(
       LowLevelClient operations, String queue, String... expectedBodies) {
-    for (String expectedBody : expectedBodies) {
+    assertThat(consumeMessages(operations, queue, expectedBodies.length))
+        .as(queue)
+        .containsExactly(expectedBodies);
+  }
+
+  /** Commits the messages of {@code queue}, which must be {@code expectedCount}. */
+  private static List<String> consumeMessages(
+      LowLevelClient operations, String queue, int expectedCount) {
+    List<String> bodies = new ArrayList<>();
+    while (bodies.size() < expectedCount) {
       Delivery delivery = receiveMessages(operations, queue, 1).get(0);
-      assertThat(decodeBody(delivery)).as(queue).isEqualTo(expectedBody);
+      bodies.add(decodeBody(delivery));
       commitLease(operations, delivery.lease());
     }
     assertThat(operations.receive(queue, ReceiveOptions.DEFAULT).join()).as(queue).isEmpty();
+    return bodies;
   }
 
   private static CommitReceipt commitLease(LowLevelClient operations, String lease) {
