@@ -1,7 +1,6 @@
 package dev.tiller.shard;
 
 import com.google.protobuf.MessageOrBuilder;
-import com.google.protobuf.TextFormat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,7 +17,7 @@ public final class AuditLog {
    * Logs one line for an accepted change.
    *
    * @param action must contain no unvalidated text
-   * @param parameters are escaped, and must contain no secret
+   * @param parameters are escaped and truncated, and must contain no secret
    */
   public static void recordChange(Principal principal, String action, MessageOrBuilder parameters) {
     if (LOGGER.isInfoEnabled()) {
@@ -26,7 +25,7 @@ public final class AuditLog {
           "Audit: principal={} action={} {}",
           principal.getName(),
           action,
-          TextFormat.printer().emittingSingleLine(true).printToString(parameters).strip());
+          AuditParameters.formatMessage(parameters));
     }
   }
 }
