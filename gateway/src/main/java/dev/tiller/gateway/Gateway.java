@@ -14,12 +14,14 @@ import dev.tiller.gateway.http.LimitedTransport;
 import dev.tiller.gateway.http.OriginGuard;
 import dev.tiller.gateway.http.Problems;
 import dev.tiller.gateway.http.TokenVerifier;
+import dev.tiller.gateway.http.UriGuard;
 import dev.tiller.transport.Addresses;
 import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.MemoryPool;
 import dev.tiller.transport.netty.TlsContexts;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Future;
+import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
@@ -31,6 +33,7 @@ import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +52,7 @@ public final class Gateway implements AutoCloseable {
   private static final ClientLimits LIMITS = ClientLimits.forThisProcess();
 
   private final MemoryPool outputPool = new MemoryPool(LIMITS.outputBytes() / 2);
+  private final MemoryPool requestPool = new MemoryPool(LIMITS.httpRequestBytes());
   private final Vertx vertx;
   private final ClientCache clients;
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
@@ -78,6 +82,7 @@ public final class Gateway implements AutoCloseable {
         createRouter(
             vertx,
             clients,
+            requestPool,
             probes,
             tls == null ? null : verifier,
             address.getAddress().isLoopbackAddress());
@@ -110,7 +115,8 @@ public final class Gateway implements AutoCloseable {
     HttpServer server = vertx.createHttpServer(createOptions(configuration));
     servers.add(server);
     return server
-        .connectionHandler(connection -> LimitedConnection.install(connection, outputPool))
+        .connectionHandler(
+            connection -> LimitedConnection.install(connection, outputPool, requestPool))
         .requestHandler(router)
         .invalidRequestHandler(Problems::refuseMalformedRequest)
         .listen(SocketAddress.inetSocketAddress(Addresses.resolve(configuration.listenAddress())));
@@ -119,14 +125,15 @@ public final class Gateway implements AutoCloseable {
   static Router createRouter(
       Vertx vertx,
       ClientCache clients,
+      MemoryPool requestPool,
       BrokerProbes probes,
       @Nullable TokenVerifier verifier,
       boolean loopback) {
     Router router = Router.router(vertx);
     router.route().handler(new OriginGuard(loopback && verifier == null));
     router.route().handler(new ClusterGuard(probes.clusterId()));
-    ApiRouter api =
-        new ApiRouter(router, clients, verifier, new MemoryPool(LIMITS.httpRequestBytes()));
+    router.route().handler(new UriGuard());
+    ApiRouter api = new ApiRouter(router, clients, verifier, requestPool);
     MessageApi.addRoutes(api);
     ProducerApi.addRoutes(api);
     AdminApi.addRoutes(api);
@@ -134,29 +141,28 @@ public final class Gateway implements AutoCloseable {
     RepairApi.addRoutes(api);
     ClusterApi.addRoutes(api);
     router.get("/healthz").handler(context -> sendText(context, 200, "ok\n"));
-    router.get("/readyz").handler(context -> sendProbeResult(context, probes.canServe(), "ready"));
-    router
-        .get("/safe-to-stop")
-        .handler(context -> sendProbeResult(context, probes.safeToStop(), "safe to stop"));
+    router.get("/readyz").handler(createProbeHandler(probes.canServe(), "ready"));
+    router.get("/safe-to-stop").handler(createProbeHandler(probes.safeToStop(), "safe to stop"));
     router
         .get("/metrics")
-        .blockingHandler(context -> sendText(context, 200, probes.metrics().get()));
+        .handler(
+            new SharedResultHandler<String>(
+                owner -> owner.executeBlocking(probes.metrics()::get),
+                (context, text) -> sendText(context, 200, text)));
     StaticResources.addRoutes(router);
     Problems.addErrorHandlers(router);
     return router;
   }
 
-  private static void sendProbeResult(
-      RoutingContext context, BrokerProbes.Probe probe, String condition) {
-    Future.fromCompletionStage(probe.checkCondition(), context.vertx().getOrCreateContext())
-        .onFailure(context::fail)
-        .onSuccess(
-            fault ->
-                sendText(
-                    context,
-                    fault.isEmpty() ? 200 : 503,
-                    fault.map(reason -> "not " + condition + ": " + reason).orElse(condition)
-                        + "\n"));
+  private static Handler<RoutingContext> createProbeHandler(
+      BrokerProbes.Probe probe, String condition) {
+    return new SharedResultHandler<Optional<String>>(
+        vertx -> Future.fromCompletionStage(probe.checkCondition(), vertx.getOrCreateContext()),
+        (context, fault) ->
+            sendText(
+                context,
+                fault.isEmpty() ? 200 : 503,
+                fault.map(reason -> "not " + condition + ": " + reason).orElse(condition) + "\n"));
   }
 
   private static void sendText(RoutingContext context, int status, String text) {
@@ -172,6 +178,7 @@ public final class Gateway implements AutoCloseable {
         new HttpServerOptions()
             .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
             .setHandle100ContinueAutomatically(true)
+            .setUseSemicolonAsQueryParamDelimiter(false)
             .setHttp2ClearTextEnabled(false)
             .setIdleTimeout(IDLE_TIMEOUT_S);
     GatewayConfiguration.TlsFiles tls = configuration.tls();

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.gateway.http.ClientCache;
+import dev.tiller.transport.MemoryPool;
 import dev.tiller.transport.netty.TlsContexts;
 import io.vertx.core.Vertx;
 import java.io.IOException;
@@ -77,7 +78,9 @@ class OpenApiTest {
     try (ClientCache clients = new ClientCache("unused.invalid:7400", TlsContexts.DISABLED)) {
       BrokerProbes probes =
           new BrokerProbes(() -> "", () -> "", CompletableFuture::new, CompletableFuture::new);
-      return Gateway.createRouter(vertx, clients, probes, null, true).getRoutes().stream()
+      return Gateway.createRouter(vertx, clients, new MemoryPool(0), probes, null, true)
+          .getRoutes()
+          .stream()
           .filter(route -> route.getPath() != null && !route.getPath().startsWith("/console/"))
           .map(
               route ->

@@ -1,5 +1,6 @@
 package dev.tiller.gateway.http;
 
+import dev.tiller.protocol.DecodedSize;
 import dev.tiller.transport.ConnectionSlots;
 import dev.tiller.transport.MemoryPool;
 import dev.tiller.transport.netty.OutputLimiter;
@@ -18,6 +19,9 @@ import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
@@ -34,6 +38,9 @@ public final class LimitedConnection extends ChannelDuplexHandler {
   private static final int MAX_UNANSWERED_REQUESTS = 32;
   private static final int MAX_HEADER_COUNT = 100;
 
+  /** The heap of a decoded request without its URI and headers. */
+  private static final int REQUEST_OBJECT_BYTES = 1024;
+
   /** Vert.x would hold back the output of an unwritable channel, where nothing counts it. */
   private static final WriteBufferWaterMark ALWAYS_WRITABLE =
       new WriteBufferWaterMark(Integer.MAX_VALUE, Integer.MAX_VALUE);
@@ -42,12 +49,17 @@ public final class LimitedConnection extends ChannelDuplexHandler {
   private final OutputLimiter output;
   private final HeaderCounter headerCounter;
   private final ConnectionSlots.Slot slot;
-  private int unansweredCount;
+  private final MemoryPool.Account pipelineAccount;
 
-  private LimitedConnection(Channel channel, MemoryPool outputPool) {
+  /** What each unanswered request has reserved in {@link #pipelineAccount}, oldest first. */
+  private final Queue<Integer> unansweredRequestBytes = new ArrayDeque<>();
+
+  private LimitedConnection(Channel channel, MemoryPool outputPool, MemoryPool requestPool) {
     this.channel = channel;
     slot = channel.attr(SLOT_KEY).get();
     output = OutputLimiter.install(channel, outputPool);
+    pipelineAccount = requestPool.openAccount();
+    channel.closeFuture().addListener(unused -> releaseRequests());
     // Up to twice the limit, the request is decoded and gets a refusal.
     headerCounter =
         new HeaderCounter(
@@ -55,11 +67,12 @@ public final class LimitedConnection extends ChannelDuplexHandler {
   }
 
   /** Limits a new connection that a {@link LimitedTransport} has accepted. */
-  public static void install(HttpConnection accepted, MemoryPool outputPool) {
+  public static void install(
+      HttpConnection accepted, MemoryPool outputPool, MemoryPool requestPool) {
     // The public API has no measure of unsent bytes, and cannot close without sending them.
     ChannelHandlerContext vertxContext = ((ConnectionBase) accepted).channelHandlerContext();
     Channel channel = vertxContext.channel();
-    LimitedConnection connection = new LimitedConnection(channel, outputPool);
+    LimitedConnection connection = new LimitedConnection(channel, outputPool, requestPool);
     channel.attr(KEY).set(connection);
     channel.config().setWriteBufferWaterMark(ALWAYS_WRITABLE);
     channel.pipeline().addBefore(vertxContext.name(), null, connection);
@@ -87,7 +100,7 @@ public final class LimitedConnection extends ChannelDuplexHandler {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     headerCounter.onDecoded(message);
-    if (message instanceof HttpRequest request) {
+    if (message instanceof HttpRequest request && channel.isOpen()) {
       checkRequest(request);
     }
     if (channel.isOpen()) {
@@ -100,21 +113,44 @@ public final class LimitedConnection extends ChannelDuplexHandler {
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
     if (message instanceof HttpResponse response
-        && response.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
-      unansweredCount--;
+        && response.status().codeClass() != HttpStatusClass.INFORMATIONAL
+        && !unansweredRequestBytes.isEmpty()) {
+      pipelineAccount.releaseBytes(unansweredRequestBytes.remove());
     }
     context.write(message, promise);
   }
 
   private void checkRequest(HttpRequest request) {
-    if (++unansweredCount > MAX_UNANSWERED_REQUESTS) {
+    if (unansweredRequestBytes.size() == MAX_UNANSWERED_REQUESTS) {
       output.closeChannel("it has more than " + MAX_UNANSWERED_REQUESTS + " unanswered requests");
-    } else if (request.headers().entries().size() > MAX_HEADER_COUNT) {
+      return;
+    }
+    // The first request is part of the connection's fixed cost, so a full pool can refuse it.
+    int heapBytes = unansweredRequestBytes.isEmpty() ? 0 : measureRequest(request);
+    if (!pipelineAccount.tryReserve(heapBytes)) {
+      output.closeChannel("the memory for its pipelined requests is full");
+      return;
+    }
+    unansweredRequestBytes.add(heapBytes);
+    if (request.headers().entries().size() > MAX_HEADER_COUNT) {
       request.headers().clear();
       request.setDecoderResult(
           DecoderResult.failure(
               new DecoderException("it has more than " + MAX_HEADER_COUNT + " headers")));
     }
+  }
+
+  private static int measureRequest(HttpRequest request) {
+    int heapBytes = REQUEST_OBJECT_BYTES + request.uri().length();
+    for (Map.Entry<String, String> header : request.headers()) {
+      heapBytes += DecodedSize.HEADER_BYTES + header.getKey().length() + header.getValue().length();
+    }
+    return heapBytes;
+  }
+
+  private void releaseRequests() {
+    unansweredRequestBytes.clear();
+    pipelineAccount.releaseAll();
   }
 
   /** Gives an accepted socket a slot. Its eviction bypasses TLS, which would wait for the peer. */
