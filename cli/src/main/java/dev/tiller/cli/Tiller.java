@@ -21,12 +21,14 @@ import dev.tiller.cli.simulate.SimulateCommand;
 import dev.tiller.cli.simulate.SimulateFleetCommand;
 import dev.tiller.cli.token.TokenCommand;
 import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.security.Security;
 import java.util.List;
 import java.util.Objects;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code tiller} command. */
@@ -102,8 +104,35 @@ public final class Tiller {
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        // The encoding of a terminal's locale would print the text that it lacks as "?".
+        .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
+        .setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8))
+        .setExecutionStrategy(Tiller::executeCommand)
         .setExecutionExceptionHandler(
             (exception, command, parseResult) -> reportFailure(exception, command.getErr()));
+  }
+
+  private static int executeCommand(ParseResult root) {
+    for (ParseResult command = root; command != null; command = command.subcommand()) {
+      checkHelpIsAlone(command);
+    }
+    int exitCode = new CommandLine.RunLast().execute(root);
+    CommandLine commandLine = root.commandSpec().commandLine();
+    if (exitCode == CommandLine.ExitCode.OK && commandLine.getOut().checkError()) {
+      throw new CommandLine.ExecutionException(
+          commandLine, "the command has run, but writing its result to standard output failed");
+    }
+    return exitCode;
+  }
+
+  /** A body or key such as {@code -high} is parsed as {@code -h}, and must not count as sent. */
+  private static void checkHelpIsAlone(ParseResult command) {
+    if ((command.isUsageHelpRequested() || command.isVersionHelpRequested())
+        && command.matchedArgs().size() + command.unmatched().size() > 1) {
+      throw new CommandLine.ParameterException(
+          command.commandSpec().commandLine(),
+          "Nothing was done: -h and -V take no other arguments. Put a value that starts with - after --");
+    }
   }
 
   private static int reportFailure(Exception exception, PrintWriter error) {

@@ -83,9 +83,9 @@ public abstract class ClientCommand implements Callable<Integer> {
   }
 
   /** Throws if standard output has failed, such as on a full disk or a closed pipe. */
-  protected final void checkOutput() throws IOException {
-    if (getCommandLine().getOut().checkError() || System.out.checkError()) {
-      throw new IOException("writing to standard output failed");
+  protected final void checkOutput(String consequence) throws IOException {
+    if (getCommandLine().getOut().checkError()) {
+      throw new IOException("writing to standard output failed; " + consequence);
     }
   }
 

@@ -89,9 +89,7 @@ public final class LeaseCommand {
       InputStream input = new ByteArrayInputStream(String.join("\n", outputLines).getBytes(UTF_8));
       List<Message> outputs = new ArrayList<>();
       try (MessageReader reader = new MessageReader(input, "--output", null)) {
-        for (Message output = reader.readMessage(); output != null; output = reader.readMessage()) {
-          outputs.add(output);
-        }
+        reader.readMessages(outputs::add);
       }
       return outputs;
     }

@@ -6,8 +6,10 @@ import com.fasterxml.jackson.core.JsonToken;
 import dev.tiller.client.Message;
 import dev.tiller.gateway.json.JsonInput;
 import java.io.Closeable;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads messages from JSON Lines, in memory that does not depend on the size of the input. */
@@ -17,11 +19,18 @@ final class MessageReader implements Closeable {
   private final String sourceName;
   private final @Nullable String defaultQueue;
   private int lineNumber = 1;
+  private Predicate<Message> consumer = message -> false;
+  private boolean stopped;
+
+  /** A message whose last line, {@link #pendingEndLine}, may still turn out to be invalid. */
+  private @Nullable Message pendingMessage;
+
+  private int pendingEndLine;
 
   /** Creates a reader that uses {@code defaultQueue} for lines without a {@code queue} field. */
   MessageReader(InputStream input, String sourceName, @Nullable String defaultQueue)
       throws IOException {
-    parser = JsonInput.FACTORY.createParser(input);
+    parser = JsonInput.FACTORY.createParser(new ObservedInput(input));
     fields = new JsonInput(parser, (code, cause) -> createError(cause));
     this.sourceName = sourceName;
     this.defaultQueue = defaultQueue;
@@ -33,27 +42,47 @@ final class MessageReader implements Closeable {
   }
 
   /**
-   * Returns the next message, or null at the end.
+   * Passes each message to {@code messageConsumer} once its whole line is valid, until that returns
+   * false or the input ends.
    *
    * @throws IllegalArgumentException with the line number and the cause, if the input is invalid
    */
-  @Nullable Message readMessage() throws IOException {
+  void readMessages(Predicate<Message> messageConsumer) throws IOException {
+    consumer = messageConsumer;
     try {
-      JsonToken token = parser.nextToken();
-      if (token == null) {
-        return null;
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        int tokenLine = parser.currentTokenLocation().getLineNr();
+        passMessageBefore(tokenLine);
+        if (stopped) {
+          return;
+        }
+        if (pendingMessage != null) {
+          throw createError("text follows the JSON object on its line");
+        }
+        lineNumber = tokenLine;
+        if (token != JsonToken.START_OBJECT) {
+          throw createError(
+              "expected one JSON object per line, such as {\"key\":\"a\",\"body\":\"b\"}");
+        }
+        pendingMessage = fields.readMessage(defaultQueue);
+        pendingEndLine = parser.currentTokenLocation().getLineNr();
       }
-      lineNumber = parser.currentTokenLocation().getLineNr();
-      if (token != JsonToken.START_OBJECT) {
-        throw createError(
-            "expected one JSON object per line, such as {\"key\":\"a\",\"body\":\"b\"}");
-      }
-      return fields.readMessage(defaultQueue);
+      passMessageBefore(Integer.MAX_VALUE);
     } catch (JsonProcessingException exception) {
-      if (parser.getParsingContext().inRoot()) {
-        lineNumber = parser.currentLocation().getLineNr();
+      int errorLine = parser.currentLocation().getLineNr();
+      passMessageBefore(errorLine);
+      if (pendingMessage == null && parser.getParsingContext().inRoot()) {
+        lineNumber = errorLine;
       }
       throw createError("invalid JSON: " + exception.getOriginalMessage());
+    }
+  }
+
+  private void passMessageBefore(int line) {
+    Message message = pendingMessage;
+    if (message != null && pendingEndLine < line) {
+      pendingMessage = null;
+      stopped = !consumer.test(message);
     }
   }
 
@@ -65,5 +94,20 @@ final class MessageReader implements Closeable {
   @Override
   public void close() throws IOException {
     parser.close();
+  }
+
+  /** Passes on a finished line before the parser waits for the next one of a slow pipe. */
+  private final class ObservedInput extends FilterInputStream {
+    ObservedInput(InputStream input) {
+      super(input);
+    }
+
+    @Override
+    public int read(byte[] buffer, int offset, int length) throws IOException {
+      if (pendingMessage != null) {
+        passMessageBefore(parser.currentLocation().getLineNr());
+      }
+      return stopped ? -1 : in.read(buffer, offset, length);
+    }
   }
 }

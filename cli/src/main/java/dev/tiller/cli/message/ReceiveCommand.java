@@ -97,12 +97,9 @@ public final class ReceiveCommand extends ClientCommand {
     }
   }
 
-  private static void commitDeliveries(LowLevelClient operations, List<Delivery> deliveries)
+  private void commitDeliveries(LowLevelClient operations, List<Delivery> deliveries)
       throws IOException {
-    if (System.out.checkError()) {
-      throw new IOException(
-          "cannot write to standard output; " + deliveries.size() + " messages were not committed");
-    }
+    checkOutput(deliveries.size() + " messages were not committed");
     deliveries.stream()
         .map(delivery -> operations.commit(delivery.lease(), StateChange.KEEP, List.of()))
         .toList()

@@ -101,6 +101,9 @@ public final class SendCommand extends ClientCommand {
   private final SendTotals totals = new SendTotals();
   private long submittedCount;
 
+  /** Opened for the first valid message, because opening a name fences its running producer. */
+  private @Nullable Producer producer;
+
   @Override
   protected void runCommand(TillerClient client) throws IOException {
     checkArguments();
@@ -108,15 +111,16 @@ public final class SendCommand extends ClientCommand {
     if (jsonLinesFile != null && InputFiles.isRereadable(jsonLinesFile)) {
       validateLines(jsonLinesFile, lookups);
     }
-    Producer producer = openProducer(client);
     try {
       if (jsonLinesFile != null) {
-        sendLines(producer, jsonLinesFile, lookups);
+        sendLines(client, jsonLinesFile, lookups);
       } else {
-        submitMessage(producer, createMessage(), 0);
+        submitMessage(client, createMessage(), 0, lookups);
       }
     } finally {
-      producer.flush().join();
+      if (producer != null) {
+        producer.flush().join();
+      }
       if (jsonLinesFile != null || totals.getCounts().saved() > 0) {
         printResult(totals.getCounts(), totals.getCounts().formatSentence());
       }
@@ -140,17 +144,22 @@ public final class SendCommand extends ClientCommand {
     if ((firstSequence != null || previousEpoch != 0) && producerName == null) {
       throw createUsageError("--first-sequence and --previous-epoch need --producer");
     }
+    if (firstSequence != null && (firstSequence < 1 || firstSequence > Limits.MAX_SEQUENCE)) {
+      throw createUsageError(
+          "--first-sequence is %d but must be from 1 to %d"
+              .formatted(firstSequence, Limits.MAX_SEQUENCE));
+    }
   }
 
   private Producer openProducer(TillerClient client) {
     if (producerName == null) {
       return client.openProducer();
     }
-    NamedProducer producer = client.openProducer(producerName, previousEpoch);
+    NamedProducer named = client.openProducer(producerName, previousEpoch);
     if (firstSequence != null && previousEpoch == 0) {
-      printNotice("To repeat this command, add --previous-epoch " + producer.getEpoch());
+      printNotice("To repeat this command, add --previous-epoch " + named.getEpoch());
     }
-    return producer;
+    return named;
   }
 
   private Message createMessage() {
@@ -158,47 +167,44 @@ public final class SendCommand extends ClientCommand {
         bodyFile != null
             ? InputFiles.readBytes(bodyFile, Limits.MAX_BODY_BYTES)
             : Objects.requireNonNull(body).getBytes(UTF_8);
-    return Message.of(Objects.requireNonNull(queue), key, content)
-        .withHeaders(headers)
-        .withDelay(delay);
+    Message message =
+        Message.of(Objects.requireNonNull(queue), key, content)
+            .withHeaders(headers)
+            .withDelay(delay);
+    message.checkLimits();
+    return message;
   }
 
   /** Reads the whole file first, so that an invalid line does not leave it partly sent. */
   private void validateLines(Path file, QueueLookups lookups) throws IOException {
     try (MessageReader reader = openReader(file)) {
-      for (Message message = readValidMessage(reader);
-          message != null;
-          message = readValidMessage(reader)) {
-        lookups.prefetchQueue(message.queue());
-        reportProgress(() -> "Lines checked: " + reader.getLineNumber());
-      }
+      reader.readMessages(
+          message -> {
+            checkLimits(reader, message);
+            lookups.prefetchQueue(message.queue());
+            reportProgress(() -> "Lines checked: " + reader.getLineNumber());
+            return true;
+          });
     }
   }
 
-  private void sendLines(Producer producer, Path file, QueueLookups lookups) throws IOException {
+  private void sendLines(TillerClient client, Path file, QueueLookups lookups) throws IOException {
     try (MessageReader reader = openReader(file)) {
-      Message message = readValidMessage(reader);
-      while (message != null && totals.getFirstFailure() == null) {
-        // A named producer stops by itself, and its line may be a duplicate for a deleted queue.
-        Throwable failure = producerName == null ? lookups.awaitFailure(message.queue()) : null;
-        if (failure != null) {
-          totals.trackSend(CompletableFuture.failedFuture(failure), reader.getLineNumber());
-          return;
-        }
-        submitMessage(producer, message, reader.getLineNumber());
-        reportProgress(() -> totals.getCounts().formatSentence());
-        message = readValidMessage(reader);
-      }
+      reader.readMessages(
+          message -> {
+            if (totals.getFirstFailure() == null) {
+              checkLimits(reader, message);
+              submitMessage(client, message, reader.getLineNumber(), lookups);
+              reportProgress(() -> totals.getCounts().formatSentence());
+            }
+            return totals.getFirstFailure() == null;
+          });
     }
   }
 
-  private static @Nullable Message readValidMessage(MessageReader reader) throws IOException {
-    Message message = reader.readMessage();
+  private static void checkLimits(MessageReader reader, Message message) {
     try {
-      if (message != null) {
-        message.checkLimits();
-      }
-      return message;
+      message.checkLimits();
     } catch (TillerException refusal) {
       throw reader.createError(refusal.getDetail());
     }
@@ -208,7 +214,20 @@ public final class SendCommand extends ClientCommand {
     return new MessageReader(InputFiles.openStream(file), InputFiles.describeFile(file), queue);
   }
 
-  private void submitMessage(Producer producer, Message message, int lineNumber) {
+  private void submitMessage(
+      TillerClient client, Message message, int lineNumber, QueueLookups lookups) {
+    // An open named producer stops by itself. A numbered line may be a duplicate for a deleted
+    // queue.
+    if (producerName == null || (producer == null && firstSequence == null)) {
+      Throwable failure = lookups.awaitFailure(message.queue());
+      if (failure != null) {
+        totals.trackSend(CompletableFuture.failedFuture(failure), lineNumber);
+        return;
+      }
+    }
+    if (producer == null) {
+      producer = openProducer(client);
+    }
     totals.trackSend(
         firstSequence != null && producer instanceof NamedProducer named
             ? named.send(firstSequence + submittedCount, message)

@@ -113,7 +113,7 @@ public final class StateCommand {
         do {
           Page<StoredState> page = readPage(client, MessageAdmin.MAX_RESULT_COUNT);
           page.items().forEach(entry -> printJson(JsonOutput.toJson(entry)));
-          checkOutput();
+          checkOutput("the export is incomplete");
           cursor = page.nextCursor();
           exportedCount += page.items().size();
           reportProgress(() -> "States exported so far: " + exportedCount);

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tiller.client.Message;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MessageReaderTest {
   @Test
@@ -65,15 +68,48 @@ class MessageReaderTest {
         .hasMessageContaining(cause);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"}", ",\"key\":\"a\"}", " {\"body\":\"c\"}", " 5", " text"})
+  void lineWithTextAfterItsObjectYieldsNoMessage(String suffix) throws IOException {
+    for (String lineEnd : List.of("\n", "\r\n", "\r")) {
+      String text = String.join(lineEnd, "{\"body\":\"a\"}", "{\"body\":\"b\"}" + suffix, "");
+      List<Message> messages = new ArrayList<>();
+      try (MessageReader reader = createReader(new ByteArrayInputStream(text.getBytes(UTF_8)))) {
+        assertThatThrownBy(() -> reader.readMessages(messages::add))
+            .hasMessageContaining("input line 2: ");
+      }
+      assertThat(messages).map(Message::body).containsExactly("a".getBytes(UTF_8));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16"})
+  void finishedLineDoesNotWaitForTheNextOne(Charset charset) throws IOException {
+    List<Message> messages = new ArrayList<>();
+    InputStream slowPipe =
+        new ByteArrayInputStream("{\"body\":\"a\"}\n".getBytes(charset)) {
+          @Override
+          public synchronized int read(byte[] buffer, int offset, int length) {
+            assertThat(messages).hasSize(available() > 0 ? 0 : 1);
+            return super.read(buffer, offset, length);
+          }
+        };
+
+    try (MessageReader reader = createReader(slowPipe)) {
+      reader.readMessages(messages::add);
+    }
+
+    assertThat(messages).hasSize(1);
+  }
+
+  private static MessageReader createReader(InputStream input) throws IOException {
+    return new MessageReader(input, "input", "default");
+  }
+
   private static List<Message> readMessages(String text) throws IOException {
     List<Message> messages = new ArrayList<>();
-    try (MessageReader reader =
-        new MessageReader(new ByteArrayInputStream(text.getBytes(UTF_8)), "input", "default")) {
-      for (Message message = reader.readMessage();
-          message != null;
-          message = reader.readMessage()) {
-        messages.add(message);
-      }
+    try (MessageReader reader = createReader(new ByteArrayInputStream(text.getBytes(UTF_8)))) {
+      reader.readMessages(messages::add);
     }
     return messages;
   }

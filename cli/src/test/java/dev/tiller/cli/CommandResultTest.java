@@ -1,0 +1,138 @@
+package dev.tiller.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.client.NamedProducer;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.verifier.cluster.ChildProcess;
+import dev.tiller.verifier.cluster.LocalCluster;
+import java.io.File;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A command exits with 0 only if it did its work, and a refused command has no effect. */
+@ExtendWith(SharedCluster.class)
+class CommandResultTest {
+  private final String queue = "command-" + UUID.randomUUID();
+  private final StringWriter output = new StringWriter();
+  @TempDir private Path directory;
+  private String bootstrap;
+  private TillerClient client;
+
+  @BeforeEach
+  void createQueue(LocalCluster cluster) {
+    bootstrap = cluster.getBootstrap();
+    client = TillerClient.builder(bootstrap).requestTimeout(Duration.ofMinutes(1)).build();
+    client.getAdminClient().createQueue(queue, QueueOptions.DEFAULT).join();
+  }
+
+  @AfterEach
+  void closeClient() {
+    client.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-high priority", "-VAT refund", "-h", "--version"})
+  void bodyThatResemblesTheHelpOptionIsSentOnlyAfterTheDelimiter(String body) {
+    assertThat(runCommand("send", queue, body)).isEqualTo(2);
+    assertThat(output.toString()).contains("after --");
+
+    assertThat(runCommand("send", "-b", bootstrap, queue, "--", body)).isZero();
+    assertThat(client.getAdminClient().getMessageAdmin().peekMessages(queue, null, 2).join())
+        .map(message -> new String(message.body(), UTF_8))
+        .containsExactly(body);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--help", "-V", "send -h", "queue create --help", "help send"})
+  void helpAloneSucceeds(String arguments) {
+    assertThat(runCommand(arguments.split(" "))).isZero();
+    assertThat(output.toString()).contains("tiller");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "QUEUE body --key LONG_KEY, key",
+    "QUEUE body --first-sequence 0, sequence",
+    "QUEUE --body-file DIRECTORY/absent, absent",
+    "QUEUE --jsonl DIRECTORY/absent, absent",
+    "absent body, QUEUE_NOT_FOUND",
+    "absent --jsonl DIRECTORY/lines, QUEUE_NOT_FOUND"
+  })
+  void refusedSendDoesNotFenceTheRunningProducer(String arguments, String cause)
+      throws IOException {
+    Files.writeString(directory.resolve("lines"), "{\"body\":\"a\"}\n");
+    try (NamedProducer producer = client.openProducer(queue)) {
+      String command =
+          ("send -b " + bootstrap + " --producer QUEUE " + arguments)
+              .replaceAll("\\bQUEUE\\b", queue)
+              .replace("LONG_KEY", "k".repeat(2000))
+              .replace("DIRECTORY", directory.toString());
+
+      assertThat(runCommand(command.split(" "))).isNotZero();
+
+      assertThat(output.toString()).contains(cause);
+      assertThat(producer.send(queue, "key", new byte[0]).join().sequence()).isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"queue peek QUEUE", "receive QUEUE --commit --wait 1m"})
+  void commandFailsIfItsOutputIsNotWritten(String arguments) throws Exception {
+    assertThat(runCommand("send", "-b", bootstrap, queue, "body")).isZero();
+
+    assertThat(runProcess(arguments.replace("QUEUE", queue), new File("/dev/full"))).isEqualTo(1);
+
+    assertThat(directory.resolve("error")).content().contains("standard output");
+    assertThat(client.getAdminClient().getMessageAdmin().peekMessages(queue, null, 1).join())
+        .hasSize(1);
+  }
+
+  @Test
+  void printsUtf8ToATerminalWithAnotherEncoding() throws Exception {
+    assertThat(runCommand("send", "-b", bootstrap, queue, "東京 Grüße")).isZero();
+    Path outputFile = directory.resolve("output");
+
+    assertThat(runProcess("receive " + queue + " --commit --wait 1m", outputFile.toFile()))
+        .isZero();
+
+    assertThat(outputFile).content(UTF_8).contains("東京 Grüße");
+  }
+
+  private int runCommand(String... arguments) {
+    return Tiller.createCommandLine(arguments[0])
+        .setOut(new PrintWriter(output))
+        .setErr(new PrintWriter(output))
+        .execute(arguments);
+  }
+
+  /** The JVM sets {@code sun.stdout.encoding} like this on a terminal in the C locale. */
+  private int runProcess(String arguments, File outputFile) throws Exception {
+    List<String> allArguments = new ArrayList<>(List.of(arguments.split(" ")));
+    allArguments.addAll(List.of("--bootstrap", bootstrap, "--timeout", "1m"));
+    return new ProcessBuilder(
+            ChildProcess.buildJavaCommand(
+                List.of("-Dsun.stdout.encoding=US-ASCII"), Tiller.class.getName(), allArguments))
+        .redirectOutput(outputFile)
+        .redirectError(directory.resolve("error").toFile())
+        .start()
+        .waitFor();
+  }
+}
