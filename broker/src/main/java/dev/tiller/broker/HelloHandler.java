@@ -16,6 +16,7 @@ import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.ReplicationHello;
 import dev.tiller.replication.ReplicaHost;
 import dev.tiller.shard.Principal;
+import dev.tiller.storage.wal.WriteAheadLog;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.EventLoop;
 
@@ -26,6 +27,9 @@ record HelloHandler(
     ReplicaHost host,
     RequestDispatcher dispatcher,
     Relays relays) {
+  /** Any entry that a peer's WAL can hold must fit, together with the rest of its frame. */
+  private static final int MAX_REPLICATION_FRAME_BYTES =
+      WriteAheadLog.MAX_RECORD_BYTES + Connection.MAX_FRAME_BYTES;
 
   void onHello(AcceptedConnection connection, Hello hello) {
     // Precedes authentication, whose refusal the caller would take as final.
@@ -69,7 +73,7 @@ record HelloHandler(
     connection.completeHandshake(
         agent.getClusterId(),
         new ReplicationReceiver(connection.getConnection(), hello.getSourceBrokerId(), host),
-        Connection.MAX_FRAME_BYTES);
+        MAX_REPLICATION_FRAME_BYTES);
     connection.getConnection().moveToLoop(host.getReceivingLoop(hello.getSourceLoopIndex()));
   }
 

@@ -31,6 +31,20 @@ public final class Validation {
             .formatted(kind, excerpt.replaceAll("\\p{Cc}", "?"), Limits.MAX_NAME_LENGTH));
   }
 
+  /** Checks an unsigned queue ID of a request, which has 31 bits. */
+  public static @Nullable Failure checkQueueId(String parameter, int queueId) {
+    return checkRange(parameter, Integer.toUnsignedLong(queueId), 0, Integer.MAX_VALUE);
+  }
+
+  /** Does {@link #checkQueueId} for each of {@code queueIds}. */
+  public static @Nullable Failure checkQueueIds(List<Integer> queueIds) {
+    Failure failure = null;
+    for (int index = 0; failure == null && index < queueIds.size(); index++) {
+      failure = checkQueueId("a queue ID", queueIds.get(index));
+    }
+    return failure;
+  }
+
   /** Checks a lease duration, where 0 selects the queue's setting. */
   public static @Nullable Failure checkLeaseMs(long leaseMs) {
     return leaseMs == 0

@@ -12,6 +12,7 @@ import dev.tiller.protocol.wire.Wait;
 import dev.tiller.queue.ordering.LoadSampler;
 import dev.tiller.queue.producer.ProducerBacklog;
 import dev.tiller.queue.producer.SendScheduler;
+import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.QueueDependencies;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -37,11 +38,17 @@ public final class QueueService implements ShardService {
   /** The heap that a waiting call needs beyond its encoded size. */
   private static final int CALL_OVERHEAD_BYTES = 400;
 
+  /** A call that waited longer could take effect after its caller has given up. */
+  private static final long CALL_TIMEOUT_MS = 5000;
+
+  private record WaitingCall(Call call, long deadlineMs) {}
+
   private final ShardRuntime runtime;
   private final SendScheduler sendScheduler;
   private final ProducerBacklog producerBacklog;
   private final LoadSampler loadSampler = new LoadSampler();
-  private final ArrayDeque<Call> waitingCalls = new ArrayDeque<>();
+  private final ArrayDeque<WaitingCall> waitingCalls = new ArrayDeque<>();
+  private final CoalescingTimer expiryTimer;
 
   /** Null until the shard row has been read. */
   private @Nullable QueueShard shard;
@@ -52,6 +59,7 @@ public final class QueueService implements ShardService {
   /** Creates the service and starts its recovery. */
   public QueueService(ShardContext context, QueueDependencies dependencies) {
     runtime = new ShardRuntime(context, dependencies);
+    expiryTimer = runtime.createTimer(this::expireWaitingCalls);
     producerBacklog = new ProducerBacklog(runtime.loop::getMonotonicMs);
     sendScheduler =
         new SendScheduler(
@@ -72,7 +80,8 @@ public final class QueueService implements ShardService {
       requireNonNull(shard).handleCall(call);
     } else {
       runtime.sendMemory.addBytes(getHeapBytes(call));
-      waitingCalls.add(call);
+      waitingCalls.add(new WaitingCall(call, runtime.loop.getMonotonicMs() + CALL_TIMEOUT_MS));
+      expiryTimer.scheduleWithin(CALL_TIMEOUT_MS);
     }
   }
 
@@ -156,9 +165,7 @@ public final class QueueService implements ShardService {
     drainWaitingCalls(
         call -> {
           // The broker may have admitted the call with an older catalog.
-          if (call.getPrincipal().isRevoked()) {
-            call.fail(Failures.TOKEN_REVOKED);
-          } else {
+          if (!ShardRuntime.failIfRevoked(call)) {
             requireNonNull(shard).handleCall(call);
           }
         });
@@ -166,10 +173,28 @@ public final class QueueService implements ShardService {
 
   private void drainWaitingCalls(Consumer<Call> handler) {
     while (!waitingCalls.isEmpty()) {
-      Call call = waitingCalls.remove();
-      runtime.sendMemory.releaseBytes(getHeapBytes(call));
-      handler.accept(call);
+      handler.accept(takeWaitingCall());
     }
+  }
+
+  private void expireWaitingCalls() {
+    long nowMs = runtime.loop.getMonotonicMs();
+    while (!waitingCalls.isEmpty() && waitingCalls.getFirst().deadlineMs() <= nowMs) {
+      takeWaitingCall()
+          .fail(
+              FailureCode.UNAVAILABLE,
+              "shard %d has been recovering or splitting for %d ms"
+                  .formatted(runtime.shardId, CALL_TIMEOUT_MS));
+    }
+    if (!waitingCalls.isEmpty()) {
+      expiryTimer.scheduleWithin(waitingCalls.getFirst().deadlineMs() - nowMs);
+    }
+  }
+
+  private Call takeWaitingCall() {
+    Call call = waitingCalls.remove().call();
+    runtime.sendMemory.releaseBytes(getHeapBytes(call));
+    return call;
   }
 
   /** Two shards that split at once drain into each other, and a pause must not end leases. */

@@ -105,7 +105,7 @@ final class QueueShard implements KeyListener {
             runtime, sources, outbox, holds, writer, admission, growth, legacyDelays);
     producers = new Producers(runtime, metadata, outbox, writer, admission);
 
-    leases = new LeaseTable(runtime, metadata, keys, editor, growth);
+    leases = new LeaseTable(runtime, metadata, keys, editor, growth, outbox.getMemory());
     leaseHandler = new LeaseHandler(runtime, keys, leases, outbox.getPrepares());
     isolationLocks = new IsolationLocks(runtime, keys, leases.getIsolatedAttempts());
     KeyActivity activity = new KeyActivity(runtime);
@@ -120,7 +120,8 @@ final class QueueShard implements KeyListener {
             runtime.store, keys, states, activity, leases, writer, outbox.getPrepares());
     commitHandler = new CommitHandler(runtime, keys, leases, commitWriter, writer, outbox, growth);
     stateReader = new StateReader(runtime, outbox);
-    deadLetterMover = new DeadLetterMover(runtime, keys, editor, writer, growth);
+    deadLetterMover =
+        new DeadLetterMover(runtime, keys, editor, writer, growth, outbox.getMemory());
     RunLoader loader = new RunLoader(runtime, keys, states, outbox, holds);
     subscriptions = new Subscriptions(runtime, keys, leases, loader);
 
@@ -199,6 +200,7 @@ final class QueueShard implements KeyListener {
     metadata.writeRow();
     editor.publishMetrics();
     leases.publishMetrics();
+    runtime.batchGate.beforeSeal();
   }
 
   CatalogBarrier getCatalogBarrier() {

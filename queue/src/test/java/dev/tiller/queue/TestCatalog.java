@@ -18,6 +18,8 @@ public final class TestCatalog implements Catalog {
   private final Map<Integer, QueueDescriptor> queues = new HashMap<>();
   private final Set<Integer> deletedIds = new HashSet<>();
 
+  boolean outdated;
+
   void putQueue(int queueId, String name) {
     QueueSettings.Builder settings =
         QueueSettings.newBuilder()
@@ -73,7 +75,7 @@ public final class TestCatalog implements Catalog {
 
   @Override
   public boolean hasVersion(long version) {
-    return true;
+    return !outdated;
   }
 
   @Override

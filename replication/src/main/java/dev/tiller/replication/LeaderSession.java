@@ -21,6 +21,7 @@ import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.shard.mutation.Split;
 import dev.tiller.shard.replica.SplitResult;
 import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.wal.WriteAheadLog;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,12 +30,22 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One run of a shard's service, and the {@link RowStore} that turns its writes into log entries. It
  * ends with the term or with a split. Owned by the shard's loop.
  */
 final class LeaderSession extends AbstractRowStore {
+  /**
+   * Above a full batch with the largest request and its key rows, and below the limits of a WAL
+   * record and of a replication frame.
+   */
+  static final int MAX_ENTRY_BYTES = WriteAheadLog.MAX_RECORD_BYTES / 2;
+
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderSession.class);
+
   /**
    * While this many batches are uncommitted, a small open batch waits for the next commit. More
    * entries would cost frames and system calls, and still share the followers' next flush.
@@ -201,6 +212,11 @@ final class LeaderSession extends AbstractRowStore {
   }
 
   @Override
+  public boolean isBatchFull() {
+    return batches.getExpectedBytes() >= host.settings.maxBatchBytes();
+  }
+
+  @Override
   public double getWritePressure() {
     if (replica.membershipDriver.isHandingOverUrgently()) {
       return 1;
@@ -247,7 +263,7 @@ final class LeaderSession extends AbstractRowStore {
    * this is where a batch that has grown large is sealed early.
    */
   @Nullable ShardService acquireService() {
-    if (batches.getOpenBytes() >= host.settings.maxBatchBytes()) {
+    if (isBatchFull()) {
       sealBatch(null);
     }
     return isWritable ? service : null;
@@ -282,6 +298,10 @@ final class LeaderSession extends AbstractRowStore {
         && !host.backPressure.shouldPauseProposals()) {
       SealedBatch batch = sealedBatches.removeFirst();
       int sizeBytes = batch.payload().getLength();
+      if (sizeBytes > MAX_ENTRY_BYTES) {
+        abandonTerm(sizeBytes);
+        return;
+      }
       sealedBytes -= sizeBytes;
       proposedBytes += sizeBytes;
       proposedBatches.add(
@@ -357,6 +377,19 @@ final class LeaderSession extends AbstractRowStore {
       waits.recordIncident(Incident.Kind.REFUSED_SPLIT, "the leadership ended");
     }
     failSplit();
+  }
+
+  /** Discards the unproposed batches, as a crash before their flush would. */
+  private void abandonTerm(int entryBytes) {
+    LOG.error(
+        "The leader of shard {} steps down: an entry of {} bytes exceeds the limit of {}",
+        replica.shard.shardId,
+        entryBytes,
+        MAX_ENTRY_BYTES);
+    isWritable = false;
+    sealedBatches.clear();
+    sealedBytes = 0;
+    node.stepDown();
   }
 
   private long getUncommittedBytes() {

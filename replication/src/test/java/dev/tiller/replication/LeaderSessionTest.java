@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaderSessionTest {
   private static final RowKey KEY = RowKey.of(2, 5);
@@ -153,6 +155,38 @@ class LeaderSessionTest {
 
     assertThat(store.getOpenBatch()).isEqualTo(batch + 1);
     cluster.waitUntil(() -> store.getCommittedBatch() == batch);
+  }
+
+  @Test
+  void reservedBytesFillABatchUntilItIsSealed() {
+    long batch = store.requestCommit();
+    store.reserveBytes(SETTINGS.maxBatchBytes());
+    assertThat(store.isBatchFull()).isTrue();
+
+    leader.findService(SHARD_ID);
+
+    assertThat(store.getOpenBatch()).isEqualTo(batch + 1);
+    assertThat(store.isBatchFull()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void leaderStepsDownInsteadOfProposingAnOversizedEntry(int replicaCount) {
+    TestCluster otherCluster = new TestCluster(1, replicaCount, replicaCount);
+    CounterService oldService = otherCluster.awaitService(SHARD_ID);
+    ByteString value = ByteString.copyFrom(new byte[1 << 20]);
+    for (int index = 0; index < LeaderSession.MAX_ENTRY_BYTES / value.size(); index++) {
+      oldService.store.put(KEY, value);
+    }
+    CompletableFuture<Void> commit = new CompletableFuture<>();
+    oldService.store.afterCommit(() -> commit.complete(null));
+
+    otherCluster.waitUntil(() -> oldService.isStopped || commit.isDone());
+
+    assertThat(commit).isNotDone();
+    List<Integer> counts = new ArrayList<>();
+    otherCluster.awaitService(SHARD_ID).incrementCounter(KEY.routeKey(), counts::add);
+    otherCluster.waitUntil(() -> counts.contains(1));
   }
 
   @Test

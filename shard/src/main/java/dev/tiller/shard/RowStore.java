@@ -138,6 +138,18 @@ public interface RowStore {
    */
   void scan(RowKey from, RowKey to, int maxRows, int maxBytes, Consumer<ScanResult> callback);
 
+  /**
+   * Returns whether the open batch has reached its target size. Work that does not come directly
+   * from {@link ShardService#onCall} should then wait for the next batch, because the host cannot
+   * seal one inside a task.
+   */
+  default boolean isBatchFull() {
+    return false;
+  }
+
+  /** Counts bytes that {@link ShardService#beforeSeal} will write toward the open batch's size. */
+  void reserveBytes(int byteCount);
+
   /** Returns whether the log, a majority or checkpoints lag so far that sends should be refused. */
   boolean isOverloaded();
 

@@ -22,6 +22,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,12 +41,16 @@ public final class InMemoryRowStore extends AbstractRowStore {
   private final NavigableMap<RowKey, ByteString> committedRows;
   private final Set<RowKey> writtenKeys;
   private final Queue<Batch> sealedBatches = new ArrayDeque<>();
+  private final List<Runnable> pausedReads = new ArrayList<>();
   private Batch openBatch = new Batch();
   private Runnable beforeSeal = () -> {};
   private LongConsumer onBatchCommitted = batch -> {};
   private long committedBatch;
+  private long maxBatchBytes = Long.MAX_VALUE;
+  private long largestBatchBytes;
   private boolean sealScheduled;
   private boolean commitsPaused;
+  private Predicate<RowKey> pausedReadFilter = key -> false;
   private boolean inlineReads;
   private boolean overloaded;
   private double writePressure;
@@ -80,6 +85,31 @@ public final class InMemoryRowStore extends AbstractRowStore {
   public void setCommitsPaused(boolean paused) {
     commitsPaused = paused;
     runLater(this::commitBatches);
+  }
+
+  /** Delays the point reads of the keys that {@code filter} accepts, as a stalled disk does. */
+  public void pauseReads(Predicate<RowKey> filter) {
+    pausedReadFilter = filter;
+  }
+
+  /** Completes the delayed reads in one task, and returns their number. */
+  public int resumeReads() {
+    List<Runnable> reads = List.copyOf(pausedReads);
+    pausedReads.clear();
+    pausedReadFilter = key -> false;
+    runLater(() -> reads.forEach(Runnable::run));
+    return reads.size();
+  }
+
+  public void setMaxBatchBytes(long maxBatchBytes) {
+    this.maxBatchBytes = maxBatchBytes;
+  }
+
+  /** Returns the size of the largest batch since the last call. */
+  public long takeLargestBatchBytes() {
+    long byteCount = largestBatchBytes;
+    largestBatchBytes = 0;
+    return byteCount;
   }
 
   /** Ends leadership: uncommitted batches are lost and no further callback runs. */
@@ -138,7 +168,9 @@ public final class InMemoryRowStore extends AbstractRowStore {
   @Override
   public void get(RowKey key, ReadCallback callback) {
     ByteString value = committedRows.get(key);
-    if (inlineReads) {
+    if (pausedReadFilter.test(key)) {
+      pausedReads.add(() -> callback.onRead(value));
+    } else if (inlineReads) {
       callback.onRead(value);
     } else {
       runLater(() -> callback.onRead(value));
@@ -161,6 +193,11 @@ public final class InMemoryRowStore extends AbstractRowStore {
     }
     ScanResult result = new ScanResult(rows, nextKey);
     runLater(() -> callback.accept(result));
+  }
+
+  @Override
+  public boolean isBatchFull() {
+    return batches.getExpectedBytes() >= maxBatchBytes;
   }
 
   @Override
@@ -220,7 +257,7 @@ public final class InMemoryRowStore extends AbstractRowStore {
   private void sealBatch() {
     beforeSeal.run();
     sealScheduled = false;
-    batches.sealBatch(null);
+    largestBatchBytes = Math.max(largestBatchBytes, batches.sealBatch(null).getLength());
     sealedBatches.add(openBatch);
     openBatch = new Batch();
     runLater(this::commitBatches);

@@ -24,11 +24,13 @@ import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.SessionId;
+import dev.tiller.storage.wal.WriteAheadLog;
 import dev.tiller.testsupport.PackedForms;
 import dev.tiller.transport.buffer.SharedBuffer;
 import dev.tiller.verifier.cluster.Leaders;
 import dev.tiller.verifier.cluster.LocalBroker;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -56,6 +58,32 @@ class InvalidRequestTest extends ContractFixture {
         .isEqualTo(FailureCode.INVALID_REQUEST);
     assertThat(exchangeBytes(cluster.getBroker(0), oversizedHeader))
         .isEqualTo(FailureCode.TOO_LARGE);
+  }
+
+  /** A leader with such an entry could otherwise never commit again. */
+  @Test
+  void awaitsAReplicationFrameWithTheLargestEntryOfAWal() throws IOException {
+    Hello.Builder hello = ProtocolVersion.createHello("").setFromBroker(true);
+    int brokerId = client.getAdminClient().getBrokerAddresses().join().keySet().iterator().next();
+    hello.getReplicationBuilder().setSourceBrokerId(99).setTargetBrokerId(brokerId);
+    String address = client.getAdminClient().getBrokerAddresses().join().get(brokerId);
+
+    try (Socket socket =
+        new Socket(
+            InetAddress.getLoopbackAddress(), cluster.getBrokerByAddress(address).getPort())) {
+      socket.setSoTimeout((int) TIMEOUT.toMillis());
+      DataOutputStream output = new DataOutputStream(socket.getOutputStream());
+      DataInputStream input = new DataInputStream(socket.getInputStream());
+      output.write(encodeFrame(hello.build().toByteArray()));
+      assertThat(
+              ConnectionStatus.parseFrom(input.readNBytes(input.readInt())).hasConnectionFailure())
+          .isFalse();
+
+      output.writeInt(WriteAheadLog.MAX_RECORD_BYTES + (1 << 20));
+      socket.shutdownOutput();
+
+      assertThat(input.readAllBytes()).asString().as("the refusal of the frame").isEmpty();
+    }
   }
 
   /** As a leader, such a broker would redeliver the message of a prepared commit. */

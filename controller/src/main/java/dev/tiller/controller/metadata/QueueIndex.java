@@ -24,9 +24,11 @@ final class QueueIndex {
   @Nullable QueueDescriptor findQueue(int queueId) {
     AtomicReferenceArray<@Nullable QueueDescriptor> currentSlots = slots;
     QueueDescriptor queue = currentSlots.get(getSlotIndex(currentSlots, queueId));
-    return queue != null && queue.getQueueId() == queueId
-        ? queue
-        : queuesByNumber.get(RouteKeys.toQueueNumber(queueId));
+    if (queue != null && queue.getQueueId() == queueId) {
+      return queue;
+    }
+    // A negative ID has the number of a valid one.
+    return queueId < 0 ? null : queuesByNumber.get(RouteKeys.toQueueNumber(queueId));
   }
 
   void putQueue(QueueDescriptor queue) {

@@ -18,6 +18,7 @@ class QueueIndexTest {
     for (int step = 0; step < 5000; step++) {
       int queueId = RouteKeys.toQueueId(random.nextInt(1, 100));
       assertThat(index.findQueue(queueId)).isSameAs(expected.get(queueId));
+      assertThat(index.findQueue(queueId | Integer.MIN_VALUE)).isNull();
       if (random.nextInt(4) == 0) {
         QueueDescriptor queue = QueueDescriptor.newBuilder().setQueueId(queueId).build();
         index.putQueue(queue);

@@ -60,6 +60,11 @@ public record RecordView(
         position, holdPosition, MessageView.copyOf(record.getMessage()), selectExtras(record));
   }
 
+  /** Inverts {@link #writeContent} with a copy of the content. */
+  public static TransferRecord readContent(BufferReader reader) {
+    return mergeExtras(MessageView.readFrom(reader), readExtras(reader)).build();
+  }
+
   static RecordView readFrom(BufferReader reader) {
     return new RecordView(
         reader.readLong(), reader.readLong(), MessageView.readFrom(reader), readExtras(reader));

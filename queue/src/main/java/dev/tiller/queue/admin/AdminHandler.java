@@ -8,12 +8,14 @@ import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.RankQueues;
 import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.queue.producer.ProducerAdmin;
 import dev.tiller.queue.runtime.AdminCall;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Checks administrative requests and passes each to the part that answers it. */
@@ -98,15 +100,11 @@ public final class AdminHandler {
   private static @Nullable Failure checkBody(ShardAdminRequest request) {
     int maxBytes = Limits.MAX_KEY_BYTES;
     return switch (request.getBodyCase()) {
-      case GET_QUEUE_STATS ->
-          Validation.checkRange(
-              "queue count",
-              request.getGetQueueStats().getQueueIdsCount(),
-              0,
-              MAX_QUEUES_PER_REQUEST);
-      case RANK_QUEUES ->
-          Validation.checkRange(
-              "max_count", request.getRankQueues().getMaxCount(), 1, Limits.MAX_RANKED_QUEUES);
+      case GET_QUEUE_STATS -> checkQueueIds(request.getGetQueueStats().getQueueIdsList());
+      case RANK_QUEUES -> checkRanking(request.getRankQueues());
+      case REDRIVE_MESSAGES ->
+          Validation.checkQueueId(
+              "target_queue_id", request.getRedriveMessages().getTargetQueueId());
       case PEEK_MESSAGES -> checkKeySize("key", request.getPeekMessages().getKey(), 0, maxBytes);
       case DESCRIBE_KEY -> checkKeySize("key", request.getDescribeKey().getKey(), 1, maxBytes);
       case RESOLVE_KEY -> checkKeySize("key", request.getResolveKey().getKey(), 1, maxBytes);
@@ -114,15 +112,21 @@ public final class AdminHandler {
           Validation.checkName("producer", request.getDescribeProducer().getName());
       case DELETE_PRODUCER ->
           Validation.checkName("producer", request.getDeleteProducer().getName());
-      case LIST_KEYS,
-          LIST_WORKERS,
-          LIST_STATES,
-          PURGE_QUEUE,
-          REDRIVE_MESSAGES,
-          LIST_PRODUCERS,
-          BODY_NOT_SET ->
-          null;
+      case LIST_KEYS, LIST_WORKERS, LIST_STATES, PURGE_QUEUE, LIST_PRODUCERS, BODY_NOT_SET -> null;
     };
+  }
+
+  private static @Nullable Failure checkQueueIds(List<Integer> queueIds) {
+    Failure failure =
+        Validation.checkRange("queue count", queueIds.size(), 0, MAX_QUEUES_PER_REQUEST);
+    return failure != null ? failure : Validation.checkQueueIds(queueIds);
+  }
+
+  private static @Nullable Failure checkRanking(RankQueues request) {
+    return request.getOrder() == RankQueues.Order.UNRECOGNIZED
+        ? Failures.create(
+            FailureCode.INVALID_REQUEST, "order " + request.getOrderValue() + " is unknown")
+        : Validation.checkRange("max_count", request.getMaxCount(), 1, Limits.MAX_RANKED_QUEUES);
   }
 
   private @Nullable Failure checkRight(Principal principal, ShardAdminRequest request) {

@@ -2,6 +2,7 @@ package dev.tiller.queue.admin;
 
 import com.google.common.primitives.Longs;
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.OutgoingMessage;
@@ -158,7 +159,7 @@ public final class RedriveMover {
         progress.setRefusal(refreshFailure);
       }
       moves.forEach(this::createCopies);
-      Operation operation = new Operation();
+      Operation operation = new Operation(runtime.batchGate);
       KeyPins pins =
           writer.pinKeysOfCopies(
               moves.stream().flatMap(move -> move.copies.stream()).toList(), operation);
@@ -171,7 +172,9 @@ public final class RedriveMover {
           return;
         }
         OptionalInt queueId =
-            holds.isHeld(message.attributes()) ? OptionalInt.empty() : findDestination(message);
+            holds.isHeld(message.attributes())
+                ? OptionalInt.empty()
+                : findDestination(move, message);
         if (queueId.isEmpty()) {
           move.blocked = true;
           return;
@@ -182,7 +185,7 @@ public final class RedriveMover {
       }
     }
 
-    private OptionalInt findDestination(StoredMessage message) {
+    private OptionalInt findDestination(KeyMove move, StoredMessage message) {
       int queueId = targetQueueId;
       if (queueId == 0) {
         String name =
@@ -203,10 +206,42 @@ public final class RedriveMover {
         }
         queueId = source.getQueueId();
       }
-      Failure failure = runtime.checkAccess(call.principal, Principal.Right.SEND, queueId);
+      return checkDestination(move, message, queueId);
+    }
+
+    /** Returns {@code queueId} if the caller may now move {@code message} to that queue. */
+    private OptionalInt checkDestination(KeyMove move, StoredMessage message, int queueId) {
+      Failure failure =
+          runtime.checkAccess(call.principal, Principal.Right.CONSUME, call.getQueueId());
+      if (failure == null) {
+        failure = runtime.checkAccess(call.principal, Principal.Right.SEND, queueId);
+      }
+      if (failure == null && isOutboxFull(RouteKeys.ofHash(queueId, (int) move.entry.routeKey))) {
+        failure =
+            Failures.create(
+                FailureCode.OVERLOADED,
+                "too many earlier messages wait for another shard to store them");
+      }
       return failure == null
           ? OptionalInt.of(queueId)
           : recordRefusal(message, failure.getCode(), failure.getDetail());
+    }
+
+    private boolean isOutboxFull(long routeKey) {
+      return outbox
+          .getMemory()
+          .isRefusingRecord(RedriveHandler.createReceiptKey(call.cursor), routeKey);
+    }
+
+    /** A queue may have been deleted, or the token revoked, while the destinations were read. */
+    private void removeRefusedCopies(KeyMove move) {
+      for (int index = 0; index < move.copies.size(); index++) {
+        int queueId = RouteKeys.getQueueId(move.copies.get(index).getRouteKey());
+        if (checkDestination(move, move.messages.get(index), queueId).isEmpty()) {
+          move.copies.subList(index, move.copies.size()).clear();
+          move.blocked = true;
+        }
+      }
     }
 
     private OptionalInt recordRefusal(StoredMessage message, FailureCode code, String reason) {
@@ -227,6 +262,7 @@ public final class RedriveMover {
               : page.nextKey();
 
       for (KeyMove move : moves) {
+        removeRefusedCopies(move);
         KeyEntry entry = move.entry;
         int count = move.copies.size();
         boolean inUse =

@@ -81,6 +81,10 @@ final class Dispatcher {
 
   /** Makes the grants that are possible now, and sends the responses that are due. */
   void dispatchKeys() {
+    dispatchKeys(false);
+  }
+
+  private void dispatchKeys(boolean sealing) {
     dispatching = true;
     for (int stepCount = 0;
         !activeQueues.isEmpty() || !activeSubscriptions.isEmpty();
@@ -95,6 +99,12 @@ final class Dispatcher {
         dispatchTimer.scheduleWithin(0);
         break;
       }
+      if (!sealing && runtime.store.isBatchFull()) {
+        // The seal continues with one task's steps.
+        runtime.store.requestCommit();
+        break;
+      }
+
       // Queues that have waited for a subscription's credit go before those that have not.
       if (activeSubscriptions.isEmpty() || (stepCount % 2 == 1 && !activeQueues.isEmpty())) {
         serveQueue(activeQueues.remove());
@@ -104,6 +114,11 @@ final class Dispatcher {
     }
     dispatching = false;
     responder.sendDueResponses();
+  }
+
+  /** Like {@link #dispatchKeys()}, but also if the open batch is full. */
+  void beforeSeal() {
+    dispatchKeys(true);
   }
 
   private void scheduleDispatch() {

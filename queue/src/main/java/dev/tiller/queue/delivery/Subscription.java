@@ -76,6 +76,10 @@ final class Subscription {
     reconnecting = request.getReconnecting();
   }
 
+  WorkerKey getWorkerKey() {
+    return new WorkerKey(call.getPrincipal().getName(), workerId);
+  }
+
   /** Returns whether the worker sent this subscription after the one with {@code otherSequence}. */
   boolean isLaterThan(int otherSequence) {
     return sequence - otherSequence > 0;
@@ -89,6 +93,7 @@ final class Subscription {
    */
   boolean isLostGrant(Lease lease) {
     return reconnecting
+        && lease.principalName.equals(call.getPrincipal().getName())
         && isLaterThan(lease.subscriptionSequence)
         && !heldTokens.contains(lease.firstToken);
   }

@@ -19,8 +19,6 @@ import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +37,7 @@ public final class Subscriptions {
   private final WorkerAssignment assignment;
   private final SubscriptionMemory memory;
   private final PollingWorkers pollingWorkers;
-  private final Long2ObjectMap<Subscription> subscriptionsByWorker = new Long2ObjectOpenHashMap<>();
+  private final Map<WorkerKey, Subscription> subscriptionsByWorker = new LinkedHashMap<>();
   private final Int2ObjectMap<QueueSubscribers> subscribersByQueue = QueueMaps.createMap();
 
   /** Creates an instance without subscriptions. */
@@ -63,7 +61,7 @@ public final class Subscriptions {
       call.fail(failure);
       return;
     }
-    Subscription replaced = subscriptionsByWorker.get(request.getWorkerId());
+    Subscription replaced = findSubscription(call.getPrincipal(), request.getWorkerId());
     if (replaced != null) {
       closeSubscription(replaced, Response.newBuilder());
     }
@@ -74,7 +72,7 @@ public final class Subscriptions {
     }
     Subscription subscription = new Subscription(call, reservation);
     call.releaseRequest();
-    subscriptionsByWorker.put(subscription.workerId, subscription);
+    subscriptionsByWorker.put(subscription.getWorkerKey(), subscription);
     if (subscription.polling) {
       subscription.poller =
           pollingWorkers.startReceive(
@@ -99,8 +97,8 @@ public final class Subscriptions {
   /** Handles a {@link SubscriptionUpdate}. One for an unknown subscription changes nothing. */
   public void onUpdateSubscription(Call call) {
     SubscriptionUpdate update = (SubscriptionUpdate) call.getBody();
-    Subscription subscription = subscriptionsByWorker.get(update.workerId());
-    if (subscription != null && isOwner(call.getPrincipal(), subscription)) {
+    Subscription subscription = findSubscription(call.getPrincipal(), update.workerId());
+    if (subscription != null) {
       updateSubscription(subscription, update);
     }
     call.respond(Response.newBuilder());
@@ -116,13 +114,14 @@ public final class Subscriptions {
 
   /** Returns whether a lease's worker has reconnected without it. */
   public boolean isLostGrant(Lease lease) {
-    Subscription subscription = subscriptionsByWorker.get(lease.workerId);
+    Subscription subscription =
+        subscriptionsByWorker.get(new WorkerKey(lease.principalName, lease.workerId));
     return subscription != null && subscription.isLostGrant(lease);
   }
 
   /** Adds the grants that are possible to the open batch. */
   public void beforeSeal() {
-    dispatcher.dispatchKeys();
+    dispatcher.beforeSeal();
   }
 
   /** Returns the number of workers of a queue, including those between two receives. */
@@ -167,11 +166,7 @@ public final class Subscriptions {
     if (request.getEndKey() > runtime.range.end()) {
       return runtime.createWrongShard();
     }
-    Subscription replaced = subscriptionsByWorker.get(request.getWorkerId());
-    if (replaced != null && !isOwner(principal, replaced)) {
-      return Failures.create(
-          FailureCode.PERMISSION_DENIED, "worker_id belongs to another principal");
-    }
+    Subscription replaced = findSubscription(principal, request.getWorkerId());
     if (replaced != null && replaced.isLaterThan(request.getSequence())) {
       return Failures.create(
           FailureCode.UNAVAILABLE,
@@ -195,6 +190,9 @@ public final class Subscriptions {
       failure =
           Validation.checkRange(
               "proxied_host length", request.getProxiedHost().length(), 0, MAX_HOST_LENGTH);
+    }
+    if (failure == null) {
+      failure = Validation.checkQueueIds(request.getQueueIdsList());
     }
     for (int index = 0; failure == null && index < queueCount; index++) {
       failure = runtime.checkAccess(principal, Principal.Right.CONSUME, request.getQueueIds(index));
@@ -257,7 +255,7 @@ public final class Subscriptions {
     responder.sendFinalResponse(subscription, finalResponse);
     subscription.closed = true;
     memory.release(subscription.reservation);
-    subscriptionsByWorker.remove(subscription.workerId);
+    subscriptionsByWorker.remove(subscription.getWorkerKey());
     if (subscription.poller != null) {
       pollingWorkers.endReceive(subscription.poller, subscription.workerId);
     }
@@ -272,8 +270,8 @@ public final class Subscriptions {
     }
   }
 
-  private static boolean isOwner(Principal principal, Subscription subscription) {
-    return principal.getName().equals(subscription.call.getPrincipal().getName());
+  private @Nullable Subscription findSubscription(Principal principal, long workerId) {
+    return subscriptionsByWorker.get(new WorkerKey(principal.getName(), workerId));
   }
 
   private static int limitUnsigned(int value, int max) {

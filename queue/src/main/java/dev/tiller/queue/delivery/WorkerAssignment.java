@@ -53,7 +53,10 @@ final class WorkerAssignment {
       workersByQueue
           .computeIfAbsent(
               attachment.subscribers,
-              unused -> new TreeSet<>(Comparator.comparingLong(each -> each.subscription.workerId)))
+              unused ->
+                  new TreeSet<>(
+                      Comparator.comparing(
+                          each -> each.subscription.getWorkerKey(), WorkerKey.ID_ORDER)))
           .add(attachment);
       timer.scheduleWithin(UPDATE_DELAY_MS);
     }

@@ -64,12 +64,22 @@ public final class DeadLetterMessages {
   /** Returns the copy of a transferred message whose queue has been deleted. */
   static OutgoingMessage createForDeletedQueue(OutgoingMessage message) {
     int queueId = RouteKeys.getQueueId(message.getRouteKey());
+    return createUndeliverable(
+        message, "queue " + queueId + " was deleted before the message arrived");
+  }
+
+  /** Returns the copy of a message whose route key is negative. */
+  static OutgoingMessage createForInvalidQueue(OutgoingMessage message) {
+    String queueId = Integer.toUnsignedString(RouteKeys.getQueueId(message.getRouteKey()));
+    return createUndeliverable(message, "a redrive named the invalid queue ID " + queueId);
+  }
+
+  private static OutgoingMessage createUndeliverable(OutgoingMessage message, String error) {
     return redirectMessage(
             message,
             Catalog.SYSTEM_DEAD_LETTER_QUEUE_ID,
             Set.of(ERROR_HEADER),
-            List.of(
-                createErrorHeader("queue " + queueId + " was deleted before the message arrived")))
+            List.of(createErrorHeader(error)))
         .build();
   }
 

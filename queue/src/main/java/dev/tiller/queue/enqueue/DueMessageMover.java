@@ -122,7 +122,7 @@ final class DueMessageMover implements DelayTimers.DueHandler {
       List<RowKey> messageKeys,
       List<TransferRecord> records,
       Runnable onCommitted) {
-    Operation operation = new Operation();
+    Operation operation = new Operation(runtime.batchGate);
     KeyPins pins =
         writer.pinKeysOfCopies(
             records.stream().map(TransferRecord::getMessage).toList(), operation);

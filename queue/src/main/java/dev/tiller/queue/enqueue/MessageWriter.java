@@ -51,6 +51,7 @@ public final class MessageWriter {
     new LegacyDelayMigration(runtime, this, outbox)
         .startMigration(barrier::onLocalMigrationFinished);
     new LegacyBodyCleaner(runtime).startCleaning();
+    new UnroutableRecordMover(runtime, this, outbox).moveRecords();
   }
 
   public DelayedMessages getDelayedMessages() {

@@ -6,6 +6,7 @@ import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.QueueTable;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.RowKey;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which queues have no room for sends. {@link GrowthLimiter} limits other writes. */
@@ -34,6 +35,13 @@ public final class SendAdmission {
     }
     QueueState queue = queues.getQueue(RouteKeys.getQueueId(routeKey));
     return isAtMaxDepth(queue) ? "the queue has reached its max_depth" : null;
+  }
+
+  /** Like {@link #findRefusalReason(long)}, for a send of {@code session} on its own shard. */
+  public @Nullable String findRefusalReason(RowKey session, long routeKey) {
+    return outbox.getMemory().isRefusingRecord(session, routeKey)
+        ? "too many earlier messages wait for another shard to store them"
+        : findRefusalReason(routeKey);
   }
 
   /** A queue that spans shards gives each the share of its limit that it has of its route keys. */

@@ -81,7 +81,7 @@ public final class TransferReceiver {
     }
     TransferSources.Source source = sources.getSource(transfer.header().sourceStartKey());
     source.advanceCompletion(transfer.header().completedBelow());
-    if (!source.hasWaitingOperation() && canStoreNow(records)) {
+    if (!source.hasWaitingOperation() && runtime.batchGate.isOpen() && canStoreNow(records)) {
       executeTransfer(call, transfer.header(), records, source);
     } else {
       executeAfterReads(call, transfer, source);
@@ -128,7 +128,7 @@ public final class TransferReceiver {
   }
 
   private void executeAfterReads(Call call, TransferView transfer, TransferSources.Source source) {
-    Operation operation = new Operation();
+    Operation operation = new Operation(runtime.batchGate);
     source.appendOperation(operation);
     List<RecordView> records = new ArrayList<>(transfer.records());
     List<MessageView> messages = new ArrayList<>(records.size());
@@ -141,7 +141,12 @@ public final class TransferReceiver {
     KeyPins pins = writer.pinKeys(messages, operation);
     operation.start(
         () -> {
-          executeTransfer(call, transfer.header(), records, source);
+          if (messages.stream().anyMatch(this::isQueueDeleted)) {
+            // The redirected record may need other reads. The source repeats the transfer.
+            call.fail(FailureCode.UNAVAILABLE, "a queue was deleted while its records waited");
+          } else {
+            executeTransfer(call, transfer.header(), records, source);
+          }
           pins.releaseKeys();
         });
   }

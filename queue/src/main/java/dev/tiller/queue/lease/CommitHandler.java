@@ -17,6 +17,7 @@ import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.outbox.Outbox;
+import dev.tiller.queue.outbox.OutboxMemory;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 /** Accepts or refuses commits. The reply to an accepted one waits until every output is stored. */
 public final class CommitHandler {
   private static final int LATENCY_SAMPLE_INTERVAL = 61;
+  private static final Failure OUTBOX_FULL =
+      Failures.create(
+          FailureCode.OVERLOADED, "too many earlier outputs wait for another shard to store them");
 
   private final ShardRuntime runtime;
   private final GrowthLimiter growth;
@@ -78,6 +82,7 @@ public final class CommitHandler {
 
   private boolean canExecuteNow(KeyEntry entry, CommitView commit) {
     return entry.isLoaded()
+        && runtime.batchGate.isOpen()
         && !entry.mayBecomePrepared()
         && !hasUnstoredEarlierOutputs(entry, commit)
         && writer.canStoreNow(commit.outputs());
@@ -90,7 +95,7 @@ public final class CommitHandler {
 
   /** Executes a commit after its reads, its key's earlier requests and its admission. */
   private void enqueueCommit(Call call, KeyEntry entry, CommitView commit) {
-    Operation operation = new Operation();
+    Operation operation = new Operation(runtime.batchGate);
     keys.awaitKey(entry, operation);
     if (commit.firstIndex() > 0) {
       entry.appendWait(operation, outbox::runWhenStoredOrOverdue);
@@ -105,7 +110,9 @@ public final class CommitHandler {
           KeyPins outputKeys = writer.pinKeys(commit.outputs(), operation);
           operation.start(
               () -> {
-                executeCommit(call, entry, commit);
+                if (!ShardRuntime.failIfRevoked(call)) {
+                  executeCommit(call, entry, commit);
+                }
                 outputKeys.releaseKeys();
                 keys.releaseKey(entry);
               });
@@ -163,10 +170,21 @@ public final class CommitHandler {
               "the disk is full: the commit's outputs or state would grow a queue further"));
       return;
     }
+    if (isOutboxFull(entry, commit)) {
+      runtime.failAfterCommit(call, OUTBOX_FULL);
+      return;
+    }
     growth.recordCommit(entry, lease, commit);
     commitWriter.writeCommit(entry, commit);
     runtime.flows.onOutputsStored(entry.queue.queueId, commit.outputs());
     outbox.answerWhenCommittedAndStored(entry, call, createReply(call));
+  }
+
+  private boolean isOutboxFull(KeyEntry entry, CommitView commit) {
+    OutboxMemory memory = outbox.getMemory();
+    return memory.isNearlyFull()
+        && commit.outputs().stream()
+            .anyMatch(output -> memory.isRefusingRecord(entry.getRowKey(), output.routeKey()));
   }
 
   private static boolean isComputedFromReplacedState(CommitView commit, Lease lease) {

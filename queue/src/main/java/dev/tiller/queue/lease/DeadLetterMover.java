@@ -13,12 +13,14 @@ import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.MessageReader;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.StoredMessage;
+import dev.tiller.queue.outbox.OutboxMemory;
 import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,7 @@ public final class DeadLetterMover {
 
   private final ShardRuntime runtime;
   private final GrowthLimiter growth;
+  private final OutboxMemory outboxMemory;
   private final KeyTable keys;
   private final KeyEditor editor;
   private final MessageWriter writer;
@@ -52,9 +55,11 @@ public final class DeadLetterMover {
       KeyTable keys,
       KeyEditor editor,
       MessageWriter writer,
-      GrowthLimiter growth) {
+      GrowthLimiter growth,
+      OutboxMemory outboxMemory) {
     this.runtime = runtime;
     this.growth = growth;
+    this.outboxMemory = outboxMemory;
     this.keys = keys;
     this.editor = editor;
     this.writer = writer;
@@ -107,16 +112,20 @@ public final class DeadLetterMover {
     OutgoingMessage copy =
         DeadLetterMessages.createForFailure(
             original, source, entry.getFailedAttempts(), entry.getLastError());
-    if (growth.isOutOfSpace(copy.getRouteKey())) {
+    if (growth.isOutOfSpace(copy.getRouteKey())
+        || outboxMemory.isRefusingRecord(entry.getRowKey(), copy.getRouteKey())) {
       runtime.scheduleTask(runtime.timing.tickMs(), () -> finishMove(entry));
       return;
     }
     long headSequence = entry.getHeadSequence();
-    Operation operation = new Operation();
+    Operation operation = new Operation(runtime.batchGate);
     KeyPins pins = writer.pinKeysOfCopies(List.of(copy), operation);
     operation.start(
         () -> {
-          if (entry.isParked() && entry.getHeadSequence() == headSequence) {
+          // Either queue may have been deleted, or the setting changed, during the reads.
+          if (entry.isParked()
+              && entry.getHeadSequence() == headSequence
+              && Objects.equals(source, findSourceQueue(entry.queue))) {
             editor.discardMessages(entry, messages);
             growth.recordMessage(MessageView.copyOf(copy));
             writer.storeCopy(copy);

@@ -44,6 +44,10 @@ public final class LeaseHandler {
   /** Handles a {@link Nack}, after the commits of its key that arrived before it. */
   public void onNack(Call call) {
     Nack nack = call.getRequest().getNack();
+    if (nack.getAction() == Nack.Action.UNRECOGNIZED) {
+      call.fail(FailureCode.INVALID_REQUEST, "action " + nack.getActionValue() + " is unknown");
+      return;
+    }
     answerCall(
         call,
         LeaseView.copyOf(nack.getLease()),
@@ -86,7 +90,7 @@ public final class LeaseHandler {
       runtime.failAfterCommit(call, failure);
       return;
     }
-    Operation operation = new Operation();
+    Operation operation = new Operation(runtime.batchGate);
     KeyEntry entry = keys.acquireKey(handle.routeKey(), handle.key().copyToByteString(), operation);
     if (ordered) {
       entry.appendWait(operation, prepares::runWhenDecidedOrOverdue);
@@ -96,7 +100,7 @@ public final class LeaseHandler {
         () -> {
           if (ordered && entry.isPrepared()) {
             call.fail(UNDECIDED_COMMIT);
-          } else {
+          } else if (!ShardRuntime.failIfRevoked(call)) {
             Lease lease = leases.findLiveLease(entry, handle);
             runtime.respondAfterCommit(
                 call, lease == null ? createLeaseExpired(handle) : handler.apply(entry, lease));

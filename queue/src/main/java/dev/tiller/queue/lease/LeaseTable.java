@@ -20,6 +20,7 @@ import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.ordering.WorkerLeaseIndex;
+import dev.tiller.queue.outbox.OutboxMemory;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Principal;
@@ -39,6 +40,7 @@ public final class LeaseTable {
   private final ShardRuntime runtime;
   private final GrowthLimiter growth;
   private final ShardMetadata metadata;
+  private final OutboxMemory outboxMemory;
   private final KeyTable keys;
   private final KeyEditor editor;
   private final RevocationLog revocations;
@@ -55,9 +57,11 @@ public final class LeaseTable {
       ShardMetadata metadata,
       KeyTable keys,
       KeyEditor editor,
-      GrowthLimiter growth) {
+      GrowthLimiter growth,
+      OutboxMemory outboxMemory) {
     this.runtime = runtime;
     this.growth = growth;
+    this.outboxMemory = outboxMemory;
     this.metadata = metadata;
     this.keys = keys;
     this.editor = editor;
@@ -124,11 +128,17 @@ public final class LeaseTable {
     return index.hasLeases(workerId);
   }
 
-  /** Makes the keys of a worker's live grants ready again if {@code isLost} accepts them. */
+  /**
+   * Makes the keys of a worker's live grants ready again if {@code isLost} accepts them, in as many
+   * batches as that takes.
+   */
   public void revokeLostGrants(long workerId, Predicate<Lease> isLost) {
     for (KeyEntry entry : index.listKeys(workerId, isLost)) {
       if (entry.isPrepared()) {
         requireNonNull(entry.getLease()).revocationDeferred = true;
+      } else if (runtime.store.isBatchFull()) {
+        runtime.batchGate.awaitRoom(() -> revokeLostGrants(workerId, isLost));
+        return;
       } else {
         revokeLease(entry);
         keys.reindexKey(entry);
@@ -150,9 +160,12 @@ public final class LeaseTable {
     }
   }
 
-  /** Returns whether a queue must leave the remaining memory for leases to other queues. */
+  /**
+   * Returns whether a queue must leave the remaining memory for leases or outputs to other queues.
+   */
   public boolean isShareExhausted(QueueState queue) {
-    return runtime.pinnedMemory.isShareExhausted(queue.leaseBytes);
+    return runtime.pinnedMemory.isShareExhausted(queue.leaseBytes)
+        || outboxMemory.isShareExhausted(queue.queueId);
   }
 
   /** Deletes old revocations if that is due. */

@@ -49,8 +49,17 @@ public final class StateReader {
     runtime.store.afterCommit(
         () ->
             runtime.store.get(
-                owner.withTable(Tables.STATE),
-                state -> outbox.answerWhenStored(owner, call, () -> sendState(call, state))));
+                owner.withTable(Tables.STATE), state -> onStateRead(call, owner, state)));
+  }
+
+  private void onStateRead(Call call, RowKey owner, @Nullable ByteString state) {
+    int queueId = RouteKeys.getQueueId(owner.routeKey());
+    if (runtime.catalog.isDeleted(queueId)) {
+      // The row may have been deleted with its queue, which must not look like an absent state.
+      call.fail(ShardRuntime.createQueueNotFound(queueId));
+    } else {
+      outbox.answerWhenStored(owner, call, () -> sendState(call, state));
+    }
   }
 
   private @Nullable Failure checkRequest(Principal principal, ReadState request) {

@@ -140,6 +140,8 @@ public final class KeyEditor {
   public void recordFailure(KeyEntry entry, String error) {
     entry.failedAttempts = Math.min(entry.failedAttempts + 1, Integer.MAX_VALUE - 1);
     entry.setLastError(error);
+    // The key may already be dirty, and it may also get a stuck key row.
+    runtime.store.reserveBytes(entry.estimateRowBytes());
     QueueRow.Builder counts = editCounts(entry);
     counts.setFailedAttemptTotal(counts.getFailedAttemptTotal() + 1);
   }

@@ -21,6 +21,9 @@ public final class KeyEntry {
   /** The heap size of an entry with its lease and index nodes, without the key's bytes. */
   static final int BASE_BYTES = 358;
 
+  /** The size of a row with a lease, without its key and error. */
+  private static final int ROW_OVERHEAD_BYTES = 80;
+
   public final long routeKey;
 
   /** The ordering key or the synthetic key. It must not be modified. */
@@ -187,6 +190,11 @@ public final class KeyEntry {
   /** Returns whether the first message has failed. */
   public boolean isStuck() {
     return failedAttempts > 0;
+  }
+
+  /** Returns about the size of the key's row. A character of the error takes up to three bytes. */
+  int estimateRowBytes() {
+    return ROW_OVERHEAD_BYTES + key.length + 3 * lastError.length();
   }
 
   boolean isReady() {

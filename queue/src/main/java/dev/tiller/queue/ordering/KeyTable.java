@@ -259,6 +259,7 @@ public final class KeyTable {
         runtime.store.afterCommit(() -> onBatchCommitted(batch, batchEntries));
       }
       batchEntries.add(entry);
+      runtime.store.reserveBytes(entry.estimateRowBytes());
     }
   }
 

@@ -23,10 +23,12 @@ import dev.tiller.transport.buffer.BufferReader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +56,8 @@ public final class Outbox {
   private final int[] ownerCounts = new int[OWNER_SLOT_COUNT];
 
   private final LongList storedPositions = new LongArrayList();
+  private final ArrayDeque<OutboxRecord> unroutableRecords = new ArrayDeque<>(0);
+  private final OutboxMemory memory;
   private List<OutboxRecord> openRecords = new ArrayList<>();
   private long recordCount;
 
@@ -70,6 +74,7 @@ public final class Outbox {
     shardRow.setEpoch(shardRow.getEpoch() + 1);
     rows = new OutboxRows(runtime.store, runtime.range.start());
     sender = new TransferSender(runtime, this);
+    memory = new OutboxMemory(runtime, sender);
     waitingReplies = new WaitingReplies(runtime);
     prepares = new PreparedOutputs(runtime, this, sender, waitingReplies);
     deletionTimer = runtime.createTimer(this::deleteStoredRows);
@@ -92,9 +97,23 @@ public final class Outbox {
           continuation.run();
         },
         () -> {
+          records.stream().filter(OutboxRecord::isUnroutable).forEach(unroutableRecords::add);
+          records.removeIf(OutboxRecord::isUnroutable);
           sender.sendRecords(records);
           onRecovered.run();
         });
+  }
+
+  /** Reads the first recovered record that no shard can store. Does nothing if there is none. */
+  public void readUnroutableRecord(Consumer<TransferRecord> callback) {
+    if (!unroutableRecords.isEmpty()) {
+      rows.readRecord(unroutableRecords.getFirst(), callback);
+    }
+  }
+
+  /** Deletes the record of {@link #readUnroutableRecord} in the open batch. */
+  public void removeUnroutableRecord() {
+    removeRecords(List.of(unroutableRecords.remove()));
   }
 
   public PreparedOutputs getPrepares() {
@@ -184,6 +203,10 @@ public final class Outbox {
       @Nullable OutputGroup group, Call call, Runnable answer) {
     runtime.store.afterCommit(
         group == null ? answer : () -> answerWhenComplete(group, call, answer));
+  }
+
+  public OutboxMemory getMemory() {
+    return memory;
   }
 
   /** Returns whether sends to another shard's {@code routeKey} should be refused for now. */
@@ -328,6 +351,7 @@ public final class Outbox {
 
   private void completeGroup(OutputGroup group) {
     incompleteGroups.remove(group.position);
+    memory.releaseGroup(group);
     if (group.owner != null && group.successor == null) {
       lastGroupsByOwner.remove(group.owner);
       ownerCounts[getOwnerSlot(group.owner.routeKey())]--;
@@ -375,13 +399,13 @@ public final class Outbox {
     record.group.dependencyCount++;
     record.group.lastRecord = record;
     countRecords(1);
+    memory.chargeRecord(record.group);
     return record;
   }
 
   private void countRecords(int count) {
     recordCount += count;
     runtime.metrics.outboxRecords.add(count);
-    runtime.pinnedMemory.addBytes((long) count * OutboxRecord.HEAP_BYTES);
   }
 
   private void deleteStoredRows() {

@@ -32,6 +32,10 @@ final class OutboxRecord {
     previousInGroup = group.lastRecord;
   }
 
+  boolean isUnroutable() {
+    return routeKey < 0;
+  }
+
   int getRowBytes() {
     return ROW_OVERHEAD_BYTES
         + contentBytes

@@ -1,5 +1,7 @@
 package dev.tiller.queue.outbox;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.RecordView;
@@ -14,6 +16,7 @@ import dev.tiller.transport.buffer.BufferReader;
 import dev.tiller.transport.buffer.BufferWriter;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,6 +97,16 @@ final class OutboxRows {
       }
     }
     return contents;
+  }
+
+  /** Reads a record whose row has committed. */
+  void readRecord(OutboxRecord record, Consumer<TransferRecord> callback) {
+    store.get(
+        getRowKey(record.position),
+        value -> {
+          SharedBuffer content = parseValue(requireNonNull(value)).content();
+          callback.accept(RecordView.readContent(new BufferReader().reset(content)));
+        });
   }
 
   static Value parseValue(ByteString value) {

@@ -30,6 +30,10 @@ sealed class OutputGroup permits PreparedGroup {
   final @Nullable RowKey owner;
   final WaiterList waiters = new WaiterList();
   int dependencyCount;
+
+  /** What {@link OutboxMemory} has charged for the records. */
+  int heapBytes;
+
   State state = State.WRITTEN;
 
   /** A wait for this group has timed out, so later ones end at once. */

@@ -76,6 +76,14 @@ final class TransferSender {
     return stream != null && stream.isRefusingSends(RouteKeys.getQueueId(routeKey));
   }
 
+  /**
+   * Returns the number of committed records that the shard with {@code routeKey} has not stored.
+   */
+  int countRecords(long routeKey) {
+    TransferStream stream = findStream(routeKey);
+    return stream == null ? unroutedRecords.size() : stream.getRecordCount();
+  }
+
   boolean isOutOfSpace(long routeKey) {
     TransferStream stream = findStream(routeKey);
     return stream != null && stream.isOutOfSpace(RouteKeys.getQueueId(routeKey));

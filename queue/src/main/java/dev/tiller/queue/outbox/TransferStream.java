@@ -80,6 +80,10 @@ final class TransferStream {
         || (runtime.store.isDiskFull() && unsentBytes + sentBytes >= maxBytes);
   }
 
+  int getRecordCount() {
+    return unsentRecords.size() + sentRecords.size();
+  }
+
   boolean hasBacklog() {
     return !unsentRecords.isEmpty() || failureCount > 0;
   }

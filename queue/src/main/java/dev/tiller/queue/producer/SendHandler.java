@@ -61,18 +61,22 @@ public final class SendHandler {
     }
     RowKey sessionKey = Session.getRowKey(send.session());
     Session readySession = sessions.findReadySession(sessionKey);
-    if (readySession != null && writer.canStoreNow(send.messages())) {
+    if (readySession != null && runtime.batchGate.isOpen() && writer.canStoreNow(send.messages())) {
       sessions.pinUntilCommit(readySession);
       answerSend(call, readySession, throttled, onReleased);
       return;
     }
-    Operation operation = new Operation();
+    Operation operation = new Operation(runtime.batchGate);
     KeyPins pins = writer.pinKeys(send.messages(), operation);
     sessions.runOperation(
         sessionKey,
         operation,
         session -> {
-          answerSend(call, session, throttled, onReleased);
+          if (ShardRuntime.failIfRevoked(call)) {
+            onReleased.run();
+          } else {
+            answerSend(call, session, throttled, onReleased);
+          }
           pins.releaseKeys();
         });
   }
@@ -113,7 +117,7 @@ public final class SendHandler {
     int duplicateCount = (int) Math.min(send.messages().size(), Math.max(0, storedCount));
     Failure failure = checkSession(call, send, row);
     if (failure == null) {
-      failure = checkAdmission(send, duplicateCount);
+      failure = checkAdmission(session, send, duplicateCount);
     }
     if (failure != null) {
       return Response.newBuilder().setFailure(failure).build();
@@ -154,7 +158,7 @@ public final class SendHandler {
         : null;
   }
 
-  private @Nullable Failure checkAdmission(SendView send, int firstIndex) {
+  private @Nullable Failure checkAdmission(Session session, SendView send, int firstIndex) {
     for (int index = firstIndex; index < send.messages().size(); index++) {
       if (runtime.catalog.isDeleted(getQueueId(send, index))) {
         // Skipping the message would consume its sequence, and its resend would be a "duplicate".
@@ -162,7 +166,8 @@ public final class SendHandler {
             FailureCode.QUEUE_NOT_FOUND,
             "the queue of sequence " + (send.firstSequence() + index) + " does not exist");
       }
-      String reason = admission.findRefusalReason(send.messages().get(index).routeKey());
+      String reason =
+          admission.findRefusalReason(session.rowKey, send.messages().get(index).routeKey());
       QueueDescriptor queue =
           reason == null ? null : runtime.catalog.findQueue(getQueueId(send, index));
       if (queue != null) {

@@ -15,7 +15,16 @@ public final class Operation {
 
   private @Nullable Runnable body;
   private @Nullable Operation successor;
+  private @Nullable BatchGate gate;
   private boolean finished;
+
+  /** Creates an operation whose body writes little or nothing. */
+  public Operation() {}
+
+  /** Creates an operation whose last dependency is room in the open batch. */
+  public Operation(BatchGate gate) {
+    this.gate = gate;
+  }
 
   /** Orders this operation after {@code predecessor}, which must have no other successor. */
   public void runAfter(@Nullable Operation predecessor) {
@@ -35,7 +44,7 @@ public final class Operation {
   public void resolveDependency() {
     Operation operation = this;
     while (operation != null && --operation.dependencyCount == 0) {
-      operation = operation.runBody();
+      operation = operation.tryPassGate() ? operation.runBody() : null;
     }
   }
 
@@ -47,6 +56,18 @@ public final class Operation {
 
   public boolean isFinished() {
     return finished;
+  }
+
+  /** Returns whether the body may run now. If not, the gate resolves one more dependency. */
+  private boolean tryPassGate() {
+    BatchGate currentGate = gate;
+    gate = null;
+    if (currentGate == null || currentGate.isOpen()) {
+      return true;
+    }
+    addDependency();
+    currentGate.awaitRoom(this::resolveDependency);
+    return false;
   }
 
   /** Returns the successor. A finished operation may stay reachable, so it keeps no references. */

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
  * The memory of one loop's queue services. The budgets are shared with the broker's other loops.
  *
  * @param pinned what cannot be evicted: leases, blocked keys and outbox records; limits grants
+ * @param outbox the part of {@code pinned} that outbox records may take
  * @param cachedKeys ready, parked and backed-off keys; the rest is paged in from their rows
  * @param sends accepted sends until their batch commits
  * @param deliveries runs from the start of their reads until they are written to the connection
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
  */
 public record QueueMemory(
     MemoryBudget pinned,
+    MemoryBudget outbox,
     MemoryBudget cachedKeys,
     MemoryBudget sends,
     MemoryBudget deliveries,
@@ -48,6 +50,7 @@ public record QueueMemory(
   /** Divides {@code totalBytes} among the uses, and returns one instance for each loop. */
   public static List<QueueMemory> createForLoops(long totalBytes, int loopCount) {
     MemoryBudget pinned = new MemoryBudget(totalBytes * 44 / 100);
+    MemoryBudget outbox = new MemoryBudget(totalBytes * 11 / 100);
     MemoryBudget cachedKeys = new MemoryBudget(totalBytes * 14 / 100);
     MemoryBudget sends = new MemoryBudget(getSendBytes(totalBytes));
     MemoryBudget deliveries = new MemoryBudget(totalBytes * 10 / 100);
@@ -61,6 +64,7 @@ public record QueueMemory(
             cache ->
                 new QueueMemory(
                     pinned,
+                    outbox,
                     cachedKeys,
                     sends,
                     deliveries,

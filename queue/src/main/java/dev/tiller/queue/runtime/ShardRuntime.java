@@ -43,11 +43,13 @@ public final class ShardRuntime {
   public final QueueServiceSettings.Sizes sizes;
   public final QueueServiceSettings.Prepares prepares;
   public final ShardFlows flows;
+  public final BatchGate batchGate;
   public final RandomGenerator random;
   public final QueueMetrics metrics;
   public final StateCache stateCache;
   public final StateFilter stateFilter;
   public final MemoryBudget.Account pinnedMemory;
+  public final MemoryBudget.Account outboxMemory;
   public final MemoryBudget.Account cachedKeyMemory;
   public final MemoryBudget.Account sendMemory;
   public final MemoryBudget.Account deliveryMemory;
@@ -70,12 +72,14 @@ public final class ShardRuntime {
     prepares = dependencies.settings().prepares();
     flows = new ShardFlows(context, dependencies.flowScheduler());
     addStopAction(flows::close);
+    batchGate = new BatchGate(this);
     random = dependencies.random();
     metrics = dependencies.metrics();
     QueueMemory memory = dependencies.memory();
     stateCache = memory.stateCache();
     stateFilter = memory.stateFilter();
     pinnedMemory = openAccount(memory.pinned());
+    outboxMemory = openAccount(memory.outbox());
     cachedKeyMemory = openAccount(memory.cachedKeys());
     sendMemory = openAccount(memory.sends());
     deliveryMemory = openAccount(memory.deliveries());
@@ -207,6 +211,18 @@ public final class ShardRuntime {
     return failure == null || checkAccess(principal, Principal.Right.READ, queueId) == null
         ? null
         : failure;
+  }
+
+  /**
+   * Fails a call whose token has been revoked since its rights were checked, and returns whether it
+   * did. A request that has waited must call this before it writes.
+   */
+  public static boolean failIfRevoked(Call call) {
+    boolean revoked = call.getPrincipal().isRevoked();
+    if (revoked) {
+      call.fail(Failures.TOKEN_REVOKED);
+    }
+    return revoked;
   }
 
   /** Runs {@code action} when the service stops. */

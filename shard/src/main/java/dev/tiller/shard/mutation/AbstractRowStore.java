@@ -59,6 +59,11 @@ public abstract class AbstractRowStore implements RowStore {
   }
 
   @Override
+  public final void reserveBytes(int byteCount) {
+    batches.reserveBytes(byteCount);
+  }
+
+  @Override
   public final @Nullable SharedBuffer readValue(long position) {
     return batches.readValue(position);
   }

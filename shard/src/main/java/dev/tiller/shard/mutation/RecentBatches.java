@@ -33,6 +33,7 @@ public final class RecentBatches {
   private long firstBatch = 1;
   private long openBatch = 1;
   private long firstOpenPosition = 1;
+  private long reservedBytes;
   private int keyOffset = NO_OFFSET;
   private int valueOffset = NO_OFFSET;
 
@@ -56,6 +57,16 @@ public final class RecentBatches {
   /** Returns about the size of the open batch, and 0 only if it has no mutation. */
   public int getOpenBytes() {
     return writer.getPosition();
+  }
+
+  /** Returns about the size that the open batch will have once its reserved bytes are written. */
+  public long getExpectedBytes() {
+    return getOpenBytes() + reservedBytes;
+  }
+
+  /** Announces bytes that are written just before the open batch is sealed. */
+  public void reserveBytes(int byteCount) {
+    reservedBytes += byteCount;
   }
 
   /** Starts a mutation, and returns the writer for its key's suffix and its value. */
@@ -97,6 +108,7 @@ public final class RecentBatches {
   public SharedBuffer sealBatch(@Nullable Split split) {
     checkState(keyOffset == NO_OFFSET, "the last row has not ended");
     beginPayloadIfEmpty();
+    reservedBytes = 0;
     int splitOffset = MutationEncoder.writeSplit(writer, split);
     long endPosition = index.getNextPosition();
     index.linkRecords();

@@ -1,0 +1,70 @@
+package dev.tiller.queue.outbox;
+
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.RowKey;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits the heap of outbox records. A record is charged to its group's share until that group is
+ * complete: the source queue for a commit or a dead letter, and otherwise the session or redrive.
+ * As the budget fills, the largest shares and the longest streams are refused first.
+ */
+public final class OutboxMemory {
+  private final ShardRuntime runtime;
+  private final TransferSender sender;
+  private final Int2LongOpenHashMap bytesByShare = new Int2LongOpenHashMap(0);
+
+  OutboxMemory(ShardRuntime runtime, TransferSender sender) {
+    this.runtime = runtime;
+    this.sender = sender;
+  }
+
+  /** Returns whether a share may be exhausted. If not, the other checks can be skipped. */
+  public boolean isNearlyFull() {
+    return runtime.outboxMemory.isHalfExhausted();
+  }
+
+  /** Returns whether the commits of a queue have used their share. */
+  public boolean isShareExhausted(int queueId) {
+    return isNearlyFull() && runtime.outboxMemory.isShareExhausted(bytesByShare.get(queueId));
+  }
+
+  /** Returns whether {@code owner} may not add a message for {@code routeKey} now. */
+  public boolean isRefusingRecord(RowKey owner, long routeKey) {
+    if (!isNearlyFull() || runtime.range.contains(routeKey)) {
+      return false;
+    }
+    long streamBytes = (long) sender.countRecords(routeKey) * OutboxRecord.HEAP_BYTES;
+    long ownedBytes = Math.max(bytesByShare.get(getShareId(owner)), streamBytes);
+    return runtime.outboxMemory.isShareExhausted(ownedBytes + OutboxRecord.HEAP_BYTES);
+  }
+
+  void chargeRecord(OutputGroup group) {
+    group.heapBytes += OutboxRecord.HEAP_BYTES;
+    addBytes(group, OutboxRecord.HEAP_BYTES);
+  }
+
+  void releaseGroup(OutputGroup group) {
+    addBytes(group, -group.heapBytes);
+  }
+
+  private void addBytes(OutputGroup group, int byteCount) {
+    int shareId = getShareId(group.owner);
+    if (bytesByShare.addTo(shareId, byteCount) + byteCount == 0) {
+      bytesByShare.remove(shareId);
+    }
+    runtime.outboxMemory.addBytes(byteCount);
+    runtime.pinnedMemory.addBytes(byteCount);
+  }
+
+  /** Returns a queue's ID, or a negative hash, whose rare collisions only merge two shares. */
+  private static int getShareId(@Nullable RowKey owner) {
+    return owner != null && owner.table() == Tables.KEY
+        ? RouteKeys.getQueueId(owner.routeKey())
+        : Objects.hashCode(owner) | Integer.MIN_VALUE;
+  }
+}

@@ -1,0 +1,140 @@
+package dev.tiller.queue;
+
+import static dev.tiller.queue.TestCluster.AUDIT;
+import static dev.tiller.queue.TestCluster.BILLING;
+import static dev.tiller.queue.TestCluster.DISPATCH;
+import static dev.tiller.queue.TestCluster.createMessage;
+import static dev.tiller.queue.TestWorker.createCommit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.ShardQueueStats;
+import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.testsupport.RecordingCall;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Requests that have waited are resumed together, but must not form one large log entry. */
+class BatchSizeTest {
+  private static final int MAX_BATCH_BYTES = 20_000;
+  private static final int REQUEST_COUNT = 40;
+  private static final String BODY = "x".repeat(MAX_BATCH_BYTES / 2);
+
+  private final TestCluster cluster = new TestCluster();
+  private final TestShard source = cluster.getShard(DISPATCH);
+  private final TestShard destination = cluster.getShard(BILLING);
+
+  @BeforeEach
+  void limitBatches() {
+    cluster.shards.forEach(shard -> shard.store.setMaxBatchBytes(MAX_BATCH_BYTES));
+  }
+
+  @Test
+  void commitsBehindOneTransfer() {
+    for (int index = 0; index < REQUEST_COUNT; index++) {
+      cluster.sendMessages(DISPATCH, "k" + index, "1", "2");
+    }
+    TestWorker worker =
+        cluster.subscribeWorker(
+            Subscribe.newBuilder()
+                .addQueueIds(DISPATCH)
+                .setCredit(REQUEST_COUNT)
+                .setMaxRunLength(2));
+    destination.setReachable(false);
+    List<RecordingCall> commits = new ArrayList<>();
+    for (Grant grant : worker.takeGrants()) {
+      worker.commit(createCommit(grant, createMessage(BILLING, "b", "")).setMessageCount(1));
+      commits.add(
+          worker.commit(
+              createCommit(grant, createMessage(AUDIT, "a", BODY))
+                  .setFirstIndex(1)
+                  .setMessageCount(1)));
+    }
+
+    destination.setReachable(true);
+    cluster.loop.advanceMs(1000);
+
+    assertThat(commits)
+        .hasSize(REQUEST_COUNT)
+        .allMatch(call -> call.getFinalResponse().hasCommit());
+    assertBatchesWereBounded(source);
+  }
+
+  @Test
+  void commitsBehindReadsOfANewLeader() {
+    cluster.sendToKeys(DISPATCH, "k", REQUEST_COUNT, 0);
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, REQUEST_COUNT);
+    source.failOver();
+    source.store.setMaxBatchBytes(MAX_BATCH_BYTES);
+    source.store.pauseReads(key -> key.table() == Tables.KEY);
+    List<RecordingCall> commits =
+        worker.takeGrants().stream()
+            .map(grant -> worker.commit(grant, createMessage(AUDIT, "a", BODY)))
+            .toList();
+
+    source.store.resumeReads();
+    cluster.loop.advanceMs(3000);
+
+    assertThat(commits)
+        .hasSize(REQUEST_COUNT)
+        .allMatch(call -> call.getFinalResponse().hasCommit());
+    assertBatchesWereBounded(source);
+  }
+
+  @Test
+  void sendsBehindOneReadKeepTheirOrder() {
+    TestProducer producer = cluster.openProducer(DISPATCH);
+    source.store.pauseReads(key -> true);
+    List<String> bodies =
+        IntStream.range(0, REQUEST_COUNT).mapToObj(index -> index + BODY).toList();
+    for (int index = 0; index < REQUEST_COUNT; index++) {
+      producer.send(index + 1, createMessage(AUDIT, "a", bodies.get(index)));
+    }
+
+    source.store.resumeReads();
+    cluster.loop.advanceMs(1000);
+
+    assertBatchesWereBounded(source);
+    assertThat(cluster.subscribeWorker(AUDIT, 1).drainMessages()).isEqualTo(bodies);
+  }
+
+  @Test
+  void transfersBehindOneRead() {
+    TestProducer producer = cluster.openProducer(DISPATCH);
+    destination.store.pauseReads(key -> true);
+    List<RecordingCall> sends =
+        IntStream.range(0, REQUEST_COUNT)
+            .mapToObj(index -> producer.send(index + 1, createMessage(BILLING, "b", BODY)))
+            .toList();
+
+    destination.store.resumeReads();
+    cluster.loop.advanceMs(1000);
+
+    assertThat(sends).allMatch(call -> call.getFinalResponse().hasSend());
+    assertBatchesWereBounded(destination);
+  }
+
+  @Test
+  void keyRowsOfRevokedGrants() {
+    int keyCount = 400;
+    cluster.sendToKeys(DISPATCH, "k".repeat(1000), keyCount, 0);
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 0);
+    worker.addCredit(keyCount);
+    cluster.loop.advanceMs(100);
+    assertThat(worker.takeGrants()).hasSize(keyCount);
+    source.store.takeLargestBatchBytes();
+
+    worker.reconnect();
+
+    assertBatchesWereBounded(source);
+    assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getLeasedCount)).isZero();
+  }
+
+  private static void assertBatchesWereBounded(TestShard shard) {
+    assertThat(shard.store.takeLargestBatchBytes()).isLessThan(2L * MAX_BATCH_BYTES);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.tiller.queue;
+
+import static dev.tiller.queue.TestCluster.AUDIT;
+import static dev.tiller.queue.TestCluster.DISPATCH;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.shard.Principal;
+import dev.tiller.testsupport.TestPrincipal;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A worker's ID, which a reader can see, gives another principal no power over that worker. */
+class WorkerIdentityTest {
+  private static final Principal OTHER =
+      new TestPrincipal("other", false, (right, queue) -> queue.equals("audit"));
+
+  private final TestCluster cluster = new TestCluster();
+  private final TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void foreignSubscriptionRevokesNoLease(boolean leaseLoadedLater) {
+    cluster.sendMessages(DISPATCH, "k", "input");
+    Grant grant = worker.takeOnlyGrant();
+    if (leaseLoadedLater) {
+      cluster.failOver(DISPATCH);
+    } else {
+      worker.getSubscription().disconnect();
+    }
+
+    subscribeWithSameId();
+    cluster.loop.advanceMs(1000);
+
+    assertThat(worker.commit(grant).getFinalResponse().hasCommit()).isTrue();
+  }
+
+  @Test
+  void foreignSubscriptionNeitherBlocksNorIsReplacedByAReconnection() {
+    worker.getSubscription().disconnect();
+    TestWorker foreignWorker = subscribeWithSameId();
+
+    worker.reconnect();
+    cluster.sendMessages(DISPATCH, "k", "dispatched");
+    cluster.sendMessages(AUDIT, "k", "audited");
+
+    assertThat(worker.drainMessages()).containsExactly("dispatched");
+    assertThat(foreignWorker.drainMessages()).containsExactly("audited");
+  }
+
+  private TestWorker subscribeWithSameId() {
+    return new TestWorker(
+        cluster,
+        Subscribe.newBuilder()
+            .setWorkerId(1)
+            .addQueueIds(AUDIT)
+            .setCredit(1)
+            .setReconnecting(true)
+            .setSequence(5),
+        OTHER);
+  }
+}
