@@ -7,6 +7,7 @@ import dev.tiller.raft.RaftStatus.WaitReason;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,10 @@ final class Election {
   private final int electionTicks;
   private final Map<Integer, Contact> contacts = new TreeMap<>();
   private final Map<Integer, Verification> grants = new TreeMap<>();
+
+  /** The term in which each replica last cancelled a campaign, since the last leader contact. */
+  private final Map<Integer, Long> yieldTerms = new TreeMap<>();
+
   private Role role = Role.FOLLOWER;
   private long currentTick;
   private long timerStartTick;
@@ -93,6 +98,7 @@ final class Election {
     cancelCampaign();
     timerStartTick = currentTick;
     leaderContactTick = currentTick;
+    yieldTerms.clear();
   }
 
   void cancelCampaign() {
@@ -132,7 +138,7 @@ final class Election {
     } else {
       sendResponse(message, isEligible && !hasActiveLeader);
       if (isEligible && role == Role.PRE_CANDIDATE) {
-        cancelCampaign();
+        yieldTo(message.senderId());
       }
     }
   }
@@ -193,6 +199,16 @@ final class Election {
     }
     Contact contact = contacts.get(voterId);
     return contact == null || isOlderThanRound(contact.tick()) ? null : contact.verification();
+  }
+
+  /**
+   * Cancels the campaign once per term and requester. One that receives nothing repeats its request
+   * at every tick, which would end each campaign whose round trip takes that long.
+   */
+  private void yieldTo(int requesterId) {
+    if (!Objects.equals(yieldTerms.put(requesterId, log.getCurrentTerm()), log.getCurrentTerm())) {
+      cancelCampaign();
+    }
   }
 
   /**

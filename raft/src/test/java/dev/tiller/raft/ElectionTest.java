@@ -46,6 +46,21 @@ class ElectionTest {
   }
 
   @Test
+  void leaderThatReceivesNothingDoesNotCancelTheCampaignsOfItsSuccessors() {
+    long[] durationsMs =
+        measureFailovers(
+            3,
+            failingCluster -> {
+              // A round trip outlasts the interval between the repetitions of a pre-vote request.
+              failingCluster.networkDelayMs = () -> TICK_MS * 3 / 5;
+              failingCluster.dropFilter = envelope -> envelope.receiverId() == 1;
+              failingCluster.waitUntil(() -> failingCluster.getNode(1).getRole() != Role.LEADER);
+            });
+
+    assertThat(durationsMs[P99_INDEX]).isLessThan(5000);
+  }
+
+  @Test
   void isolatedLeaderStepsDownAndItsUncommittedEntryIsReplaced() {
     cluster.partitionNetwork(1);
     cluster.getReplica(1).proposeEntry("uncommitted");
