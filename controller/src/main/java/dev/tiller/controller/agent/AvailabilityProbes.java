@@ -46,7 +46,8 @@ public final class AvailabilityProbes {
   }
 
   /**
-   * Passes if each of the broker's shards keeps a quorum of verified, current replicas without it.
+   * Passes if each of the broker's shards is verified here, and keeps a quorum of verified, current
+   * replicas without it.
    */
   public synchronized CompletableFuture<Optional<String>> checkSafeToStop() {
     if (nextStopResult == null) {

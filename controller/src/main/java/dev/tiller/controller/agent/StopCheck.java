@@ -17,9 +17,9 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Determines once whether each shard of this broker keeps a quorum without it. It asks the other
- * replicas, because the controller can still report a broker as healthy seconds after its restart.
- * Owned by the agent's loop.
+ * Determines once whether each shard of this broker is verified here and keeps a quorum without it.
+ * It asks the other replicas, because the controller can still report a broker as healthy seconds
+ * after its restart. Owned by the agent's loop.
  */
 final class StopCheck {
   private final AgentContext context;
@@ -78,8 +78,23 @@ final class StopCheck {
     peerReports.forEach(report -> reportsByShard.put(report.getRoute().getShardId(), report));
     reports.put(peerId, reportsByShard);
     if (pendingPeerIds.isEmpty()) {
-      callback.accept(routes.stream().map(this::checkQuorum).flatMap(Optional::stream).findFirst());
+      callback.accept(
+          Stream.concat(
+                  routes.stream().map(this::checkQuorum),
+                  routes.stream().map(this::checkOwnReplica))
+              .flatMap(Optional::stream)
+              .findFirst());
     }
+  }
+
+  /** Operators take a passing probe as the end of this broker's restart or disk replacement. */
+  private Optional<String> checkOwnReplica(ShardRoute route) {
+    ReplicaReport report = getReport(brokerId, route.getShardId());
+    return report.getVerified() && report.getRoute().getStartKey() != report.getRoute().getEndKey()
+        ? Optional.empty()
+        : Optional.of(
+            "this broker's replica of shard %d is not yet copied and verified"
+                .formatted(route.getShardId()));
   }
 
   private Optional<String> checkQuorum(ShardRoute route) {

@@ -44,8 +44,29 @@ class ProbeScenarioTest {
     assertThat(checkSafeToStop(pipeline, next)).isPresent();
     pipeline.runUntil(
         () -> checkSafeToStop(pipeline, next).orElseThrow().contains("broker 1 restarted"));
+    pipeline.runForMs(DETECTION_MS);
+    assertThat(checkSafeToStop(pipeline, restarted).orElseThrow())
+        .contains("not yet copied and verified");
     restarted.setDiskDelayMs(0);
     pipeline.runUntil(() -> checkSafeToStop(pipeline, next).isEmpty());
+  }
+
+  /** Follows "Replacing a disk" in docs/operations.md. */
+  @ScenarioTest
+  void emptiedBrokerIsSafeToStopOnlyOnceTheNextDiskCanBeReplaced(Pipeline pipeline) {
+    pipeline.saveMessages(KEY, "ab");
+    pipeline.runUntil(() -> checkSafeToStop(pipeline, pipeline.listBrokers().get(0)).isEmpty());
+
+    for (SimulatedBroker broker : pipeline.listBrokers()) {
+      broker.crashProcess(false);
+      pipeline.runForMs(DETECTION_MS);
+      broker.getDisk().eraseData();
+      broker.startProcess();
+      pipeline.runUntil(() -> checkSafeToStop(pipeline, broker).isEmpty());
+    }
+
+    pipeline.startApplication().client().newWorker(INPUT).start(Pipeline::stageEffects);
+    pipeline.verifyEffects(Map.of(KEY, "ab"));
   }
 
   @ScenarioTest
