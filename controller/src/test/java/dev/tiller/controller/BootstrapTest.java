@@ -112,6 +112,21 @@ class BootstrapTest {
   }
 
   @Test
+  void initAndItsRepetitionSucceedOnlyOnceEveryReplicaIsVerified() {
+    cluster.addBrokers(3);
+    cluster.brokers.get(2).unverifiedShardIds.add(4);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      Failure failure = cluster.initialize(cluster.brokers, 3).getFailure();
+      assertThat(failure.getCode()).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+      assertThat(failure.getDetail()).contains("broker3:7400", "shard 4");
+    }
+
+    cluster.loop.schedule(1000, cluster.brokers.get(2).unverifiedShardIds::clear);
+    assertThat(getClusterId(cluster.initialize(cluster.brokers, 3))).isNotEmpty();
+  }
+
+  @Test
   void concurrentInitsFormOneCluster() {
     cluster.addBrokers(3);
     Request.Builder request =

@@ -12,7 +12,10 @@ import dev.tiller.controller.wire.BootstrapPromise;
 import dev.tiller.controller.wire.BrokerRecord;
 import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.controller.wire.InternalRequest;
+import dev.tiller.controller.wire.ListReplicas;
 import dev.tiller.controller.wire.PrepareBootstrap;
+import dev.tiller.controller.wire.ReplicaList;
+import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.TokenSecrets;
@@ -23,6 +26,7 @@ import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.InitCluster;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.shard.Call;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,19 +37,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Coordinates one attempt of {@code InitCluster}. It collects a promise from every named broker,
- * continues the cluster that an earlier attempt began or else plans a new one, and sends the
- * bootstrap orders. Owned by the agent's loop.
+ * continues the cluster that an earlier attempt began or else plans a new one, sends the bootstrap
+ * orders, and waits until the replicas are verified. Owned by the agent's loop.
  */
 final class ClusterInitialization {
+  private static final int POLL_INTERVAL_MS = 50;
+
   private final AgentContext context;
   private final Call call;
   private final List<String> addresses;
   private final int replicaCount;
   private final Map<String, BootstrapPromise> promises = new TreeMap<>();
   private int completedOrderCount;
+  private int verifiedBrokerCount;
   private boolean failed;
 
   /** Validates the request, and throws {@link RefusalException} if it is invalid. */
@@ -145,7 +153,7 @@ final class ClusterInitialization {
     if (metadata.getShards().stream().anyMatch(ShardRecord::getAwaitingBootstrap)) {
       sendOrders(metadata);
     } else {
-      reportSuccess(metadata);
+      waitUntilVerified(metadata);
     }
   }
 
@@ -171,10 +179,52 @@ final class ClusterInitialization {
             response -> {
               onCompleted.run();
               if (++completedOrderCount == addresses.size()) {
-                reportSuccess(metadata);
+                waitUntilVerified(metadata);
               }
             },
             failure -> failCall(FailureCode.OUTCOME_UNKNOWN, address, failure.getDetail()));
+  }
+
+  /** Until its first replicas are verified, a shard needs all of them and survives no fault. */
+  private void waitUntilVerified(ClusterMetadata metadata) {
+    long deadlineMs = context.getLoop().getMonotonicMs() + context.getSettings().brokerTimeoutMs();
+    addresses.forEach(address -> pollReplicas(metadata, address, deadlineMs));
+  }
+
+  private void pollReplicas(ClusterMetadata metadata, String address, long deadlineMs) {
+    int brokerId = metadata.findBrokerId(address);
+    context
+        .client()
+        .getAgentWithRetries(address)
+        .sendRequest(
+            InternalRequest.newBuilder().setListReplicas(ListReplicas.getDefaultInstance()),
+            response -> {
+              ShardRoute unverified = findUnverifiedVoter(response.getReplicaList(), brokerId);
+              if (unverified == null) {
+                if (++verifiedBrokerCount == addresses.size()) {
+                  reportSuccess(metadata);
+                }
+              } else if (context.getLoop().getMonotonicMs() < deadlineMs) {
+                context
+                    .getLoop()
+                    .schedule(POLL_INTERVAL_MS, () -> pollReplicas(metadata, address, deadlineMs));
+              } else {
+                failCall(
+                    FailureCode.OUTCOME_UNKNOWN,
+                    address,
+                    "its replica of shard " + unverified.getShardId() + " is not yet verified");
+              }
+            },
+            failure -> failCall(FailureCode.OUTCOME_UNKNOWN, address, failure.getDetail()));
+  }
+
+  private static @Nullable ShardRoute findUnverifiedVoter(ReplicaList replicas, int brokerId) {
+    return replicas.getReplicasList().stream()
+        .filter(report -> !report.getVerified())
+        .map(ReplicaReport::getRoute)
+        .filter(route -> route.getReplicaIdsList().contains(brokerId))
+        .findFirst()
+        .orElse(null);
   }
 
   private ByteString computeFingerprint() {
