@@ -2,6 +2,8 @@ package dev.tiller.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.protocol.wire.AgentRequest;
 import dev.tiller.protocol.wire.BrokerRoute;
 import dev.tiller.protocol.wire.ConfigureCluster;
@@ -107,7 +109,7 @@ class ClusterOperationsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 5})
+  @ValueSource(ints = {3, 5})
   void changesTheControllersReplicaCount(int replicaCount) {
     cluster.executeRequest(
         ControllerRequest.newBuilder()
@@ -117,6 +119,20 @@ class ClusterOperationsTest {
 
     assertThat(getShard(0).getRoute().getReplicaIdsCount()).isEqualTo(replicaCount);
     assertThat(getShard(0).getHealth()).isEqualTo(ShardReport.Health.HEALTHY);
+  }
+
+  @Test
+  void controllerNeverHasFewerReplicasThanTheOtherShards() {
+    ControllerRequest.Builder request =
+        ControllerRequest.newBuilder()
+            .setConfigureCluster(ConfigureCluster.newBuilder().setControllerReplicaCount(1));
+    ClusterRecord storedByEarlierRelease =
+        ClusterRecord.newBuilder().setReplicaCount(3).setControllerReplicaCount(1).build();
+
+    assertThat(cluster.callController(request).getFailure().getDetail())
+        .contains("controller_replica_count is 1", "replica count 3");
+    assertThat(ClusterMetadata.chooseControllerReplicaCount(storedByEarlierRelease, 5))
+        .isEqualTo(3);
   }
 
   @Test

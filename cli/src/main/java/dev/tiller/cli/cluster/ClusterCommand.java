@@ -65,7 +65,10 @@ public final class ClusterCommand {
         "  tiller cluster configure --balancing false"
       })
   static final class ConfigureCommand extends ClientCommand {
-    @Option(names = "--controller-replicas", paramLabel = "COUNT", description = "1, 3 or 5.")
+    @Option(
+        names = "--controller-replicas",
+        paramLabel = "COUNT",
+        description = "1, 3 or 5, and at least the replica count of the other shards.")
     private @Nullable Integer controllerReplicaCount;
 
     @Option(

@@ -176,7 +176,8 @@ public final class ClusterMetadata implements Catalog {
   /** Returns the number of voters that the controller should have with that many usable brokers. */
   public static int chooseControllerReplicaCount(ClusterRecord cluster, long brokerCount) {
     if (cluster.getControllerReplicaCount() != 0) {
-      return cluster.getControllerReplicaCount();
+      // An earlier release may have stored a lower count.
+      return Math.max(cluster.getControllerReplicaCount(), cluster.getReplicaCount());
     }
     return brokerCount >= DEFAULT_CONTROLLER_REPLICA_COUNT
         ? DEFAULT_CONTROLLER_REPLICA_COUNT

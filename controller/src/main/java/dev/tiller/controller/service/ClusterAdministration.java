@@ -127,6 +127,13 @@ final class ClusterAdministration {
     if (request.hasControllerReplicaCount()) {
       RequestChecks.checkReplicaCount(
           "controller_replica_count", request.getControllerReplicaCount(), countUndrainedBrokers());
+      if (request.getControllerReplicaCount() < cluster.getReplicaCount()) {
+        // A sole voter trusts its disk, so a copy from such a time would start a second controller.
+        throw new RefusalException(
+            FailureCode.INVALID_REQUEST,
+            "controller_replica_count is %d, below the cluster's replica count %d"
+                .formatted(request.getControllerReplicaCount(), cluster.getReplicaCount()));
+      }
       cluster.setControllerReplicaCount(request.getControllerReplicaCount());
     }
     if (request.hasBalancingEnabled()) {
