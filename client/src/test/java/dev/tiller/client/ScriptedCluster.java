@@ -72,6 +72,10 @@ final class ScriptedCluster {
   private long openCount;
 
   ScriptedCluster() {
+    this(Interceptor.NONE);
+  }
+
+  ScriptedCluster(Interceptor interceptor) {
     startBroker();
     client =
         new DefaultClient(
@@ -85,7 +89,8 @@ final class ScriptedCluster {
                 SEND_BUFFER_BYTES,
                 0,
                 RouterSettings.DEFAULT,
-                ClientSettings.Tuning.DEFAULT));
+                ClientSettings.Tuning.DEFAULT),
+            interceptor);
     loop.runUntilIdle();
   }
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A validated, immutable copy of an application's message whose queue is not yet resolved.
@@ -33,7 +34,10 @@ public record StagedMessage(String queue, MessageView content) {
     long headerBytes = 0;
     for (Map.Entry<String, String> entry : message.headers().entrySet()) {
       Header header =
-          Header.newBuilder().setName(entry.getKey()).setValue(entry.getValue()).build();
+          Header.newBuilder()
+              .setName(checkText("a header's name", entry.getKey()))
+              .setValue(checkText("a header's value", entry.getValue()))
+              .build();
       headerBytes += (long) header.getNameBytes().size() + header.getValueBytes().size();
       headers.add(header);
     }
@@ -52,13 +56,23 @@ public record StagedMessage(String queue, MessageView content) {
       throw new TillerException(
           ErrorCode.INVALID_REQUEST, "key must not be empty; an unkeyed message has a null key");
     }
-    ByteString encoded = ByteString.copyFromUtf8(key);
-    // Encoding replaces an unpaired surrogate by "?", so two keys would share one state.
-    if (!encoded.toStringUtf8().equals(key)) {
-      throw new TillerException(
-          ErrorCode.INVALID_REQUEST, "key has an unpaired surrogate, which is not Unicode text");
+    return ByteString.copyFromUtf8(checkText("key", key));
+  }
+
+  /** Encoding would replace an unpaired surrogate by "?", so two keys would share one state. */
+  private static String checkText(String subject, @Nullable String text) {
+    if (text == null) {
+      throw new TillerException(ErrorCode.INVALID_REQUEST, subject + " must not be null");
     }
-    return encoded;
+    for (int index = 0; index < text.length(); index++) {
+      if (Character.isSurrogate(text.charAt(index))
+          && !Character.isSupplementaryCodePoint(text.codePointAt(index++))) {
+        throw new TillerException(
+            ErrorCode.INVALID_REQUEST,
+            subject + " has an unpaired surrogate, which is not Unicode text");
+      }
+    }
+    return text;
   }
 
   /** Returns the bytes that the message adds to a request. */

@@ -10,6 +10,7 @@ import dev.tiller.client.internal.ClosingResource;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.QueueDirectory;
 import dev.tiller.client.internal.StagedMessage;
+import dev.tiller.client.internal.Throwables;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -69,11 +70,14 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
               buffer.allocateBytes(staged.getEncodedBytes(), reserveQuota),
               context.createFuture());
     } catch (TillerException refusal) {
-      if (sequence == PendingSend.NO_SEQUENCE) {
-        context.tryExecute(() -> tracker.recordRefusedCall(refusal));
-      }
+      recordFailedCall(sequence, refusal);
       return CompletableFuture.failedFuture(
           refusal.withSubject(message.queue(), message.key(), null));
+    } catch (Throwable failure) {
+      recordFailedCall(
+          sequence,
+          new TillerException(ErrorCode.INVALID_REQUEST, Throwables.formatSafely(failure)));
+      throw failure;
     }
     if (!context.tryExecute(() -> acceptSend(send))) {
       send.allocation.releaseBytes();
@@ -81,6 +85,13 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
           send.staged.describeFailure(Errors.createClosed("producer")));
     }
     return send.future;
+  }
+
+  /** Keeps a named producer from giving the sequence of a failed call to the next message. */
+  final void recordFailedCall(long sequence, TillerException cause) {
+    if (sequence == PendingSend.NO_SEQUENCE) {
+      context.tryExecute(() -> tracker.recordRefusedCall(cause));
+    }
   }
 
   @Override
@@ -112,7 +123,6 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
     markClosed();
   }
 
-  /** A failure becomes a refusal, so that a producer that stops at failed sends stops here too. */
   private Message interceptMessage(Message message) {
     try {
       return Objects.requireNonNull(
@@ -120,7 +130,8 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
     } catch (RuntimeException exception) {
       TillerException refusal =
           new TillerException(
-              ErrorCode.INVALID_REQUEST, "the interceptor failed with " + exception);
+              ErrorCode.INVALID_REQUEST,
+              "the interceptor failed with " + Throwables.formatSafely(exception));
       refusal.initCause(exception);
       throw refusal;
     }

@@ -85,9 +85,14 @@ public final class DefaultNamedProducer extends AbstractProducer implements Name
   private void checkSequenceSource(SequenceSource source) {
     SequenceSource previous = sequenceSource.compareAndExchange(SequenceSource.UNDECIDED, source);
     if (previous != SequenceSource.UNDECIDED && previous != source) {
-      throw new TillerException(
-          ErrorCode.INVALID_REQUEST,
-          "producer \"" + getName() + "\" must supply the sequence of every send or of none");
+      TillerException refusal =
+          new TillerException(
+              ErrorCode.INVALID_REQUEST,
+              "producer \"" + getName() + "\" must supply the sequence of every send or of none");
+      if (previous == SequenceSource.SESSION) {
+        recordFailedCall(PendingSend.NO_SEQUENCE, refusal);
+      }
+      throw refusal;
     }
   }
 }
