@@ -1,4 +1,5 @@
 import type { SecureContextOptions } from "node:tls";
+import { isGeneratorFunction } from "node:util/types";
 import { Closeable } from "./closeable.js";
 import { MAX_TIMEOUT_MS } from "./condition.js";
 import { checkOptionNames, checkRange, TillerError } from "./errors.js";
@@ -60,7 +61,8 @@ export class Client extends Closeable {
 
   /**
    * Opens `name`, which fences its previous holder. Rejects with SESSION_EXPIRED if the name was
-   * deleted since `previousEpoch`, which is 0 at first.
+   * deleted since `previousEpoch`, which is 0 at first, and with a RangeError if its next sequence is
+   * not a safe integer.
    */
   async openNamedProducer(name: string, previousEpoch = 0): Promise<NamedProducer> {
     this.requireOpen();
@@ -81,6 +83,9 @@ export class Client extends Closeable {
     this.requireOpen();
     if (typeof handler !== "function") {
       throw new TypeError(`handler has the type ${typeof handler} but must be a function`);
+    }
+    if (isGeneratorFunction(handler)) {
+      throw new TypeError("handler must not be a generator function, whose call runs no code");
     }
     const worker = new Worker(this.transport, queue, handler, options, {
       ...this.settings,
@@ -118,8 +123,9 @@ export class Client extends Closeable {
   }
 
   private callApi<T>(method: string, path: string, body?: object): Promise<T> {
-    return retryRequest(() => this.transport.sendRequest(method, path, JSON.stringify(body)), {
-      timeoutMs: REQUEST_TIMEOUT_MS,
+    const content = JSON.stringify(body);
+    return retryRequest(() => this.transport.sendRequest(method, path, content), {
+      deadline: performance.now() + REQUEST_TIMEOUT_MS,
       signal: this.aborter.signal,
       hasEffect: method !== "GET",
     });

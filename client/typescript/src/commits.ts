@@ -1,5 +1,5 @@
-import { isContentRefusal, TillerError } from "./errors.js";
-import { formatPath, type Problem, type Transport } from "./transport.js";
+import { isContentRefusal, TillerError, toTillerError } from "./errors.js";
+import { formatPath, type Transport } from "./transport.js";
 
 const MAX_BATCH_COUNT = 1000;
 const MAX_BATCH_BYTES = 2 << 20;
@@ -10,10 +10,6 @@ interface PendingCommit {
   encoded: string;
   resolve(): void;
   reject(error: unknown): void;
-}
-
-interface CommitsReply {
-  results: (Problem | { duplicate: boolean })[];
 }
 
 /** Sends concurrent commits in shared requests. */
@@ -54,18 +50,19 @@ export class CommitBatcher {
   private async sendBatch(batch: PendingCommit[]): Promise<void> {
     try {
       const body = `{"commits":[${batch.map((commit) => commit.encoded).join()}]}`;
-      const reply = await this.transport.sendRequest<CommitsReply>("POST", COMMITS_PATH, body);
+      const results = await this.transport.sendBatch(COMMITS_PATH, body, batch.length);
       batch.forEach((commit, index) => {
-        const result = reply.results[index]!;
-        if ("code" in result) {
-          commit.reject(new TillerError(result.code, result.detail));
+        const result = results[index];
+        if (result instanceof TillerError) {
+          commit.reject(result);
         } else {
           commit.resolve();
         }
       });
     } catch (error) {
       const middle = batch.length >> 1;
-      if (isContentRefusal(error) && middle > 0) {
+      // A lease commits once, so the halves are safe even if the batch took effect.
+      if (isContentRefusal(toTillerError(error)) && middle > 0) {
         await this.sendBatch(batch.slice(0, middle));
         await this.sendBatch(batch.slice(middle));
       } else {

@@ -1,20 +1,25 @@
-export type ErrorCode =
-  | "CONFLICT"
-  | "FENCED_EPOCH"
-  | "INVALID_REQUEST"
-  | "LEASE_EXPIRED"
-  | "NOT_FOUND"
-  | "OUTCOME_UNKNOWN"
-  | "OVERLOADED"
-  | "PERMISSION_DENIED"
-  | "QUEUE_NOT_FOUND"
-  | "QUOTA_EXCEEDED"
-  | "SEQUENCE_GAP"
-  | "SESSION_EXPIRED"
-  | "TOO_LARGE"
-  | "UNAUTHENTICATED"
-  | "UNAVAILABLE"
-  | "UNSUPPORTED_VERSION";
+import { inspect } from "node:util";
+
+export const ERROR_CODES = [
+  "CONFLICT",
+  "FENCED_EPOCH",
+  "INVALID_REQUEST",
+  "LEASE_EXPIRED",
+  "NOT_FOUND",
+  "OUTCOME_UNKNOWN",
+  "OVERLOADED",
+  "PERMISSION_DENIED",
+  "QUEUE_NOT_FOUND",
+  "QUOTA_EXCEEDED",
+  "SEQUENCE_GAP",
+  "SESSION_EXPIRED",
+  "TOO_LARGE",
+  "UNAUTHENTICATED",
+  "UNAVAILABLE",
+  "UNSUPPORTED_VERSION",
+] as const;
+
+export type ErrorCode = (typeof ERROR_CODES)[number];
 
 /** A failed operation. It had no effect unless `code` is "OUTCOME_UNKNOWN". */
 export class TillerError extends Error {
@@ -28,17 +33,48 @@ export class TillerError extends Error {
   }
 }
 
+/** The request did not reach the cluster, so no copy of it can take effect. */
+export class NotSentError extends TillerError {}
+
+/** An unknown outcome whose last response was `refusal`. */
+export class UnconfirmedRefusalError extends TillerError {
+  constructor(
+    readonly refusal: TillerError,
+    reason: string,
+  ) {
+    super("OUTCOME_UNKNOWN", `${reason}; the last error was ${refusal.message}`);
+  }
+}
+
+/** Returns the last response's own error, which says whether a retry or a split can succeed. */
+export function getRefusal(error: TillerError): TillerError {
+  return error instanceof UnconfirmedRefusalError ? error.refusal : error;
+}
+
+/** Formatting runs the application's code, and so can throw. */
+export function formatError(error: unknown): string {
+  try {
+    return error instanceof Error ? String(error) : inspect(error);
+  } catch {
+    return "an error that cannot be formatted";
+  }
+}
+
 export function hasCode(error: unknown, ...codes: ErrorCode[]): boolean {
   return error instanceof TillerError && codes.includes(error.code);
 }
 
-export function isQueueRefusal(error: unknown): boolean {
-  return hasCode(error, "PERMISSION_DENIED", "QUEUE_NOT_FOUND");
+export function isRetriable(error: TillerError): boolean {
+  return hasCode(getRefusal(error), "OUTCOME_UNKNOWN", "OVERLOADED", "UNAVAILABLE");
+}
+
+export function isQueueRefusal(error: TillerError): boolean {
+  return hasCode(getRefusal(error), "PERMISSION_DENIED", "QUEUE_NOT_FOUND");
 }
 
 /** Returns whether one message can have caused this refusal of a whole batch. */
-export function isContentRefusal(error: unknown): boolean {
-  return isQueueRefusal(error) || hasCode(error, "INVALID_REQUEST", "TOO_LARGE");
+export function isContentRefusal(error: TillerError): boolean {
+  return isQueueRefusal(error) || hasCode(getRefusal(error), "INVALID_REQUEST", "TOO_LARGE");
 }
 
 /** Returns the error of `operation`, or null if it succeeds. */
@@ -48,7 +84,9 @@ export function getFailure(operation: Promise<unknown>): Promise<TillerError | n
 
 /** An unexpected error leaves the outcome unknown. */
 export function toTillerError(error: unknown): TillerError {
-  return error instanceof TillerError ? error : new TillerError("OUTCOME_UNKNOWN", String(error));
+  return error instanceof TillerError
+    ? error
+    : new TillerError("OUTCOME_UNKNOWN", formatError(error));
 }
 
 /** JavaScript has no compiler to report a misspelled option, which would have no effect. */

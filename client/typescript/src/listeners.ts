@@ -1,4 +1,4 @@
-import { TillerError } from "./errors.js";
+import { formatError, TillerError } from "./errors.js";
 import type { Message } from "./messages.js";
 
 export interface Listeners {
@@ -38,7 +38,12 @@ export class Reporter {
   }
 
   private logFailure(subject: string, error: unknown): void {
-    const cause = error instanceof TillerError ? error.message : error;
-    console.warn("tiller: %s of %j failed: %O", subject, this.queue, cause);
+    try {
+      const cause = error instanceof TillerError ? error.message : error;
+      console.warn("tiller: %s of %j failed: %O", subject, this.queue, cause);
+    } catch {
+      // Inspecting the error ran the application's code, which threw.
+      console.warn("tiller: %s of %j failed: %s", subject, this.queue, formatError(error));
+    }
   }
 }

@@ -1,5 +1,5 @@
 import { isUint8Array } from "node:util/types";
-import { checkOptionNames, checkRange } from "./errors.js";
+import { checkOptionNames, checkRange, TillerError } from "./errors.js";
 
 /** A body or state. A string is stored as UTF-8. */
 export type Content = string | Uint8Array;
@@ -59,11 +59,15 @@ export function decodeState(fields: StateFields): Buffer | null {
   return decodeContent(fields.state, fields.state_base64);
 }
 
-/** Returns the JSON field `name`, or its Base64 variant. */
+/** Returns the JSON field `name`, or its Base64 variant, which is shorter than many escapes. */
 export function encodeContent(name: string, content: Content): string {
   checkContent(name, content);
   if (typeof content === "string") {
-    return `"${name}":${JSON.stringify(content)}`;
+    const text = JSON.stringify(content);
+    if (text.length <= (content.length * 4) / 3 + 2) {
+      return `"${name}":${text}`;
+    }
+    content = Buffer.from(content);
   }
   const view = Buffer.from(content.buffer, content.byteOffset, content.byteLength);
   return `"${name}_base64":"${view.toString("base64")}"`;
@@ -83,6 +87,7 @@ export function encodeMessage(
   }
   let fields = `"queue":${JSON.stringify(queue)},"key":${JSON.stringify(key)}`;
   if (headers) {
+    checkHeaders(headers);
     fields += `,"headers":${JSON.stringify(headers)}`;
   }
   if (delayMs !== undefined) {
@@ -100,6 +105,30 @@ export function checkContent(name: string, content: unknown): void {
     throw new TypeError(
       `${name} has the type ${typeof content} but must be a string or Uint8Array`,
     );
+  }
+  if (typeof content === "string") {
+    checkText(name, content);
+  }
+}
+
+/** Encoding would replace an unpaired surrogate by U+FFFD. */
+export function checkText(name: string, text: string): void {
+  if (!text.isWellFormed()) {
+    const detail = `${name} has an unpaired surrogate, which is not Unicode text`;
+    throw new TillerError("INVALID_REQUEST", detail);
+  }
+}
+
+/** JSON would omit the entries of a Map, and each header that is a function or a symbol. */
+export function checkHeaders(headers: object): void {
+  const type = Object.prototype.toString.call(headers);
+  if (type !== "[object Object]" || Symbol.iterator in headers) {
+    throw new TypeError(`headers is ${type} but must be a plain object; use Object.fromEntries`);
+  }
+  for (const [name, value] of Object.entries(headers)) {
+    if (value !== undefined && typeof value !== "string" && !Number.isSafeInteger(value)) {
+      throw new TypeError(`header "${name}" has the type ${typeof value} but must be a string`);
+    }
   }
 }
 

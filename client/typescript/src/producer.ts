@@ -1,6 +1,7 @@
 import { Closeable } from "./closeable.js";
 import { Condition } from "./condition.js";
 import {
+  formatError,
   getFailure,
   hasCode,
   isContentRefusal,
@@ -8,6 +9,7 @@ import {
   TillerError,
   toTillerError,
 } from "./errors.js";
+import { checkLimits } from "./limits.js";
 import { type Content, encodeMessage, type SendOptions } from "./messages.js";
 import type { EpochSession, Session } from "./session.js";
 import { addTraceContext, type TraceHeaders } from "./tracing.js";
@@ -69,6 +71,7 @@ export class Producer extends Closeable {
           options = addTraceContext(options, this.settings.traceContext());
         }
         const encoded = encodeMessage(queue, key, body, options);
+        checkLimits(queue, key, body, options);
         const deadline = performance.now() + this.settings.sendTimeoutMs;
         this.enqueueSend({ queue, encoded, deadline, resolve, reject });
       } catch (error) {
@@ -91,6 +94,17 @@ export class Producer extends Closeable {
   }
 
   protected onSendFailed?(error: unknown, wasEnqueued: boolean): void;
+
+  /** Bisects the queues if one of them was refused. Each key keeps its order. */
+  protected splitSends(sends: PendingSend[], error: TillerError): PendingSend[][] {
+    if (!isQueueRefusal(error)) {
+      return bisectList(sends);
+    }
+    const queues = [...new Set(sends.map((send) => send.queue))];
+    return bisectList(queues)
+      .map((half) => new Set(half))
+      .map((half) => sends.filter((send) => half.has(send.queue)));
+  }
 
   protected override async finishWork(timeoutMs: number): Promise<void> {
     this.refusal ??= new TillerError("UNAVAILABLE", "the producer is closed");
@@ -141,31 +155,40 @@ export class Producer extends Closeable {
 
   private async sendBatches(): Promise<void> {
     while ((this.activeBatch = this.waitingBatches.shift())) {
-      await this.storeSends(this.activeBatch.sends);
+      const { sends } = this.activeBatch;
+      const { deadline } = sends.at(-1)!;
+      if (performance.now() < deadline) {
+        await this.storeSends(sends, deadline);
+      } else {
+        this.failSends(
+          sends,
+          new TillerError("UNAVAILABLE", "sendTimeoutMs elapsed behind earlier sends"),
+        );
+      }
       this.resolvedBytes += this.activeBatch.byteCount;
       this.condition.notifyAll();
     }
   }
 
-  private async storeSends(sends: PendingSend[]): Promise<void> {
-    const timeoutMs = sends.at(-1)!.deadline - performance.now();
-    const options = { timeoutMs, signal: this.aborter.signal };
+  private async storeSends(sends: PendingSend[], deadline: number): Promise<void> {
+    const options = { deadline, signal: this.aborter.signal };
     const messages = sends.map((send) => send.encoded);
-    const error =
-      timeoutMs > 0
-        ? await getFailure(this.session.storeMessages(messages, options, sends[0]!.queue))
-        : new TillerError("UNAVAILABLE", "sendTimeoutMs elapsed behind earlier sends");
+    const error = await getFailure(this.session.storeMessages(messages, options, sends[0]!.queue));
     if (!error) {
       sends.forEach((send) => send.resolve());
-    } else if (mayHaveValidSends(sends, error)) {
-      const middle = sends.length >> 1;
-      await this.storeSends(sends.slice(0, middle));
-      await this.storeSends(sends.slice(middle));
-    } else {
-      sends.forEach((send) => send.reject(error));
-      if (!options.signal.aborted) {
-        this.onSendFailed?.(error, true);
+    } else if (!options.signal.aborted && mayHaveValidSends(sends, error)) {
+      for (const part of this.splitSends(sends, error)) {
+        await this.storeSends(part, deadline);
       }
+    } else {
+      this.failSends(sends, error);
+    }
+  }
+
+  private failSends(sends: PendingSend[], error: TillerError): void {
+    sends.forEach((send) => send.reject(error));
+    if (!this.aborter.signal.aborted) {
+      this.onSendFailed?.(error, true);
     }
   }
 }
@@ -183,16 +206,27 @@ export class NamedProducer extends Producer {
     this.initialSequence = session.nextSequence;
   }
 
+  /** Every send keeps its sequence. */
+  protected override splitSends(sends: PendingSend[]): PendingSend[][] {
+    return bisectList(sends);
+  }
+
   protected override onSendFailed(error: unknown, wasEnqueued: boolean): void {
     const remedy = `open the producer again with previousEpoch ${this.epoch}`;
     const refusal = hasCode(error, "FENCED_EPOCH")
       ? toTillerError(error)
-      : new TillerError("SESSION_EXPIRED", `${remedy}; it stopped at ${String(error)}`);
+      : new TillerError("SESSION_EXPIRED", `${remedy}; it stopped at ${formatError(error)}`);
     this.refusal ??= refusal;
     if (wasEnqueued) {
-      this.abortSends(refusal, refusal);
+      // The rest of the batch was in the same requests.
+      const unknown = new TillerError("OUTCOME_UNKNOWN", refusal.detail);
+      this.abortSends(hasCode(error, "OUTCOME_UNKNOWN") ? unknown : refusal, refusal);
     }
   }
+}
+
+function bisectList<T>(list: T[]): T[][] {
+  return [list.slice(0, list.length >> 1), list.slice(list.length >> 1)];
 }
 
 function hasCapacity({ sends, byteCount }: Batch, send: PendingSend): boolean {

@@ -1,32 +1,66 @@
-import { getFailure } from "./errors.js";
-import { ATTEMPT_TIMEOUT_MS, formatPath, type Transport } from "./transport.js";
+import { TillerError, toTillerError } from "./errors.js";
+import type { Delivery } from "./messages.js";
+import { retryRequest } from "./retry.js";
+import { ATTEMPT_TIMEOUT_MS, formatPath, REQUEST_TIMEOUT_MS, type Transport } from "./transport.js";
 
 const RENEWALS_PER_LEASE = 3;
-const MAX_RENEWALS_IN_FLIGHT = 32;
+const MAX_BATCH_COUNT = 1000;
+/**
+ * A batch with a lease of an unavailable shard lasts until its timeout. Batches start no more often
+ * than this, which bounds the requests in flight without making one wait for another.
+ */
+const ROUNDS_PER_TIMEOUT = 16;
 const RETRY_DELAY_MS = 100;
 const MIN_TIMEOUT_MS = 500;
+const RENEWALS_PATH = formatPath("renewals");
 
 export interface Lease {
   readonly handle: string;
   readonly durationMs: number;
+  /** Counted from the request, since the process may have been paused before it read the reply. */
+  minExpiryTime: number;
   ended: boolean;
 }
 
+type RenewalResult = { remaining_ms: number } | TillerError;
+
 /** Renews each lease after a third of its duration, until `signal` aborts. */
 export class LeaseRenewer {
-  private readonly timers = new Map<Lease, NodeJS.Timeout>();
+  private readonly timers = new Map<Lease, NodeJS.Timeout | undefined>();
   private readonly dueLeases = new Set<Lease>();
-  private inFlightCount = 0;
+  private isRoundScheduled = false;
+  private minRoundTime = -Infinity;
 
   constructor(
     private readonly transport: Transport,
     private readonly signal: AbortSignal,
   ) {}
 
-  addLease(handle: string, durationMs: number): Lease {
-    const lease = { handle, durationMs, ended: false };
-    this.scheduleRenewal(lease, durationMs / RENEWALS_PER_LEASE);
+  /** An isolated lease is first renewed by `confirmLease`, which makes its attempt count. */
+  addLease(delivery: Delivery, requestTime: number): Lease {
+    const durationMs = delivery.lease_ms;
+    const lease = { handle: delivery.lease, durationMs, minExpiryTime: -Infinity, ended: false };
+    this.timers.set(lease, undefined);
+    if (!delivery.isolated) {
+      lease.minExpiryTime = requestTime + durationMs;
+      this.scheduleRenewal(lease, performance.now() + durationMs / RENEWALS_PER_LEASE);
+    }
     return lease;
+  }
+
+  /** Renews a lease that may have expired. Rejects with a TillerError unless it is then live. */
+  confirmLease(lease: Lease, signal: AbortSignal): Promise<void> {
+    const attemptRenewal = async () => {
+      const [result] = await this.renewLeases([lease]);
+      if (result instanceof TillerError) {
+        throw result;
+      }
+      if (performance.now() >= lease.minExpiryTime) {
+        throw new TillerError("UNAVAILABLE", "a renewal took longer than its lease");
+      }
+    };
+    const deadline = performance.now() + REQUEST_TIMEOUT_MS;
+    return retryRequest(attemptRenewal, { deadline, signal, hasEffect: false });
   }
 
   removeLease(lease: Lease): void {
@@ -35,39 +69,71 @@ export class LeaseRenewer {
     this.dueLeases.delete(lease);
   }
 
-  private scheduleRenewal(lease: Lease, delayMs: number): void {
-    const markDue = () => {
-      this.dueLeases.add(lease);
-      this.startRenewals();
-    };
-    this.timers.set(lease, setTimeout(markDue, delayMs).unref());
+  private scheduleRenewal(lease: Lease, renewalTime: number): void {
+    if (this.timers.has(lease)) {
+      clearTimeout(this.timers.get(lease));
+      this.timers.set(
+        lease,
+        startTimer(renewalTime, () => this.markDue(lease)),
+      );
+    }
   }
 
-  private startRenewals(): void {
-    for (const lease of this.dueLeases) {
-      if (this.signal.aborted || this.inFlightCount === MAX_RENEWALS_IN_FLIGHT) {
-        return;
+  private markDue(lease: Lease): void {
+    this.dueLeases.add(lease);
+    if (!this.isRoundScheduled) {
+      this.isRoundScheduled = true;
+      startTimer(this.minRoundTime, () => this.startRound());
+    }
+  }
+
+  private startRound(): void {
+    const leases = [...this.dueLeases];
+    this.dueLeases.clear();
+    this.isRoundScheduled = false;
+    if (leases.length > 0 && !this.signal.aborted) {
+      this.minRoundTime = performance.now() + getRequestTimeoutMs(leases[0]!) / ROUNDS_PER_TIMEOUT;
+      while (leases.length > 0) {
+        void this.renewLeases(leases.splice(0, MAX_BATCH_COUNT));
       }
-      this.dueLeases.delete(lease);
-      void this.renewLease(lease);
     }
   }
 
-  private async renewLease(lease: Lease): Promise<void> {
-    const intervalMs = lease.durationMs / RENEWALS_PER_LEASE;
-    const renewalTime = performance.now() + intervalMs;
-    // The timeout leaves time to try another broker before the lease expires.
-    const timeoutMs = Math.min(Math.max(intervalMs, MIN_TIMEOUT_MS), ATTEMPT_TIMEOUT_MS);
-    const path = formatPath("leases", lease.handle, "renew");
-    const body = `{"lease_ms":${lease.durationMs}}`;
-    this.inFlightCount++;
-    const error = await getFailure(this.transport.sendRequest("POST", path, body, timeoutMs));
-    this.inFlightCount--;
-    lease.ended = error?.code === "LEASE_EXPIRED";
-    if (!lease.ended && this.timers.has(lease)) {
-      const delayMs = error ? RETRY_DELAY_MS : Math.max(0, renewalTime - performance.now());
-      this.scheduleRenewal(lease, delayMs);
-    }
-    this.startRenewals();
+  /** Makes one attempt, and schedules the next renewal of each lease. */
+  private async renewLeases(leases: Lease[]): Promise<RenewalResult[]> {
+    const renewals = leases.map((lease) => ({ lease: lease.handle, lease_ms: lease.durationMs }));
+    const timeoutMs = Math.min(...leases.map(getRequestTimeoutMs));
+    const requestTime = performance.now();
+    const results = await this.transport
+      .sendBatch<RenewalResult>(
+        RENEWALS_PATH,
+        JSON.stringify({ renewals }),
+        leases.length,
+        timeoutMs,
+      )
+      .catch((error) => leases.map(() => toTillerError(error)));
+    leases.forEach((lease, index) => {
+      const result = results[index]!;
+      if (!(result instanceof TillerError)) {
+        lease.minExpiryTime = requestTime + result.remaining_ms;
+        this.scheduleRenewal(lease, requestTime + lease.durationMs / RENEWALS_PER_LEASE);
+      } else if (result.code === "LEASE_EXPIRED") {
+        lease.ended = true;
+      } else {
+        this.scheduleRenewal(lease, performance.now() + RETRY_DELAY_MS);
+      }
+    });
+    return results;
   }
+}
+
+/** Returns a timeout that leaves time to try another broker before the lease expires. */
+function getRequestTimeoutMs(lease: Lease): number {
+  const intervalMs = lease.durationMs / RENEWALS_PER_LEASE;
+  return Math.min(Math.max(intervalMs, MIN_TIMEOUT_MS), ATTEMPT_TIMEOUT_MS);
+}
+
+/** Node.js keeps one timer list for each delay, so the delay is rounded. */
+function startTimer(time: number, callback: () => void): NodeJS.Timeout {
+  return setTimeout(callback, Math.max(0, Math.round(time - performance.now()))).unref();
 }

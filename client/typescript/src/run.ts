@@ -1,10 +1,10 @@
-import { inspect } from "node:util";
+import { isGeneratorObject } from "node:util/types";
 import type { CommitBatcher } from "./commits.js";
-import { getFailure, isContentRefusal, TillerError } from "./errors.js";
+import { formatError, getFailure, getRefusal, isContentRefusal, TillerError } from "./errors.js";
 import type { Reporter } from "./listeners.js";
 import { decodeMessage, decodeState, type Delivery, encodeContent } from "./messages.js";
-import type { Lease } from "./renewer.js";
-import { type RetryOptions, retryRequest } from "./retry.js";
+import type { Lease, LeaseRenewer } from "./renewer.js";
+import { retryRequest } from "./retry.js";
 import type { TraceHeaders } from "./tracing.js";
 import {
   createEffects,
@@ -27,8 +27,14 @@ export interface RunOptions {
   queue: string;
   handler: Handler;
   reporter: Reporter;
-  commitRetry: RetryOptions;
+  commitTimeoutMs: number;
   traceContext?: () => TraceHeaders;
+  transport: Transport;
+  renewer: LeaseRenewer;
+  batcher: CommitBatcher;
+  /** Keeps the commits of an unavailable shard, whose batches are slow, apart from new ones. */
+  retryBatcher: CommitBatcher;
+  aborted: AbortSignal;
 }
 
 /** The messages of one key that are leased, handled and committed together. */
@@ -40,8 +46,6 @@ export class Run {
     private readonly deliveries: Delivery[],
     readonly lease: Lease,
     private readonly options: RunOptions,
-    private readonly transport: Transport,
-    private readonly batcher: CommitBatcher,
   ) {}
 
   /** Handles messages until one fails. Returns the mean cost, or null if none succeeded. */
@@ -52,14 +56,18 @@ export class Run {
     let cost = 0;
     let outputCost = 0;
     for (const delivery of this.deliveries) {
-      if (stopping.aborted || this.lease.ended || cost >= MAX_COST) {
+      const mayHaveExpired = performance.now() >= this.lease.minExpiryTime;
+      if (cost >= MAX_COST || (mayHaveExpired && !(await this.confirmLease(stopping)))) {
+        break;
+      }
+      if (stopping.aborted || this.lease.ended) {
         break;
       }
       const effects = createEffects(decodeMessage(queue, delivery), state);
       try {
         const result = handler(effects.message, new Transaction(effects, traceContext));
-        if (result !== undefined) {
-          await result;
+        if (result !== undefined && isGeneratorObject(await result)) {
+          throw new TypeError("the handler returned a generator instead of doing its work");
         }
       } catch (error) {
         effects.nack = createNack(formatError(error));
@@ -93,17 +101,29 @@ export class Run {
     }
   }
 
+  /** Returns whether a renewal has shown that the lease is live. */
+  private async confirmLease(stopping: AbortSignal): Promise<boolean> {
+    const error = await getFailure(this.options.renewer.confirmLease(this.lease, stopping));
+    if (error && !this.lease.ended && !stopping.aborted) {
+      this.options.reporter.reportError(error, null);
+    }
+    return !error;
+  }
+
   /** Returns whether all were committed. Bisects a refused range to nack only the cause. */
   private async commitRange(start: number, end: number): Promise<boolean> {
-    const { reporter, commitRetry } = this.options;
-    const attempt = () => this.batcher.sendCommit(this.encodeCommit(start, end));
-    const error = await getFailure(retryRequest(attempt, commitRetry));
-    if (isContentRefusal(error)) {
+    const { reporter, commitTimeoutMs, batcher, retryBatcher, aborted } = this.options;
+    let attemptCount = 0;
+    const attempt = () =>
+      (attemptCount++ === 0 ? batcher : retryBatcher).sendCommit(this.encodeCommit(start, end));
+    const deadline = performance.now() + commitTimeoutMs;
+    const error = await getFailure(retryRequest(attempt, { deadline, signal: aborted }));
+    if (error && isContentRefusal(error)) {
       if (end - start > 1) {
         const middle = (start + end) >> 1;
         return (await this.commitRange(start, middle)) && this.commitRange(middle, end);
       }
-      await this.returnMessage(start, "nack", createNack(formatError(error)));
+      await this.returnMessage(start, "nack", createNack(formatError(getRefusal(error))));
     }
     this.handled.slice(start, end).forEach(({ message }) => reporter.reportCommit(message, error));
     if (error) {
@@ -126,18 +146,14 @@ export class Run {
   }
 
   private async returnMessage(index: number, action: string, body: Nack): Promise<void> {
-    const { queue, reporter, commitRetry } = this.options;
+    const { queue, reporter, transport, aborted } = this.options;
     const delivery = this.deliveries[index]!;
     const path = formatPath("leases", delivery.lease, action);
-    const attempt = () => this.transport.sendRequest("POST", path, JSON.stringify(body));
-    const retry = { ...commitRetry, timeoutMs: REQUEST_TIMEOUT_MS };
+    const attempt = () => transport.sendRequest("POST", path, JSON.stringify(body));
+    const retry = { deadline: performance.now() + REQUEST_TIMEOUT_MS, signal: aborted };
     const error = await getFailure(retryRequest(attempt, retry));
     if (error && error.code !== "LEASE_EXPIRED") {
       reporter.reportError(error, decodeMessage(queue, delivery));
     }
   }
-}
-
-function formatError(error: unknown): string {
-  return error instanceof Error ? String(error) : inspect(error);
 }

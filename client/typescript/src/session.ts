@@ -1,4 +1,12 @@
-import { getFailure, hasCode } from "./errors.js";
+import {
+  checkRange,
+  getFailure,
+  getRefusal,
+  hasCode,
+  NotSentError,
+  TillerError,
+  UnconfirmedRefusalError,
+} from "./errors.js";
 import { type RetryOptions, retryRequest } from "./retry.js";
 import { formatPath, type Transport } from "./transport.js";
 
@@ -16,30 +24,56 @@ export interface Session {
   close?(): Promise<void>;
 }
 
-/** One epoch of a producer ID. */
+/**
+ * One epoch of a producer ID. A copy of a failed request may still arrive. So after a failure, the
+ * caller may only pass the same messages again, or some of the first ones.
+ */
 export class EpochSession implements Session {
   readonly epoch: number;
   nextSequence: number;
+  private unknownEndSequence = 0;
 
   constructor(
     private readonly transport: Transport,
     readonly producerId: string,
     reply: OpenReply,
   ) {
-    this.epoch = reply.epoch;
-    this.nextSequence = reply.next_sequence;
+    // Above this limit, a number rounds two sequences to the same value.
+    this.epoch = checkRange("the epoch", reply.epoch, 0, Number.MAX_SAFE_INTEGER);
+    this.nextSequence = checkRange(
+      "the next sequence",
+      reply.next_sequence,
+      1,
+      Number.MAX_SAFE_INTEGER,
+    );
   }
 
   async storeMessages(messages: string[], options: RetryOptions): Promise<void> {
+    const endSequence = this.nextSequence + messages.length;
+    if (!Number.isSafeInteger(endSequence)) {
+      const detail = `a sequence must be below ${Number.MAX_SAFE_INTEGER} in JavaScript`;
+      throw new NotSentError("INVALID_REQUEST", detail);
+    }
     const path = formatPath("producers", this.producerId, "send");
     const position = `"epoch":${this.epoch},"first_sequence":${this.nextSequence}`;
     const body = `{${position},"messages":[${messages.join()}]}`;
-    await retryRequest(() => this.transport.sendRequest("POST", path, body), options);
-    this.nextSequence += messages.length;
+    const attempt = (timeoutMs: number) =>
+      this.transport.sendBatch(path, body, messages.length, timeoutMs);
+    const error = await getFailure(retryRequest(attempt, options));
+    if (!error) {
+      this.nextSequence = endSequence;
+      return;
+    }
+    if (error.code === "OUTCOME_UNKNOWN") {
+      this.unknownEndSequence = Math.max(this.unknownEndSequence, endSequence);
+    } else if (this.nextSequence < this.unknownEndSequence) {
+      throw new UnconfirmedRefusalError(error, "an earlier request may have stored it");
+    }
+    throw error;
   }
 }
 
-/** Opens a session on demand, and replaces one that expired or has an unknown outcome. */
+/** Opens a session on demand, and replaces it after a failed send. */
 export class AnonymousSession implements Session {
   private session?: EpochSession;
   private abandoned = false;
@@ -54,17 +88,24 @@ export class AnonymousSession implements Session {
       this.abandoned = false;
     }
     const isNew = !this.session;
-    this.session ??= await this.openSession(queue, options);
-    try {
-      await this.session.storeMessages(messages, options);
-    } catch (error) {
-      this.abandoned = hasCode(error, "OUTCOME_UNKNOWN");
-      if (!hasCode(error, "SESSION_EXPIRED") || isNew) {
-        throw error;
-      }
-      this.session = undefined;
-      await this.storeMessages(messages, options, queue);
+    const session = (this.session ??= await this.openSession(queue, options));
+    const error = await getFailure(session.storeMessages(messages, options));
+    if (!error) {
+      return;
     }
+    if (error instanceof NotSentError) {
+      throw error;
+    }
+    if (getRefusal(error).code !== "SESSION_EXPIRED") {
+      await this.resolveFailedSend(session, error, options);
+      session.nextSequence += messages.length;
+      return;
+    }
+    this.session = undefined;
+    if (error.code !== "SESSION_EXPIRED" || isNew) {
+      throw error;
+    }
+    await this.storeMessages(messages, options, queue);
   }
 
   async close(): Promise<void> {
@@ -75,6 +116,31 @@ export class AnonymousSession implements Session {
     }
   }
 
+  /** Resolves if a copy of the send was stored. Otherwise ends `session` and rejects. */
+  private async resolveFailedSend(
+    session: EpochSession,
+    error: TillerError,
+    options: RetryOptions,
+  ): Promise<void> {
+    const refusal = getRefusal(error);
+    const body = { unstored_sequence: session.nextSequence };
+    const closeError = await getFailure(this.callApi(getClosePath(session), body, options));
+    if (!closeError) {
+      this.session = undefined;
+      throw hasCode(refusal, "OUTCOME_UNKNOWN")
+        ? new TillerError("UNAVAILABLE", refusal.detail)
+        : refusal;
+    }
+    if (closeError.code !== "CONFLICT") {
+      this.abandoned = true;
+      if (closeError.code === "UNAUTHENTICATED" && error.code === "UNAUTHENTICATED") {
+        throw error;
+      }
+      const detail = `the send failed with ${refusal.message}; its close with ${closeError.message}`;
+      throw new TillerError("OUTCOME_UNKNOWN", detail);
+    }
+  }
+
   private async openSession(queue: string, options: RetryOptions): Promise<EpochSession> {
     const path = formatPath("producers");
     const reply = await this.callApi<OpenReply & { id: string }>(path, { queue }, options);
@@ -82,7 +148,8 @@ export class AnonymousSession implements Session {
   }
 
   private callApi<T>(path: string, body: object, options: RetryOptions): Promise<T> {
-    const attempt = () => this.transport.sendRequest<T>("POST", path, JSON.stringify(body));
+    const attempt = (timeoutMs: number) =>
+      this.transport.sendRequest<T>("POST", path, JSON.stringify(body), timeoutMs);
     return retryRequest(attempt, { ...options, hasEffect: false });
   }
 }

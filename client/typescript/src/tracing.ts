@@ -1,4 +1,4 @@
-import type { SendOptions } from "./messages.js";
+import { checkHeaders, type SendOptions } from "./messages.js";
 
 /** Version, trace ID, parent ID and flags. Only versions after 00 may have more fields. */
 const TRACE_PARENT_FORMAT =
@@ -20,6 +20,7 @@ export function addTraceContext(
   if (!traceparent || options.headers?.traceparent !== undefined) {
     return options;
   }
+  checkHeaders(options.headers ?? {});
   const headers = { ...options.headers, traceparent, ...(tracestate && { tracestate }) };
   return { ...options, headers };
 }

@@ -1,7 +1,15 @@
 import http from "node:http";
 import https from "node:https";
 import type { SecureContextOptions } from "node:tls";
-import { type ErrorCode, hasCode, TillerError } from "./errors.js";
+import {
+  ERROR_CODES,
+  type ErrorCode,
+  isRetriable,
+  NotSentError,
+  TillerError,
+  toTillerError,
+  UnconfirmedRefusalError,
+} from "./errors.js";
 
 const CLUSTER_HEADER = "tiller-cluster-id";
 const MAX_REQUEST_BYTES = 32 << 20;
@@ -11,7 +19,8 @@ export const ATTEMPT_TIMEOUT_MS = 12_000;
 const MAX_IDLE_MS = 30_000;
 /** Allows a second attempt after a broker that does not answer. */
 export const REQUEST_TIMEOUT_MS = 15_000;
-/** Any other response of a proxy leaves the outcome unknown. */
+const MAX_EXCERPT_LENGTH = 200;
+/** What a status means if a proxy sent it. The proxy may still have forwarded the request. */
 const PROXY_REFUSAL_CODES: Record<number, ErrorCode> = {
   400: "INVALID_REQUEST",
   401: "UNAUTHENTICATED",
@@ -21,9 +30,15 @@ const PROXY_REFUSAL_CODES: Record<number, ErrorCode> = {
   429: "OVERLOADED",
 };
 
-export interface Problem {
+interface Problem {
   code: ErrorCode;
   detail: string;
+}
+
+interface Response {
+  status: number;
+  clusterId?: string;
+  text: string;
 }
 
 interface Broker {
@@ -69,23 +84,63 @@ export class Transport {
     const content = Buffer.from(body);
     if (content.length > MAX_REQUEST_BYTES) {
       const detail = `the request has ${content.length} bytes but the limit is ${MAX_REQUEST_BYTES}`;
-      throw new TillerError("TOO_LARGE", detail);
+      throw new NotSentError("TOO_LARGE", detail);
     }
     const index = this.brokerIndex;
     const broker = this.brokers[index]!;
     try {
-      const [status, text] = await this.sendToBroker(broker, method, path, content, timeoutMs);
-      return parseReply(broker.url, status, text) as T;
-    } catch (error) {
-      if (hasCode(error, "UNAVAILABLE", "OUTCOME_UNKNOWN") && this.brokerIndex === index) {
-        this.brokerIndex = (index + 1) % this.brokers.length;
+      const response = await this.sendToBroker(broker, method, path, content, timeoutMs);
+      if (!response.clusterId) {
+        throw createProxyError(broker.url, response);
       }
+      if ((this.headers[CLUSTER_HEADER] ??= response.clusterId) !== response.clusterId) {
+        throw new NotSentError("UNAVAILABLE", `${broker.url} belongs to another cluster`);
+      }
+      return parseReply(broker.url, response) as T;
+    } catch (cause) {
+      const error = toTillerError(cause);
+      this.failOver(index, error);
       throw error;
     }
   }
 
+  /** Posts `count` operations in one attempt. Returns their results or throws a TillerError. */
+  async sendBatch<T extends object>(
+    path: string,
+    body: string,
+    count: number,
+    timeoutMs?: number,
+  ): Promise<(T | TillerError)[]> {
+    const index = this.brokerIndex;
+    const { results = [] } = await this.sendRequest<{ results?: (T | Problem)[] }>(
+      "POST",
+      path,
+      body,
+      timeoutMs,
+    );
+    if (results.length !== count) {
+      const detail = `the reply has ${results.length} results but the request had ${count} operations`;
+      throw new TillerError("OUTCOME_UNKNOWN", detail);
+    }
+    return results.map((result) => {
+      if (!("code" in result)) {
+        return result;
+      }
+      const error = new TillerError(result.code, result.detail);
+      this.failOver(index, error);
+      return error;
+    });
+  }
+
   close(): void {
     this.brokers.forEach((broker) => broker.agent.destroy());
+  }
+
+  /** Selects the successor of broker `index` if another broker may avoid `error`. */
+  private failOver(index: number, error: TillerError): void {
+    if (isRetriable(error) && this.brokerIndex === index) {
+      this.brokerIndex = (index + 1) % this.brokers.length;
+    }
   }
 
   private sendToBroker(
@@ -94,7 +149,7 @@ export class Transport {
     path: string,
     content: Buffer,
     timeoutMs: number,
-  ): Promise<[status: number, text: string]> {
+  ): Promise<Response> {
     return new Promise((resolve, reject) => {
       const usesTls = agent instanceof https.Agent;
       const request = (usesTls ? https : http).request(url + path, {
@@ -108,7 +163,7 @@ export class Transport {
         reject(
           connected
             ? new TillerError("OUTCOME_UNKNOWN", `no response from ${cause}`)
-            : new TillerError("UNAVAILABLE", `cannot connect to ${cause}`),
+            : new NotSentError("UNAVAILABLE", `cannot connect to ${cause}`),
         );
       };
       request.on("error", failRequest);
@@ -128,13 +183,16 @@ export class Transport {
         }
       });
       request.on("response", (response) => {
-        const clusterId = response.headers[CLUSTER_HEADER];
-        if (typeof clusterId === "string") {
-          this.headers[CLUSTER_HEADER] ??= clusterId;
-        }
+        const clusterId = response.headers[CLUSTER_HEADER]?.toString();
         const chunks: Buffer[] = [];
         response.on("data", (chunk: Buffer) => chunks.push(chunk));
-        response.on("end", () => resolve([response.statusCode!, Buffer.concat(chunks).toString()]));
+        response.on("end", () =>
+          resolve({
+            status: response.statusCode!,
+            clusterId,
+            text: Buffer.concat(chunks).toString(),
+          }),
+        );
         response.on("error", failRequest);
       });
     });
@@ -156,19 +214,31 @@ function createBroker(url: string, tls: SecureContextOptions | undefined): Broke
   };
 }
 
-function parseReply(url: string, status: number, text: string): object {
+function parseReply(url: string, response: Response): object {
   let reply: Partial<Problem> | null;
   try {
-    reply = JSON.parse(text) as Partial<Problem> | null;
+    reply = JSON.parse(response.text) as Partial<Problem> | null;
   } catch {
     reply = null;
   }
-  if (reply && status === 200) {
+  if (reply && response.status === 200) {
     return reply;
   }
-  if (reply?.code && reply.detail !== undefined) {
+  if (reply?.code && ERROR_CODES.includes(reply.code) && reply.detail !== undefined) {
     throw new TillerError(reply.code, reply.detail);
   }
-  const detail = `${url} answered with status ${status} but not with a Tiller reply`;
-  throw new TillerError(PROXY_REFUSAL_CODES[status] ?? "OUTCOME_UNKNOWN", detail);
+  throw createProxyError(url, response);
+}
+
+function createProxyError(url: string, { status, text }: Response): TillerError {
+  const detail =
+    `${url} answered with status ${status} but not with a Tiller reply and its ` +
+    `${CLUSTER_HEADER} header: ${JSON.stringify(text.slice(0, MAX_EXCERPT_LENGTH))}`;
+  const code = PROXY_REFUSAL_CODES[status];
+  return code
+    ? new UnconfirmedRefusalError(
+        new TillerError(code, detail),
+        "the response is not from a broker",
+      )
+    : new TillerError("OUTCOME_UNKNOWN", detail);
 }

@@ -1,6 +1,6 @@
 import { Closeable } from "./closeable.js";
 import { CommitBatcher } from "./commits.js";
-import { Condition } from "./condition.js";
+import { Condition, MAX_TIMEOUT_MS } from "./condition.js";
 import { checkOptionNames, checkRange } from "./errors.js";
 import { type Listeners, Reporter } from "./listeners.js";
 import type { Delivery } from "./messages.js";
@@ -31,6 +31,12 @@ export interface WorkerOptions extends Listeners {
   maxRunLength?: number;
 }
 
+interface ReceiveResult {
+  deliveries: Delivery[];
+  /** A time before their leases started. */
+  requestTime: number;
+}
+
 interface WorkerSettings {
   sendTimeoutMs: number;
   traceContext?: () => TraceHeaders;
@@ -47,8 +53,9 @@ export class Worker extends Closeable {
   private readonly maxRunLength: number;
   private readonly leaseMs?: number;
   private readonly runOptions: RunOptions;
-  private readonly batcher: CommitBatcher;
   private readonly renewer: LeaseRenewer;
+  /** Keeps the process alive while no request is in flight. */
+  private readonly keepAliveTimer: NodeJS.Timeout;
   private handlingCount = 0;
   private runCount = 0;
   private messageCost = 1;
@@ -69,16 +76,20 @@ export class Worker extends Closeable {
     if (options.leaseMs !== undefined) {
       this.leaseMs = checkRange("leaseMs", options.leaseMs, 100, 12 * 3_600_000);
     }
-    const commitRetry = { timeoutMs: settings.sendTimeoutMs, signal: this.aborter.signal };
+    this.renewer = new LeaseRenewer(transport, this.aborter.signal);
     this.runOptions = {
       queue,
       handler,
       reporter: new Reporter(queue, options),
-      commitRetry,
+      commitTimeoutMs: settings.sendTimeoutMs,
       traceContext: settings.traceContext,
+      transport,
+      renewer: this.renewer,
+      batcher: new CommitBatcher(transport),
+      retryBatcher: new CommitBatcher(transport),
+      aborted: this.aborter.signal,
     };
-    this.batcher = new CommitBatcher(transport);
-    this.renewer = new LeaseRenewer(transport, this.aborter.signal);
+    this.keepAliveTimer = setInterval(() => {}, MAX_TIMEOUT_MS);
     void this.receiveUntilStopped();
   }
 
@@ -86,17 +97,20 @@ export class Worker extends Closeable {
     this.stopper.abort();
     await this.condition.waitUntil(() => this.finished, timeoutMs);
     this.aborter.abort();
+    clearInterval(this.keepAliveTimer);
     this.settings.onClosed(this);
   }
 
   private async receiveUntilStopped(): Promise<void> {
     const isIdle = () => this.runCount === 0;
     while (!this.stopper.signal.aborted) {
-      const deliveries = await this.receiveDeliveries(this.countFreeSlots());
-      const runs = this.createRuns(deliveries);
+      const { deliveries, requestTime } = await this.receiveDeliveries(this.countFreeSlots());
+      const runs = this.createRuns(deliveries, requestTime);
       if (deliveries[0]?.isolated) {
-        // A crash during this last attempt must be the fault of its own message.
-        await this.condition.waitUntil(isIdle, MAX_ISOLATION_PAUSE_MS);
+        // A crash during this last attempt must be the fault of its own message. Its lease is
+        // not renewed during the first pause, so a crash then counts no attempt.
+        const timeoutMs = Math.min(MAX_ISOLATION_PAUSE_MS, deliveries[0].lease_ms / 2);
+        await this.condition.waitUntil(isIdle, timeoutMs);
         runs.forEach((run) => void this.executeRun(run));
         await this.condition.waitUntil(isIdle, MAX_ISOLATION_PAUSE_MS);
       } else {
@@ -114,7 +128,7 @@ export class Worker extends Closeable {
     return this.concurrency - Math.max(this.handlingCount, this.runCount - MAX_PENDING_COMMITS);
   }
 
-  private async receiveDeliveries(slotCount: number): Promise<Delivery[]> {
+  private async receiveDeliveries(slotCount: number): Promise<ReceiveResult> {
     const maxRunLength = Math.min(this.maxRunLength, Math.floor(MAX_RECEIVE_COUNT / slotCount));
     const runLength = Math.max(1, Math.min(maxRunLength, Math.round(1 / this.messageCost)));
     const body = JSON.stringify({
@@ -122,23 +136,31 @@ export class Worker extends Closeable {
       max_messages_per_key: runLength,
       wait_ms: RECEIVE_WAIT_MS,
       lease_ms: this.leaseMs,
+      confirms_isolation: true,
     });
-    const attempt = () =>
-      this.transport.sendRequest<{ deliveries: Delivery[] }>("POST", this.receivePath, body);
+    const attempt = async () => {
+      const requestTime = performance.now();
+      const { deliveries } = await this.transport.sendRequest<{ deliveries: Delivery[] }>(
+        "POST",
+        this.receivePath,
+        body,
+      );
+      return { deliveries, requestTime };
+    };
     const { signal } = this.stopper;
     try {
-      const retry = { timeoutMs: REQUEST_TIMEOUT_MS, signal, hasEffect: false };
-      return (await retryRequest(attempt, retry)).deliveries;
+      const retry = { deadline: performance.now() + REQUEST_TIMEOUT_MS, signal, hasEffect: false };
+      return await retryRequest(attempt, retry);
     } catch (error) {
       if (!signal.aborted) {
         this.runOptions.reporter.reportError(error, null);
       }
       await waitForAbort(signal, ERROR_DELAY_MS);
-      return [];
+      return { deliveries: [], requestTime: 0 };
     }
   }
 
-  private createRuns(deliveries: Delivery[]): Run[] {
+  private createRuns(deliveries: Delivery[], requestTime: number): Run[] {
     const groups: Delivery[][] = [];
     deliveries.forEach((delivery, index) => {
       if (delivery.key === null || delivery.key !== deliveries[index - 1]?.key) {
@@ -147,21 +169,25 @@ export class Worker extends Closeable {
       groups.at(-1)!.push(delivery);
     });
     return groups.map((group) => {
-      const lease = this.renewer.addLease(group[0]!.lease, group[0]!.lease_ms);
-      return new Run(group, lease, this.runOptions, this.transport, this.batcher);
+      const lease = this.renewer.addLease(group[0]!, requestTime);
+      return new Run(group, lease, this.runOptions);
     });
   }
 
   private async executeRun(run: Run): Promise<void> {
     this.runCount++;
     this.handlingCount++;
-    const cost = await run.callHandlers(this.stopper.signal);
+    const reportError = (error: unknown) => {
+      this.runOptions.reporter.reportError(error, null);
+      return null;
+    };
+    const cost = await run.callHandlers(this.stopper.signal).catch(reportError);
     if (cost !== null) {
       this.messageCost += COST_SMOOTHING_FACTOR * (cost - this.messageCost);
     }
     this.handlingCount--;
     this.condition.notifyAll();
-    await run.endLease();
+    await run.endLease().catch(reportError);
     this.renewer.removeLease(run.lease);
     this.runCount--;
     this.condition.notifyAll();

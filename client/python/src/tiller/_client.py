@@ -1,11 +1,11 @@
 """The entry point of the package."""
 
 import inspect
-import json
 import math
 import signal
 import ssl
 import threading
+import time
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
@@ -13,7 +13,7 @@ from typing import Any
 
 from ._closeable import Closeable
 from ._errors import TillerError
-from ._messages import JsonObject, decode_content, to_milliseconds
+from ._messages import JsonObject, decode_content, encode_json, to_milliseconds
 from ._producer import NamedProducer, Producer, ProducerSettings
 from ._retry import retry_request
 from ._run import CommitListener, ErrorListener, RunOptions
@@ -73,7 +73,7 @@ class Client(Closeable):
         """
         self._require_open()
         path = format_path("producers", name, "open")
-        reply = self._call_api("POST", path, json.dumps({"previous_epoch": previous_epoch}))
+        reply = self._call_api("POST", path, encode_json({"previous_epoch": previous_epoch}))
         session = Session(self._transport, name, reply["epoch"], reply["next_sequence"])
         producer = NamedProducer(session, self._settings)
         self._producers.add(producer)
@@ -102,6 +102,8 @@ class Client(Closeable):
         self._require_open()
         if inspect.iscoroutinefunction(handler):
             raise TypeError("handler must not be async; use asyncio.run_coroutine_threadsafe in it")
+        if inspect.isgeneratorfunction(handler) or inspect.isasyncgenfunction(handler):
+            raise TypeError("handler must not be a generator function, whose call runs no code")
         _check_range("concurrency", concurrency, 1, MAX_RECEIVE_COUNT)
         _check_range("max_run_length", max_run_length, 1, 1024)
         lease_ms = None
@@ -129,7 +131,7 @@ class Client(Closeable):
 
     def put_queue(self, queue: str, **settings: int | str | bool) -> dict[str, Any]:
         """Creates a queue or changes `settings`, which have their HTTP names, such as lease_ms."""
-        return self._call_api("PUT", format_path("queues", queue), json.dumps(settings))
+        return self._call_api("PUT", format_path("queues", queue), encode_json(settings))
 
     def get_queue(self, queue: str) -> dict[str, Any]:
         """Returns a queue's settings and counts under their HTTP names, such as "ready"."""
@@ -146,9 +148,10 @@ class Client(Closeable):
         finally:
             signal.signal(signal.SIGTERM, previous_handler)
 
-    def _call_api(self, method: str, path: str, body: str = "") -> JsonObject:
+    def _call_api(self, method: str, path: str, body: bytes = b"") -> JsonObject:
         attempt = partial(self._transport.send_request, method, path, body)
-        return retry_request(attempt, REQUEST_TIMEOUT_S, self._closed, has_effect=method != "GET")
+        deadline = time.monotonic() + REQUEST_TIMEOUT_S
+        return retry_request(attempt, deadline, self._closed, has_effect=method != "GET")
 
     def _require_open(self) -> None:
         if self._closing.is_set():

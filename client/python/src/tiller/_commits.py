@@ -1,12 +1,13 @@
 """The batching of one worker's commits."""
 
+import copy
 import threading
 from concurrent.futures import Future
 from functools import partial
 from queue import SimpleQueue
 from typing import NamedTuple
 
-from ._errors import CONTENT_REFUSAL_CODES, TillerError
+from ._errors import CONTENT_REFUSAL_CODES, TillerError, format_error, get_refusal
 from ._messages import JsonObject
 from ._threads import ThreadPool, start_thread
 from ._transport import Transport, format_path
@@ -20,7 +21,7 @@ COMMITS_PATH = format_path("commits")
 
 
 class PendingCommit(NamedTuple):
-    encoded: str
+    encoded: bytes
     future: Future[None]
 
 
@@ -33,9 +34,13 @@ class CommitBatcher:
         self._waiting: SimpleQueue[PendingCommit | None] = SimpleQueue()
         self._condition = threading.Condition()
         self._in_flight_count = 0
-        start_thread("commit-batcher", self._start_batches)
+        try:
+            start_thread("commit-batcher", self._start_batches)
+        except BaseException:
+            self._pool.close()
+            raise
 
-    def submit_commit(self, encoded: str) -> Future[None]:
+    def submit_commit(self, encoded: bytes) -> Future[None]:
         """Starts one attempt, whose future fails with TillerError unless it succeeds."""
         commit = PendingCommit(encoded, Future())
         self._waiting.put(commit)
@@ -69,19 +74,22 @@ class CommitBatcher:
 
     def _send_batch(self, batch: list[PendingCommit]) -> None:
         for commit, result in zip(batch, self._fetch_results(batch)):
-            if "code" in result:
-                commit.future.set_exception(TillerError(result["code"], result["detail"]))
+            if isinstance(result, TillerError):
+                commit.future.set_exception(result)
             else:
                 commit.future.set_result(None)
         with self._condition:
             self._in_flight_count -= 1
             self._condition.notify()
 
-    def _fetch_results(self, batch: list[PendingCommit]) -> list[JsonObject]:
-        body = f'{{"commits":[{",".join(commit.encoded for commit in batch)}]}}'
+    def _fetch_results(self, batch: list[PendingCommit]) -> list[JsonObject | TillerError]:
         try:
-            return list(self._transport.send_request("POST", COMMITS_PATH, body)["results"])
+            body = b'{"commits":[%b]}' % b",".join(commit.encoded for commit in batch)
+            return self._transport.send_batch(COMMITS_PATH, body, len(batch))
         except TillerError as error:
-            if error.code in CONTENT_REFUSAL_CODES and (middle := len(batch) // 2):
+            # A lease commits once, so the halves are safe even if the batch took effect.
+            if get_refusal(error).code in CONTENT_REFUSAL_CODES and (middle := len(batch) // 2):
                 return self._fetch_results(batch[:middle]) + self._fetch_results(batch[middle:])
-            return [{"code": error.code, "detail": error.detail}] * len(batch)
+            return [copy.copy(error) for _ in batch]
+        except Exception as error:
+            return [TillerError("OUTCOME_UNKNOWN", format_error(error)) for _ in batch]

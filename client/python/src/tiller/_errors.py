@@ -1,6 +1,6 @@
 """The exception of a failed operation, and the classes of its codes."""
 
-from typing import Literal
+from typing import Literal, get_args
 
 ErrorCode = Literal[
     "CONFLICT",
@@ -21,6 +21,7 @@ ErrorCode = Literal[
     "UNSUPPORTED_VERSION",
 ]
 
+ERROR_CODES = get_args(ErrorCode)
 RETRIABLE_CODES = {"OUTCOME_UNKNOWN", "OVERLOADED", "UNAVAILABLE"}
 QUEUE_REFUSAL_CODES = {"PERMISSION_DENIED", "QUEUE_NOT_FOUND"}
 # One message can cause these refusals of a whole batch.
@@ -37,3 +38,32 @@ class TillerError(Exception):
 
     def __str__(self) -> str:
         return f"{self.code}: {self.detail}"
+
+
+class NotSentError(TillerError):
+    """The request did not reach the cluster, so no copy of it can take effect."""
+
+
+class UnconfirmedRefusalError(TillerError):
+    """An unknown outcome whose last response was `refusal`."""
+
+    refusal: TillerError
+
+
+def mark_unconfirmed(refusal: TillerError, reason: str) -> TillerError:
+    error = UnconfirmedRefusalError("OUTCOME_UNKNOWN", f"{reason}; the last error was {refusal}")
+    error.refusal = refusal
+    return error
+
+
+def get_refusal(error: TillerError) -> TillerError:
+    """Returns the last response's own error, which says whether a retry or a split can succeed."""
+    return error.refusal if isinstance(error, UnconfirmedRefusalError) else error
+
+
+def format_error(error: BaseException) -> str:
+    """Returns `repr(error)`, which runs the application's code and so can raise."""
+    try:
+        return repr(error)
+    except BaseException:
+        return f"{type(error).__name__}(<repr failed>)"

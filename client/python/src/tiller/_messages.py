@@ -6,7 +6,12 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
 
+from ._errors import TillerError
+
 JsonObject = dict[str, Any]
+
+# Escapes would triple the size of non-ASCII text, and put a legal commit above the request limit.
+_format_json = json.JSONEncoder(ensure_ascii=False).encode
 
 
 @dataclass(slots=True)
@@ -46,23 +51,38 @@ def decode_content(parent: JsonObject, name: str) -> bytes | None:
     return None if encoded is None else a2b_base64(encoded)
 
 
-def encode_content(name: str, content: bytes | str) -> str:
-    """Returns the JSON field `name`, or its Base64 variant."""
+def encode_json(value: object) -> bytes:
+    return json.dumps(value).encode()
+
+
+def encode_content(name: str, content: bytes | str) -> bytes:
+    """Returns the JSON field `name`, or its Base64 variant, which is shorter than many escapes."""
     if isinstance(content, str):
-        return f'"{name}":{json.dumps(content)}'
-    return f'"{name}_base64":"{b2a_base64(content, newline=False).decode()}"'
+        text = _format_json(content)
+        if len(text) <= len(content) * 4 // 3 + 2:
+            return encode_text(f'"{name}":{text}')
+        content = encode_text(content)
+    return b'"%b_base64":"%b"' % (name.encode(), b2a_base64(content, newline=False))
 
 
 def encode_message(
     queue: str, key: str | None, body: bytes | str, headers: Mapping[str, str] | None, delay: float
-) -> str:
+) -> bytes:
     """Returns the JSON object of a send or an output."""
-    fields = f'"queue":{json.dumps(queue)},"key":{json.dumps(key)}'
+    fields = f'"queue":{_format_json(queue)},"key":{_format_json(key)}'
     if headers:
-        fields += f',"headers":{json.dumps(dict(headers))}'
+        fields += f',"headers":{_format_json(dict(headers))}'
     if delay:
         fields += f',"delay_ms":{to_milliseconds(delay)}'
-    return f'{{{fields},{encode_content("body", body)}}}'
+    return b"{%b,%b}" % (encode_text(fields), encode_content("body", body))
+
+
+def encode_text(text: str) -> bytes:
+    try:
+        return text.encode()
+    except UnicodeEncodeError:
+        detail = "the message has an unpaired surrogate, which is not Unicode text"
+        raise TillerError("INVALID_REQUEST", detail) from None
 
 
 def to_milliseconds(seconds: float) -> int:

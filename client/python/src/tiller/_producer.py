@@ -5,11 +5,17 @@ import time
 from collections import deque
 from collections.abc import Callable, Mapping
 from concurrent.futures import Future, InvalidStateError
-from contextlib import suppress
 from dataclasses import dataclass
 
 from ._closeable import Closeable
-from ._errors import CONTENT_REFUSAL_CODES, QUEUE_REFUSAL_CODES, TillerError
+from ._errors import (
+    CONTENT_REFUSAL_CODES,
+    QUEUE_REFUSAL_CODES,
+    TillerError,
+    format_error,
+    get_refusal,
+)
+from ._limits import check_limits
 from ._messages import encode_message
 from ._session import AnonymousSession, Session
 from ._threads import logger, start_thread
@@ -34,9 +40,12 @@ class ProducerSettings:
 @dataclass(slots=True)
 class PendingSend:
     queue: str
-    encoded: str
+    encoded: bytes
     deadline: float
     future: Future[None]
+
+
+Halves = tuple[list[PendingSend], list[PendingSend]]
 
 
 class Producer(Closeable):
@@ -73,20 +82,29 @@ class Producer(Closeable):
         try:
             if self._settings.trace_context:
                 headers = add_trace_context(headers, self._settings.trace_context())
-            self._enqueue_send(queue, encode_message(queue, key, body, headers, delay), future)
+            encoded = encode_message(queue, key, body, headers, delay)
+            check_limits(queue, key, body, headers, delay)
+            self._enqueue_send(queue, encoded, future)
         except BaseException as error:
             self._on_send_failed(error, was_enqueued=False)
             if not isinstance(error, TillerError):
                 raise
+            if error.code in CONTENT_REFUSAL_CODES:
+                logger.warning("A send to %r failed: %s", queue, error)
             future.set_exception(error)
         return future
 
     def flush(self, timeout: float | None = None) -> None:
         """Waits until every earlier send has succeeded or failed, or raises TimeoutError."""
-        if self._last_future:
-            self._last_future.exception(timeout)
+        deadline = None if timeout is None else time.monotonic() + timeout
+        if last_future := self._last_future:
+            last_future.exception(timeout)
+            # The sends of a refused batch are resolved queue by queue.
+            futures = [send.future for send in self._batch]
+            for future in futures[: futures.index(last_future)] if last_future in futures else ():
+                future.exception(deadline and max(0, deadline - time.monotonic()))
 
-    def _enqueue_send(self, queue: str, encoded: str, future: Future[None]) -> None:
+    def _enqueue_send(self, queue: str, encoded: bytes, future: Future[None]) -> None:
         with self._condition:
             # A future's callback runs on the only thread that can free buffer space.
             if self._free_bytes <= 0 and threading.current_thread() is not self._thread:
@@ -105,12 +123,19 @@ class Producer(Closeable):
             self._last_future = future
 
     def _send_batches(self) -> None:
-        while byte_count := self._fill_batch():
-            self._store_batch(self._batch)
-            with self._condition:
-                self._free_bytes += byte_count + len(self._batch) * SEND_OVERHEAD_BYTES
-                self._batch = []
-                self._condition.notify_all()
+        try:
+            while byte_count := self._fill_batch():
+                self._store_batch(self._batch)
+                with self._condition:
+                    self._free_bytes += byte_count + len(self._batch) * SEND_OVERHEAD_BYTES
+                    self._batch = []
+                    self._condition.notify_all()
+        except BaseException as error:
+            detail = f"the producer stopped at {format_error(error)}"
+            self._refuse_new_sends(TillerError("UNAVAILABLE", detail))
+            self._fail_pending_sends(
+                TillerError("OUTCOME_UNKNOWN", detail), TillerError("UNAVAILABLE", detail)
+            )
         if isinstance(self._session, AnonymousSession):
             self._session.close()
         self._settings.on_closed(self)
@@ -131,21 +156,32 @@ class Producer(Closeable):
         if batch[0].future.done():
             return
         try:
-            timeout = batch[-1].deadline - time.monotonic()
-            if timeout <= 0:
+            deadline = self._batch[-1].deadline
+            # Only the session knows whether the part of a batch may have been stored.
+            if batch is self._batch and deadline <= time.monotonic():
                 raise TillerError("UNAVAILABLE", "send_timeout elapsed behind earlier sends")
             messages = [send.encoded for send in batch]
-            self._session.store_messages(batch[0].queue, messages, timeout, self._aborted)
+            self._session.store_messages(batch[0].queue, messages, deadline, self._aborted)
         except TillerError as error:
-            if _may_have_valid_sends(batch, error):
-                middle = len(batch) // 2
-                self._store_batch(batch[:middle])
-                self._store_batch(batch[middle:])
+            if _may_have_valid_sends(batch, get_refusal(error)):
+                for part in self._split_batch(batch, get_refusal(error)):
+                    self._store_batch(part)
             else:
                 _resolve_sends(batch, error)
                 self._on_send_failed(error, was_enqueued=True)
         else:
             _resolve_sends(batch, None)
+
+    def _split_batch(self, batch: list[PendingSend], refusal: TillerError) -> Halves:
+        """Bisects the queues if one of them was refused. Each key keeps its order."""
+        if refusal.code not in QUEUE_REFUSAL_CODES:
+            return _bisect_sends(batch)
+        queues = list(dict.fromkeys(send.queue for send in batch))
+        first_queues = set(queues[: len(queues) // 2])
+        return (
+            [send for send in batch if send.queue in first_queues],
+            [send for send in batch if send.queue not in first_queues],
+        )
 
     def _on_send_failed(self, error: BaseException, *, was_enqueued: bool) -> None:
         """An anonymous producer continues after a failed send."""
@@ -184,15 +220,26 @@ class NamedProducer(Producer):
         """The sequence of the first send, from 1. All lower sequences are stored."""
         super().__init__(session, settings)
 
+    def _split_batch(self, batch: list[PendingSend], refusal: TillerError) -> Halves:
+        """Every send keeps its sequence."""
+        return _bisect_sends(batch)
+
     def _on_send_failed(self, error: BaseException, *, was_enqueued: bool) -> None:
         if isinstance(error, TillerError) and error.code == "FENCED_EPOCH":
             refusal = error
         else:
             detail = f"open the producer again with previous_epoch {self.epoch}; it stopped at"
-            refusal = TillerError("SESSION_EXPIRED", f"{detail} {error}")
+            refusal = TillerError("SESSION_EXPIRED", f"{detail} {format_error(error)}")
         self._refuse_new_sends(refusal)
         if was_enqueued:
-            self._fail_pending_sends(refusal, refusal)
+            is_unknown = isinstance(error, TillerError) and error.code == "OUTCOME_UNKNOWN"
+            # The rest of the batch was in the same requests.
+            unknown = TillerError("OUTCOME_UNKNOWN", refusal.detail)
+            self._fail_pending_sends(unknown if is_unknown else refusal, refusal)
+
+
+def _bisect_sends(sends: list[PendingSend]) -> Halves:
+    return sends[: len(sends) // 2], sends[len(sends) // 2 :]
 
 
 def _may_have_valid_sends(batch: list[PendingSend], error: TillerError) -> bool:
@@ -205,8 +252,12 @@ def _resolve_sends(sends: list[PendingSend], error: TillerError | None) -> None:
     if error and sends:
         logger.warning("%d send(s) failed, the first to %r: %s", len(sends), sends[0].queue, error)
     for send in sends:
-        with suppress(InvalidStateError):  # A close may have timed out meanwhile.
+        try:
             if error:
                 send.future.set_exception(TillerError(error.code, error.detail))
             else:
                 send.future.set_result(None)
+        except InvalidStateError:
+            pass  # A close has timed out meanwhile.
+        except BaseException:  # A future catches only the Exception of a callback.
+            logger.exception("A callback of a send to %r failed", send.queue)

@@ -7,13 +7,20 @@ from dataclasses import dataclass
 from functools import partial
 
 from ._errors import TillerError
+from ._messages import JsonObject, encode_json
+from ._retry import retry_request
 from ._threads import ThreadPool, start_thread
-from ._transport import ATTEMPT_TIMEOUT_S, Transport, format_path
+from ._transport import ATTEMPT_TIMEOUT_S, REQUEST_TIMEOUT_S, Transport, format_path
 
 RENEWALS_PER_LEASE = 3
-MAX_RENEWALS_IN_FLIGHT = 32
+MAX_BATCH_COUNT = 1000
+# A batch with a lease of an unavailable shard lasts until its timeout. Batches start no more often
+# than this, so that a thread is always free for the next one.
+ROUNDS_PER_TIMEOUT = 16
+MAX_BATCHES_IN_FLIGHT = 32
 RETRY_DELAY_S = 0.1
 MIN_TIMEOUT_S = 0.5
+RENEWALS_PATH = format_path("renewals")
 
 
 @dataclass(slots=True, eq=False)
@@ -21,8 +28,14 @@ class Lease:
     handle: str
     duration_ms: int
     renewal_interval: float
-    renewal_time: float
+    min_expiry_time: float
+    """Counted from the request, since the process may have been paused before it read the reply."""
+    renewal_time: float = math.inf
     ended: bool = False
+
+    def get_request_timeout(self) -> float:
+        """Returns a timeout that leaves time to try another broker before the lease expires."""
+        return min(max(self.renewal_interval, MIN_TIMEOUT_S), ATTEMPT_TIMEOUT_S)
 
 
 class LeaseRenewer:
@@ -30,20 +43,41 @@ class LeaseRenewer:
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
-        self._pool = ThreadPool("renewal", MAX_RENEWALS_IN_FLIGHT)
+        self._pool = ThreadPool("renewal", MAX_BATCHES_IN_FLIGHT)
         self._condition = threading.Condition()
         self._leases: set[Lease] = set()
         self._wake_time = math.inf
         self._closed = False
-        start_thread("renewal-timer", self._start_due_renewals)
+        try:
+            start_thread("renewal-timer", self._start_due_renewals)
+        except BaseException:
+            self._pool.close()
+            raise
 
-    def add_lease(self, handle: str, lease_ms: int) -> Lease:
-        interval = lease_ms / 1000 / RENEWALS_PER_LEASE
-        lease = Lease(handle, lease_ms, interval, math.inf)
+    def add_lease(self, delivery: JsonObject, request_time: float) -> Lease:
+        """An isolated lease is first renewed by `confirm_lease`, which makes its attempt count."""
+        duration = delivery["lease_ms"] / 1000
+        interval = duration / RENEWALS_PER_LEASE
+        lease = Lease(delivery["lease"], delivery["lease_ms"], interval, -math.inf)
         with self._condition:
             self._leases.add(lease)
-            self._schedule_renewal(lease, time.monotonic() + interval)
+            if not delivery.get("isolated"):
+                lease.min_expiry_time = request_time + duration
+                self._schedule_renewal(lease, time.monotonic() + interval)
         return lease
+
+    def confirm_lease(self, lease: Lease, cancelled: threading.Event) -> None:
+        """Renews a lease that may have expired. Raises TillerError unless it is then live."""
+
+        def attempt_renewal(_: float) -> None:
+            [result] = self._renew_leases([lease])
+            if isinstance(result, TillerError):
+                raise result
+            if time.monotonic() >= lease.min_expiry_time:
+                raise TillerError("UNAVAILABLE", "a renewal took longer than its lease")
+
+        deadline = time.monotonic() + REQUEST_TIMEOUT_S
+        retry_request(attempt_renewal, deadline, cancelled, has_effect=False)
 
     def remove_lease(self, lease: Lease) -> None:
         self._leases.discard(lease)
@@ -60,31 +94,50 @@ class LeaseRenewer:
             self._condition.notify()
 
     def _start_due_renewals(self) -> None:
+        min_round_time = -math.inf
         with self._condition:
             while not self._closed:
                 now = time.monotonic()
-                self._wake_time = math.inf
-                for lease in self._leases.copy():
-                    if lease.renewal_time <= now:
-                        lease.renewal_time = math.inf
-                        self._pool.submit_task(partial(self._renew_lease, lease))
-                    self._wake_time = min(self._wake_time, lease.renewal_time)
-                self._condition.wait(None if self._wake_time == math.inf else self._wake_time - now)
+                if (delay := max(self._wake_time, min_round_time) - now) > 0:
+                    self._condition.wait(None if delay == math.inf else delay)
+                elif leases := self._take_due_leases(now):
+                    min_round_time = now + leases[0].get_request_timeout() / ROUNDS_PER_TIMEOUT
+                    for start in range(0, len(leases), MAX_BATCH_COUNT):
+                        batch = leases[start : start + MAX_BATCH_COUNT]
+                        self._pool.submit_task(partial(self._renew_held_leases, batch))
         self._pool.close()
 
-    def _renew_lease(self, lease: Lease) -> None:
-        if self._closed or lease not in self._leases:
-            return
-        renewal_time = time.monotonic() + lease.renewal_interval
-        # The timeout leaves time to try another broker before the lease expires.
-        timeout = min(max(lease.renewal_interval, MIN_TIMEOUT_S), ATTEMPT_TIMEOUT_S)
+    def _take_due_leases(self, now: float) -> list[Lease]:
+        due_leases = []
+        self._wake_time = math.inf
+        for lease in self._leases.copy():
+            if lease.renewal_time <= now:
+                lease.renewal_time = math.inf
+                due_leases.append(lease)
+            self._wake_time = min(self._wake_time, lease.renewal_time)
+        return due_leases
+
+    def _renew_held_leases(self, leases: list[Lease]) -> None:
+        if not self._closed and (leases := [lease for lease in leases if lease in self._leases]):
+            self._renew_leases(leases)
+
+    def _renew_leases(self, leases: list[Lease]) -> list[JsonObject | TillerError]:
+        """Makes one attempt, and schedules the next renewal of each lease."""
+        renewals = [{"lease": lease.handle, "lease_ms": lease.duration_ms} for lease in leases]
+        body = encode_json({"renewals": renewals})
+        timeout = min(lease.get_request_timeout() for lease in leases)
+        request_time = time.monotonic()
         try:
-            path = format_path("leases", lease.handle, "renew")
-            self._transport.send_request(
-                "POST", path, f'{{"lease_ms":{lease.duration_ms}}}', timeout
-            )
+            results = self._transport.send_batch(RENEWALS_PATH, body, len(leases), timeout)
         except TillerError as error:
-            lease.ended = error.code == "LEASE_EXPIRED"
-            renewal_time = math.inf if lease.ended else time.monotonic() + RETRY_DELAY_S
+            results = [error] * len(leases)
         with self._condition:
-            self._schedule_renewal(lease, renewal_time)
+            for lease, result in zip(leases, results):
+                if not isinstance(result, TillerError):
+                    lease.min_expiry_time = request_time + result["remaining_ms"] / 1000
+                    self._schedule_renewal(lease, request_time + lease.renewal_interval)
+                elif result.code == "LEASE_EXPIRED":
+                    lease.ended = True
+                else:
+                    self._schedule_renewal(lease, time.monotonic() + RETRY_DELAY_S)
+        return results

@@ -6,7 +6,8 @@ from collections.abc import Callable
 from threading import Event
 from typing import TypeVar
 
-from ._errors import RETRIABLE_CODES, TillerError
+from ._errors import RETRIABLE_CODES, NotSentError, TillerError, get_refusal, mark_unconfirmed
+from ._transport import ATTEMPT_TIMEOUT_S
 
 MIN_BACKOFF_S = 0.02
 MAX_BACKOFF_S = 1.0
@@ -15,42 +16,54 @@ T = TypeVar("T")
 
 
 def retry_request(
-    attempt: Callable[[], T],
-    timeout: float,
+    attempt: Callable[[float], T],
+    deadline: float,
     cancelled: Event,
     *,
     has_effect: bool = True,
     has_started: bool = False,
 ) -> T:
-    """Repeats `attempt` until it has a final answer, `timeout` elapses or `cancelled` is set.
+    """Repeats `attempt` until it has a final answer, `deadline` passes or `cancelled` is set.
 
-    An attempt in progress is not interrupted, since that would make its outcome unknown.
+    `attempt` receives its timeout, which ends at most ATTEMPT_TIMEOUT_S after the monotonic
+    `deadline`. An attempt in progress is not interrupted: that would make its outcome unknown.
     If `has_started`, the first call of `attempt` returns the result of a request already sent.
     """
     if cancelled.is_set() and not has_started:
-        raise TillerError("UNAVAILABLE", "the request was not sent because its sender is closed")
-    deadline = time.monotonic() + timeout
+        raise NotSentError("UNAVAILABLE", "the request was not sent because its sender is closed")
+    timeout = ATTEMPT_TIMEOUT_S + min(0.0, deadline - time.monotonic())
+    if timeout <= 0:
+        raise NotSentError("UNAVAILABLE", "the request was not sent because its timeout elapsed")
     backoff = MIN_BACKOFF_S
-    outcome_unknown = False
+    outcome_unknown = was_sent = False
     while True:
         try:
-            return attempt()
+            return attempt(timeout)
         except TillerError as error:
-            if (
-                error.code not in RETRIABLE_CODES
-                or time.monotonic() >= deadline
-                or cancelled.wait(random.uniform(backoff / 2, backoff))
-            ):
-                raise _create_final_error(error, outcome_unknown, has_effect) from None
             outcome_unknown |= error.code == "OUTCOME_UNKNOWN"
+            was_sent |= not isinstance(error, NotSentError)
+            refusal = get_refusal(error)
+            remaining = deadline - time.monotonic()
+            if (
+                refusal.code not in RETRIABLE_CODES
+                or remaining <= 0
+                or cancelled.wait(min(remaining, random.uniform(backoff / 2, backoff)))
+            ):
+                raise _create_final_error(refusal, outcome_unknown, was_sent, has_effect) from None
             backoff = min(2 * backoff, MAX_BACKOFF_S)
 
 
-def _create_final_error(error: TillerError, outcome_unknown: bool, has_effect: bool) -> TillerError:
+def _create_final_error(
+    error: TillerError, outcome_unknown: bool, was_sent: bool, has_effect: bool
+) -> TillerError:
     if error.code == "OUTCOME_UNKNOWN":
         return error if has_effect else TillerError("UNAVAILABLE", error.detail)
     # A shard remembers how each lease ended, so LEASE_EXPIRED covers the unanswered attempts too.
-    if has_effect and outcome_unknown and error.code != "LEASE_EXPIRED":
-        detail = f"an attempt got no response, and its retry was refused with {error}"
-        return TillerError("OUTCOME_UNKNOWN", detail)
+    if not has_effect or error.code == "LEASE_EXPIRED":
+        return error
+    if outcome_unknown:
+        return mark_unconfirmed(error, "an attempt got no response from a broker")
+    # A load balancer repeats a request whose broker crashed, and returns only the second response.
+    if was_sent and error.code == "UNAVAILABLE":
+        return mark_unconfirmed(error, "no shard confirmed that the request had no effect")
     return error

@@ -1,18 +1,25 @@
 """A run: the messages of one key that are leased, handled and committed together."""
 
 import inspect
-import json
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from threading import Event
 
 from ._commits import CommitBatcher
-from ._errors import CONTENT_REFUSAL_CODES, TillerError
-from ._messages import JsonObject, Message, decode_content, decode_message, encode_content
-from ._renewer import Lease
+from ._errors import CONTENT_REFUSAL_CODES, RETRIABLE_CODES, TillerError, format_error, get_refusal
+from ._messages import (
+    JsonObject,
+    Message,
+    decode_content,
+    decode_message,
+    encode_content,
+    encode_json,
+)
+from ._renewer import Lease, LeaseRenewer
 from ._retry import retry_request
 from ._threads import logger
 from ._tracing import TraceContext
@@ -44,19 +51,30 @@ class RunOptions:
         try:
             if self.on_commit:
                 self.on_commit(message, error)
-        except BaseException:
-            logger.exception("on_commit failed for a message of queue %r", self.queue)
+        except BaseException as listener_error:
+            _log_failure("on_commit", self.queue, listener_error)
 
     def report_error(self, error: BaseException, message: Message | None) -> None:
         if not self.on_error:
             subject = f"Message {message.message_id}" if message else "The worker"
-            traceback = None if isinstance(error, TillerError) else error
-            logger.warning("%s of %r failed: %r", subject, self.queue, error, exc_info=traceback)
+            _log_failure(subject, self.queue, error)
             return
         try:
             self.on_error(error, message)
-        except BaseException:
-            logger.exception("on_error failed for queue %r", self.queue)
+        except BaseException as listener_error:
+            _log_failure("on_error", self.queue, listener_error)
+
+
+@dataclass(frozen=True)
+class RunServices:
+    """What all runs of a worker share."""
+
+    transport: Transport
+    renewer: LeaseRenewer
+    batcher: CommitBatcher
+    retry_batcher: CommitBatcher
+    """Keeps the commits of an unavailable shard, whose batches are slow, apart from new ones."""
+    aborted: Event
 
 
 class Run:
@@ -67,16 +85,14 @@ class Run:
         deliveries: list[JsonObject],
         lease: Lease,
         options: RunOptions,
-        transport: Transport,
-        batcher: CommitBatcher,
-        aborted: Event,
+        services: RunServices,
     ) -> None:
         self.lease = lease
         self._deliveries = deliveries
         self._options = options
-        self._transport = transport
-        self._batcher = batcher
-        self._aborted = aborted
+        self._services = services
+        self._batcher = services.batcher
+        self._aborted = services.aborted
         self._handled: list[Effects] = []
         self._nack: JsonObject | None = None
         self._started_commit: Future[None] | None = None
@@ -87,7 +103,7 @@ class Run:
         start_time = time.monotonic()
         cost = output_cost = 0.0
         for delivery in self._deliveries:
-            if stopping.is_set() or self.lease.ended or cost >= MAX_COST:
+            if cost >= MAX_COST or not self._confirm_lease(stopping) or stopping.is_set():
                 break
             effects = Effects(decode_message(self._options.queue, delivery), state)
             self._call_handler(effects)
@@ -118,14 +134,25 @@ class Run:
         elif count < len(self._deliveries):
             self._return_message(count, "release", {})
 
+    def _confirm_lease(self, stopping: Event) -> bool:
+        """Returns whether the lease is certainly live, after a renewal if necessary."""
+        if not self.lease.ended and time.monotonic() >= self.lease.min_expiry_time:
+            try:
+                self._services.renewer.confirm_lease(self.lease, stopping)
+            except TillerError as error:
+                if not self.lease.ended and not stopping.is_set():
+                    self._options.report_error(error, None)
+                return False
+        return not self.lease.ended
+
     def _call_handler(self, effects: Effects) -> None:
         handler: Callable[[Message, Transaction], object] = self._options.handler
         try:
             result = handler(effects.message, Transaction(effects, self._options.trace_context))
-            if result is not None and (inspect.isawaitable(result) or inspect.isgenerator(result)):
+            if result is not None and _is_deferred_work(result):
                 raise TypeError(f"the handler returned {result!r} instead of doing its work")
         except BaseException as error:
-            effects.nack = create_nack(repr(error))
+            effects.nack = create_nack(format_error(error))
             self._options.report_error(error, effects.message)
         effects.finished = True
 
@@ -135,17 +162,17 @@ class Run:
         try:
             retry_request(
                 partial(self._attempt_commit, start, end),
-                self._options.commit_timeout,
+                time.monotonic() + self._options.commit_timeout,
                 self._aborted,
                 has_started=self._started_commit is not None,
             )
         except TillerError as error:
             failure = error
-        if failure and failure.code in CONTENT_REFUSAL_CODES:
+        if failure and get_refusal(failure).code in CONTENT_REFUSAL_CODES:
             if end - start > 1:
                 middle = (start + end) // 2
                 return self._commit_range(start, middle) and self._commit_range(middle, end)
-            self._return_message(start, "nack", create_nack(str(failure)))
+            self._return_message(start, "nack", create_nack(str(get_refusal(failure))))
         for effects in self._handled[start:end]:
             self._options.report_commit(effects.message, failure)
         if failure:
@@ -155,26 +182,44 @@ class Run:
                 self._options.report_commit(effects.message, skipped)
         return failure is None
 
-    def _attempt_commit(self, start: int, end: int) -> None:
+    def _attempt_commit(self, start: int, end: int, _: float) -> None:
         future, self._started_commit = self._started_commit, None
-        (future or self._batcher.submit_commit(self._encode_commit(start, end))).result()
+        future = future or self._batcher.submit_commit(self._encode_commit(start, end))
+        if (error := future.exception()) is not None:
+            if isinstance(error, TillerError) and get_refusal(error).code in RETRIABLE_CODES:
+                self._batcher = self._services.retry_batcher
+            raise error
 
-    def _encode_commit(self, start: int, end: int) -> str:
+    def _encode_commit(self, start: int, end: int) -> bytes:
         handled = self._handled[start:end]
-        lease = json.dumps(self._deliveries[start]["lease"])
-        fields = f'"lease":{lease},"message_count":{len(handled)},"chained_state":true'
+        lease = encode_json(self._deliveries[start]["lease"])
+        fields = b'"lease":%b,"message_count":%d,"chained_state":true' % (lease, len(handled))
         if any(effects.state_changed for effects in handled):
             state = handled[-1].state
-            fields += ',"state":null' if state is None else f',{encode_content("state", state)}'
-        outputs = ",".join(output for effects in handled for output in effects.outputs)
-        return f'{{{fields},"outputs":[{outputs}]}}'
+            fields += b',"state":null' if state is None else b"," + encode_content("state", state)
+        outputs = b",".join(output for effects in handled for output in effects.outputs)
+        return b'{%b,"outputs":[%b]}' % (fields, outputs)
 
     def _return_message(self, index: int, action: str, body: JsonObject) -> None:
         delivery = self._deliveries[index]
         path = format_path("leases", delivery["lease"], action)
         try:
-            attempt = partial(self._transport.send_request, "POST", path, json.dumps(body))
-            retry_request(attempt, REQUEST_TIMEOUT_S, self._aborted)
+            attempt = partial(
+                self._services.transport.send_request, "POST", path, encode_json(body)
+            )
+            retry_request(attempt, time.monotonic() + REQUEST_TIMEOUT_S, self._aborted)
         except TillerError as error:
             if error.code != "LEASE_EXPIRED":
                 self._options.report_error(error, decode_message(self._options.queue, delivery))
+
+
+def _is_deferred_work(result: object) -> bool:
+    return inspect.isawaitable(result) or inspect.isgenerator(result) or inspect.isasyncgen(result)
+
+
+def _log_failure(subject: str, queue: str, error: BaseException) -> None:
+    traceback = None if isinstance(error, TillerError) else error
+    with suppress(BaseException):  # Formatting a traceback runs the application's code.
+        logger.warning(
+            "%s of %r failed: %s", subject, queue, format_error(error), exc_info=traceback
+        )

@@ -1,11 +1,11 @@
 """Producer sessions: the identities and sequences that deduplicate retries."""
 
-import json
 from contextlib import suppress
 from functools import partial
 from threading import Event
 
-from ._errors import TillerError
+from ._errors import NotSentError, TillerError, get_refusal, mark_unconfirmed
+from ._messages import JsonObject, encode_json
 from ._retry import retry_request
 from ._transport import Transport, format_path
 
@@ -13,29 +13,41 @@ CLOSE_TIMEOUT_S = 1.0
 
 
 class Session:
-    """One epoch of a producer ID. One thread uses it."""
+    """One epoch of a producer ID. One thread uses it.
+
+    A copy of a failed request may still arrive. So after a failure, the caller may only pass
+    the same messages again, or some of the first ones.
+    """
 
     def __init__(self, transport: Transport, producer_id: str, epoch: int, sequence: int) -> None:
         self._transport = transport
         self.producer_id = producer_id
         self.epoch = epoch
         self.next_sequence = sequence
+        self._unknown_end_sequence = 0
 
     def store_messages(
-        self, queue: str, messages: list[str], timeout: float, cancelled: Event
+        self, queue: str, messages: list[bytes], deadline: float, cancelled: Event
     ) -> None:
         """Stores all the encoded `messages` or none. The first is for `queue`."""
         path = format_path("producers", self.producer_id, "send")
-        body = (
-            f'{{"epoch":{self.epoch},"first_sequence":{self.next_sequence},'
-            f'"messages":[{",".join(messages)}]}}'
-        )
-        retry_request(partial(self._transport.send_request, "POST", path, body), timeout, cancelled)
-        self.next_sequence += len(messages)
+        fields = (self.epoch, self.next_sequence, b",".join(messages))
+        body = b'{"epoch":%d,"first_sequence":%d,"messages":[%b]}' % fields
+        end_sequence = self.next_sequence + len(messages)
+        try:
+            attempt = partial(self._transport.send_batch, path, body, len(messages))
+            retry_request(attempt, deadline, cancelled)
+        except TillerError as error:
+            if error.code == "OUTCOME_UNKNOWN":
+                self._unknown_end_sequence = max(self._unknown_end_sequence, end_sequence)
+            elif self.next_sequence < self._unknown_end_sequence:
+                raise mark_unconfirmed(error, "an earlier request may have stored it") from None
+            raise
+        self.next_sequence = end_sequence
 
 
 class AnonymousSession:
-    """Opens a session on demand, and replaces one that expired or has an unknown outcome."""
+    """Opens a session on demand, and replaces it after a failed send."""
 
     def __init__(self, transport: Transport) -> None:
         self._transport = transport
@@ -43,36 +55,64 @@ class AnonymousSession:
         self._abandoned = False
 
     def store_messages(
-        self, queue: str, messages: list[str], timeout: float, cancelled: Event
+        self, queue: str, messages: list[bytes], deadline: float, cancelled: Event
     ) -> None:
         """Stores all the encoded `messages` or none. The first is for `queue`."""
         if self._session and self._abandoned:
             # Otherwise its unanswered messages could be stored after these.
-            attempt = partial(self._transport.send_request, "POST", _get_close_path(self._session))
-            retry_request(attempt, timeout, cancelled, has_effect=False)
+            self._call_api(_get_close_path(self._session), {}, deadline, cancelled)
             self._session, self._abandoned = None, False
         is_new = self._session is None
-        self._session = self._session or self._open_session(queue, timeout, cancelled)
+        self._session = session = self._session or self._open_session(queue, deadline, cancelled)
         try:
-            self._session.store_messages(queue, messages, timeout, cancelled)
+            session.store_messages(queue, messages, deadline, cancelled)
+        except NotSentError:
+            raise
         except TillerError as error:
-            self._abandoned = error.code == "OUTCOME_UNKNOWN"
+            if get_refusal(error).code != "SESSION_EXPIRED":
+                self._resolve_failed_send(session, error, deadline, cancelled)
+                session.next_sequence += len(messages)
+                return
+            self._session = None
             if error.code != "SESSION_EXPIRED" or is_new:
                 raise
-            self._session = None
-            self.store_messages(queue, messages, timeout, cancelled)
+            self.store_messages(queue, messages, deadline, cancelled)
 
     def close(self) -> None:
         if self._session:
             with suppress(TillerError):  # The brokers delete an idle session by themselves.
                 path = _get_close_path(self._session)
-                self._transport.send_request("POST", path, timeout=CLOSE_TIMEOUT_S)
+                self._transport.send_request("POST", path, b"", CLOSE_TIMEOUT_S)
 
-    def _open_session(self, queue: str, timeout: float, cancelled: Event) -> Session:
-        body = json.dumps({"queue": queue})
-        attempt = partial(self._transport.send_request, "POST", format_path("producers"), body)
-        reply = retry_request(attempt, timeout, cancelled, has_effect=False)
+    def _resolve_failed_send(
+        self, session: Session, error: TillerError, deadline: float, cancelled: Event
+    ) -> None:
+        """Returns if a copy of the send was stored. Otherwise ends `session` and raises."""
+        body = {"unstored_sequence": session.next_sequence}
+        try:
+            self._call_api(_get_close_path(session), body, deadline, cancelled)
+        except TillerError as close_error:
+            if close_error.code == "CONFLICT":
+                return
+            self._abandoned = True
+            if close_error.code == error.code == "UNAUTHENTICATED":
+                raise error from None
+            detail = f"the send failed with {get_refusal(error)}; its close with {close_error}"
+            raise TillerError("OUTCOME_UNKNOWN", detail) from None
+        self._session = None
+        refusal = get_refusal(error)
+        code = "UNAVAILABLE" if refusal.code == "OUTCOME_UNKNOWN" else refusal.code
+        raise TillerError(code, refusal.detail) from None
+
+    def _open_session(self, queue: str, deadline: float, cancelled: Event) -> Session:
+        reply = self._call_api(format_path("producers"), {"queue": queue}, deadline, cancelled)
         return Session(self._transport, reply["id"], reply["epoch"], reply["next_sequence"])
+
+    def _call_api(
+        self, path: str, body: JsonObject, deadline: float, cancelled: Event
+    ) -> JsonObject:
+        attempt = partial(self._transport.send_request, "POST", path, encode_json(body))
+        return retry_request(attempt, deadline, cancelled, has_effect=False)
 
 
 def _get_close_path(session: Session) -> str:

@@ -22,7 +22,7 @@ class Effects:
     message: Message
     state: bytes | None
     state_changed: bool = False
-    outputs: list[str] = field(default_factory=list)
+    outputs: list[bytes] = field(default_factory=list)
     nack: JsonObject | None = None
     finished: bool = False
 

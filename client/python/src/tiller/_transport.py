@@ -12,7 +12,16 @@ from contextlib import suppress
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from urllib.parse import quote, urlsplit
 
-from ._errors import ErrorCode, TillerError
+from ._errors import (
+    ERROR_CODES,
+    RETRIABLE_CODES,
+    ErrorCode,
+    NotSentError,
+    TillerError,
+    format_error,
+    get_refusal,
+    mark_unconfirmed,
+)
 from ._messages import JsonObject
 
 CLUSTER_HEADER = "Tiller-Cluster-Id"
@@ -23,7 +32,8 @@ ATTEMPT_TIMEOUT_S = 12.0
 MAX_IDLE_S = 30.0
 # Allows a second attempt after a broker that does not answer.
 REQUEST_TIMEOUT_S = 15.0
-# Any other response of a proxy leaves the outcome unknown.
+MAX_EXCERPT_BYTES = 200
+# What a status means if a proxy sent it. The proxy may still have forwarded the request.
 PROXY_REFUSAL_CODES: dict[int, ErrorCode] = {
     400: "INVALID_REQUEST",
     401: "UNAUTHENTICATED",
@@ -89,7 +99,7 @@ class ConnectionPool:
             connection.connect()
         except OSError as error:
             connection.close()
-            raise TillerError("UNAVAILABLE", f"cannot connect to {self.url}: {error}") from error
+            raise NotSentError("UNAVAILABLE", f"cannot connect to {self.url}: {error}") from error
         return connection
 
 
@@ -112,31 +122,56 @@ class Transport:
             self._headers["Authorization"] = f"Bearer {token}"
 
     def send_request(
-        self, method: str, path: str, body: str = "", timeout: float = ATTEMPT_TIMEOUT_S
+        self, method: str, path: str, body: bytes, timeout: float = ATTEMPT_TIMEOUT_S
     ) -> JsonObject:
         """Makes one attempt, and returns the reply or raises TillerError."""
-        if len(body) > MAX_REQUEST_BYTES:
-            detail = f"the request has {len(body)} bytes but the limit is {MAX_REQUEST_BYTES}"
-            raise TillerError("TOO_LARGE", detail)
+        return self._send_with_failover(self._pool_index, method, path, body, timeout)
+
+    def send_batch(
+        self, path: str, body: bytes, count: int, timeout: float = ATTEMPT_TIMEOUT_S
+    ) -> list[JsonObject | TillerError]:
+        """Posts `count` operations in one attempt. Returns their results or raises TillerError."""
         index = self._pool_index
-        try:
-            return self._send_to_broker(self._pools[index], method, path, body, timeout)
-        except TillerError as error:
-            if error.code in ("UNAVAILABLE", "OUTCOME_UNKNOWN") and self._pool_index == index:
-                self._pool_index = (index + 1) % len(self._pools)
-            raise
+        results = self._send_with_failover(index, "POST", path, body, timeout).get("results", [])
+        if len(results) != count:
+            detail = f"the reply has {len(results)} results but the request had {count} operations"
+            raise TillerError("OUTCOME_UNKNOWN", detail)
+        for position, result in enumerate(results):
+            if "code" in result:
+                results[position] = error = TillerError(result["code"], result["detail"])
+                self._fail_over(index, error)
+        return list(results)
 
     def close(self) -> None:
         self._closed = True
         for pool in self._pools:
             pool.close()
 
+    def _send_with_failover(
+        self, index: int, method: str, path: str, body: bytes, timeout: float
+    ) -> JsonObject:
+        if len(body) > MAX_REQUEST_BYTES:
+            detail = f"the request has {len(body)} bytes but the limit is {MAX_REQUEST_BYTES}"
+            raise NotSentError("TOO_LARGE", detail)
+        try:
+            return self._send_to_broker(self._pools[index], method, path, body, timeout)
+        except TillerError as error:
+            self._fail_over(index, error)
+            raise
+        except Exception as error:
+            raise TillerError("OUTCOME_UNKNOWN", format_error(error)) from error
+
+    def _fail_over(self, index: int, error: TillerError) -> None:
+        """Selects the successor of broker `index` if another broker may avoid `error`."""
+        if get_refusal(error).code in RETRIABLE_CODES and self._pool_index == index:
+            self._pool_index = (index + 1) % len(self._pools)
+
     def _send_to_broker(
-        self, pool: ConnectionPool, method: str, path: str, body: str, timeout: float
+        self, pool: ConnectionPool, method: str, path: str, body: bytes, timeout: float
     ) -> JsonObject:
         connection = pool.acquire_connection(timeout)
         try:
-            connection.request(method, pool.path_prefix + path, body.encode(), self._headers.copy())
+            connection.request(method, pool.path_prefix + path, body, self._headers.copy())
             response = connection.getresponse()
             content = response.read()
         except (OSError, HTTPException) as error:
@@ -147,8 +182,10 @@ class Transport:
             connection.close()
         else:
             pool.release_connection(connection)
-        if cluster_id := response.getheader(CLUSTER_HEADER):
-            self._headers.setdefault(CLUSTER_HEADER, cluster_id)
+        if not (cluster_id := response.getheader(CLUSTER_HEADER)):
+            raise _create_proxy_error(pool.url, response.status, content)
+        if self._headers.setdefault(CLUSTER_HEADER, cluster_id) != cluster_id:
+            raise NotSentError("UNAVAILABLE", f"{pool.url} belongs to another cluster")
         return _parse_reply(pool.url, response.status, content)
 
 
@@ -165,7 +202,16 @@ def _parse_reply(url: str, status: int, content: bytes) -> JsonObject:
         match json.loads(content):
             case dict(reply) if status == 200:
                 return reply
-            case {"code": code, "detail": detail}:
+            case {"code": code, "detail": str(detail)} if code in ERROR_CODES:
                 raise TillerError(code, detail)
-    code = PROXY_REFUSAL_CODES.get(status, "OUTCOME_UNKNOWN")
-    raise TillerError(code, f"{url} answered with status {status} but not with a Tiller reply")
+    raise _create_proxy_error(url, status, content)
+
+
+def _create_proxy_error(url: str, status: int, content: bytes) -> TillerError:
+    detail = (
+        f"{url} answered with status {status} but not with a Tiller reply and its "
+        f"{CLUSTER_HEADER} header: {content[:MAX_EXCERPT_BYTES]!r}"
+    )
+    if code := PROXY_REFUSAL_CODES.get(status):
+        return mark_unconfirmed(TillerError(code, detail), "the response is not from a broker")
+    return TillerError("OUTCOME_UNKNOWN", detail)

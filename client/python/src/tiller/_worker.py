@@ -1,22 +1,20 @@
 """Workers: the receive loop and its concurrency limit."""
 
-import json
 import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future
-from contextlib import suppress
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from itertools import groupby
 from queue import Empty, SimpleQueue
 
 from ._closeable import Closeable
 from ._commits import CommitBatcher
-from ._errors import TillerError
-from ._messages import JsonObject
+from ._messages import JsonObject, encode_json
 from ._renewer import LeaseRenewer
 from ._retry import retry_request
-from ._run import Run, RunOptions
+from ._run import Run, RunOptions, RunServices
 from ._threads import ThreadPool, start_thread
 from ._transport import REQUEST_TIMEOUT_S, Transport, format_path
 
@@ -51,9 +49,6 @@ class Worker(Closeable):
         self._max_run_length = max_run_length
         self._lease_ms = lease_ms
         self._on_closed = on_closed
-        self._batcher = CommitBatcher(transport)
-        self._renewer = LeaseRenewer(transport)
-        self._pool = ThreadPool("handler", concurrency + MAX_PENDING_COMMITS)
         # Other threads change the counts and the cost only through events for the receiver thread.
         self._events: SimpleQueue[Callable[[], None]] = SimpleQueue()
         self._handling_count = 0
@@ -61,7 +56,21 @@ class Worker(Closeable):
         self._message_cost = 1.0
         self._stopping = threading.Event()
         self._aborted = threading.Event()
-        self._thread = start_thread("receiver", self._receive_until_stopped)
+        # If a thread cannot start, the caller gets the error and the other threads end.
+        with ExitStack() as stack:
+            self._renewer = stack.enter_context(closing(LeaseRenewer(transport)))
+            batcher = stack.enter_context(closing(CommitBatcher(transport)))
+            retry_batcher = stack.enter_context(closing(CommitBatcher(transport)))
+            self._services = RunServices(
+                transport, self._renewer, batcher, retry_batcher, self._aborted
+            )
+            thread_count = concurrency + MAX_PENDING_COMMITS
+            pool = ThreadPool(
+                "handler", thread_count, lambda error: options.report_error(error, None)
+            )
+            self._pool = stack.enter_context(closing(pool))
+            self._thread = start_thread("receiver", self._receive_until_stopped)
+            self._close_services = stack.pop_all().close
 
     def stop(self) -> None:
         """Starts to close without waiting. A handler or listener must use it instead of `close`."""
@@ -70,25 +79,25 @@ class Worker(Closeable):
     def _receive_until_stopped(self) -> None:
         while slot_count := self._wait_for_slots():
             try:
-                deliveries = self._receive_deliveries(slot_count)
-            except TillerError as error:
+                self._process_deliveries(*self._receive_deliveries(slot_count))
+            except BaseException as error:
                 if not self._stopping.is_set():
                     self._options.report_error(error, None)
                 self._stopping.wait(ERROR_DELAY_S)
-                continue
-            runs = self._create_runs(deliveries)
-            if runs and deliveries[0].get("isolated"):
-                # A crash during this last attempt must be the fault of its own message.
-                self._wait_until(lambda: self._run_count == 0, MAX_ISOLATION_PAUSE_S)
-                self._start_runs(runs)
-                self._wait_until(lambda: self._run_count == 0, MAX_ISOLATION_PAUSE_S)
-            else:
-                self._start_runs(runs)
         self._wait_until(lambda: self._run_count == 0)
-        self._renewer.close()
-        self._batcher.close()
-        self._pool.close()
+        self._close_services()
         self._on_closed(self)
+
+    def _process_deliveries(self, deliveries: list[JsonObject], request_time: float) -> None:
+        if deliveries and deliveries[0].get("isolated"):
+            # A crash during this last attempt must be the fault of its own message. Its lease is
+            # not renewed during the first pause, so a crash then counts no attempt.
+            timeout = min(MAX_ISOLATION_PAUSE_S, deliveries[0]["lease_ms"] / 1000 / 2)
+            self._wait_until(lambda: self._run_count == 0, timeout)
+            self._start_runs(deliveries, request_time)
+            self._wait_until(lambda: self._run_count == 0, MAX_ISOLATION_PAUSE_S)
+        else:
+            self._start_runs(deliveries, request_time)
 
     def _wait_for_slots(self) -> int:
         """Returns how many runs may start, or 0 once the worker is stopping."""
@@ -105,7 +114,8 @@ class Worker(Closeable):
             while not self._events.empty() or not predicate():
                 self._events.get(timeout=deadline and max(0, deadline - time.monotonic()))()
 
-    def _receive_deliveries(self, slot_count: int) -> list[JsonObject]:
+    def _receive_deliveries(self, slot_count: int) -> tuple[list[JsonObject], float]:
+        """Returns the deliveries, and a time before their leases started."""
         max_run_length = min(self._max_run_length, MAX_RECEIVE_COUNT // slot_count)
         run_length = max(1, round(1 / max(self._message_cost, 1 / max_run_length)))
         body = {
@@ -113,34 +123,39 @@ class Worker(Closeable):
             "max_messages_per_key": run_length,
             "wait_ms": RECEIVE_WAIT_MS,
             "lease_ms": self._lease_ms,
+            "confirms_isolation": True,
         }
-        attempt = partial(
-            self._transport.send_request, "POST", self._receive_path, json.dumps(body)
-        )
-        reply = retry_request(attempt, REQUEST_TIMEOUT_S, self._stopping, has_effect=False)
-        return list(reply["deliveries"])
 
-    def _create_runs(self, deliveries: list[JsonObject]) -> list[Run]:
-        runs = []
+        def attempt_receive(timeout: float) -> tuple[list[JsonObject], float]:
+            request_time = time.monotonic()
+            reply = self._transport.send_request(
+                "POST", self._receive_path, encode_json(body), timeout
+            )
+            return reply["deliveries"], request_time
+
+        deadline = time.monotonic() + REQUEST_TIMEOUT_S
+        return retry_request(attempt_receive, deadline, self._stopping, has_effect=False)
+
+    def _start_runs(self, deliveries: list[JsonObject], request_time: float) -> None:
         # Each message without a key is a run of its own.
         for _, group in groupby(deliveries, lambda delivery: delivery["key"] or object()):
             members = list(group)
-            lease = self._renewer.add_lease(members[0]["lease"], members[0]["lease_ms"])
-            runs.append(
-                Run(members, lease, self._options, self._transport, self._batcher, self._aborted)
-            )
-        return runs
-
-    def _start_runs(self, runs: list[Run]) -> None:
-        self._handling_count += len(runs)
-        self._run_count += len(runs)
-        for run in runs:
+            lease = self._renewer.add_lease(members[0], request_time)
+            run = Run(members, lease, self._options, self._services)
             self._pool.submit_task(partial(self._execute_run, run))
+            self._handling_count += 1
+            self._run_count += 1
 
     def _execute_run(self, run: Run) -> None:
-        self._events.put(partial(self._on_handlers_ended, run.call_handlers(self._stopping)))
+        cost = future = None
+        try:
+            cost = run.call_handlers(self._stopping)
+            future = run.start_commit()
+        except BaseException as error:
+            self._options.report_error(error, None)
+        self._events.put(partial(self._on_handlers_ended, cost))
         # A thread per pending commit would spend most of its time contending for the GIL.
-        if future := run.start_commit():
+        if future:
             future.add_done_callback(partial(self._on_commit_attempted, run))
         else:
             self._end_run(run)
@@ -154,6 +169,8 @@ class Worker(Closeable):
     def _end_run(self, run: Run) -> None:
         try:
             run.end_lease()
+        except BaseException as error:
+            self._options.report_error(error, None)
         finally:
             self._renewer.remove_lease(run.lease)
             self._events.put(self._on_run_ended)

@@ -12,6 +12,7 @@ import dev.tiller.verifier.cluster.LocalBroker;
 import dev.tiller.verifier.cluster.LocalCluster;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.function.ThrowingConsumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The behavior that every client library must have. Each test runs its languages concurrently. */
 @ExtendWith(SharedCluster.class)
@@ -326,7 +329,11 @@ class ConformanceTest {
           proxy.setActions("/send", FaultyProxy.Action.REFUSE);
           assertThat(driver.sendMessages(queue.createInput("k", "a")))
               .containsExactly("UNAVAILABLE");
-          proxy.setActions("/send", FaultyProxy.Action.DROP_RESPONSE, FaultyProxy.Action.REFUSE);
+          proxy.setActions(
+              "",
+              FaultyProxy.Action.FORWARD,
+              FaultyProxy.Action.DROP_RESPONSE,
+              FaultyProxy.Action.REFUSE);
           assertThat(driver.sendMessages(queue.createInput("k", "b")))
               .containsExactly("OUTCOME_UNKNOWN");
           proxy.forwardAll();
@@ -336,6 +343,102 @@ class ConformanceTest {
           assertThat(proxy.getRequests())
               .map(request -> request.path().replaceAll(".*/", ""))
               .endsWith("close", "producers", "send");
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REPLACE_WITH_PROBLEM", "REPLACE_WITH_REFUSAL"})
+  void storedSendThatSeemsRefusedIsSavedAndKeepsItsSequence(FaultyProxy.Action action) {
+    runThroughProxy(
+        Duration.ofSeconds(2),
+        (driver, proxy, queue) -> {
+          proxy.setActions("/send", action);
+          List<String> firstResults = driver.sendMessages(queue.createInput("k", "a"));
+          proxy.forwardAll();
+
+          assertThat(driver.sendMessages(queue.createInput("k", "b"))).containsExactly("SAVED");
+          assertThat(queue.peekBodies("k")).containsExactly("a", "b");
+          assertThat(firstResults).containsExactly("SAVED");
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REPLACE_WITH_PROBLEM", "REPLACE_WITH_REFUSAL"})
+  void namedProducersStoredSendsThatSeemRefusedAreUnknown(FaultyProxy.Action action) {
+    runThroughProxy(
+        Duration.ofSeconds(2),
+        (driver, proxy, queue) -> {
+          driver.openProducer(queue.name, 0);
+          proxy.setActions("/send", action);
+
+          assertThat(driver.sendMessages(queue.createInput("k", "a")))
+              .containsExactly("OUTCOME_UNKNOWN");
+          assertThat(queue.peekBodies("k")).containsExactly("a");
+        });
+  }
+
+  @Test
+  void successThatNoBrokerSentIsRetried() {
+    runThroughProxy(
+        TIMEOUT,
+        (driver, proxy, queue) -> {
+          proxy.setActions("/send", FaultyProxy.Action.FAKE_SUCCESS, FaultyProxy.Action.FORWARD);
+
+          assertThat(driver.sendMessages(queue.createInput("k", "a"))).containsExactly("SAVED");
+          assertThat(queue.peekBodies("k")).containsExactly("a");
+        });
+  }
+
+  @Test
+  void lateCopyOfARefusedSendStoresNothing() {
+    runThroughProxy(
+        TIMEOUT,
+        (driver, proxy, queue) -> {
+          String lateQueue = queue.name + "-late";
+          driver.sendMessages(queue.createInput("k", "a"));
+          assertThat(
+                  driver.sendMessages(
+                      ClientProcess.Input.create(lateQueue, "k", new byte[1], Map.of())))
+              .containsExactly("QUEUE_NOT_FOUND");
+          observer.getAdminClient().createQueue(lateQueue, QueueOptions.DEFAULT).join();
+          proxy.getRequests().stream()
+              .filter(request -> request.body().contains(lateQueue))
+              .forEach(proxy::repeatRequest);
+
+          assertThat(driver.sendMessages(queue.createInput("k", "c"))).containsExactly("SAVED");
+          assertThat(queue.peekBodies("k")).containsExactly("a", "c");
+          assertThat(
+                  observer
+                      .getAdminClient()
+                      .getMessageAdmin()
+                      .peekMessages(lateQueue, "k", 1)
+                      .join())
+              .isEmpty();
+        });
+  }
+
+  @Test
+  void manyRefusedSendsAndALostResponseCostTheValidSendsFewRequests() {
+    int roundCount = 300;
+    runThroughProxy(
+        TIMEOUT,
+        (driver, proxy, queue) -> {
+          List<String> bodies = IntStream.range(0, roundCount).mapToObj(String::valueOf).toList();
+          List<ClientProcess.Input> inputs = new ArrayList<>();
+          List<String> expected = new ArrayList<>();
+          for (String body : bodies) {
+            inputs.add(queue.createInput("k", body));
+            inputs.add(ClientProcess.Input.create("absent", "k", new byte[1], Map.of()));
+            inputs.add(queue.createInput("k".repeat(1025), body));
+            expected.addAll(List.of("SAVED", "QUEUE_NOT_FOUND", "TOO_LARGE"));
+          }
+          proxy.setActions("/send", FaultyProxy.Action.DROP_RESPONSE, FaultyProxy.Action.FORWARD);
+
+          driver.startSends(inputs);
+
+          assertThat(driver.flushSends()).isEqualTo(expected);
+          assertThat(queue.peekBodies("k")).isEqualTo(bodies);
+          assertThat(proxy.getRequests()).hasSizeLessThan(roundCount);
         });
   }
 

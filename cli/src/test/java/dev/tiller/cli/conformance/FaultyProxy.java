@@ -27,10 +27,16 @@ final class FaultyProxy implements AutoCloseable {
     FORWARD,
     REFUSE,
     DROP_RESPONSE,
-    REPLACE_RESPONSE
+    REPLACE_RESPONSE,
+    /** Forwards the request, and answers with a problem document that has a code of Tiller's. */
+    REPLACE_WITH_PROBLEM,
+    /** Forwards the request, and answers as a broker without a quorum answers its repetition. */
+    REPLACE_WITH_REFUSAL,
+    /** Answers with status 200 and an empty object, without forwarding. */
+    FAKE_SUCCESS
   }
 
-  record Request(String path, @Nullable String clusterId) {}
+  record Request(String path, @Nullable String clusterId, String body) {}
 
   private static final String CLUSTER_HEADER = "Tiller-Cluster-Id";
   private static final HttpClient CLIENT =
@@ -72,6 +78,11 @@ final class FaultyProxy implements AutoCloseable {
     setActions("", Action.FORWARD);
   }
 
+  /** Delivers another copy of a recorded POST request to the broker. */
+  void repeatRequest(Request request) {
+    forwardRequest("POST", request.path(), request.body().getBytes(UTF_8));
+  }
+
   @Override
   public void close() {
     server.stop(0);
@@ -82,30 +93,49 @@ final class FaultyProxy implements AutoCloseable {
     try (exchange) {
       String path = exchange.getRequestURI().getRawPath();
       byte[] body = exchange.getRequestBody().readAllBytes();
-      requests.add(new Request(path, exchange.getRequestHeaders().getFirst(CLUSTER_HEADER)));
+      requests.add(
+          new Request(
+              path,
+              exchange.getRequestHeaders().getFirst(CLUSTER_HEADER),
+              new String(body, UTF_8)));
       Action action = policy.apply(path);
       if (action == Action.REFUSE) {
-        sendResponse(
-            exchange,
-            503,
-            JsonOutput.encodeValue(Map.of("code", "UNAVAILABLE", "detail", "injected")));
+        sendProblem(exchange, 503, "UNAVAILABLE");
         return;
       }
-      HttpRequest request =
-          HttpRequest.newBuilder(URI.create(brokerUrl + path))
-              .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.ofByteArray(body))
-              .build();
-      HttpResponse<byte[]> response =
-          CLIENT.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
-      if (action == Action.FORWARD) {
+      if (action == Action.FAKE_SUCCESS) {
+        sendResponse(exchange, 200, "{}".getBytes(UTF_8));
+        return;
+      }
+      HttpResponse<byte[]> response = forwardRequest(exchange.getRequestMethod(), path, body);
+      if (action == Action.FORWARD || action == Action.REPLACE_WITH_REFUSAL) {
         exchange
             .getResponseHeaders()
             .put(CLUSTER_HEADER, response.headers().allValues(CLUSTER_HEADER));
-        sendResponse(exchange, response.statusCode(), response.body());
-      } else if (action == Action.REPLACE_RESPONSE) {
-        sendResponse(exchange, 502, "<h1>Bad Gateway</h1>".getBytes(UTF_8));
+      }
+      switch (action) {
+        case FORWARD -> sendResponse(exchange, response.statusCode(), response.body());
+        case REPLACE_RESPONSE ->
+            sendResponse(exchange, 502, "<h1>Bad Gateway</h1>".getBytes(UTF_8));
+        case REPLACE_WITH_PROBLEM -> sendProblem(exchange, 403, "PERMISSION_DENIED");
+        case REPLACE_WITH_REFUSAL -> sendProblem(exchange, 503, "UNAVAILABLE");
+        default -> {}
       }
     }
+  }
+
+  private HttpResponse<byte[]> forwardRequest(String method, String path, byte[] body) {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(brokerUrl + path))
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body))
+            .build();
+    return CLIENT.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
+  }
+
+  private static void sendProblem(HttpExchange exchange, int status, String code)
+      throws IOException {
+    sendResponse(
+        exchange, status, JsonOutput.encodeValue(Map.of("code", code, "detail", "injected")));
   }
 
   private static void sendResponse(HttpExchange exchange, int status, byte[] body)

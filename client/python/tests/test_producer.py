@@ -1,0 +1,103 @@
+"""Producers against a mock broker. ConformanceTest.java has the tests with a cluster."""
+
+import logging
+import sys
+import threading
+import time
+import unittest
+from unittest import mock
+
+import tiller
+from mock_broker import TIMEOUT_S, JsonObject, MockBroker, Request, create_problem, wait_until
+
+logging.getLogger("tiller").addHandler(logging.NullHandler())
+
+
+class ProducerTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.broker = MockBroker()
+        self.addCleanup(self.broker.close)
+        self.client = tiller.Client(self.broker.url)
+        self.addCleanup(self.client.close, 0)
+
+    def block_action(self, action: str) -> threading.Event:
+        """Delays the replies to `action` until the returned event is set."""
+        released = threading.Event()
+
+        def answer_request(request: Request) -> JsonObject:
+            released.wait(TIMEOUT_S)
+            return self.broker.create_reply(request)
+
+        self.broker.routes[action] = answer_request
+        return released
+
+    def test_producer_continues_after_a_callback_exits(self) -> None:
+        producer = self.client.open_producer()
+        released = self.block_action("send")
+        producer.send("queue", "key", "first").add_done_callback(lambda _: sys.exit(1))
+        released.set()
+        producer.flush(TIMEOUT_S)
+
+        self.assertIsNone(producer.send("queue", "key", "second").exception(TIMEOUT_S))
+
+    def test_named_producer_stops_at_an_unprintable_exception(self) -> None:
+        class UnprintableError(Exception):
+            def __str__(self) -> str:
+                raise AttributeError
+
+            __repr__ = __str__
+
+        trace_context = mock.Mock(side_effect=[UnprintableError(), {}])
+        with tiller.Client(self.broker.url, trace_context=trace_context) as client:
+            producer = client.open_named_producer("name")
+            self.assertRaises(Exception, producer.send, "queue", "key", "first")
+
+            error = producer.send("queue", "key", "second").exception(TIMEOUT_S)
+
+        self.assertRegex(str(error), "^SESSION_EXPIRED")
+
+    def test_open_and_send_share_the_send_timeout(self) -> None:
+        self.broker.routes["send"] = lambda _: create_problem("OVERLOADED")
+        released = self.block_action("producers")
+        with tiller.Client(self.broker.url, send_timeout=1) as client:
+            future = client.open_producer().send("queue", "key", "body")
+            time.sleep(1.1)
+            released.set()
+
+            self.assertRegex(str(future.exception(TIMEOUT_S)), "^OVERLOADED")
+        self.assertEqual(len(self.broker.list_bodies("send")), 1)
+
+    def test_flush_waits_for_all_queues_of_a_refused_batch(self) -> None:
+        def answer_send(request: Request) -> JsonObject:
+            queues = {message["queue"] for message in request.body["messages"]}
+            time.sleep(0.2 if queues == {"absent"} else 0)
+            is_refused = "absent" in queues
+            return create_problem("QUEUE_NOT_FOUND") if is_refused else create_reply(request)
+
+        create_reply = self.broker.create_reply
+        self.broker.routes["send"] = answer_send
+        released = self.block_action("producers")
+        producer = self.client.open_producer()
+        producer.send("queue", "key", "a batch of its own")
+        wait_until(lambda: self.broker.requests)
+        futures = [producer.send(queue, "key", "") for queue in ("queue", "absent", "queue")]
+        released.set()
+
+        producer.flush(TIMEOUT_S)
+
+        self.assertEqual([future.exception(0) is None for future in futures], [True, False, True])
+
+    def test_text_grows_by_at_most_a_third(self) -> None:
+        producer = self.client.open_producer()
+        for character in "Ж\0🚢":
+            body = character * 100_000
+            producer.send("queue", "key", body).result(TIMEOUT_S)
+
+            self.assertLess(self.broker.requests[-1].byte_count, len(body.encode()) * 1.34)
+
+    def test_unpaired_surrogate_is_refused(self) -> None:
+        producer = self.client.open_producer()
+        for key, body in (("\ud83d", ""), ("key", "truck \ud83d")):
+            error = producer.send("queue", key, body).exception(TIMEOUT_S)
+
+            self.assertRegex(str(error), "^INVALID_REQUEST")

@@ -1,0 +1,172 @@
+"""Workers against a mock broker. ConformanceTest.java has the tests with a cluster."""
+
+import logging
+import threading
+import time
+import unittest
+from collections.abc import AsyncIterator, Iterator
+from unittest import mock
+
+import tiller
+from mock_broker import TIMEOUT_S, JsonObject, MockBroker, Request, create_problem, wait_until
+
+logging.getLogger("tiller").addHandler(logging.NullHandler())
+
+
+def yield_synchronously(*_: object) -> Iterator[None]:
+    yield
+
+
+async def yield_asynchronously(*_: object) -> AsyncIterator[None]:
+    yield
+
+
+class WorkerTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.broker = MockBroker()
+        self.addCleanup(self.broker.close)
+        self.client = tiller.Client(self.broker.url)
+        self.addCleanup(self.client.close, 0)
+        self.handled_keys: list[str | None] = []
+        self.released = threading.Event()
+        self.addCleanup(self.released.set)
+
+    def handle_message(self, message: tiller.Message, _: tiller.Transaction) -> None:
+        """Blocks if the key starts with "blocked"."""
+        self.handled_keys.append(message.key)
+        if str(message.key).startswith("blocked"):
+            self.released.wait(2 * TIMEOUT_S)
+
+    def count_requests(self, action_prefix: str, lease: str) -> int:
+        return sum(
+            request.action.startswith(action_prefix) and lease in f"{request.path} {request.body}"
+            for request in self.broker.requests
+        )
+
+    def test_generator_function_is_refused(self) -> None:
+        for handler in (yield_synchronously, yield_asynchronously):
+            self.assertRaisesRegex(TypeError, "generator", self.client.start_worker, "q", handler)
+
+    def test_returned_generator_is_nacked(self) -> None:
+        handler = mock.Mock(return_value=yield_asynchronously())
+        self.client.start_worker("queue", handler)
+        self.broker.deliver_keys("key")
+
+        wait_until(lambda: self.broker.list_bodies("nack") or self.broker.list_commits())
+        self.assertEqual(self.broker.list_commits(), [])
+
+    def test_unprintable_exception_is_nacked_and_frees_its_slot(self) -> None:
+        class UnprintableValue:
+            def __repr__(self) -> str:
+                raise AttributeError
+
+        self.client.start_worker(
+            "queue", mock.Mock(side_effect=[KeyError(UnprintableValue()), None])
+        )
+        self.broker.deliver_keys("failing")
+        self.broker.deliver_keys("next")
+
+        wait_until(lambda: self.broker.list_bodies("nack") and self.broker.list_commits())
+        self.assertIn("KeyError", self.broker.list_bodies("nack")[0]["error"])
+
+    def test_worker_continues_and_recovers_its_concurrency_after_a_thread_limit(self) -> None:
+        errors: list[BaseException] = []
+        self.client.start_worker(
+            "queue", self.handle_message, concurrency=8, on_error=lambda e, _: errors.append(e)
+        )
+        start_thread = threading.Thread.start
+
+        def start_unless_in_client(thread: threading.Thread) -> None:
+            if thread.name.startswith("tiller"):
+                raise RuntimeError("can't start new thread")
+            start_thread(thread)
+
+        with mock.patch.object(threading.Thread, "start", start_unless_in_client):
+            self.broker.deliver_keys("a", "b", "c", "d")
+            wait_until(lambda: len(self.broker.list_commits()) == 4)
+        self.broker.deliver_keys(*(f"blocked-{index}" for index in range(4)))
+
+        wait_until(lambda: len(self.handled_keys) == 8)
+        self.assertEqual(str(errors[0]), "can't start new thread")
+
+    def test_no_handler_starts_on_a_lease_that_expired_before_its_reply_was_read(self) -> None:
+        def delay_deliveries(request: Request) -> JsonObject:
+            reply = self.broker.create_reply(request)
+            time.sleep(1.1 if reply["deliveries"] else 0)
+            return reply
+
+        self.broker.routes["receive"] = delay_deliveries
+        self.broker.routes["renewals"] = lambda _: {"results": [create_problem("LEASE_EXPIRED")]}
+        self.broker.deliver_keys("expired", lease_ms=1000)
+        self.broker.deliver_keys("live")
+        self.client.start_worker("queue", self.handle_message)
+
+        wait_until(lambda: "live" in self.handled_keys)
+        self.assertEqual(self.handled_keys, ["live"])
+
+    def test_isolated_attempt_is_confirmed_only_when_its_handler_starts(self) -> None:
+        events: list[object] = []
+
+        def record_renewal(request: Request) -> JsonObject:
+            events.append(list(self.handled_keys))
+            return self.broker.create_reply(request)
+
+        self.broker.routes["renewals"] = record_renewal
+        self.broker.deliver_keys("earlier")
+        self.broker.deliver_keys("last", isolated=True)
+        self.client.start_worker("queue", self.handle_message, concurrency=2)
+
+        wait_until(lambda: "last" in self.handled_keys)
+        self.assertEqual(events, [["earlier"]])
+        self.assertTrue(self.broker.list_bodies("receive")[0]["confirms_isolation"])
+
+    def test_unanswered_renewals_delay_no_other_renewal(self) -> None:
+        def answer_healthy_shard(request: Request) -> JsonObject:
+            if "unavailable" in f"{request.path} {request.body}":
+                self.released.wait(2 * TIMEOUT_S)
+            return self.broker.create_reply(request)
+
+        self.broker.routes |= dict.fromkeys(("renew", "renewals"), answer_healthy_shard)
+        keys = [f"blocked-unavailable-{index}" for index in range(200)]
+        healthy_keys = [f"blocked-healthy-{letter}" for letter in "abcdefghijklmnopqrst"]
+        self.broker.deliver_keys(*keys, *healthy_keys, lease_ms=6000)
+        self.client.start_worker("queue", self.handle_message, concurrency=220)
+
+        wait_until(lambda: all(self.count_requests("renew", key) for key in healthy_keys))
+        self.assertLess(self.count_requests("renew", "unavailable"), 32)
+
+    def test_retried_commits_delay_no_new_commit(self) -> None:
+        def answer_healthy_shard(request: Request) -> JsonObject:
+            lease = request.body["commits"][0]["lease"]
+            if lease == "healthy":
+                return self.broker.create_reply(request)
+            if self.count_requests("commits", lease) > 1:
+                self.released.wait(2 * TIMEOUT_S)
+            return {"results": [create_problem("UNAVAILABLE")]}
+
+        self.broker.routes["commits"] = answer_healthy_shard
+        self.client.start_worker("queue", self.handle_message)
+        for key in (f"unavailable-{index}" for index in range(4)):
+            self.broker.deliver_keys(key)
+            wait_until(lambda: self.count_requests("commits", key) >= 2)
+        start_time = time.monotonic()
+        self.broker.deliver_keys("healthy")
+
+        wait_until(lambda: self.count_requests("commits", "healthy"))
+        self.assertLess(time.monotonic() - start_time, 10, "it waited for the timeout of a retry")
+
+    def test_commit_fails_over_from_a_broker_that_cannot_reach_its_shard(self) -> None:
+        brokers = [self.broker, MockBroker()]
+        self.addCleanup(brokers[1].close)
+        outcomes: list[object] = []
+        with tiller.Client([broker.url for broker in brokers], send_timeout=10) as client:
+            client.start_worker(
+                "queue", self.handle_message, on_commit=lambda _, error: outcomes.append(error)
+            )
+            wait_until(lambda: any(broker.requests for broker in brokers))
+            current = next(broker for broker in brokers if broker.requests)
+            current.routes["commits"] = lambda _: {"results": [create_problem("UNAVAILABLE")]}
+            current.deliver_keys("key")
+
+            wait_until(lambda: outcomes)
+        self.assertEqual(outcomes, [None])

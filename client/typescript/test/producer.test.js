@@ -1,0 +1,64 @@
+// Producers against a mock broker. ConformanceTest.java has the tests with a cluster.
+
+import { equal, ok, rejects } from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { createProblem, startMocks } from "./mock-broker.js";
+
+test("a name whose next sequence is not a safe integer is refused", async (context) => {
+  const { client, broker } = await startMocks(context);
+  broker.routes.open = () => ({ epoch: 1, next_sequence: 2 ** 60 });
+
+  await rejects(client.openNamedProducer("name"), /RangeError: the next sequence/);
+});
+
+test("a send beyond the last safe sequence is refused", async (context) => {
+  const { client, broker } = await startMocks(context);
+  broker.routes.open = () => ({ epoch: 1, next_sequence: Number.MAX_SAFE_INTEGER - 1 });
+  const producer = await client.openNamedProducer("name");
+
+  await Promise.all([
+    producer.send("queue", "key", "last"),
+    rejects(producer.send("queue", "key", "beyond"), { code: "INVALID_REQUEST" }),
+  ]);
+});
+
+test("headers that JSON would omit are refused, also with a trace context", async (context) => {
+  for (const traceparent of [undefined, `00-${"a".repeat(32)}-${"b".repeat(16)}-01`]) {
+    const { client } = await startMocks(context, { traceContext: () => ({ traceparent }) });
+    const entries = [["tenant", "7"]];
+    for (const headers of [new Map(entries), new Headers(entries), { tenant: () => "7" }]) {
+      await rejects(client.openProducer().send("queue", "key", "", { headers }), TypeError);
+    }
+  }
+});
+
+test("a named producer stops at an error that cannot be formatted", async (context) => {
+  const traceContext = context.mock.fn(() => ({}));
+  traceContext.mock.mockImplementationOnce(() => {
+    throw Object.create(null);
+  });
+  const { client } = await startMocks(context, { traceContext });
+  const producer = await client.openNamedProducer("name");
+
+  await rejects(producer.send("queue", "key", "first"));
+  await rejects(producer.send("queue", "key", "second"), { code: "SESSION_EXPIRED" });
+});
+
+test("the open and the send share sendTimeoutMs", async (context) => {
+  const { client, broker } = await startMocks(context, { sendTimeoutMs: 1000 });
+  broker.routes.producers = (request) => sleep(1100).then(() => broker.createReply(request));
+  broker.routes.send = () => createProblem("OVERLOADED");
+
+  await rejects(client.openProducer().send("queue", "key", ""), { code: "OVERLOADED" });
+
+  equal(broker.listRequests("send").length, 1);
+});
+
+test("text grows by at most a third", async (context) => {
+  const { client, broker } = await startMocks(context);
+
+  await client.openProducer().send("queue", "key", "\0".repeat(100_000));
+
+  ok(broker.listRequests("send")[0].text.length < 134_000);
+});

@@ -1,0 +1,148 @@
+// Workers against a mock broker. ConformanceTest.java has the tests with a cluster.
+
+import { deepEqual, equal, ok, throws } from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { inspect, promisify } from "node:util";
+import { blockForever, createProblem, startMocks, waitUntil } from "./mock-broker.js";
+
+function* yieldSynchronously() {
+  yield;
+}
+
+async function* yieldAsynchronously() {
+  yield;
+}
+
+/** Runs `handler` for two messages, and expects a nack for each. */
+async function expectNacks(context, handler) {
+  context.mock.method(console, "warn", (...values) => values.forEach((value) => inspect(value)));
+  const { client, broker } = await startMocks(context);
+  broker.deliverKeys(["first"]);
+  broker.deliverKeys(["second"]);
+  client.startWorker("queue", handler);
+
+  await waitUntil(() => broker.listRequests("nack")[1] || broker.listRequests("commits")[0]);
+  deepEqual(broker.listRequests("commits"), []);
+}
+
+test("a generator function is refused", async (context) => {
+  const { client } = await startMocks(context);
+  for (const handler of [yieldSynchronously, yieldAsynchronously]) {
+    throws(() => client.startWorker("queue", handler), /generator/);
+  }
+});
+
+test("a returned generator is nacked", async (context) => {
+  await expectNacks(context, () => yieldSynchronously());
+  await expectNacks(context, async () => yieldAsynchronously());
+});
+
+test("a state with an unpaired surrogate is refused", (context) =>
+  expectNacks(context, (_, transaction) => transaction.setState("truck \ud83d")));
+
+test("an error that cannot be formatted is nacked and frees its slot", (context) =>
+  expectNacks(context, () => {
+    const throwError = () => {
+      throw new TypeError("not yet initialized");
+    };
+    throw Object.assign(new Error(), { toString: throwError, [inspect.custom]: throwError });
+  }));
+
+test("a worker keeps the process alive until it is closed", async (context) => {
+  const { broker } = await startMocks(context);
+  broker.deliverKeys(["key"]);
+  const program = `
+    import { setTimeout as sleep } from "node:timers/promises";
+    import { Client } from "${import.meta.resolve("tiller-client")}";
+    const client = new Client("${broker.url}");
+    client.startWorker("queue", () => sleep(300, null, { ref: false }), {
+      onCommit: () => client.close(),
+    });`;
+
+  const options = { timeout: 60_000 };
+  await promisify(execFile)(process.execPath, ["--input-type=module", "-e", program], options);
+
+  equal(broker.listRequests("commits").length, 1);
+});
+
+test("no handler starts on a lease that expired before its reply was read", async (context) => {
+  const { client, broker } = await startMocks(context);
+  broker.routes.receive = async (request) => {
+    const reply = await broker.createReply(request);
+    return sleep(reply.deliveries.length > 0 ? 1100 : 0, reply);
+  };
+  broker.routes.renewals = () => ({ results: [createProblem("LEASE_EXPIRED")] });
+  broker.deliverKeys(["expired"], { lease_ms: 1000 });
+  broker.deliverKeys(["live"]);
+  const handledKeys = [];
+  client.startWorker("queue", ({ key }) => handledKeys.push(key));
+
+  await waitUntil(() => handledKeys.includes("live"));
+  deepEqual(handledKeys, ["live"]);
+});
+
+test("an isolated attempt is confirmed only when its handler starts", async (context) => {
+  const { client, broker } = await startMocks(context);
+  const events = [];
+  broker.routes.renewals = (request) => {
+    events.push("renewal");
+    return broker.createReply(request);
+  };
+  broker.deliverKeys(["earlier"]);
+  broker.deliverKeys(["last"], { isolated: true });
+  const handler = ({ key }) => sleep(200).then(() => events.push(key));
+  client.startWorker("queue", handler, { concurrency: 2 });
+
+  await waitUntil(() => events.includes("last"));
+  deepEqual(events, ["earlier", "renewal", "last"]);
+  ok(broker.listRequests("receive")[0].body.confirms_isolation);
+});
+
+test("unanswered renewals delay no other renewal", async (context) => {
+  const { client, broker } = await startMocks(context);
+  broker.routes.renew = broker.routes.renewals = (request) =>
+    request.text.includes("unavailable") ? blockForever() : broker.createReply(request);
+  const keys = Array.from({ length: 200 }, (_, index) => `unavailable-${index}`);
+  broker.deliverKeys([...keys, "healthy"], { lease_ms: 6000 });
+  client.startWorker("queue", blockForever, { concurrency: 201 });
+
+  await waitUntil(() => broker.listRequests("renew", "healthy")[0]);
+  ok(broker.listRequests("renew", "unavailable").length < 32);
+});
+
+test("retried commits delay no new commit", async (context) => {
+  const { client, broker } = await startMocks(context);
+  broker.routes.commits = (request) => {
+    const { lease } = request.body.commits[0];
+    if (lease === "healthy") {
+      return broker.createReply(request);
+    }
+    const isRetry = broker.listRequests("commits", lease).length > 1;
+    return isRetry ? blockForever() : { results: [createProblem("UNAVAILABLE")] };
+  };
+  client.startWorker("queue", () => {}, { onError() {} });
+  for (const key of [0, 1, 2, 3].map((index) => `unavailable-${index}`)) {
+    broker.deliverKeys([key]);
+    await waitUntil(() => broker.listRequests("commits", key)[1]);
+  }
+  const startTime = performance.now();
+  broker.deliverKeys(["healthy"]);
+
+  await waitUntil(() => broker.listRequests("commits", "healthy")[0]);
+  ok(performance.now() - startTime < 10_000, "the commit waited for the timeout of a retry");
+});
+
+test("a commit fails over from a broker that cannot reach its shard", async (context) => {
+  const { client, brokers } = await startMocks(context, { sendTimeoutMs: 10_000 }, 2);
+  const outcomes = [];
+  client.startWorker("queue", () => {}, { onCommit: (_, error) => outcomes.push(error) });
+  await waitUntil(() => brokers.some((broker) => broker.requests[0]));
+  const current = brokers.find((broker) => broker.requests[0]);
+  current.routes.commits = () => ({ results: [createProblem("UNAVAILABLE")] });
+  current.deliverKeys(["key"]);
+
+  await waitUntil(() => outcomes.length > 0);
+  deepEqual(outcomes, [null]);
+});
