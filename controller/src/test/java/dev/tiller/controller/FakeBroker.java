@@ -222,7 +222,8 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   }
 
   @Override
-  public CompletableFuture<Boolean> removeReplica(int shardId, long membershipIndex) {
+  public CompletableFuture<Boolean> removeReplica(
+      int shardId, long membershipIndex, Map<Integer, Long> memberStartKeys) {
     FakeShard shard = replicas.remove(shardId);
     if (shard != null) {
       assertThat(shard.voterIds).doesNotContain(brokerId);

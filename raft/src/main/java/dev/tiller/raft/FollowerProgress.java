@@ -56,6 +56,11 @@ final class FollowerProgress {
     return verification == Verification.VERIFIED;
   }
 
+  /** Returns whether the follower itself has reported that it is verified. */
+  boolean hasConfirmedVerification() {
+    return isVerified() && !needsVerificationNotice;
+  }
+
   /** Returns the index up to which the follower holds the leader's log, flushed or not. */
   long getAcceptedIndex() {
     return acceptedIndex;

@@ -159,7 +159,7 @@ final class Leader {
     return Memberships.isLearner(membership, replicaId)
         && replicator != null
         && replicator.isReplicating()
-        && replicator.getProgress().isVerified()
+        && replicator.getProgress().hasConfirmedVerification()
         && replicator.getProgress().getMatchIndex() >= requiredIndex
         && changeMembership(Memberships.promoteLearner(membership, replicaId));
   }

@@ -9,6 +9,7 @@ final class LocalReplica {
   private final RaftSettings settings;
   private final RaftHost host;
   private final RaftLog log;
+  private final Verification initialVerification;
   private Verification verification;
   private long verifiedIndex;
 
@@ -27,6 +28,7 @@ final class LocalReplica {
     this.host = host;
     this.log = log;
     this.verification = verification;
+    initialVerification = verification;
   }
 
   int getId() {
@@ -58,7 +60,7 @@ final class LocalReplica {
   }
 
   Verification getVerificationAt(long index) {
-    return isVerified() && index <= verifiedIndex ? Verification.UNVERIFIED : verification;
+    return index <= verifiedIndex ? initialVerification : verification;
   }
 
   /** Records that no earlier incarnation can have seen an entry after {@code index}. */

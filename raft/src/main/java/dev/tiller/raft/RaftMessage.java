@@ -68,6 +68,10 @@ public record RaftMessage(
     return new RaftMessage(senderId, term, incarnation, verification, newBody);
   }
 
+  public RaftMessage withVerification(Verification newVerification) {
+    return new RaftMessage(senderId, term, incarnation, newVerification, body);
+  }
+
   public boolean isPreVoteRequest() {
     return body instanceof VoteRequest request && request.preVote();
   }

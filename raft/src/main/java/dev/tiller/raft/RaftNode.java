@@ -41,7 +41,8 @@ public final class RaftNode {
    *     without state, which knows no membership until it receives a snapshot.
    * @param verification {@code VERIFIED} only if this broker cannot have run a replica of the group
    *     before (bootstrap); {@link #getVerificationAt} for the child of a split; {@code EMPTY} if
-   *     state may have existed and is absent; otherwise {@code UNVERIFIED}
+   *     state may have existed and was absent at any time since the last verification; otherwise
+   *     {@code UNVERIFIED}
    */
   public RaftNode(
       int replicaId,
@@ -206,7 +207,10 @@ public final class RaftNode {
     return leader != null && leader.addLearner(replicaId);
   }
 
-  /** Proposes to make a learner a voter; returns false until it is verified and has caught up. */
+  /**
+   * Proposes to make a learner a voter; returns false until it has caught up and reports itself
+   * verified.
+   */
   public boolean promoteLearner(int replicaId) {
     return leader != null && leader.promoteLearner(replicaId);
   }
@@ -316,6 +320,10 @@ public final class RaftNode {
 
   public boolean isVerified() {
     return local.isVerified();
+  }
+
+  public Verification getVerification() {
+    return local.getVerification();
   }
 
   /**

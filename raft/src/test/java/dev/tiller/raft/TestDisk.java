@@ -9,6 +9,10 @@ final class TestDisk {
   final List<Entry> wal = new ArrayList<>();
   long term;
   boolean isRemoved;
+
+  /** The replica accepted a snapshot while it was empty, and has not been verified since. */
+  boolean isMarkedEmpty;
+
   SnapshotMetadata checkpoint = SnapshotMetadata.getDefaultInstance();
   Tombstone tombstone = Tombstone.getDefaultInstance();
 
@@ -20,6 +24,7 @@ final class TestDisk {
     copy.wal.addAll(wal);
     copy.term = term;
     copy.isRemoved = isRemoved;
+    copy.isMarkedEmpty = isMarkedEmpty;
     copy.checkpoint = checkpoint;
     copy.tombstone = tombstone;
     copy.minSnapshot = minSnapshot;

@@ -71,7 +71,7 @@ final class TestReplica implements RaftHost {
     disk = newDisk;
     isRunning = true;
     if (disk.hasCheckpoint()) {
-      createNode(Verification.UNVERIFIED);
+      createNode(disk.isMarkedEmpty ? Verification.EMPTY : Verification.UNVERIFIED);
     }
   }
 
@@ -136,8 +136,9 @@ final class TestReplica implements RaftHost {
               && (RaftNode.requiresReplica(message, disk.tombstone)
                   || (message.body() instanceof VoteRequest && !disk.isRemoved))) {
             // As on a broker, a tombstone explains why the state is absent.
-            createNode(
-                disk.tombstone.getLastIndex() > 0 ? Verification.UNVERIFIED : Verification.EMPTY);
+            boolean isEmpty =
+                disk.tombstone.getLastIndex() == 0 || disk.isRemoved || disk.isMarkedEmpty;
+            createNode(isEmpty ? Verification.EMPTY : Verification.UNVERIFIED);
           }
           if (node != null) {
             node.onMessage(message);
@@ -166,6 +167,7 @@ final class TestReplica implements RaftHost {
     }
     if (!wasVerified && node.isVerified()) {
       cluster.countEvent("verification");
+      disk.isMarkedEmpty = false;
       cluster.checker.onReplicaVerified(id, disk);
     }
     if (!wasLeader && node.getRole() == Role.LEADER) {
@@ -233,7 +235,9 @@ final class TestReplica implements RaftHost {
       return;
     }
     discardState(snapshot);
-    replaceNode(node.getVerificationAt(snapshot.getIndex() + 1));
+    Verification verification = node.getVerificationAt(snapshot.getIndex() + 1);
+    disk.isMarkedEmpty = verification == Verification.EMPTY;
+    replaceNode(verification);
     scheduleInput(
         transferMs,
         () -> {
@@ -262,8 +266,7 @@ final class TestReplica implements RaftHost {
   private void installSnapshot(SnapshotMetadata snapshot) {
     cluster.countEvent("snapshot");
     disk.checkpoint = snapshot;
-    Verification verification = node.getVerificationAt(snapshot.getIndex() + 1);
-    replaceNode(verification == Verification.EMPTY ? Verification.UNVERIFIED : verification);
+    replaceNode(node.getVerificationAt(snapshot.getIndex() + 1));
   }
 
   private void discardState(SnapshotMetadata minSnapshot) {
@@ -280,7 +283,6 @@ final class TestReplica implements RaftHost {
   }
 
   private void createNode(Verification verification) {
-    disk.isRemoved = false;
     node =
         new RaftNode(
             id,

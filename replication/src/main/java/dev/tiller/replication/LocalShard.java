@@ -1,5 +1,8 @@
 package dev.tiller.replication;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.protobuf.ByteString;
 import dev.tiller.raft.Membership;
 import dev.tiller.raft.Memberships;
 import dev.tiller.raft.RaftMessage;
@@ -17,7 +20,9 @@ import dev.tiller.replication.rows.BufferStack;
 import dev.tiller.replication.store.MetadataKind;
 import dev.tiller.replication.store.Records;
 import dev.tiller.shard.KeyRange;
+import dev.tiller.shard.replica.ReplicaManager;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,8 +41,8 @@ final class LocalShard {
   private final SnapshotReceiver snapshotReceiver;
   private @Nullable Replica replica;
 
-  /** What a replica without rows may claim. EMPTY unless their absence is explained. */
-  private Verification statelessVerification = Verification.EMPTY;
+  /** Without rows: includes the range that the shard had when they were skipped or discarded. */
+  private KeyRange skippedRange = new KeyRange(0, 0);
 
   /** The last message that arrived while the shard's first checkpoint was being written. */
   private @Nullable RaftMessage deferredMessage;
@@ -63,17 +68,24 @@ final class LocalShard {
     return (replica != null && replica.rows.isPresent()) || host.directory.isBeingCreated(shardId);
   }
 
-  /** Starts the replica that was found on disk. One without rows starts when a peer calls on it. */
+  /**
+   * Starts the replica that was found on disk. An empty one starts when a peer calls on it. Any
+   * other without rows starts at once, so that the controller removes it if it is no member: no
+   * leader would verify it, and its disk may have been rolled back.
+   */
   void restoreReplica(RecoveredShard recovered) {
-    if (recovered.hasSkippedSplit() || log.getHardState().getTombstone().getLastIndex() > 0) {
-      statelessVerification = Verification.UNVERIFIED;
-    }
+    log.setMarkedEmpty(recovered.isMarkedEmpty());
+    skippedRange = requireNonNullElse(recovered.getSkippedRange(), skippedRange);
+    boolean isAbsenceExplained =
+        recovered.getSkippedRange() != null || log.getHardState().getTombstone().getLastIndex() > 0;
     ShardCheckpoint checkpoint = recovered.getCheckpoint();
     if (checkpoint != null) {
       startReplica(
           new Replica.InitialState(
               checkpoint, recovered.getApplied(), recovered.getBuffers(), recovered.getRaftState()),
           Verification.UNVERIFIED);
+    } else if (isAbsenceExplained && !log.getHardState().getRemoved() && !log.hasLoss()) {
+      startReplica(ShardCheckpoint.getDefaultInstance(), Verification.UNVERIFIED);
     }
   }
 
@@ -83,6 +95,10 @@ final class LocalShard {
       throw new IllegalStateException("shard ID " + shardId + " was used for two shards");
     }
     host.directory.setBeingCreated(shardId, false);
+    log.setRemoved(false);
+    if (verification == Verification.EMPTY) {
+      log.setMarkedEmpty(true);
+    }
     Replica created = startReplica(checkpoint, verification);
     if (deferredMessage != null) {
       created.onRaftMessage(deferredMessage);
@@ -91,17 +107,45 @@ final class LocalShard {
     }
   }
 
-  /** Records that a snapshot of the parent replaces the split that would have created the shard. */
-  void onSplitSkipped(Verification verification) {
-    if (hasRows() || (hasHistory() && statelessVerification != Verification.EMPTY)) {
+  /**
+   * Returns the range that holds every part that was split off after this broker's state of the
+   * shard.
+   */
+  KeyRange getKnownRange() {
+    return replica != null && replica.rows.isPresent() ? replica.rows.getRange() : skippedRange;
+  }
+
+  /**
+   * Records that this broker will never apply the split that created {@code childId}. As an EMPTY
+   * replica the child would count as a lost disk, of which a quorum allows one.
+   *
+   * @param verification what the child would have inherited; not EMPTY
+   */
+  void recordSkippedSplit(
+      int childId, int leaderId, Verification verification, CheckpointBatch batch) {
+    KeyRange range = getKnownRange();
+    batch.put(
+        MetadataKind.SKIPPED_SPLIT.createKey(childId), Records.toRouteRange(range).toByteString());
+    host.metrics.skippedSplits.increment();
+    host.executeOnShardLoop(
+        childId,
+        leaderId,
+        childLoop -> childLoop.shards.getOrAddShard(childId).onSplitSkipped(verification, range));
+  }
+
+  private void onSplitSkipped(Verification verification, KeyRange parentRange) {
+    if (hasRows()
+        || log.getHardState().getRemoved()
+        || (replica != null && replica.node.getVerification() != Verification.EMPTY)) {
       return;
     }
+    skippedRange = parentRange;
+    log.setMarkedEmpty(false);
     // The shard's own snapshot offer can overtake this call, and that transfer can fail. The
     // replica then gets what a restart would give it, so that it does not count as a lost disk.
-    statelessVerification = hasHistory() ? Verification.UNVERIFIED : verification;
-    if (replica != null && !replica.node.isVerified()) {
-      startReplica(ShardCheckpoint.getDefaultInstance(), statelessVerification);
-    }
+    startReplica(
+        ShardCheckpoint.getDefaultInstance(),
+        hasHistory() ? Verification.UNVERIFIED : verification);
   }
 
   /** Replaces the replica by one without a log, whose rows a durable checkpoint describes. */
@@ -116,20 +160,47 @@ final class LocalShard {
   }
 
   /**
+   * Replaces {@code current} by a replica without rows, which waits for a snapshot that is not
+   * older than {@code minSnapshot}. If it is EMPTY, it stays so until it is verified: the snapshot
+   * can come from a stale leader.
+   *
+   * @param range the shard's range at {@code minSnapshot}
+   */
+  void replaceByTombstone(
+      Replica current, SnapshotMetadata minSnapshot, KeyRange range, CheckpointBatch batch) {
+    Verification verification = current.node.getVerificationAt(minSnapshot.getIndex() + 1);
+    ByteString skippedKey = MetadataKind.SKIPPED_SPLIT.createKey(shardId);
+    ByteString emptyKey = MetadataKind.EMPTY_REPLICA.createKey(shardId);
+    if (verification != Verification.EMPTY) {
+      batch.put(skippedKey, Records.toRouteRange(range).toByteString());
+      batch.delete(emptyKey);
+    } else {
+      batch.put(emptyKey, ByteString.EMPTY);
+      if (current.rows.isPresent() || log.getHardState().getRemoved()) {
+        batch.delete(skippedKey);
+      }
+    }
+    skippedRange = range;
+    log.setMarkedEmpty(verification == Verification.EMPTY);
+    log.setRemoved(false);
+    discardReplica(current, minSnapshot, batch);
+    startReplica(ShardCheckpoint.getDefaultInstance(), verification);
+  }
+
+  /**
    * Stops {@code current} and writes its tombstone atomically with the deletion of its rows and
    * with {@code batch}. Until that is durable, a crash brings the replica back with its log,
    * because only a later flush lets the WAL be released.
    */
-  void discardReplica(Replica current, SnapshotMetadata minSnapshot, CheckpointBatch batch) {
+  private void discardReplica(
+      Replica current, SnapshotMetadata minSnapshot, CheckpointBatch batch) {
     current.close();
     replica = null;
     log.discardEntries(current.node.createTombstone(), Records.toCommittedEntry(minSnapshot));
     log.addHardState(batch);
     KeyRange range = current.rows.getRange();
     if (current.rows.isPresent()) {
-      statelessVerification = Verification.UNVERIFIED;
       host.shardStore.deleteShard(batch, shardId, range);
-      batch.delete(MetadataKind.SKIPPED_SPLIT.createKey(shardId));
     }
     host.storage.getWriter().writeBatch(batch);
     if (current.rows.isPresent()) {
@@ -138,8 +209,13 @@ final class LocalShard {
     }
   }
 
-  /** Deletes the replica unless it knows better than a membership that excludes this broker. */
-  boolean removeReplica(long membershipIndex) {
+  /**
+   * Deletes the replica unless it knows better than a membership that excludes this broker. It then
+   * counts as EMPTY: its disk may have been rolled back, and no leader verifies a former member.
+   *
+   * @param memberStartKeys see {@link ReplicaManager#removeReplica}
+   */
+  boolean removeReplica(long membershipIndex, Map<Integer, Long> memberStartKeys) {
     Replica current = replica;
     if (host.directory.isBeingCreated(shardId)) {
       return false;
@@ -154,13 +230,25 @@ final class LocalShard {
       return false;
     }
     snapshotReceiver.abortTransfer();
+    CheckpointBatch batch = new CheckpointBatch();
+    if (current.node.getVerification() != Verification.EMPTY) {
+      memberStartKeys.forEach(
+          (childId, startKey) -> {
+            if (childId != shardId && getKnownRange().contains(startKey)) {
+              recordSkippedSplit(childId, RaftNode.NO_REPLICA, Verification.UNVERIFIED, batch);
+            }
+          });
+    }
+    batch.delete(MetadataKind.SKIPPED_SPLIT.createKey(shardId));
+    log.setRemoved(true);
     if (current.rows.isPresent()) {
-      log.setRemoved(true);
-      discardReplica(current, current.node.getAppliedMetadata(), new CheckpointBatch());
+      discardReplica(current, current.node.getAppliedMetadata(), batch);
       host.directory.releaseRange(current.rows.getRange());
     } else {
       current.close();
       replica = null;
+      log.addHardState(batch);
+      host.storage.getWriter().writeBatch(batch);
     }
     host.directory.publishRemoval(shardId);
     host.metrics.removals.increment();
@@ -179,9 +267,7 @@ final class LocalShard {
       replica.onRaftMessage(message);
     } else if (RaftNode.requiresReplica(message, log.getHardState().getTombstone())
         || (message.body() instanceof VoteRequest && !log.getHardState().getRemoved())) {
-      log.setRemoved(false);
-      startReplica(ShardCheckpoint.getDefaultInstance(), statelessVerification)
-          .onRaftMessage(message);
+      startReplica(ShardCheckpoint.getDefaultInstance(), Verification.EMPTY).onRaftMessage(message);
     }
   }
 
@@ -213,8 +299,10 @@ final class LocalShard {
     loop.sendMessage(receiverId, new ShardMessage.Control(message.setShardId(shardId).build()));
   }
 
+  /** A learner is promoted once it reports its verification, so a restart must not undo that. */
   void sendMessage(int receiverId, RaftMessage message) {
-    loop.sendMessage(receiverId, new ShardMessage.Raft(shardId, message));
+    RaftMessage sent = log.hasStoredLoss() ? message.withVerification(Verification.EMPTY) : message;
+    loop.sendMessage(receiverId, new ShardMessage.Raft(shardId, sent));
   }
 
   void onTick() {
@@ -226,12 +314,9 @@ final class LocalShard {
 
   /** Leaves a tombstone that still votes, and that the leader answers with a snapshot. */
   private void discardDamagedReplica(Replica damaged) {
-    SnapshotMetadata applied = damaged.node.getAppliedMetadata();
-    discardReplica(damaged, applied, new CheckpointBatch());
-    host.directory.releaseRange(damaged.rows.getRange());
-    startReplica(
-        ShardCheckpoint.getDefaultInstance(),
-        damaged.node.getVerificationAt(applied.getIndex() + 1));
+    KeyRange range = damaged.rows.getRange();
+    replaceByTombstone(damaged, damaged.node.getAppliedMetadata(), range, new CheckpointBatch());
+    host.directory.releaseRange(range);
     host.metrics.discardedReplicas.increment();
     LOG.warn("Discarded the damaged replica of shard {}; a healthy quorum has its data", shardId);
   }
@@ -246,8 +331,7 @@ final class LocalShard {
     }
     state.raftState().replayTerm(log.getHardState().getTerm());
     state.raftState().replayTombstone(log.getHardState().getTombstone());
-    boolean hasLostData =
-        log.getHardState().getLostRecords() && verification != Verification.VERIFIED;
+    boolean hasLostData = log.hasLoss() && verification != Verification.VERIFIED;
     Replica started = new Replica(this, state, hasLostData ? Verification.EMPTY : verification);
     replica = started;
     started.start(state.checkpoint().getLeaderId() == loop.getBrokerId());

@@ -266,9 +266,6 @@ final class Replica {
   private void advanceRepairs() {
     followerRepairs.onTick();
     repair.onTick();
-    if (node.isVerified()) {
-      shard.log.clearLoss();
-    }
   }
 
   /** Notes a durable write; returns true if it is the first since {@link #reportFlush}. */
@@ -293,6 +290,9 @@ final class Replica {
         entry = node.pollCommittedEntry()) {
       applyEntry(entry);
       entry.payload().release();
+    }
+    if (shard.log.hasLoss() && node.isVerified()) {
+      shard.log.clearLoss();
     }
     if (node.isTransferringLeadership() || (session != null && session.isSplitting())) {
       deferredAppends.stopDeferring();

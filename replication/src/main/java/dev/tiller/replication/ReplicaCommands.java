@@ -19,6 +19,7 @@ import dev.tiller.storage.checkpoint.CheckpointBatch;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -123,13 +124,14 @@ final class ReplicaCommands implements ReplicaManager {
   }
 
   @Override
-  public CompletableFuture<Boolean> removeReplica(int shardId, long membershipIndex) {
+  public CompletableFuture<Boolean> removeReplica(
+      int shardId, long membershipIndex, Map<Integer, Long> memberStartKeys) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     ReplicaLoop loop = host.loops.get(host.directory.getLoopIndex(shardId));
     loop.eventLoop.execute(
         () -> {
           LocalShard shard = loop.shards.findShard(shardId);
-          if (shard == null || shard.removeReplica(membershipIndex)) {
+          if (shard == null || shard.removeReplica(membershipIndex, memberStartKeys)) {
             host.storage.getWriter().flushStore(() -> result.complete(true));
           } else {
             result.complete(false);

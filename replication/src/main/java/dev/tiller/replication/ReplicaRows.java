@@ -1,5 +1,6 @@
 package dev.tiller.replication;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.Verification;
 import dev.tiller.replication.format.ShardCheckpoint;
@@ -8,6 +9,7 @@ import dev.tiller.replication.rows.BufferStack;
 import dev.tiller.replication.rows.HeldEntries;
 import dev.tiller.replication.rows.WriteBuffer;
 import dev.tiller.replication.store.CheckpointWriter;
+import dev.tiller.replication.store.MetadataKind;
 import dev.tiller.replication.store.RangeVerifier;
 import dev.tiller.replication.store.Records;
 import dev.tiller.replication.store.StoredRanges;
@@ -29,9 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaRows {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaRows.class);
-
-  /** A replica that skips more splits than this treats the oldest children as lost. */
-  private static final int MAX_RECORDED_SPLITS = 64;
 
   private static final int SIZE_ESTIMATE_INTERVAL_TICKS = 50;
 
@@ -183,6 +182,9 @@ final class ReplicaRows {
     host.directory.assignLoop(childId, leaderId);
     host.directory.setBeingCreated(childId, true);
     host.shardStore.putCheckpoint(batch, childId, child);
+    if (verification == Verification.EMPTY) {
+      batch.put(MetadataKind.EMPTY_REPLICA.createKey(childId), ByteString.EMPTY);
+    }
     return () ->
         host.executeOnShardLoop(
             childId,
@@ -208,9 +210,6 @@ final class ReplicaRows {
             .setChildShardId(split.firstChildShardId())
             .setExtraChildCount(split.splitKeys().size() - 1)
             .build());
-    if (splits.size() > MAX_RECORDED_SPLITS) {
-      splits.remove(0);
-    }
     // The old estimate would cause another split; the next tick replaces it.
     storedBytes = 0;
     tickCount = 0;

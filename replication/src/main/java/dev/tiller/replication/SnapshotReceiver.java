@@ -165,23 +165,16 @@ final class SnapshotReceiver {
     }
     transfer = started;
     ShardCheckpoint offered = started.offer.getCheckpoint();
-    long index = offered.getApplied().getIndex();
     CheckpointBatch batch = new CheckpointBatch();
     batch.put(getPartialSnapshotKey(), offered.getRange().toByteString());
     recordSkippedSplits(offered, replica.node, batch);
-    shard.discardReplica(replica, offered.getApplied(), batch);
+    shard.replaceByTombstone(replica, offered.getApplied(), range, batch);
     if (replica.rows.isPresent() && range.end() < oldRange.end()) {
       host.directory.replaceRange(oldRange, List.of(range));
     }
-    shard.startReplica(
-        ShardCheckpoint.getDefaultInstance(), replica.node.getVerificationAt(index + 1));
     return true;
   }
 
-  /**
-   * Gives the children that this broker will never create the verification that they would have
-   * inherited. As EMPTY replicas they would count as lost disks, of which a quorum allows one.
-   */
   private void recordSkippedSplits(ShardCheckpoint offered, RaftNode node, CheckpointBatch batch) {
     long knownIndex =
         Math.max(node.getAppliedIndex(), shard.log.getHardState().getMinSnapshot().getIndex());
@@ -189,13 +182,8 @@ final class SnapshotReceiver {
       Verification verification = node.getVerificationAt(split.getIndex());
       if (split.getIndex() > knownIndex && verification != Verification.EMPTY) {
         for (int offset = 0; offset <= split.getExtraChildCount(); offset++) {
-          int childId = split.getChildShardId() + offset;
-          batch.put(MetadataKind.SKIPPED_SPLIT.createKey(childId), ByteString.EMPTY);
-          host.metrics.skippedSplits.increment();
-          host.executeOnShardLoop(
-              childId,
-              offered.getLeaderId(),
-              loop -> loop.shards.getOrAddShard(childId).onSplitSkipped(verification));
+          shard.recordSkippedSplit(
+              split.getChildShardId() + offset, offered.getLeaderId(), verification, batch);
         }
       }
     }
@@ -256,10 +244,7 @@ final class SnapshotReceiver {
     host.metrics.installedSnapshots.increment();
     long index = checkpoint.getApplied().getIndex();
     RaftNode statelessNode = Objects.requireNonNull(shard.getReplica()).node;
-    Verification verification = statelessNode.getVerificationAt(index + 1);
-    // With rows it is no longer empty, as it would not be after a restart.
-    shard.startReplica(
-        checkpoint, verification == Verification.EMPTY ? Verification.UNVERIFIED : verification);
+    shard.startReplica(checkpoint, statelessNode.getVerificationAt(index + 1));
     LOG.info(
         "Installed a snapshot of shard {} from broker {}: {} bytes in {} ms",
         shard.shardId,

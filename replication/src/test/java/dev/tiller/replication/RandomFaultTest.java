@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -178,7 +179,7 @@ class RandomFaultTest {
           if (members.committed()
               && !members.voterIds().contains(broker.id)
               && !members.learnerIds().contains(broker.id)) {
-            broker.getManager().removeReplica(status.shardId(), members.index());
+            broker.getManager().removeReplica(status.shardId(), members.index(), Map.of());
           }
         }
       }

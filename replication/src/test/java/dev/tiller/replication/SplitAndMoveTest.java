@@ -21,6 +21,7 @@ import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.shard.replica.SplitPoint;
 import dev.tiller.shard.replica.SplitResult;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -216,7 +217,9 @@ class SplitAndMoveTest {
         });
 
     for (TestBroker broker : cluster.listBrokers()) {
-      assertThat(cluster.await(broker.getManager().removeReplica(SHARD_ID, getMembers().index())))
+      assertThat(
+              cluster.await(
+                  broker.getManager().removeReplica(SHARD_ID, getMembers().index(), Map.of())))
           .isEqualTo(!targetIds.contains(broker.id));
     }
     follower.restart();

@@ -8,6 +8,7 @@ import dev.tiller.controller.wire.InternalRequest;
 import dev.tiller.controller.wire.PlannedShard;
 import dev.tiller.controller.wire.ReplicaCommand;
 import dev.tiller.controller.wire.ReplicaReport;
+import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.controller.wire.SplitFailure;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.wire.Failure;
@@ -20,6 +21,8 @@ import dev.tiller.shard.replica.SplitPoint;
 import dev.tiller.shard.replica.SplitResult;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -215,10 +218,23 @@ final class HeartbeatSender {
           replicas.transferLeadership(shardId, command.getTransferLeadershipTo());
       case SPLIT -> splitShard(shardId, command.getSplit());
       case REMOVE_AT_MEMBERSHIP_INDEX ->
-          replicas.removeReplica(shardId, command.getRemoveAtMembershipIndex());
+          replicas.removeReplica(
+              shardId, command.getRemoveAtMembershipIndex(), listMemberStartKeys());
       // A controller of a later release repeats the command until this broker is upgraded.
       case BODY_NOT_SET -> CompletableFuture.completedFuture(false);
     };
+  }
+
+  /** The cache is at least as new as the commands, because their reply has updated it. */
+  private Map<Integer, Long> listMemberStartKeys() {
+    int brokerId = context.membership().getBrokerId();
+    Map<Integer, Long> startKeys = new TreeMap<>();
+    for (ShardRecord shard : context.metadata().getShards()) {
+      if (shard.getRoute().getReplicaIdsList().contains(brokerId)) {
+        startKeys.put(shard.getRoute().getShardId(), shard.getRoute().getStartKey());
+      }
+    }
+    return startKeys;
   }
 
   private CompletableFuture<Boolean> splitShard(int shardId, ReplicaCommand.Split split) {

@@ -30,6 +30,7 @@ public final class ShardLog {
   private HardState hardState;
   private HardState checkpointedHardState = HardState.getDefaultInstance();
   private @Nullable TailRelocation relocation;
+  private boolean isMarkedEmpty;
   private boolean hasStoredLoss;
 
   public ShardLog(
@@ -93,19 +94,34 @@ public final class ShardLog {
     hardState = hardState.toBuilder().setRemoved(isRemoved).build();
   }
 
-  /** Returns whether the durable hard state says that records of this shard were lost. */
+  /** Records whether an {@code EMPTY_REPLICA} record, which the caller writes, is in effect. */
+  public void setMarkedEmpty(boolean isMarked) {
+    isMarkedEmpty = isMarked;
+    hasStoredLoss = hasLoss();
+  }
+
+  /**
+   * Returns whether the replica counts as empty until it is verified, although it may have rows.
+   */
+  public boolean hasLoss() {
+    return isMarkedEmpty || hardState.getLostRecords();
+  }
+
+  /** Returns whether {@link #hasLoss} could be true after a restart. */
   public boolean hasStoredLoss() {
     return hasStoredLoss;
   }
 
   /** Durably records that the replica holds again whatever it lost. */
   public void clearLoss() {
-    if (hardState.getLostRecords()) {
+    if (hasLoss()) {
+      isMarkedEmpty = false;
       hardState = hardState.toBuilder().clearLostRecords().build();
       CheckpointBatch batch = new CheckpointBatch();
       addHardState(batch);
+      batch.delete(MetadataKind.EMPTY_REPLICA.createKey(shardId));
       storage.getWriter().writeBatch(batch);
-      storage.getWriter().flushStore(() -> loop.execute(() -> hasStoredLoss = false));
+      storage.getWriter().flushStore(() -> loop.execute(() -> hasStoredLoss = hasLoss()));
     }
   }
 

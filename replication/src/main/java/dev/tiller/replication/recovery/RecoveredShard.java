@@ -4,6 +4,7 @@ import dev.tiller.raft.Entry;
 import dev.tiller.raft.RecoveredState;
 import dev.tiller.raft.SnapshotMetadata;
 import dev.tiller.replication.format.HardState;
+import dev.tiller.replication.format.RouteRange;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.format.WalRecord;
 import dev.tiller.replication.log.EntryPositions;
@@ -11,6 +12,8 @@ import dev.tiller.replication.log.EntryRecords;
 import dev.tiller.replication.rows.BufferMemory;
 import dev.tiller.replication.rows.BufferStack;
 import dev.tiller.replication.rows.HeldEntries;
+import dev.tiller.replication.store.Records;
+import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.storage.CorruptionException;
 import java.util.ArrayDeque;
@@ -42,7 +45,8 @@ public final class RecoveredShard {
   private SnapshotMetadata.Builder applied = SnapshotMetadata.newBuilder();
   private long unappliedBytes;
   private boolean isApplying = true;
-  private boolean hasSkippedSplit;
+  private @Nullable KeyRange skippedRange;
+  private boolean hasEmptyMarker;
   private boolean mayHaveGap;
 
   /** A record was lost, and no later entry has shown that the log is complete without it. */
@@ -84,9 +88,15 @@ public final class RecoveredShard {
     return positions;
   }
 
-  /** Returns whether a snapshot of the parent made this broker skip the shard's creation. */
-  public boolean hasSkippedSplit() {
-    return hasSkippedSplit;
+  /** Returns the value of the shard's {@code SKIPPED_SPLIT} record, or null if it has none. */
+  public @Nullable KeyRange getSkippedRange() {
+    return skippedRange;
+  }
+
+  /** Returns whether the replica got its rows while it was empty, and is still unverified. */
+  public boolean isMarkedEmpty() {
+    // A snapshot offer can overtake the news that the split was skipped, which then prevails.
+    return hasEmptyMarker && skippedRange == null;
   }
 
   void setHardState(HardState hardState) {
@@ -100,8 +110,12 @@ public final class RecoveredShard {
     applied = checkpoint.getApplied().toBuilder();
   }
 
-  void markSkippedSplit() {
-    hasSkippedSplit = true;
+  void markSkippedSplit(RouteRange range) {
+    skippedRange = Records.toKeyRange(range);
+  }
+
+  void markEmpty() {
+    hasEmptyMarker = true;
   }
 
   long getUnappliedBytes() {

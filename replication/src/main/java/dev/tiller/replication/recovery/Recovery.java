@@ -128,7 +128,11 @@ public final class Recovery implements RecordHandler {
         (shardId, value) ->
             getShard(shardId).setCheckpoint(Records.parseRecord(ShardCheckpoint.parser(), value)));
     MetadataKind.SKIPPED_SPLIT.readShardRecords(
-        store, (shardId, value) -> getShard(shardId).markSkippedSplit());
+        store,
+        (shardId, value) ->
+            getShard(shardId).markSkippedSplit(Records.parseRecord(RouteRange.parser(), value)));
+    MetadataKind.EMPTY_REPLICA.readShardRecords(
+        store, (shardId, value) -> getShard(shardId).markEmpty());
     MetadataKind.LOCAL_RECORD.readRecords(
         store, (name, value) -> localRecords.put(name.toStringUtf8(), value));
     ByteString key = MetadataKind.WAL_POSITION.createKey(ByteString.EMPTY);

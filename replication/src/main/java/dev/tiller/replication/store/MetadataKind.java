@@ -18,12 +18,17 @@ public enum MetadataKind {
   CHECKPOINT(2),
   /** The {@code RouteRange} of a shard whose snapshot is partly written. */
   PARTIAL_SNAPSHOT(3),
-  /** Marks a shard that this broker lacks because it skipped a split, not because it lost data. */
+  /**
+   * Marks a shard whose rows this broker skipped or discarded, and did not lose. The value is a
+   * {@code RouteRange} that includes the shard's range at that time.
+   */
   SKIPPED_SPLIT(4),
   /** A record of the control agent. */
   LOCAL_RECORD(5),
   /** The position before which the WAL is not needed: one unnamed {@code Int64Value}. */
-  WAL_POSITION(6);
+  WAL_POSITION(6),
+  /** Marks a replica that received rows while it was empty, and has not been verified since. */
+  EMPTY_REPLICA(7);
 
   static final byte FIRST_KEY_BYTE = 0;
 

@@ -4,6 +4,7 @@ import dev.tiller.protocol.wire.LoopTimes;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -59,9 +60,13 @@ public interface ReplicaManager {
    *
    * @param membershipIndex the index of a committed membership that excludes this broker. A replica
    *     that knows a later membership that includes it stays.
+   * @param memberStartKeys by shard ID, the start key of each shard whose current members include
+   *     this broker. One that starts within the deleted range comes from a split that this broker
+   *     missed, so its absence does not count as a lost disk.
    * @return whether no replica of the shard remains here
    */
-  CompletableFuture<Boolean> removeReplica(int shardId, long membershipIndex);
+  CompletableFuture<Boolean> removeReplica(
+      int shardId, long membershipIndex, Map<Integer, Long> memberStartKeys);
 
   /**
    * Marks a replica verified because an operator states that its disk lost nothing.
