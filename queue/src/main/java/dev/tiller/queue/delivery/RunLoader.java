@@ -1,6 +1,8 @@
 package dev.tiller.queue.delivery;
 
+import dev.tiller.protocol.DecodedSize;
 import dev.tiller.protocol.WorkCost;
+import dev.tiller.protocol.packed.MessageContent;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyStates;
 import dev.tiller.queue.ordering.KeyTable;
@@ -12,6 +14,7 @@ import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.ValueViews;
 import dev.tiller.transport.buffer.SharedBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +75,10 @@ public final class RunLoader {
     }
     int count = chooseRunLength(entry, maxRunLength);
     List<StoredMessage> messages = reader.borrowMessages(entry, count);
-    if (messages.isEmpty() || countUnheldMessages(messages) < count || !states.findState(entry)) {
+    if (messages.isEmpty()
+        || countUnheldMessages(messages) < count
+        || (count < getMaxCount(entry, maxRunLength) && isUndersized(measureMessages(messages)))
+        || !states.findState(entry)) {
       return null;
     }
     Run run = new Run();
@@ -104,7 +110,8 @@ public final class RunLoader {
     loadingMessageCount += count;
     subscribers.loadingMessageCount += count;
     Run run = new Run();
-    chargeMemory(run, count * getMessageBytes(entry) + maxStateBytes);
+    long reservedBytes = estimateMessageBytes(entry, maxRunLength);
+    chargeMemory(run, reservedBytes + maxStateBytes);
     Operation stateRead = new Operation();
     stateRead.addDependency();
     states.readState(
@@ -115,16 +122,22 @@ public final class RunLoader {
           stateRead.resolveDependency();
         });
     long headSequence = entry.getHeadSequence();
-    readMessages(
-        entry,
-        count,
-        stateRead,
+    Consumer<List<StoredMessage>> onRead =
         messages -> {
           loadingMessageCount -= count;
           subscribers.loadingMessageCount -= count;
           run.messages = entry.getHeadSequence() == headSequence ? messages : List.of();
+          chargeMemory(run, measureMessages(run.messages) - reservedBytes);
+          chargeFlow(entry, Math.max(0, messages.size() - count), 0);
           callback.accept(removeHeldMessages(entry, run));
-        });
+        };
+    int maxCount = getMaxCount(entry, maxRunLength);
+    if (count < maxCount) {
+      new SizedRead(entry, maxCount, messages -> stateRead.start(() -> onRead.accept(messages)))
+          .readMessages();
+    } else {
+      readMessages(entry, count, stateRead, onRead);
+    }
     chargeFlow(entry, count);
   }
 
@@ -154,17 +167,46 @@ public final class RunLoader {
 
   /** Returns an upper bound on the heap of the run that {@link #loadRun} would read. */
   long estimateRunBytes(KeyEntry entry, int maxRunLength) {
-    return chooseRunLength(entry, maxRunLength) * getMessageBytes(entry) + getMaxStateBytes(entry);
+    return estimateMessageBytes(entry, maxRunLength) + getMaxStateBytes(entry);
   }
 
+  private long estimateMessageBytes(KeyEntry entry, int maxRunLength) {
+    long messageBytes = getMessageBytes(entry);
+    return Math.min(
+        getMaxCount(entry, maxRunLength) * messageBytes,
+        Math.max(messageBytes, runtime.sizes.maxRunBytes()));
+  }
+
+  /** Returns the number of messages that fit in a run even if each is as large as the largest. */
   private int chooseRunLength(KeyEntry entry, int maxRunLength) {
-    // A message that has failed travels alone, so that it spends no other message's lease.
-    long maxCount =
-        entry.getFailedAttempts() > 0
-            ? 1
-            : Math.min(
-                maxRunLength, Math.max(1, runtime.sizes.maxRunBytes() / getMessageBytes(entry)));
-    return (int) Math.min(entry.getMessageCount(), maxCount);
+    return Math.min(getMaxCount(entry, maxRunLength), countFittingMessages(entry, 0));
+  }
+
+  private int countFittingMessages(KeyEntry entry, long usedBytes) {
+    return (int) Math.max(1, (runtime.sizes.maxRunBytes() - usedBytes) / getMessageBytes(entry));
+  }
+
+  /** A message that has failed travels alone, so that it spends no other message's lease. */
+  private static int getMaxCount(KeyEntry entry, int maxRunLength) {
+    return (int)
+        Math.min(entry.getMessageCount(), entry.getFailedAttempts() > 0 ? 1 : maxRunLength);
+  }
+
+  /** Returns whether a run of {@code runBytes} is worth another read. */
+  private boolean isUndersized(long runBytes) {
+    return runBytes < runtime.sizes.maxRunBytes() / 2;
+  }
+
+  private static long measureMessages(List<StoredMessage> messages) {
+    long byteCount = 0;
+    for (int index = 0; index < messages.size(); index++) {
+      MessageContent content = messages.get(index).content();
+      byteCount +=
+          MESSAGE_OVERHEAD_BYTES
+              + content.bytes().getLength()
+              + (long) content.getHeaderCount() * DecodedSize.HEADER_BYTES;
+    }
+    return byteCount;
   }
 
   private static long getMessageBytes(KeyEntry entry) {
@@ -202,13 +244,67 @@ public final class RunLoader {
   }
 
   private void chargeFlow(KeyEntry entry, int messageCount) {
-    long costBytes =
-        WorkCost.computeCost(messageCount, (long) messageCount * entry.getMaxMessageBytes());
+    chargeFlow(entry, messageCount, (long) messageCount * entry.getMaxMessageBytes());
+  }
+
+  private void chargeFlow(KeyEntry entry, int messageCount, long byteCount) {
+    long costBytes = WorkCost.computeCost(messageCount, byteCount);
     runtime.flows.getDeliveryFlow(entry.queue.queueId).chargeCost(costBytes);
   }
 
   private void chargeMemory(Run run, long byteCount) {
     run.heapBytes += byteCount;
     runtime.deliveryMemory.addBytes(byteCount);
+  }
+
+  /**
+   * Reads a run in steps, and sizes it by the rows that it finds. The key's bound on its messages
+   * can be far too high, because it stays after the largest one has left.
+   */
+  private final class SizedRead {
+    private final KeyEntry entry;
+    private final long headSequence;
+    private final Consumer<List<StoredMessage>> callback;
+    private final List<StoredMessage> messages = new ArrayList<>();
+    private final int maxCount;
+    private long runBytes;
+    private boolean reading;
+    private boolean suspended;
+
+    SizedRead(KeyEntry entry, int maxCount, Consumer<List<StoredMessage>> callback) {
+      this.entry = entry;
+      this.maxCount = maxCount;
+      this.callback = callback;
+      headSequence = entry.getHeadSequence();
+    }
+
+    /** Loops instead of recursing while the reads finish inline. */
+    void readMessages() {
+      while (messages.size() < maxCount
+          && (messages.isEmpty() || isUndersized(runBytes))
+          && entry.getHeadSequence() == headSequence) {
+        int count = Math.min(maxCount - messages.size(), countFittingMessages(entry, runBytes));
+        reading = true;
+        reader.readMessages(entry, messages.size(), count, this::onMessagesRead);
+        if (reading) {
+          suspended = true;
+          return;
+        }
+      }
+      callback.accept(messages);
+    }
+
+    /** Only a step of one message can exceed the run's size. */
+    private void onMessagesRead(List<StoredMessage> stepMessages) {
+      runBytes += measureMessages(stepMessages);
+      if (messages.isEmpty() || runBytes <= runtime.sizes.maxRunBytes()) {
+        messages.addAll(stepMessages);
+      }
+      reading = false;
+      if (suspended) {
+        suspended = false;
+        readMessages();
+      }
+    }
   }
 }
