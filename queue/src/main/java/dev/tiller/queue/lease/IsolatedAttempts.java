@@ -1,7 +1,5 @@
 package dev.tiller.queue.lease;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tiller.protocol.wire.AcquireIsolationLock;
 import dev.tiller.protocol.wire.IsolationClaim;
 import dev.tiller.protocol.wire.QueueDescriptor;
@@ -35,6 +33,9 @@ public final class IsolatedAttempts {
   /** A request that times out occupies a consumer's credit, so it is seldom repeated. */
   private static final int FAILURE_BACKOFF_MS = 4 * LOCK_TIMEOUT_MS;
 
+  /** The time in which as many keys return from their backoff as the waiting list holds. */
+  private static final int REFILL_TIME_MS = 1024;
+
   private static final class Claim {
     final KeyEntry entry;
     final String caller;
@@ -62,6 +63,9 @@ public final class IsolatedAttempts {
     @Nullable KeyEntry holder;
     @Nullable Claim claim;
     long retryAtMs = Long.MIN_VALUE;
+
+    /** When the backoff of the last key that found the waiting list full ends. */
+    long lastReturnMs = Long.MIN_VALUE;
 
     boolean isFree(long nowMs) {
       return holder == null && claim == null && nowMs >= retryAtMs;
@@ -221,11 +225,11 @@ public final class IsolatedAttempts {
     }
     // Unlike a suspended key, a key in backoff can leave memory. A purge may have emptied it.
     if (isIsolated(entry)) {
-      editor.startBackoff(
-          entry,
-          turn.holder == null
-              ? FAILURE_BACKOFF_MS
-              : requireNonNull(turn.holder.getLease()).getGrantedDurationMs());
+      // The keys return one by one, which keeps the waiting list filled at a bounded cost.
+      long nowMs = runtime.loop.getMonotonicMs();
+      long spacingMs = Math.max(1, REFILL_TIME_MS / maxWaitingKeys);
+      turn.lastReturnMs = Math.max(turn.lastReturnMs + spacingMs, nowMs + retryIntervalMs);
+      editor.startBackoff(entry, turn.lastReturnMs - nowMs);
     }
     keys.resumeKey(entry);
   }
