@@ -7,8 +7,12 @@ import static dev.tiller.queue.TestWorker.getBodies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.ShardAdminRequest;
+import dev.tiller.protocol.wire.ShardAdminResponse;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.testsupport.PackedForms;
 import dev.tiller.testsupport.RecordingCall;
@@ -84,6 +88,27 @@ class PagingTest {
     assertThat(cluster.metrics.spilledKeys.count()).isPositive();
     assertThat(cluster.getShard(DISPATCH).countRows(Tables.KEY)).isZero();
     assertThat(cluster.getShard(DISPATCH).countRows(Tables.MESSAGE)).isZero();
+  }
+
+  @Test
+  void pagingContinuesAfterARedriveOfTheResidentKeys() {
+    TestCluster cluster = new TestCluster(TINY_SIZES, 1 << 20);
+    cluster.sendToKeys(DISPATCH, "k", KEY_COUNT, 0);
+    cluster.failOver(DISPATCH);
+    ShardAdminRequest.Builder request = ShardAdminRequest.newBuilder();
+    request.getRedriveMessagesBuilder().setTargetQueueId(TestCluster.BILLING);
+    request.getCursorBuilder().setRouteKey(RouteKeys.getQueueStart(DISPATCH));
+    int movedCount = 0;
+    while (movedCount < KEY_COUNT / 2) {
+      RecordingCall step = cluster.submitRequest(0, Request.newBuilder().setShardAdmin(request));
+      cluster.loop.advanceMs(100);
+      ShardAdminResponse response = step.getFinalResponse().getShardAdmin();
+      movedCount += response.getRedriveProgress().getMovedCount();
+      request.setCursor(response.getNextCursor());
+    }
+
+    assertThat(cluster.subscribeWorker(DISPATCH, 1).drainMessages())
+        .hasSize(KEY_COUNT - movedCount);
   }
 
   @Test

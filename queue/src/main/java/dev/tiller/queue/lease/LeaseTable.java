@@ -171,7 +171,10 @@ public final class LeaseTable {
   /** Deletes old revocations if that is due. */
   public void onTick() {
     publishMetrics();
-    revocations.trimIfDue(() -> Math.min(index.findMinToken(), metadata.getRow().getNextToken()));
+    // The horizon must not pass a live lease that is not yet in memory.
+    if (keys.hasLoadedAllLeases()) {
+      revocations.trimIfDue(() -> Math.min(index.findMinToken(), metadata.getRow().getNextToken()));
+    }
   }
 
   /** Adds the changes since the last call to the broker's meters. */

@@ -35,6 +35,7 @@ public final class KeyTable {
   private final KeyIndex index;
   private final RowEncoder encoder = new RowEncoder();
   private List<KeyEntry> dirtyEntries = new ArrayList<>();
+  private boolean timersResumed;
 
   /** Creates an empty cache. */
   public KeyTable(ShardRuntime runtime, ShardMetadata metadata, KeyListener listener) {
@@ -51,9 +52,14 @@ public final class KeyTable {
     return queues;
   }
 
-  /** Returns whether a lease or a backoff depends on the progress of the shard clock. */
+  /** Returns whether every lease is in memory, those of earlier leaders included. */
+  public boolean hasLoadedAllLeases() {
+    return timersResumed;
+  }
+
+  /** Returns whether a lease or a backoff may depend on the progress of the shard clock. */
   public boolean hasDeadlines() {
-    return !timers.isEmpty() || pager.hasDeferredQueues();
+    return !timersResumed || !timers.isEmpty() || pager.hasDeferredQueues();
   }
 
   /**
@@ -168,16 +174,24 @@ public final class KeyTable {
       entry.inReadyList &= entry.messageCount > 0;
       releaseKey(entry);
     }
+    if (!purgedEntries.isEmpty()) {
+      // No grant asks for the next page once the ready list is empty.
+      pager.requestPageIfNeeded(purgedEntries.get(0).queue);
+    }
   }
 
-  /** Starts to load, in the background, the keys whose timers earlier leaders left. */
+  /** Keeps the shard clock running, and loads the keys whose timers earlier leaders left. */
   public void resumeTimers() {
+    metadata.getClock().startLogging(this::hasDeadlines);
     // A new leader's first reads are left to its clients.
     runtime.scheduleTask(
         runtime.timing.tickMs(),
-        () ->
-            new KeySweep(runtime, metadata, this, runtime.range)
-                .start(() -> metadata.getRow().setStuckKeysIndexed(true)));
+        () -> new KeySweep(runtime, metadata, this, runtime.range).start(this::onTimersResumed));
+  }
+
+  private void onTimersResumed() {
+    metadata.getRow().setStuckKeysIndexed(true);
+    timersResumed = true;
   }
 
   /** Reports every parked key of a queue to the listener again, in the background. */

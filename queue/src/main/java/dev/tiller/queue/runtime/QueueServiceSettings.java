@@ -15,9 +15,10 @@ public record QueueServiceSettings(
   /**
    * Intervals.
    *
-   * @param reconnectGraceMs how long a new leader keeps the shard clock stopped, at most
-   * @param tickMs how often the shard clock is logged while deadlines exist, and how often the
-   *     shard checks for deleted queues and rows to trim
+   * @param reconnectGraceMs by how much a change of the leader extends a lease at most, beyond the
+   *     time without a leader
+   * @param tickMs how often the shard checks for deleted queues and rows to trim. While deadlines
+   *     exist, it logs its clock twice as often.
    * @param revocationRetentionMs how long a retried commit gets a definite answer, at least
    * @param sessionRetentionMs how long an idle anonymous session is kept, at least
    * @param splitTimeoutMs how long a split pauses requests for an outbox that makes no progress. It

@@ -7,18 +7,11 @@ import dev.tiller.shard.RowKey;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The shard's counters, secret and clock: one row, which every batch rewrites.
- *
- * <p>The shard clock continues from its last logged value, so it stands still while the shard has
- * no leader. A new leader keeps it stopped for a reconnect grace that is no longer than the clock
- * has run since the previous grace, so repeated elections cannot stop it for good.
- */
+/** The shard's counters, secret and clock: one row, which every batch rewrites. */
 public final class ShardMetadata {
   private final ShardRuntime runtime;
   private final ShardRow.Builder row;
-  private final long startClockMs;
-  private final long graceEndMs;
+  private final ShardClock clock;
 
   /** Continues from the stored row, or starts a new shard if {@code value} is null. */
   public ShardMetadata(ShardRuntime runtime, @Nullable ByteString value) {
@@ -27,11 +20,7 @@ public final class ShardMetadata {
         value == null
             ? createFirstRow(runtime.random)
             : RowCodec.parseRow(ShardRow.parser(), value).toBuilder();
-    startClockMs = row.getClockMs();
-    long graceMs =
-        Math.min(runtime.timing.reconnectGraceMs(), startClockMs - row.getLastGraceClockMs());
-    graceEndMs = runtime.loop.getMonotonicMs() + graceMs;
-    row.setLastGraceClockMs(startClockMs);
+    clock = new ShardClock(runtime, row);
     runtime.metrics.currentParkedKeys.add(row.getParkedKeyCount());
     runtime.addStopAction(() -> runtime.metrics.currentParkedKeys.add(-row.getParkedKeyCount()));
   }
@@ -52,9 +41,13 @@ public final class ShardMetadata {
     runtime.metrics.currentParkedKeys.add(delta);
   }
 
+  public ShardClock getClock() {
+    return clock;
+  }
+
   /** Returns the shard clock. */
   public long getClockMs() {
-    return startClockMs + Math.max(0, runtime.loop.getMonotonicMs() - graceEndMs);
+    return clock.getClockMs();
   }
 
   /**
@@ -72,9 +65,7 @@ public final class ShardMetadata {
 
   /** Returns the real time until the shard clock reaches {@code clockMs}. */
   public long getDelayMs(long clockMs) {
-    return clockMs <= startClockMs
-        ? 0
-        : graceEndMs + (clockMs - startClockMs) - runtime.loop.getMonotonicMs();
+    return clock.getDelayMs(clockMs);
   }
 
   /** Returns a number that neither this shard nor a shard that it was split from has used. */
@@ -93,7 +84,7 @@ public final class ShardMetadata {
 
   /** Writes the row to the open batch. */
   public void writeRow() {
-    row.setClockMs(getClockMs());
+    clock.logClock();
     runtime.store.put(getRowKey(runtime.range.start()), row.build().toByteString());
   }
 
