@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GrowthLimitTest {
   /** More than a queue's allowance. */
@@ -84,6 +85,20 @@ class GrowthLimitTest {
   }
 
   @Test
+  void refusalNamesTheQueueThatBlocksTheStream() {
+    assertThat(commitToOtherQueueBehindDeferral().getFinalResponse().getFailure().getDetail())
+        .contains("behind those for queue \"billing\"");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A stream has one watermark, so no record can overtake a deferred one",
+      withExceptions = AssertionError.class)
+  void outputsForAnotherQueueOvertakeADeferredTransfer() {
+    assertCommitted(commitToOtherQueueBehindDeferral());
+  }
+
+  @Test
   void deletionEndsADeferralEvenIfTheReserveStaysExhausted() {
     deferTransferToBilling();
 
@@ -130,6 +145,15 @@ class GrowthLimitTest {
         cluster.submitRequest(
             routeKey,
             Request.newBuilder().setOpenSession(OpenSession.newBuilder().setSession(id))));
+  }
+
+  private RecordingCall commitToOtherQueueBehindDeferral() {
+    int emptyQueueId = BILLING + 1;
+    cluster.catalog.putQueue(emptyQueueId, "empty");
+    Grant grant = deferTransferToBilling();
+    return cluster
+        .subscribeWorker(DISPATCH, 0)
+        .commit(grant, createMessage(emptyQueueId, "o", "x"));
   }
 
   /** Leaves the output "decided" in an outbox, and returns another grant of the same shard. */

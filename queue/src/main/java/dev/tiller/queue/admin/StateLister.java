@@ -10,7 +10,6 @@ import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.ScanResult;
-import java.util.Iterator;
 
 /** Lists a queue's states. Like a read of one state, it reveals no commit that is incomplete. */
 public final class StateLister {
@@ -50,17 +49,14 @@ public final class StateLister {
       call.response.addStatesBuilder().setKey(row.key().suffix()).setState(row.value());
     }
     call.setNextCursor(page.nextKey(), RouteKeys.getQueueEnd(call.getQueueId()));
-    respondWhenOutputsStored(call, page.rows().iterator());
-  }
-
-  private void respondWhenOutputsStored(AdminCall call, Iterator<Row> rows) {
-    while (rows.hasNext()) {
-      RowKey owner = rows.next().key().withTable(Tables.KEY);
-      if (outbox.hasRecords(owner)) {
-        outbox.answerWhenStored(owner, call.call, () -> respondWhenOutputsStored(call, rows));
-        return;
-      }
-    }
-    call.respond();
+    // A key without a row counts too: an incomplete commit may have deleted its state.
+    RowKey nextKey = page.nextKey();
+    outbox.answerWhenRangeStored(
+        call.getCursorKey(Tables.KEY),
+        nextKey == null
+            ? RowKey.of(Tables.KEY, runtime.getQueueRange(call.getQueueId()).end())
+            : nextKey.withTable(Tables.KEY),
+        call.call,
+        call::respond);
   }
 }

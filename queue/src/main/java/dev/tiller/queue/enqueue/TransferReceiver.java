@@ -162,8 +162,9 @@ public final class TransferReceiver {
           "afterPosition %d is above the watermark %d"
               .formatted(header.afterPosition(), source.getWatermark()));
     } else if (growth.shouldDeferTransfer(records, source.getWatermark())) {
-      call.respond(
-          Response.newBuilder().setTransfer(TransferResponse.newBuilder().setDeferred(true)));
+      TransferResponse.Builder response = TransferResponse.newBuilder().setDeferred(true);
+      records.forEach(record -> reportIfOutOfSpace(record.message().routeKey(), response));
+      call.respond(Response.newBuilder().setTransfer(response));
     } else {
       runtime.respondAfterCommit(call, storeRecords(header, records, source));
     }
@@ -239,6 +240,11 @@ public final class TransferReceiver {
     if (admission.findRefusalReason(routeKey) != null) {
       response.addRefusingQueueIds(queueId);
     }
+    reportIfOutOfSpace(routeKey, response);
+  }
+
+  private void reportIfOutOfSpace(long routeKey, TransferResponse.Builder response) {
+    int queueId = RouteKeys.getQueueId(routeKey);
     if (growth.isOutOfSpace(routeKey) && !response.getOutOfSpaceQueueIdsList().contains(queueId)) {
       response.addOutOfSpaceQueueIds(queueId);
     }

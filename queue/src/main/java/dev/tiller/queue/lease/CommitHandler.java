@@ -6,6 +6,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.packed.CommitView;
 import dev.tiller.protocol.packed.LeaseView;
+import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.CommitResult;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
@@ -149,7 +150,7 @@ public final class CommitHandler {
       outbox.answerWhenCommittedAndStored(entry, call, () -> answerDuplicate(call));
       return;
     }
-    if (isComputedFromReplacedState(commit, lease)) {
+    if (isComputedFromReplacedState(entry, commit, lease)) {
       refuseStaleState(call, entry);
       return;
     }
@@ -165,9 +166,7 @@ public final class CommitHandler {
     if (growth.shouldRefuseCommit(entry, lease, commit)) {
       runtime.failAfterCommit(
           call,
-          Failures.create(
-              FailureCode.OVERLOADED,
-              "the disk is full: the commit's outputs or state would grow a queue further"));
+          Failures.create(FailureCode.OVERLOADED, describeFullDisk(call.getPrincipal(), commit)));
       return;
     }
     if (isOutboxFull(entry, commit)) {
@@ -180,6 +179,17 @@ public final class CommitHandler {
     outbox.answerWhenCommittedAndStored(entry, call, createReply(call));
   }
 
+  private String describeFullDisk(Principal principal, CommitView commit) {
+    for (MessageView output : commit.outputs()) {
+      int queueId = outbox.findBlockingQueueId(output.routeKey());
+      if (queueId != 0) {
+        return "the disk is full: the commit's outputs would wait behind those for queue %s, which must be consumed or purged first"
+            .formatted(runtime.describeQueue(principal, queueId));
+      }
+    }
+    return "the disk is full: the commit's outputs or state would grow a queue further";
+  }
+
   private boolean isOutboxFull(KeyEntry entry, CommitView commit) {
     OutboxMemory memory = outbox.getMemory();
     return memory.isNearlyFull()
@@ -187,8 +197,11 @@ public final class CommitHandler {
             .anyMatch(output -> memory.isRefusingRecord(entry.getRowKey(), output.routeKey()));
   }
 
-  private static boolean isComputedFromReplacedState(CommitView commit, Lease lease) {
+  /** A lease of data format 1 reports a change after any commit, even in a queue without states. */
+  private static boolean isComputedFromReplacedState(
+      KeyEntry entry, CommitView commit, Lease lease) {
     return lease.isStateChanged()
+        && entry.queue.getCounts().getHasStates()
         && !commit.chainedState()
         && commit.changesState()
         && commit.firstIndex() == lease.getCommittedCount();
@@ -202,7 +215,7 @@ public final class CommitHandler {
         call,
         Failures.create(
             FailureCode.LEASE_EXPIRED,
-            "an earlier message of the key has replaced the state that this delivery carried, so"
+            "an earlier commit of the run may have replaced the state that this delivery carried, so"
                 + " the message is delivered again with the current state; a worker that passes"
                 + " the state from each message to the next sets chained_state"));
   }

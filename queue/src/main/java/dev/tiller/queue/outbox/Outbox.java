@@ -175,6 +175,20 @@ public final class Outbox {
     }
   }
 
+  /** Like {@link #answerWhenStored} for the owners from {@code from} to before {@code to}. */
+  public void answerWhenRangeStored(RowKey from, RowKey to, Call call, Runnable answer) {
+    List<WaiterList> completions =
+        incompleteGroups.values().stream()
+            .filter(
+                group ->
+                    group.owner != null
+                        && group.owner.compareTo(from) >= 0
+                        && group.owner.compareTo(to) < 0)
+            .map(group -> group.waiters)
+            .toList();
+    waitingReplies.addReply(call, completions, answer);
+  }
+
   /** Like {@link #answerWhenStored} for all present records. */
   public void answerWhenAllStored(Call call, Runnable answer) {
     waitingReplies.addReply(
@@ -220,6 +234,11 @@ public final class Outbox {
    */
   public boolean isDestinationOutOfSpace(long routeKey) {
     return (hasOutOfSpaceReport || runtime.store.isDiskFull()) && sender.isOutOfSpace(routeKey);
+  }
+
+  /** Returns the queue whose deferred records block those for {@code routeKey}, or 0. */
+  public int findBlockingQueueId(long routeKey) {
+    return runtime.range.contains(routeKey) ? 0 : sender.findBlockingQueueId(routeKey);
   }
 
   void onDestinationOutOfSpace() {

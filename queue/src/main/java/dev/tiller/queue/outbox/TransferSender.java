@@ -89,6 +89,11 @@ final class TransferSender {
     return stream != null && stream.isOutOfSpace(RouteKeys.getQueueId(routeKey));
   }
 
+  int findBlockingQueueId(long routeKey) {
+    TransferStream stream = findStream(routeKey);
+    return stream == null ? 0 : stream.getBlockingQueueId();
+  }
+
   private @Nullable TransferStream findStream(long routeKey) {
     ShardLocation destination = runtime.router.getTable().findShard(routeKey);
     if (destination == null) {

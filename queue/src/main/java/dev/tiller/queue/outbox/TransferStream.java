@@ -50,6 +50,8 @@ final class TransferStream {
   /** The destination refused a transfer for lack of space, and records have waited since. */
   private boolean isDeferred;
 
+  private int blockingQueueId;
+
   /** Waiting for the rows of the next transfer, or for a retry. */
   private boolean paused;
 
@@ -82,6 +84,11 @@ final class TransferStream {
 
   int getRecordCount() {
     return unsentRecords.size() + sentRecords.size();
+  }
+
+  /** Returns the queue for which the destination has deferred a transfer, or 0. */
+  int getBlockingQueueId() {
+    return isDeferred ? blockingQueueId : 0;
   }
 
   boolean hasBacklog() {
@@ -193,6 +200,8 @@ final class TransferStream {
             onTransferFailed();
           } else if (response.getTransfer().getDeferred()) {
             isDeferred = true;
+            blockingQueueId =
+                response.getTransfer().getOutOfSpaceQueueIdsList().stream().findFirst().orElse(0);
             outbox.onDestinationOutOfSpace();
             onTransferFailed();
           } else {

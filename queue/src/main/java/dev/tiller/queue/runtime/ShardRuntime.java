@@ -197,12 +197,15 @@ public final class ShardRuntime {
         : Failures.create(
             FailureCode.PERMISSION_DENIED,
             "\"%s\" lacks the %s right on queue %s"
-                .formatted(
-                    principal.getName(),
-                    right,
-                    principal.canSeeQueue(queue.getName())
-                        ? "\"" + queue.getName() + "\""
-                        : queueId));
+                .formatted(principal.getName(), right, describeQueue(principal, queueId)));
+  }
+
+  /** Returns a queue's name in quotes if {@code principal} may know it, and otherwise its ID. */
+  public String describeQueue(Principal principal, int queueId) {
+    QueueDescriptor queue = catalog.findQueue(queueId);
+    return queue != null && principal.canSeeQueue(queue.getName())
+        ? "\"" + queue.getName() + "\""
+        : Integer.toString(queueId);
   }
 
   /** Does {@link #checkAccess} for a read of state, which either of two rights allows. */
