@@ -106,6 +106,8 @@ final class RowExchange {
         request.getStartKey(), page.limitReached() ? page.getResumeKey() : getEndKey(request));
     received.forEach(row -> batch.put(row.key(), row.value()));
     rows.writeCheckpoint();
+    // A held insertion that was omitted would cancel the deletion of the row that is stored here.
+    rows.heldEntries.discardEntries();
     storage.getWriter().writeBatch(batch);
     return true;
   }
