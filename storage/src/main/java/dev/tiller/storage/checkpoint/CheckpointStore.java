@@ -7,7 +7,7 @@ import dev.tiller.storage.StorageException;
 
 /**
  * An ordered key-value store for rows that outlive the write-ahead log. Keys that start with the
- * byte 0xff are reserved.
+ * byte 0xfd or 0xff are reserved. No damaged row makes keys on both sides of 0xfd unreadable.
  *
  * <p>Methods are thread-safe and block, so event loops must not call them. They throw {@link
  * CorruptionException} for damaged data, {@link OutOfSpaceException} on a full volume, and {@link

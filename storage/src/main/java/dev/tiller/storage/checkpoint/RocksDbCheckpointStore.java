@@ -58,6 +58,12 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
 
   private static final String DAMAGE_MARKER_FILE = "DAMAGED";
 
+  /**
+   * Every write repeats this row, so every table file has it. Its key fills a data block, so the
+   * keys that follow it start another.
+   */
+  private static final CheckpointBatch BLOCK_SEPARATOR = createBlockSeparator();
+
   private final Path directory;
   private final AtomicBoolean isDamaged;
   private final RocksDbOptions options;
@@ -126,11 +132,21 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     }
   }
 
+  private static CheckpointBatch createBlockSeparator() {
+    byte[] key = new byte[RocksDbOptions.DATA_BLOCK_BYTES];
+    key[0] = (byte) 0xfd;
+    CheckpointBatch batch = new CheckpointBatch();
+    batch.put(unsafeWrap(key), ByteString.EMPTY);
+    return batch;
+  }
+
   private void loadSizeSample() {
     try {
       CheckpointBatch sampleUpdates = new CheckpointBatch();
       sizeSample = SizeSampleLoader.loadSample(this, sampleUpdates);
-      writeBatches(sampleUpdates);
+      if (!sampleUpdates.isEmpty()) {
+        writeBatches(sampleUpdates, BLOCK_SEPARATOR);
+      }
     } catch (CorruptionException e) {
       // The other rows are still usable, and the store's replacement gets a complete sample.
       sizeSample = new SizeSample();
@@ -144,7 +160,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   public void write(CheckpointBatch batch) {
     synchronized (encoder) {
       sizeSample.recordBatch(batch, unwrittenSampleUpdates);
-      writeBatches(batch, unwrittenSampleUpdates);
+      writeBatches(batch, unwrittenSampleUpdates, BLOCK_SEPARATOR);
       unwrittenSampleUpdates = new CheckpointBatch();
     }
   }

@@ -19,6 +19,8 @@ import org.rocksdb.TickerType;
 
 /** Owns the native objects that configure one RocksDB instance, and must outlive it. */
 final class RocksDbOptions implements AutoCloseable {
+  static final int DATA_BLOCK_BYTES = 4096;
+
   private static final int MEMTABLE_COUNT = 3;
   private static final int CACHE_SHARD_BITS = 3;
   private static final double CACHE_METADATA_FRACTION = 0.8;
@@ -94,6 +96,7 @@ final class RocksDbOptions implements AutoCloseable {
         .setBlobGarbageCollectionForceThreshold(BLOB_GARBAGE_FRACTION)
         .setTableFormatConfig(
             new BlockBasedTableConfig()
+                .setBlockSize(DATA_BLOCK_BYTES)
                 .setBlockCache(cache)
                 .setFilterPolicy(filter)
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
