@@ -2,7 +2,9 @@ package dev.tiller.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tiller.storage.checkpoint.CheckpointSnapshot;
 import dev.tiller.storage.checkpoint.CheckpointStore;
+import dev.tiller.storage.checkpoint.ReadOnlyRocksDbStore;
 import dev.tiller.storage.checkpoint.RocksDbCheckpointStore;
 import dev.tiller.storage.checkpoint.RocksDbSettings;
 import dev.tiller.storage.file.FileSystem;
@@ -42,6 +44,7 @@ public final class DataDirectory implements AutoCloseable {
   private final Path root;
   private final Path store;
   private final FileChannel lockChannel;
+  private boolean isPreparedForWrites;
 
   private DataDirectory(Path root, FileChannel lockChannel) {
     this.root = root;
@@ -60,7 +63,7 @@ public final class DataDirectory implements AutoCloseable {
         DataDirectory directory = new DataDirectory(root, lockChannel);
         directory.acquireLock();
         directory.createStoreIfAbsent();
-        directory.getStoreReplacement().recoverFromCrash();
+        directory.getStoreReplacement().completeInstallation();
         return directory;
       } catch (IOException | RuntimeException e) {
         lockChannel.close();
@@ -90,11 +93,24 @@ public final class DataDirectory implements AutoCloseable {
     return new LocalFileSystem(resolveComponent(WAL_DIRECTORY), false);
   }
 
-  /** Opens the checkpoint store, which the caller closes before this directory. */
+  /** Verifies the format version and opens the checkpoint store, without changing any file. */
+  public CheckpointSnapshot openReadOnlyStore() {
+    readFormatVersion();
+    return ReadOnlyRocksDbStore.open(resolveComponent(CHECKPOINT_DIRECTORY));
+  }
+
+  /**
+   * Opens the checkpoint store, which the caller closes before this directory. It deletes the files
+   * that the store does not list, and must precede the first write to the log.
+   */
   public CheckpointStore openCheckpointStore(RocksDbSettings settings, MeterRegistry registry) {
-    Path directory = resolveComponent(CHECKPOINT_DIRECTORY);
     return BallastFile.runWithReleasedSpace(
-        root.resolve("ballast"), () -> RocksDbCheckpointStore.open(directory, settings, registry));
+        root.resolve("ballast"),
+        () -> {
+          prepareForWrites();
+          return RocksDbCheckpointStore.open(
+              resolveComponent(CHECKPOINT_DIRECTORY), settings, registry);
+        });
   }
 
   /** Returns the total size of the directory's volume. */
@@ -163,12 +179,21 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   private Path resolveComponent(String name) {
-    upgradeFormatVersion();
     return requireExisting(store.resolve(name));
   }
 
-  /** Precedes every write, so that an earlier release refuses data that it would misread. */
-  private void upgradeFormatVersion() {
+  /** Raises the format version, so that an earlier release refuses data that it would misread. */
+  private void prepareForWrites() {
+    if (readFormatVersion() < FORMAT_VERSION) {
+      writeFormatVersion(store);
+    }
+    if (!isPreparedForWrites) {
+      getStoreReplacement().deleteUnusedStores();
+      isPreparedForWrites = true;
+    }
+  }
+
+  private int readFormatVersion() {
     Path path = requireExisting(store.resolve(FORMAT_FILE));
     String line = readText(path);
     Matcher matcher = FORMAT_PATTERN.matcher(line);
@@ -181,9 +206,7 @@ public final class DataDirectory implements AutoCloseable {
           "%s has format version %d; this release reads %d to %d"
               .formatted(root, version, MIN_FORMAT_VERSION, FORMAT_VERSION));
     }
-    if (version < FORMAT_VERSION) {
-      writeFormatVersion(store);
-    }
+    return version;
   }
 
   private static void writeFormatVersion(Path directory) {

@@ -49,13 +49,17 @@ public final class StoreReplacement {
     deleteDurably(oldDirectory);
   }
 
-  /** Completes an interrupted installation, or deletes a replacement that was not installed. */
-  void recoverFromCrash() throws IOException {
+  /** Completes an installation that a crash has interrupted. */
+  void completeInstallation() throws IOException {
     if (Files.notExists(directory) && Files.exists(oldDirectory) && Files.exists(newDirectory)) {
       renameDurably(newDirectory, directory);
     }
+  }
+
+  /** Deletes the replacement or the replaced store that an earlier process has left. */
+  void deleteUnusedStores() {
     if (Files.exists(directory)) {
-      syncParent();
+      // It syncs the parent, so an installation is durable before the replaced store is deleted.
       deleteDurably(newDirectory);
       deleteReplacedStore();
     }

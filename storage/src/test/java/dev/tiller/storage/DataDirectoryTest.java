@@ -46,12 +46,12 @@ class DataDirectoryTest {
     try (DataDirectory directory = DataDirectory.open(root)) {
       Path formatFile = root.resolve("store/format");
       Files.writeString(formatFile, DataDirectory.formatVersionLine(3));
-      assertThatThrownBy(directory::openWalFileSystem)
+      assertThatThrownBy(directory::openReadOnlyStore)
           .isExactlyInstanceOf(StorageException.class)
           .hasMessageContaining("format version 3");
 
       Files.writeString(formatFile, DataDirectory.formatVersionLine(1).replace(" 1 ", " 3 "));
-      assertThatThrownBy(directory::openWalFileSystem).isInstanceOf(CorruptionException.class);
+      assertThatThrownBy(directory::openReadOnlyStore).isInstanceOf(CorruptionException.class);
     }
   }
 
@@ -61,8 +61,10 @@ class DataDirectoryTest {
       Path formatFile = root.resolve("store/format");
       Files.writeString(formatFile, DataDirectory.formatVersionLine(1));
 
-      directory.openWalFileSystem();
+      directory.openReadOnlyStore().close();
+      assertThat(formatFile).hasContent(DataDirectory.formatVersionLine(1));
 
+      directory.openCheckpointStore(RocksDbSettings.DEFAULTS, new SimpleMeterRegistry()).close();
       assertThat(formatFile).hasContent(DataDirectory.formatVersionLine(2));
     }
   }
@@ -74,7 +76,7 @@ class DataDirectoryTest {
       Files.delete(root.resolve("store/format"));
     }
     try (DataDirectory directory = DataDirectory.open(root)) {
-      assertThatThrownBy(directory::openWalFileSystem)
+      assertThatThrownBy(directory::openReadOnlyStore)
           .isInstanceOf(CorruptionException.class)
           .hasMessageContaining("is missing");
 
@@ -112,7 +114,10 @@ class DataDirectoryTest {
     Files.createDirectories(store.resolve(originalName).resolve("original"));
     Files.createDirectories(store.resolve(replacementName).resolve("replacement"));
 
-    DataDirectory.open(root).close();
+    try (DataDirectory directory = DataDirectory.open(root)) {
+      assertThat(store.toFile().list()).hasSize(2);
+      directory.getStoreReplacement().deleteUnusedStores();
+    }
 
     assertThat(store.toFile().list()).containsExactly("checkpoint");
     assertThat(store.resolve("checkpoint").toFile().list()).containsExactly(expectedContent);

@@ -3,6 +3,7 @@ package dev.tiller.broker.server;
 import dev.tiller.broker.BrokerSettings;
 import dev.tiller.replication.store.HostStorage;
 import dev.tiller.storage.DataDirectory;
+import dev.tiller.storage.checkpoint.CheckpointSnapshot;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.file.FileSystem;
 import dev.tiller.storage.wal.IntervalFlushPacer;
@@ -40,6 +41,11 @@ record DiskStorage(
             fatalErrorHandler::accept);
     return WriteAheadLog.open(
         settings.wal().scaleToVolume(directory.getVolumeBytes()), environment, replayHandler);
+  }
+
+  @Override
+  public CheckpointSnapshot openReadOnlyStore() {
+    return directory.openReadOnlyStore();
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.tiller.replication.format.WalRecord;
 import dev.tiller.replication.rows.BufferMemory;
 import dev.tiller.replication.store.HostStorage;
 import dev.tiller.replication.store.MetadataKind;
+import dev.tiller.replication.store.MetadataMirror;
 import dev.tiller.replication.store.OpenStorage;
 import dev.tiller.replication.store.Records;
 import dev.tiller.replication.store.RepairableStore;
@@ -20,6 +21,7 @@ import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.checkpoint.CheckpointReader;
+import dev.tiller.storage.checkpoint.CheckpointSnapshot;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.file.FileSystem;
 import dev.tiller.storage.wal.RecordHandler;
@@ -27,11 +29,16 @@ import dev.tiller.storage.wal.WriteAheadLog;
 import dev.tiller.transport.buffer.MalformedBufferException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Opens a broker's data and rebuilds its shards in one pass over the WAL. It blocks. */
+/**
+ * Opens a broker's data and rebuilds its shards in one pass over the WAL. It changes no file until
+ * the checkpoint store and the WAL have proved usable together. It blocks.
+ */
 public final class Recovery implements RecordHandler {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
@@ -52,17 +59,20 @@ public final class Recovery implements RecordHandler {
       Map<String, ByteString> localRecords,
       int damagedBatchCount) {}
 
+  private final HostStorage storage;
   private final BufferMemory memory;
   private final long maxUnappliedBytes;
   private final Map<Integer, RecoveredShard> shards = new TreeMap<>();
   private final Map<String, ByteString> localRecords = new TreeMap<>();
   private long unappliedBytes;
   private int damagedBatchCount;
+  private @Nullable CheckpointStore store;
 
   /** The position before which the checkpoint store needs no WAL record. */
   private long neededPosition;
 
-  private Recovery(long hashSeed, long maxUnappliedBytes) {
+  private Recovery(HostStorage storage, long hashSeed, long maxUnappliedBytes) {
+    this.storage = storage;
     this.memory = new BufferMemory(hashSeed);
     this.maxUnappliedBytes = maxUnappliedBytes;
   }
@@ -75,33 +85,35 @@ public final class Recovery implements RecordHandler {
    */
   public static Result recoverData(HostStorage storage, long hashSeed, long maxUnappliedBytes) {
     for (int attempt = 1; attempt <= ATTEMPT_COUNT; attempt++) {
+      Recovery recovery = new Recovery(storage, hashSeed, maxUnappliedBytes);
       try {
-        return new Recovery(hashSeed, maxUnappliedBytes).openData(storage);
+        return recovery.openData();
       } catch (CorruptionException | MalformedBufferException e) {
+        if (recovery.hasOnlyReplica()) {
+          throw SoleCopyMarker.createFailure(e);
+        }
         LOG.error("Attempt {} of {} to open the data found damage", attempt, ATTEMPT_COUNT, e);
       }
     }
     LOG.error("Quarantining the data; the replicas will be rebuilt from their peers");
     storage.quarantine();
-    return new Recovery(hashSeed, maxUnappliedBytes).openData(storage);
+    return new Recovery(storage, hashSeed, maxUnappliedBytes).openData();
   }
 
-  private Result openData(HostStorage storage) {
+  private Result openData() {
+    try (CheckpointSnapshot readOnlyStore = storage.openReadOnlyStore()) {
+      readMetadata(new MetadataMirror(readOnlyStore));
+    }
     FileSystem fileSystem = storage.openWalFileSystem();
-    SoleCopyMarker soleCopy = new SoleCopyMarker(fileSystem);
-    CheckpointStore store = null;
     WriteAheadLog wal = null;
     try {
-      store = storage.openCheckpointStore();
-      RepairableStore repairable = new RepairableStore(storage, store);
-      store = repairable;
-      readMetadata(repairable.getMetadata());
       wal = storage.openWal(fileSystem, this);
-      verifyWalPosition(wal);
-      shards.values().forEach(RecoveredShard::finishReplay);
-      storeLosses(store);
+      RepairableStore repairable = new RepairableStore(storage, Objects.requireNonNull(store));
+      store = repairable;
+      storeLosses(repairable);
       deletePartialSnapshots(repairable);
-      OpenStorage.Parts parts = new OpenStorage.Parts(storage, wal, repairable, soleCopy);
+      OpenStorage.Parts parts =
+          new OpenStorage.Parts(storage, wal, repairable, new SoleCopyMarker(fileSystem));
       return new Result(
           parts, memory, List.copyOf(shards.values()), localRecords, damagedBatchCount);
     } catch (RuntimeException e) {
@@ -111,11 +123,22 @@ public final class Recovery implements RecordHandler {
       if (store != null) {
         store.close();
       }
-      if (e instanceof CorruptionException damage && soleCopy.isPresent()) {
-        throw SoleCopyMarker.createFailure(damage);
-      }
       throw e;
     }
+  }
+
+  /** Damage can have taken either the checkpoints or the marker's directory. */
+  private boolean hasOnlyReplica() {
+    try {
+      return shards.values().stream().anyMatch(Recovery::hasOneVoter)
+          || new SoleCopyMarker(storage.openWalFileSystem()).isPresent();
+    } catch (CorruptionException e) {
+      return false;
+    }
+  }
+
+  private static boolean hasOneVoter(RecoveredShard shard) {
+    return shard.getApplied().getMembership().getVotersCount() == 1;
   }
 
   private void readMetadata(CheckpointReader store) {
@@ -177,6 +200,23 @@ public final class Recovery implements RecordHandler {
     }
   }
 
+  /** Opens the store before the WAL allocates a segment, which could take the space for that. */
+  @Override
+  public void onReplayEnded(long releasedPosition, long endPosition) {
+    verifyWalPosition(releasedPosition, endPosition);
+    for (RecoveredShard shard : shards.values()) {
+      shard.finishReplay();
+      if (shard.getHardState().getLostRecords() && hasOneVoter(shard)) {
+        throw new CorruptionException(describeLoss(shard));
+      }
+    }
+    store = storage.openCheckpointStore();
+  }
+
+  private static String describeLoss(RecoveredShard shard) {
+    return "shard " + shard.getShardId() + " may have lost WAL records";
+  }
+
   private boolean attributeDamagedRecord(ByteString payload) {
     WalRecord.Builder record = WalRecord.newBuilder();
     try {
@@ -193,11 +233,8 @@ public final class Recovery implements RecordHandler {
     CheckpointBatch batch = new CheckpointBatch();
     for (RecoveredShard shard : shards.values()) {
       if (shard.getHardState().getLostRecords()) {
-        String finding = "shard " + shard.getShardId() + " may have lost WAL records";
-        if (shard.getApplied().getMembership().getVotersCount() == 1) {
-          throw new CorruptionException(finding);
-        }
-        LOG.error("{}; its replica counts as empty until a leader has verified it", finding);
+        LOG.error(
+            "{}; its replica counts as empty until a leader has verified it", describeLoss(shard));
         batch.put(
             MetadataKind.HARD_STATE.createKey(shard.getShardId()),
             shard.getHardState().toByteString());
@@ -214,11 +251,11 @@ public final class Recovery implements RecordHandler {
   }
 
   /** Detects a deleted WAL, which looks new, and a store that silently lost its last flushes. */
-  private void verifyWalPosition(WriteAheadLog wal) {
-    if (neededPosition < wal.getReleasedPosition() || neededPosition > wal.getDurablePosition()) {
+  private void verifyWalPosition(long releasedPosition, long endPosition) {
+    if (neededPosition < releasedPosition || neededPosition > endPosition) {
       throw new CorruptionException(
           "the checkpoint store needs the WAL from position %d, but it spans %d to %d"
-              .formatted(neededPosition, wal.getReleasedPosition(), wal.getDurablePosition()));
+              .formatted(neededPosition, releasedPosition, endPosition));
     }
   }
 

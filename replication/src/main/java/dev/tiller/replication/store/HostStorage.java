@@ -1,5 +1,6 @@
 package dev.tiller.replication.store;
 
+import dev.tiller.storage.checkpoint.CheckpointSnapshot;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.file.FileSystem;
 import dev.tiller.storage.wal.RecordHandler;
@@ -13,7 +14,10 @@ public interface HostStorage {
   /** Opens the WAL in {@code fileSystem} and replays it to {@code replayHandler}. */
   WriteAheadLog openWal(FileSystem fileSystem, RecordHandler replayHandler);
 
-  /** Opens the checkpoint store. */
+  /** Opens the checkpoint store without changing any file. */
+  CheckpointSnapshot openReadOnlyStore();
+
+  /** Opens the checkpoint store, which may delete the files that it does not list. */
   CheckpointStore openCheckpointStore();
 
   /** Creates and opens an empty store. A restart deletes it unless it has been installed. */

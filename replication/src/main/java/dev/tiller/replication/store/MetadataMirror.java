@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * end of the store's keys, and so in other blocks, for a start with damaged records. Not
  * thread-safe.
  */
-final class MetadataMirror implements CheckpointReader {
+public final class MetadataMirror implements CheckpointReader {
   private static final Logger LOG = LoggerFactory.getLogger(MetadataMirror.class);
 
   /** Precedes the key of each duplicate. As a key, it marks that every record has a duplicate. */
@@ -38,7 +38,7 @@ final class MetadataMirror implements CheckpointReader {
   private boolean hasDuplicates;
 
   /** Reads the records, which blocks. */
-  MetadataMirror(CheckpointReader store) {
+  public MetadataMirror(CheckpointReader store) {
     try {
       loadRecords(store, ByteString.EMPTY);
     } catch (CorruptionException damage) {

@@ -1,6 +1,5 @@
 package dev.tiller.replication.store;
 
-import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
 import dev.tiller.storage.file.FileSystem;
@@ -28,9 +27,9 @@ public final class SoleCopyMarker {
   }
 
   /** Returns the error with which a broker stops when {@code damage} affects an only replica. */
-  public static StorageException createFailure(CorruptionException damage) {
+  public static StorageException createFailure(RuntimeException damage) {
     return new StorageException(
-        "the only replica of a shard is corrupt; restore the data directory from a backup", damage);
+        "the only replica of a shard is corrupt; its files were left in place", damage);
   }
 
   public boolean isPresent() {

@@ -13,6 +13,7 @@ import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.SimulatedProcess;
 import dev.tiller.simulator.runtime.SimulatedThread;
 import dev.tiller.storage.StorageException;
+import dev.tiller.storage.checkpoint.CheckpointSnapshot;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.file.FileSystem;
 import dev.tiller.storage.wal.FlushPacer;
@@ -208,6 +209,11 @@ public final class SimulatedBroker {
               shared.meters(),
               SimulatedBroker.this::onFatalError);
       return WriteAheadLog.open(shared.settings().wal(), environment, replayHandler);
+    }
+
+    @Override
+    public CheckpointSnapshot openReadOnlyStore() {
+      return disk.getStore().openSnapshot();
     }
 
     @Override

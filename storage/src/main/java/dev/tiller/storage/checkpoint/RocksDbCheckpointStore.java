@@ -1,11 +1,13 @@
 package dev.tiller.storage.checkpoint;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static dev.tiller.storage.checkpoint.RocksDbErrors.translateException;
+import static dev.tiller.storage.checkpoint.RocksDbReads.readRange;
+import static dev.tiller.storage.checkpoint.RocksDbReads.readValues;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
-import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
 import dev.tiller.storage.file.LocalFileSystem;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -14,7 +16,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -30,14 +31,11 @@ import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Range;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
-import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -116,6 +114,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   public static RocksDbCheckpointStore open(
       Path directory, RocksDbSettings settings, MeterRegistry registry) {
     RocksDbLibrary.loadLibrary(directory);
+    ManifestVerifier.verifyManifest(directory);
     RocksDbOptions options = new RocksDbOptions(settings);
     options
         .getOptions()
@@ -206,63 +205,20 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
 
   @Override
   public List<@Nullable ByteString> multiGet(List<ByteString> keys) {
-    return runQuery("read", () -> readValues(null, keys));
+    return runQuery("read", () -> readValues(database, null, keys));
   }
 
   @Override
   public ScanResult scan(ByteString startKey, ByteString endKey, int maxRows, long maxBytes) {
-    return runQuery("scan", () -> readRange(null, startKey, endKey, maxRows, maxBytes, true));
+    return runQuery(
+        "scan", () -> readRange(database, null, startKey, endKey, maxRows, maxBytes, true));
   }
 
   @Override
   public ScanResult scanOnce(ByteString startKey, ByteString endKey, long maxBytes) {
     return runQuery(
-        "scan", () -> readRange(null, startKey, endKey, Integer.MAX_VALUE, maxBytes, false));
-  }
-
-  /** Reads keys singly, because the Java binding's list multi-get reports an error as null. */
-  private List<@Nullable ByteString> readValues(@Nullable Snapshot snapshot, List<ByteString> keys)
-      throws RocksDBException {
-    try (ReadOptions readOptions = new ReadOptions()) {
-      readOptions.setSnapshot(snapshot);
-      List<@Nullable ByteString> values = new ArrayList<>(keys.size());
-      for (ByteString key : keys) {
-        byte[] value = database.get(readOptions, key.toByteArray());
-        values.add(value == null ? null : unsafeWrap(value));
-      }
-      return values;
-    }
-  }
-
-  private ScanResult readRange(
-      @Nullable Snapshot snapshot,
-      ByteString startKey,
-      ByteString endKey,
-      int maxRows,
-      long maxBytes,
-      boolean fillCache)
-      throws RocksDBException {
-    try (Slice upperBound = new Slice(endKey.toByteArray());
-        ReadOptions readOptions = new ReadOptions();
-        RocksIterator iterator =
-            database.newIterator(
-                readOptions
-                    .setSnapshot(snapshot)
-                    .setFillCache(fillCache)
-                    .setIterateUpperBound(upperBound))) {
-      List<KeyValue> rows = new ArrayList<>();
-      long sizeBytes = 0;
-      for (iterator.seek(startKey.toByteArray()); iterator.isValid(); iterator.next()) {
-        KeyValue row = new KeyValue(unsafeWrap(iterator.key()), unsafeWrap(iterator.value()));
-        rows.add(row);
-        sizeBytes += row.key().size() + row.value().size();
-        if (rows.size() >= maxRows || sizeBytes >= maxBytes) {
-          return new ScanResult(rows, true);
-        }
-      }
-      iterator.status();
-      return new ScanResult(rows, false);
-    }
+        "scan",
+        () -> readRange(database, null, startKey, endKey, Integer.MAX_VALUE, maxBytes, false));
   }
 
   @Override
@@ -416,23 +372,6 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     }
   }
 
-  private static StorageException translateException(String message, RocksDBException cause) {
-    // The Java binding has no status subcode for a missing file, so only the text identifies it.
-    String reason = String.valueOf(cause.getMessage());
-    Status status = cause.getStatus();
-    // Nor has it a code for CompactionTooLarge, which RocksDB reports only after ENOSPC.
-    if (status != null && status.getCode() == Status.Code.Undefined) {
-      return new OutOfSpaceException(message, cause);
-    }
-    boolean corrupt =
-        (status != null && status.getCode() == Status.Code.Corruption)
-            || reason.contains("No such file or directory")
-            || reason.contains("does not exist");
-    return corrupt
-        ? new CorruptionException(message, cause)
-        : OutOfSpaceException.wrapFailure(message, cause);
-  }
-
   /** Its monitor excludes release during a read, and is acquired after {@code lifecycleLock}. */
   private final class RocksDbSnapshot implements CheckpointSnapshot {
     private final Snapshot snapshot;
@@ -443,14 +382,17 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
 
     @Override
     public List<@Nullable ByteString> multiGet(List<ByteString> keys) {
-      return runQuery("snapshot read", () -> queryIfOpen(() -> readValues(snapshot, keys)));
+      return runQuery(
+          "snapshot read", () -> queryIfOpen(() -> readValues(database, snapshot, keys)));
     }
 
     @Override
     public ScanResult scan(ByteString startKey, ByteString endKey, int maxRows, long maxBytes) {
       return runQuery(
           "snapshot scan",
-          () -> queryIfOpen(() -> readRange(snapshot, startKey, endKey, maxRows, maxBytes, true)));
+          () ->
+              queryIfOpen(
+                  () -> readRange(database, snapshot, startKey, endKey, maxRows, maxBytes, true)));
     }
 
     private synchronized <T> T queryIfOpen(NativeQuery<T> query) throws RocksDBException {

@@ -19,4 +19,9 @@ public interface RecordHandler {
 
   /** Handles the loss of an unknown number of records that end before {@code endPosition}. */
   default void onRecordsLost(long endPosition) {}
+
+  /**
+   * Handles the extent of the replayed log. No file has changed yet, and none does if this throws.
+   */
+  default void onReplayEnded(long releasedPosition, long endPosition) {}
 }

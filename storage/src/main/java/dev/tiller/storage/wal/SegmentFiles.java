@@ -23,29 +23,33 @@ final class SegmentFiles implements AutoCloseable {
 
   private final FileSystem fileSystem;
   private final Map<Long, BlockFile> filesById = new ConcurrentHashMap<>();
+  private final boolean foundManifest;
+  private final List<String> unlistedNames;
   private volatile Manifest manifest;
 
-  private SegmentFiles(FileSystem fileSystem, Manifest manifest) {
+  private SegmentFiles(
+      FileSystem fileSystem, Manifest manifest, boolean foundManifest, List<String> segmentNames) {
+    this.foundManifest = foundManifest;
+    this.unlistedNames = segmentNames;
     this.fileSystem = fileSystem;
     this.manifest = manifest;
   }
 
-  /** Opens the segments that the manifest lists and deletes the others. */
+  /** Opens the segments that the manifest lists, without changing any file. */
   static SegmentFiles open(FileSystem fileSystem, WalSettings settings) throws IOException {
     // A killed process may have left a manifest that is visible but not yet durable.
     fileSystem.syncDirectory();
     List<String> fileNames = new ArrayList<>(fileSystem.listFiles());
     boolean hasManifest = fileNames.contains(Manifest.FILE_NAME);
     fileNames.removeIf(name -> !name.startsWith(Segment.FILE_PREFIX));
-    if (!hasManifest) {
-      if (!fileNames.isEmpty()) {
-        throw new CorruptionException("WAL has " + fileNames.size() + " segments but no manifest");
-      }
-      fileSystem.replaceFile(Manifest.FILE_NAME, Manifest.createEmpty(settings).encode());
+    if (!hasManifest && !fileNames.isEmpty()) {
+      throw new CorruptionException("WAL has " + fileNames.size() + " segments but no manifest");
     }
-    SegmentFiles files = new SegmentFiles(fileSystem, readManifest(fileSystem, settings));
+    Manifest manifest =
+        hasManifest ? readManifest(fileSystem, settings) : Manifest.createEmpty(settings);
+    SegmentFiles files = new SegmentFiles(fileSystem, manifest, hasManifest, fileNames);
     try {
-      files.openListedSegments(fileNames);
+      files.openListedSegments();
     } catch (IOException | RuntimeException e) {
       files.close();
       throw e;
@@ -65,7 +69,7 @@ final class SegmentFiles implements AutoCloseable {
     return manifest;
   }
 
-  private void openListedSegments(List<String> unlistedNames) throws IOException {
+  private void openListedSegments() throws IOException {
     for (Segment segment : manifest.segments()) {
       if (!unlistedNames.remove(segment.getFileName())) {
         throw new CorruptionException("WAL file " + segment.getFileName() + " is missing");
@@ -76,6 +80,13 @@ final class SegmentFiles implements AutoCloseable {
             "WAL file %s has %d bytes, expected %d"
                 .formatted(segment.getFileName(), sizeBytes, segment.sizeBytes()));
       }
+    }
+  }
+
+  /** Writes the manifest of a new log, and deletes the segments that the manifest does not list. */
+  void prepareForWrites() throws IOException {
+    if (!foundManifest) {
+      commitManifest(manifest);
     }
     for (String name : unlistedNames) {
       fileSystem.deleteFile(name);

@@ -35,6 +35,7 @@ final class WalRecovery {
   private final SegmentFiles files;
   private final Manifest manifest;
   private final RecordReader reader;
+  private long tornEndPosition;
 
   WalRecovery(WalSettings settings, FileSystem fileSystem, SegmentFiles files) {
     this.settings = settings;
@@ -45,7 +46,7 @@ final class WalRecovery {
     this.reader = new RecordReader(files, fileSystem.allocateBuffer(windowBytes), windowBytes);
   }
 
-  /** Passes the records of every complete batch to {@code handler} and erases a torn batch. */
+  /** Passes the records of every complete batch to {@code handler}, and then erases a torn one. */
   Result replay(RecordHandler handler) throws IOException {
     // A killed process may have left a complete batch that is readable but not yet durable.
     for (Segment segment : manifest.segments()) {
@@ -72,6 +73,13 @@ final class WalRecovery {
       }
       position = nextPosition;
     }
+    handler.onReplayEnded(manifest.getReleasedPosition(), position);
+    // The next batch gets the same stamp, so leftovers would make a second tear look like
+    // corruption.
+    if (tornEndPosition > position) {
+      LOG.info("Discarding a torn WAL batch at positions {} to {}", position, tornEndPosition);
+      eraseRange(position, tornEndPosition);
+    }
     return new Result(position, replayCandidates);
   }
 
@@ -83,7 +91,7 @@ final class WalRecovery {
       throw createCorruption(position, "has a damaged header");
     }
     if (!hasHeader) {
-      eraseTail(position, position + settings.blockBytes());
+      tornEndPosition = findTornEnd(position, position + settings.blockBytes());
       return position;
     }
     long nextPosition = WalFormat.alignUp(recordsEnd, settings.blockBytes());
@@ -91,7 +99,7 @@ final class WalRecovery {
       DecodedRecord record = reader.decodeRecord(reader.getPosition(), recordsEnd);
       if (record == null || !record.isIntact()) {
         requireUnwrittenSector(position, recordsEnd);
-        eraseTail(position, nextPosition);
+        tornEndPosition = findTornEnd(position, nextPosition);
         return position;
       }
       records.add(record);
@@ -108,11 +116,8 @@ final class WalRecovery {
     throw createCorruption(batchPosition, "was completely written but fails its checksum");
   }
 
-  /**
-   * Verifies that no batch follows {@code batchPosition} and erases the sectors stamped with it.
-   * The next batch gets the same stamp, so leftovers would make a second tear look like corruption.
-   */
-  private void eraseTail(long batchPosition, long knownEndPosition) throws IOException {
+  /** Verifies that no batch follows {@code batchPosition}, and returns the end of its blocks. */
+  private long findTornEnd(long batchPosition, long knownEndPosition) throws IOException {
     long segmentEnd = manifest.findSegment(knownEndPosition - 1).getEndPosition();
     // Damage can span the end of one segment and the start of the next.
     long scanEnd =
@@ -135,10 +140,7 @@ final class WalRecovery {
         requireNoLaterWrite(batchPosition, segmentEnd, sector, blockReader.readStamp(sector));
       }
     }
-    if (tornEnd > batchPosition) {
-      LOG.info("Discarding a torn WAL batch at positions {} to {}", batchPosition, tornEnd);
-      eraseRange(batchPosition, tornEnd);
-    }
+    return tornEnd;
   }
 
   private void requireNoLaterWrite(long batchPosition, long segmentEnd, long sector, long stamp) {

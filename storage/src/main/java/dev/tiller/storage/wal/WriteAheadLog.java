@@ -87,6 +87,7 @@ public final class WriteAheadLog implements AutoCloseable {
       try {
         WalRecovery.Result recovered =
             new WalRecovery(settings, environment.fileSystem(), files).replay(replayHandler);
+        files.prepareForWrites();
         WriteAheadLog log = new WriteAheadLog(settings, environment, files, recovered);
         log.allocator.scheduleTask();
         return log;
