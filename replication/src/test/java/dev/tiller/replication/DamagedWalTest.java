@@ -9,6 +9,7 @@ import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.RowStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DamagedWalTest {
   private static final List<Integer> SHARD_IDS = List.of(101, 102, 103);
   private static final int ROW_COUNT = 3;
+  private static final int SECTOR_BYTES = 32;
 
   @ParameterizedTest
   @ValueSource(ints = {0, ROW_COUNT - 1})
@@ -66,6 +68,26 @@ class DamagedWalTest {
 
     assertThatThrownBy(broker::start).hasMessageContaining("only replica");
     assertThat(broker.quarantineCount).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyReplicaDoesNotStartWithoutASectorOfItsLastCommit(boolean wasRestarted) {
+    TestCluster cluster = new TestCluster(1, 1, 1);
+    TestBroker broker = cluster.getBroker(1);
+    if (wasRestarted) {
+      broker.restart();
+    }
+    RowStore store = cluster.awaitService(TestCluster.SHARD_ID).store;
+    CompletableFuture<Boolean> commit = new CompletableFuture<>();
+    store.put(createKey(1, 0), createValue(1, 0));
+    store.afterCommit(() -> commit.complete(true));
+    cluster.await(commit);
+    broker.crash();
+
+    broker.disk.files().zeroSectorOf(createLabel(1, 0), SECTOR_BYTES);
+
+    assertThatThrownBy(broker::start).hasMessageContaining("only replica");
   }
 
   private static TestCluster writeRowsAndCrash(int brokerCount) {

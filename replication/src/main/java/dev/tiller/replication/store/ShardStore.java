@@ -7,8 +7,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Adds shard checkpoints to batches and keeps the {@link SoleCopyMarker} consistent with their
- * memberships. Thread-safe.
+ * Adds shard checkpoints to batches and keeps the {@link SoleCopyMarker} and the WAL's rule for
+ * durability consistent with their memberships. Thread-safe.
  */
 public final class ShardStore {
   private final OpenStorage storage;
@@ -24,6 +24,7 @@ public final class ShardStore {
             soleCopyShardIds.add(shardId);
           }
         });
+    storage.getWal().setSuccessorRequired(!soleCopyShardIds.isEmpty());
   }
 
   /** Adds a checkpoint to the batch that completes the rows it describes. */
@@ -39,8 +40,10 @@ public final class ShardStore {
     updateMarker(shardId, false);
   }
 
-  private void updateMarker(int shardId, boolean isSoleCopy) {
+  private synchronized void updateMarker(int shardId, boolean isSoleCopy) {
     if (isSoleCopy ? soleCopyShardIds.add(shardId) : soleCopyShardIds.remove(shardId)) {
+      // No other replica would restore a last batch that recovery takes for a torn write.
+      storage.getWal().setSuccessorRequired(!soleCopyShardIds.isEmpty());
       storage
           .getWriter()
           .submitTask(() -> storage.getSoleCopyMarker().setPresent(!soleCopyShardIds.isEmpty()));

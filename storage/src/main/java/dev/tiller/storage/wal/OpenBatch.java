@@ -50,17 +50,16 @@ final class OpenBatch {
     if (position - startPosition + payloadBytes > WalFormat.MAX_BATCH_BYTES) {
       throw new IllegalStateException("open batch exceeds " + WalFormat.MAX_BATCH_BYTES + " bytes");
     }
-    if (isEmpty()) {
-      reserveData(WalFormat.BATCH_HEADER_BYTES);
-    }
+    reserveHeader();
     long recordPosition = position;
     reserveData(payloadBytes + 2 * Integer.BYTES);
     writerCount.incrementAndGet();
     return recordPosition;
   }
 
-  /** Writes the header and the padding of a batch with records. Call {@link #finishWriter} next. */
+  /** Writes the header and the padding of the batch. Call {@link #finishWriter} next. */
   Batch seal(RecordWriter writer) {
+    reserveHeader();
     long dataEndPosition = position;
     position = WalFormat.alignUp(position, settings.blockBytes());
     writer.writeHeaderAndPadding(this, dataEndPosition, position);
@@ -70,6 +69,12 @@ final class OpenBatch {
   /** Returns whether the caller has completed the batch. Callable without the lock. */
   boolean finishWriter() {
     return writerCount.decrementAndGet() == 0;
+  }
+
+  private void reserveHeader() {
+    if (isEmpty()) {
+      reserveData(WalFormat.BATCH_HEADER_BYTES);
+    }
   }
 
   private void reserveData(int byteCount) {

@@ -57,7 +57,7 @@ final class RecordReader {
     long endPosition = batchPosition + sizeBytes;
     boolean valid =
         readInt() == checksum.getValue()
-            && endPosition > position
+            && endPosition >= position
             && endPosition <= manifest.getEndPosition();
     return valid ? endPosition : INVALID_HEADER;
   }

@@ -5,7 +5,7 @@ package dev.tiller.storage.wal;
  *
  * <pre>
  * sector = stamp:int64 data                   stamp is the position of the sector's batch
- * batch  = size:int32 checksum:int32 record+  in the data of consecutive sectors, padded to a block
+ * batch  = size:int32 checksum:int32 record*  in the data of consecutive sectors, padded to a block
  * record = size:int32 payload checksum:int32
  * </pre>
  */

@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,12 @@ public final class WriteAheadLog implements AutoCloseable {
   /** Writes the last sealed batch. Whoever completes that batch runs it. */
   private volatile Runnable sealedBatchWrite = () -> {};
 
+  /** The last synced batch and its appenders, while it awaits a successor. */
+  private @Nullable Batch awaitingBatch;
+
+  private List<WalAppender> awaitingAppenders = List.of();
+
+  private boolean isSuccessorRequired;
   private boolean flushScheduled;
   private volatile boolean stopped;
   private volatile long appendPosition;
@@ -158,6 +165,17 @@ public final class WriteAheadLog implements AutoCloseable {
   public void setSpaceScarce(boolean isScarce) {
     if (!stopped) {
       allocator.setSpaceScarce(isScarce);
+    }
+  }
+
+  /**
+   * Sets whether records count as durable only once a later batch is synced too, at the cost of a
+   * second flush. Recovery cannot tell a lost sector of the last batch from a torn write, so it
+   * erases that batch.
+   */
+  public void setSuccessorRequired(boolean isRequired) {
+    synchronized (lock) {
+      isSuccessorRequired = isRequired;
     }
   }
 
@@ -270,7 +288,7 @@ public final class WriteAheadLog implements AutoCloseable {
     Batch batch;
     List<WalAppender> batchAppenders = new ArrayList<>();
     synchronized (lock) {
-      if (stopped || openBatch.isEmpty()) {
+      if (stopped || (openBatch.isEmpty() && awaitingBatch == null)) {
         flushScheduled = false;
         return;
       }
@@ -317,22 +335,44 @@ public final class WriteAheadLog implements AutoCloseable {
       return;
     }
     List<WalAppender> recipients;
+    long reportedPosition;
+    Batch predecessor;
+    boolean awaitsSuccessor;
     synchronized (lock) {
       if (stopped) {
         return;
       }
-      recipients = isBackPressured() ? List.copyOf(appenders) : batchAppenders;
-      durablePosition = batch.endPosition();
+      awaitsSuccessor = isSuccessorRequired && !batchAppenders.isEmpty();
+      recipients = selectRecipients(awaitsSuccessor ? List.of() : batchAppenders);
+      predecessor = awaitingBatch;
+      awaitingBatch = awaitsSuccessor ? batch : null;
+      awaitingAppenders = awaitsSuccessor ? batchAppenders : List.of();
+      reportedPosition = awaitsSuccessor ? batch.startPosition() : batch.endPosition();
+      durablePosition = reportedPosition;
       buffers.recycleBuffers(batch);
     }
     writtenBytes.increment((double) batch.getSizeBytes());
     flushCount.increment();
     for (WalAppender appender : recipients) {
-      appender.notifyDurable(batch.endPosition());
+      appender.notifyDurable(reportedPosition);
     }
-    allocator.onBatchDurable(batch);
+    if (predecessor != null) {
+      allocator.onBatchDurable(predecessor);
+    }
+    if (!awaitsSuccessor) {
+      allocator.onBatchDurable(batch);
+    }
     environment.flushPacer().awaitNextFlush();
     continueFlush(this::sealBatch);
+  }
+
+  private List<WalAppender> selectRecipients(List<WalAppender> batchAppenders) {
+    if (isBackPressured()) {
+      return List.copyOf(appenders);
+    }
+    return awaitingAppenders.isEmpty()
+        ? batchAppenders
+        : Stream.concat(awaitingAppenders.stream(), batchAppenders.stream()).distinct().toList();
   }
 
   /** Each step is its own task, so that a shared executor interleaves other work between them. */

@@ -19,17 +19,22 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Seeded fuzzing. The system property {@code tiller.fuzz.seeds} sets the number of seeds. */
 class WalFuzzTest {
   private static final int SEED_COUNT = Integer.getInteger("tiller.fuzz.seeds", 400);
   private static final int CRASHES_PER_SEED = 10;
 
-  @Test
-  void crashKeepsAPrefixWithEveryDurableRecordAndIsNeverReportedAsCorruption() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void crashKeepsAPrefixWithEveryDurableRecordAndIsNeverReportedAsCorruption(
+      boolean isSuccessorRequired) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       WalFixture fixture = new WalFixture(seed);
       for (int i = 0; i < CRASHES_PER_SEED; i++) {
+        fixture.log.setSuccessorRequired(isSuccessorRequired);
         assertDoesNotThrow(() -> runAndCrash(fixture), "seed " + seed);
       }
     }

@@ -34,6 +34,21 @@ class WalRecoveryTest {
   }
 
   @Test
+  void lostSectorOfADurableBatchIsCorruptionAtAnyTimeIfASuccessorIsRequired() {
+    fixture.log.setSuccessorRequired(true);
+    long position = fixture.appendRecord(100);
+    while (fixture.notifications.stream().noneMatch(durable -> durable > position)) {
+      fixture.runRandomTask();
+    }
+    fixture.fileSystem.losePower(fixture.random, SETTINGS.sectorBytes());
+    assertThat(fixture.reopenLog()).containsOnlyKeys(position);
+
+    zeroSector(position + SETTINGS.sectorBytes());
+
+    assertThatThrownBy(fixture::reopenLog).isInstanceOf(CorruptionException.class);
+  }
+
+  @Test
   void everyBitFlipInTheDataOfTheLastBatchIsCorruption() {
     long startPosition = fixture.log.getAppendPosition();
     fixture.appendRecord(100);
