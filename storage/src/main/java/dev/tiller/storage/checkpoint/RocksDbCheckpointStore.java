@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.LongSupplier;
@@ -36,6 +37,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -55,6 +57,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   }
 
   private static final String DAMAGE_MARKER_FILE = "DAMAGED";
+  private static final long STALL_RETRY_NANOS = 1_000_000;
 
   /**
    * Every write repeats this row, so every table file has it. Its key fills a data block, so the
@@ -167,18 +170,35 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   private void writeBatches(CheckpointBatch... batches) {
     long sizeBytes =
         Arrays.stream(batches).mapToLong(WriteBatchEncoder::estimateEncodedBytes).sum();
-    runUpdate(
-        "write",
-        () -> {
-          try (WriteBatch nativeBatch = new WriteBatch(Ints.saturatedCast(sizeBytes));
-              WriteOptions writeOptions = new WriteOptions()) {
+    try (WriteBatch nativeBatch = new WriteBatch(Ints.saturatedCast(sizeBytes))) {
+      runUpdate(
+          "write",
+          () -> {
             for (CheckpointBatch batch : batches) {
               encoder.addOperations(batch, nativeBatch);
             }
-            writeOptions.setDisableWAL(true).setMemtableInsertHintPerBatch(true);
-            database.write(writeOptions, nativeBatch);
-          }
-        });
+          });
+      while (!runQuery("write", () -> tryWrite(nativeBatch))) {
+        LockSupport.parkNanos(STALL_RETRY_NANOS);
+      }
+    }
+  }
+
+  /**
+   * Returns false if RocksDB stalls writes. A writer that waited inside RocksDB would block the
+   * recovery from a flush that lacks space, and so itself.
+   */
+  private boolean tryWrite(WriteBatch nativeBatch) throws RocksDBException {
+    try (WriteOptions writeOptions = new WriteOptions()) {
+      writeOptions.setDisableWAL(true).setNoSlowdown(true).setMemtableInsertHintPerBatch(true);
+      database.write(writeOptions, nativeBatch);
+      return true;
+    } catch (RocksDBException e) {
+      if (RocksDbErrors.hasCode(e, Status.Code.Incomplete)) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   /**

@@ -10,16 +10,20 @@ import org.rocksdb.Status;
 final class RocksDbErrors {
   private RocksDbErrors() {}
 
+  static boolean hasCode(RocksDBException error, Status.Code code) {
+    Status status = error.getStatus();
+    return status != null && status.getCode() == code;
+  }
+
   static StorageException translateException(String message, RocksDBException cause) {
     // The Java binding has no status subcode for a missing file, so only the text identifies it.
     String reason = String.valueOf(cause.getMessage());
-    Status status = cause.getStatus();
     // Nor has it a code for CompactionTooLarge, which RocksDB reports only after ENOSPC.
-    if (status != null && status.getCode() == Status.Code.Undefined) {
+    if (hasCode(cause, Status.Code.Undefined)) {
       return new OutOfSpaceException(message, cause);
     }
     boolean corrupt =
-        (status != null && status.getCode() == Status.Code.Corruption)
+        hasCode(cause, Status.Code.Corruption)
             || reason.contains("No such file or directory")
             || reason.contains("does not exist");
     return corrupt

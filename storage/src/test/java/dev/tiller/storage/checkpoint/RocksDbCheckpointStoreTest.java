@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -269,13 +270,7 @@ class RocksDbCheckpointStoreTest {
 
   @Test
   void flushThatLackedSpaceSucceedsWhileItIsRetriedContinuously() throws IOException {
-    List<Path> nextTableFiles =
-        IntStream.range(0, 30)
-            .mapToObj(number -> directory.resolve("%06d.sst".formatted(number)))
-            .toList();
-    for (Path file : nextTableFiles) {
-      Files.createSymbolicLink(file, Path.of("/dev/full"));
-    }
+    List<Path> nextTableFiles = linkTableFilesToFullDevice();
     CheckpointBatch batch = new CheckpointBatch();
     batch.put(START_KEY, SMALL_VALUE);
     store.write(batch);
@@ -292,6 +287,37 @@ class RocksDbCheckpointStoreTest {
     store.close();
     openStore();
     assertThat(store.multiGet(List.of(START_KEY))).containsExactly(SMALL_VALUE);
+  }
+
+  /** The rate limit delays the first flush's failure until every memtable is full. */
+  @Test
+  void stalledWriteFailsWithTheFlushAndSucceedsOnceThereIsSpace() throws IOException {
+    store.close();
+    store =
+        RocksDbCheckpointStore.open(
+            directory, new RocksDbSettings(1 << 20, 1 << 20, 1024, 2, 1 << 20), registry);
+    List<Path> nextTableFiles = linkTableFilesToFullDevice();
+    CheckpointBatch batch = new CheckpointBatch();
+    batch.put(START_KEY, LARGE_VALUE);
+
+    assertThat(
+            CompletableFuture.runAsync(
+                () -> IntStream.range(0, 20).forEach(count -> store.write(batch))))
+        .failsWithin(Duration.ofMinutes(1))
+        .withThrowableThat()
+        .withCauseInstanceOf(OutOfSpaceException.class);
+
+    for (Path file : nextTableFiles) {
+      Files.deleteIfExists(file);
+    }
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreException(OutOfSpaceException.class)
+        .untilAsserted(
+            () -> {
+              store.write(batch);
+              store.flush();
+            });
   }
 
   @Test
@@ -324,6 +350,17 @@ class RocksDbCheckpointStoreTest {
       batch.put(createKey(ROW_COUNT + index), BLOB_VALUE.substring(0, 190));
     }
     return batch;
+  }
+
+  private List<Path> linkTableFilesToFullDevice() throws IOException {
+    List<Path> nextTableFiles =
+        IntStream.range(0, 30)
+            .mapToObj(number -> directory.resolve("%06d.sst".formatted(number)))
+            .toList();
+    for (Path file : nextTableFiles) {
+      Files.createSymbolicLink(file, Path.of("/dev/full"));
+    }
+    return nextTableFiles;
   }
 
   private void assertMixedRowEstimates() {
