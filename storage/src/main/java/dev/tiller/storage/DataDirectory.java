@@ -11,13 +11,10 @@ import dev.tiller.storage.file.FileSystem;
 import dev.tiller.storage.file.LocalFileSystem;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -43,30 +40,27 @@ public final class DataDirectory implements AutoCloseable {
 
   private final Path root;
   private final Path store;
-  private final FileChannel lockChannel;
+  private final DirectoryLock lock;
   private boolean isPreparedForWrites;
 
-  private DataDirectory(Path root, FileChannel lockChannel) {
+  private DataDirectory(Path root, DirectoryLock lock) {
     this.root = root;
     this.store = root.resolve("store");
-    this.lockChannel = lockChannel;
+    this.lock = lock;
   }
 
   /** Locks {@code root}, and initializes it if it holds no data. */
   public static DataDirectory open(Path root) {
     try {
       createDirectoryDurably(root.toAbsolutePath());
-      FileChannel lockChannel =
-          FileChannel.open(
-              root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      DirectoryLock lock = DirectoryLock.acquireLock(root);
       try {
-        DataDirectory directory = new DataDirectory(root, lockChannel);
-        directory.acquireLock();
+        DataDirectory directory = new DataDirectory(root, lock);
         directory.createStoreIfAbsent();
         directory.getStoreReplacement().completeInstallation();
         return directory;
       } catch (IOException | RuntimeException e) {
-        lockChannel.close();
+        lock.close();
         throw e;
       }
     } catch (IOException e) {
@@ -150,19 +144,9 @@ public final class DataDirectory implements AutoCloseable {
   @Override
   public void close() {
     try {
-      lockChannel.close();
+      lock.close();
     } catch (IOException e) {
       throw new StorageException("cannot unlock data directory " + root, e);
-    }
-  }
-
-  private void acquireLock() throws IOException {
-    try {
-      if (lockChannel.tryLock() == null) {
-        throw new IOException("another process holds its lock");
-      }
-    } catch (OverlappingFileLockException e) {
-      throw new IOException("this process already holds its lock", e);
     }
   }
 

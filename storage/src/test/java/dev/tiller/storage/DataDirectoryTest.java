@@ -26,6 +26,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,6 +41,23 @@ class DataDirectoryTest {
     assertThatThrownBy(() -> DataDirectory.open(root)).hasMessageContaining("holds its lock");
     directory.close();
     DataDirectory.open(root).close();
+  }
+
+  /** POSIX releases a process's lock when it closes any descriptor of the file. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void refusedOpenInTheSameProcessKeepsTheLock() throws IOException {
+    Path alias = Files.createSymbolicLink(root.resolve("alias"), root);
+    try (DataDirectory unused = DataDirectory.open(root)) {
+      assertThatThrownBy(() -> DataDirectory.open(alias)).hasMessageContaining("holds its lock");
+
+      String pattern =
+          "POSIX +ADVISORY +WRITE +%d +\\w+:\\w+:%s "
+              .formatted(
+                  ProcessHandle.current().pid(),
+                  Files.getAttribute(root.resolve("lock"), "unix:ino"));
+      assertThat(Files.readString(Path.of("/proc/locks"))).containsPattern(pattern);
+    }
   }
 
   @Test
