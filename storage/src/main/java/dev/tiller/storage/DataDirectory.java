@@ -214,7 +214,7 @@ public final class DataDirectory implements AutoCloseable {
     try {
       return new String(Files.readAllBytes(path), UTF_8);
     } catch (IOException e) {
-      throw new StorageException("cannot read " + path, e);
+      throw CorruptionException.wrapReadFailure("cannot read " + path, e);
     }
   }
 

@@ -3,7 +3,6 @@ package dev.tiller.storage.checkpoint;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.tiller.storage.CorruptionException;
-import dev.tiller.storage.StorageException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -59,7 +58,7 @@ final class ManifestVerifier {
     } catch (NoSuchFileException e) {
       throw new CorruptionException(e.getFile() + " is missing");
     } catch (IOException e) {
-      throw new StorageException("cannot read the MANIFEST of " + directory, e);
+      throw CorruptionException.wrapReadFailure("cannot read the MANIFEST of " + directory, e);
     }
   }
 

@@ -3,11 +3,15 @@ package dev.tiller.storage.checkpoint;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
+import java.util.regex.Pattern;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
 /** Classifies RocksDB's errors. */
 final class RocksDbErrors {
+  /** Only the text tells a read from a write, also when a write reports a failed compaction. */
+  private static final Pattern READ_PATTERN = Pattern.compile("While (pread|reading|prefetching)");
+
   private RocksDbErrors() {}
 
   static boolean hasCode(RocksDBException error, Status.Code code) {
@@ -25,7 +29,8 @@ final class RocksDbErrors {
     boolean corrupt =
         hasCode(cause, Status.Code.Corruption)
             || reason.contains("No such file or directory")
-            || reason.contains("does not exist");
+            || reason.contains("does not exist")
+            || (READ_PATTERN.matcher(reason).find() && CorruptionException.isUnreadable(cause));
     return corrupt
         ? new CorruptionException(message, cause)
         : OutOfSpaceException.wrapFailure(message, cause);

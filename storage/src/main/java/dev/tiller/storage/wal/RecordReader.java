@@ -131,7 +131,7 @@ final class RecordReader {
               segment.getEndPosition());
       windowPosition = WalFormat.alignDown(target, manifest.blockBytes());
       window.clear().limit((int) Math.min(window.capacity(), endPosition - windowPosition));
-      files.getFile(segment).read(window, windowPosition - segment.startPosition());
+      files.readBlocks(segment, windowPosition, window);
     }
     return (int) (target - windowPosition);
   }

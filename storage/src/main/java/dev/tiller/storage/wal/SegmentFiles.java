@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
 final class SegmentFiles implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
 
+  /** A disk can take seconds for each failed read. */
+  private static final int MAX_UNREADABLE_BLOCKS_PER_READ = 64;
+
   private final FileSystem fileSystem;
   private final Map<Long, BlockFile> filesById = new ConcurrentHashMap<>();
   private final boolean foundManifest;
@@ -57,9 +60,13 @@ final class SegmentFiles implements AutoCloseable {
     return files;
   }
 
-  private static Manifest readManifest(FileSystem fileSystem, WalSettings settings)
-      throws IOException {
-    Manifest manifest = Manifest.decode(fileSystem.readFile(Manifest.FILE_NAME));
+  private static Manifest readManifest(FileSystem fileSystem, WalSettings settings) {
+    Manifest manifest;
+    try {
+      manifest = Manifest.decode(fileSystem.readFile(Manifest.FILE_NAME));
+    } catch (IOException e) {
+      throw CorruptionException.wrapReadFailure("cannot read the WAL manifest", e);
+    }
     if (manifest.sectorBytes() != settings.sectorBytes()
         || manifest.blockBytes() != settings.blockBytes()) {
       throw new StorageException(
@@ -121,6 +128,44 @@ final class SegmentFiles implements AutoCloseable {
     getFile(segment).close();
     filesById.remove(segment.fileId());
     fileSystem.deleteFile(segment.getFileName());
+  }
+
+  /**
+   * Fills {@code destination} from index 0 to its limit. A block that the disk cannot read is
+   * filled with {@link WalFormat#UNREADABLE_STAMP}, so its records fail their checksums.
+   */
+  void readBlocks(Segment segment, long position, ByteBuffer destination) throws IOException {
+    if (tryRead(segment, position, destination)) {
+      return;
+    }
+    int blockBytes = manifest.blockBytes();
+    int unreadableCount = 0;
+    for (int offset = 0; offset < destination.limit(); offset += blockBytes) {
+      ByteBuffer block = destination.slice(offset, blockBytes);
+      if (!tryRead(segment, position + offset, block)) {
+        if (++unreadableCount > MAX_UNREADABLE_BLOCKS_PER_READ) {
+          throw new CorruptionException("WAL file " + segment.getFileName() + " is unreadable");
+        }
+        LOG.error("The WAL block at position {} is unreadable", position + offset);
+        block.clear();
+        while (block.hasRemaining()) {
+          block.putLong(WalFormat.UNREADABLE_STAMP);
+        }
+      }
+    }
+  }
+
+  private boolean tryRead(Segment segment, long position, ByteBuffer destination)
+      throws IOException {
+    try {
+      getFile(segment).read(destination, position - segment.startPosition());
+      return true;
+    } catch (IOException e) {
+      if (CorruptionException.isUnreadable(e)) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   /** Overwrites part of a segment from the zeroed buffer {@code zeros}, without syncing. */

@@ -16,6 +16,9 @@ final class WalFormat {
   static final int MAX_RECORD_BYTES = 256 << 20;
   static final int MAX_BATCH_BYTES = 1 << 30;
 
+  /** No sector is written with this stamp. Readers see it in each sector of an unreadable block. */
+  static final long UNREADABLE_STAMP = -1;
+
   private WalFormat() {}
 
   static long alignDown(long position, int unitBytes) {

@@ -85,6 +85,9 @@ final class WalRecovery {
 
   /** Returns the position of the next batch, or {@code position} if the log ends there. */
   private long readBatch(long position, List<DecodedRecord> records) throws IOException {
+    if (reader.readStamp(position) == WalFormat.UNREADABLE_STAMP) {
+      throw createCorruption(position, "is unreadable");
+    }
     long recordsEnd = reader.readBatchHeader(position);
     boolean hasHeader = recordsEnd != RecordReader.INVALID_HEADER;
     if (hasHeader != (reader.readStamp(position) == position)) {
@@ -109,7 +112,8 @@ final class WalRecovery {
 
   private void requireUnwrittenSector(long batchPosition, long recordsEnd) throws IOException {
     for (long sector = batchPosition; sector < recordsEnd; sector += settings.sectorBytes()) {
-      if (reader.readStamp(sector) != batchPosition) {
+      long stamp = reader.readStamp(sector);
+      if (stamp != batchPosition && stamp != WalFormat.UNREADABLE_STAMP) {
         return;
       }
     }
