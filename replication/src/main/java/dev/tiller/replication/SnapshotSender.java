@@ -152,7 +152,7 @@ final class SnapshotSender {
       advanceState(source);
     } else if (inflightChunks < windowChunks) {
       isReading = true;
-      source.readRows(windowChunks - inflightChunks, this::onChunksRead);
+      source.readRows(windowChunks - inflightChunks, this::onChunksRead, this::close);
     }
   }
 

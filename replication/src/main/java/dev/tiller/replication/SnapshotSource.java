@@ -83,10 +83,21 @@ final class SnapshotSource {
     return forwardedIndex < replica.node.getDurableIndex();
   }
 
-  void readRows(long maxChunkCount, Consumer<List<SnapshotChunk.Builder>> callback) {
+  /** Reads the next rows, or runs {@code onExpired} if the store no longer shows their state. */
+  void readRows(
+      long maxChunkCount, Consumer<List<SnapshotChunk.Builder>> callback, Runnable onExpired) {
     hasReadRows = true;
     host.storage.submitRead(
-        () -> reader.readChunks(maxChunkCount), eventLoop, callback, replica::onUnreadableRows);
+        () -> reader.readChunks(maxChunkCount),
+        eventLoop,
+        chunks -> {
+          if (chunks.isEmpty()) {
+            onExpired.run();
+          } else {
+            callback.accept(chunks);
+          }
+        },
+        replica::onUnreadableRows);
   }
 
   /** Reads part of the pending changes, or runs {@code onReleased} if the WAL lacks them. */

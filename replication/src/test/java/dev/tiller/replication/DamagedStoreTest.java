@@ -161,6 +161,20 @@ class DamagedStoreTest {
   }
 
   @Test
+  void transferRestartsWhenTheSendersStoreIsReopened() {
+    TestBroker leader = cluster.getBroker(1);
+    cluster.getBroker(3).crash();
+    cluster.getBroker(3).disk = TestBroker.Disk.createEmpty();
+    cluster.getBroker(3).start();
+    cluster.waitUntil(() -> leader.getMetric("snapshot.bytes") > 0);
+
+    leader.disk.store().reopenStore();
+
+    cluster.assertStoresConverge();
+    assertThat(leader.getMetric("replicas.discarded")).isZero();
+  }
+
+  @Test
   void restartDuringTheRepairLosesNothing() {
     damageRow(2, 5);
     cluster.waitUntil(() -> cluster.getBroker(2).getMetric("replicas.discarded") == 1);

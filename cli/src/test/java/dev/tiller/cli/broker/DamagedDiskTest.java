@@ -21,6 +21,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,8 +66,7 @@ class DamagedDiskTest {
       String fileType, int bodyBytes, int messageIndex) throws IOException {
     sendMessages(bodyBytes);
     cluster.stopBrokers();
-    // An eighth table file would leave a compaction pending, which exits if it finds the damage.
-    cluster.startBrokers(Map.of("replication.checkpoints.interval-ms", "1000"));
+    cluster.startBrokers(EARLY_CHECKPOINTS);
     awaitMetric("checkpoints");
 
     flipBitsAndRestart(fileType, messageIndex);
@@ -74,6 +74,34 @@ class DamagedDiskTest {
     assertEachMessageIsDeliveredOnce();
     awaitMetric("stores.replaced");
     cluster.awaitReadiness();
+  }
+
+  /** The bits flip after the scrub's first pass, and nothing but a compaction reads them. */
+  @Test
+  void flippedBitThatACompactionFindsStopsNoBroker() throws IOException {
+    sendMessages(500);
+    cluster.stopBrokers();
+    cluster.startBrokers(Map.of("replication.checkpoints.interval-ms", "1000"));
+    awaitMetric("checkpoints");
+    cluster.awaitReadiness();
+    awaitMetric("scrub.passes");
+
+    flipBits(".sst", 40);
+    try (TillerClient client = cluster.connect();
+        Producer producer = client.openProducer()) {
+      client.getAdminClient().createQueue("traffic", QueueOptions.DEFAULT).join();
+      Waiting.requireWithin(
+          "the replacement of every store",
+          TIMEOUT,
+          () -> {
+            assertThat(cluster.getFatalErrors()).isEmpty();
+            producer.send("traffic", "key", new byte[1]);
+            return BROKER_IDS.stream()
+                .allMatch(id -> readMetric(client, id, "stores.replaced") > 0);
+          });
+    }
+
+    assertEachMessageIsDeliveredOnce();
   }
 
   @Test
@@ -143,10 +171,14 @@ class DamagedDiskTest {
 
   private void flipBitsAndRestart(String fileType, int messageIndex) throws IOException {
     cluster.stopBrokers();
+    flipBits(fileType, messageIndex);
+    cluster.startBrokers(EARLY_CHECKPOINTS);
+  }
+
+  private void flipBits(String fileType, int messageIndex) throws IOException {
     for (int brokerId : BROKER_IDS) {
       flipBit(cluster.getDataDirectory(brokerId), fileType, createLabel(brokerId, messageIndex));
     }
-    cluster.startBrokers(EARLY_CHECKPOINTS);
   }
 
   private void assertEachMessageIsDeliveredOnce() {
@@ -168,21 +200,20 @@ class DamagedDiskTest {
   private void awaitMetric(String name) {
     try (TillerClient client = cluster.connect()) {
       for (int brokerId : BROKER_IDS) {
-        String address = cluster.getAddress(brokerId);
         Waiting.requireWithin(
-            name + " on broker " + brokerId,
-            TIMEOUT,
-            () ->
-                client
-                        .getAdminClient()
-                        .getBrokerMetrics(address)
-                        .join()
-                        .values()
-                        .get("tiller.replication." + name)
-                    > 0);
+            name + " on broker " + brokerId, TIMEOUT, () -> readMetric(client, brokerId, name) > 0);
         assertThat(cluster.getDataDirectory(brokerId).resolve("quarantine")).doesNotExist();
       }
     }
+  }
+
+  private double readMetric(TillerClient client, int brokerId, String name) {
+    return client
+        .getAdminClient()
+        .getBrokerMetrics(cluster.getAddress(brokerId))
+        .join()
+        .values()
+        .get("tiller.replication." + name);
   }
 
   private CommandResult runVouchCommand(int brokerId) {
@@ -222,7 +253,8 @@ class DamagedDiskTest {
         int offset = Bytes.indexOf(content, label.getBytes(UTF_8));
         if (offset >= 0) {
           content[offset] ^= 1;
-          Files.write(file, content);
+          // A running broker must not see the file truncated.
+          Files.write(file, content, StandardOpenOption.WRITE);
           return;
         }
       }

@@ -2,6 +2,7 @@ package dev.tiller.replication.store;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.checkpoint.CheckpointReader;
 import dev.tiller.storage.checkpoint.CheckpointSnapshot;
@@ -16,6 +17,8 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A checkpoint store that can be replaced by a {@link StoreCopy} while it is in use. Nothing else
@@ -25,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Any thread may read. Only the checkpoint writer may write, flush, open a snapshot or repair.
  */
 public final class RepairableStore implements CheckpointStore {
+  private static final Logger LOG = LoggerFactory.getLogger(RepairableStore.class);
+
   /** Reads queue behind a waiting installation, and a compaction may hold the lock for minutes. */
   private static final Duration INSTALL_LOCK_TIMEOUT = Duration.ofMillis(100);
 
@@ -131,13 +136,18 @@ public final class RepairableStore implements CheckpointStore {
     return runQuery(() -> current.estimateRangeBytes(startKey, endKey));
   }
 
+  /** Frees nothing if it finds damage, which starts the repair as for any other reader. */
   @Override
   public void reclaimSpace(ByteString startKey, ByteString endKey) {
-    runQuery(
-        () -> {
-          current.reclaimSpace(startKey, endKey);
-          return true;
-        });
+    try {
+      runQuery(
+          () -> {
+            current.reclaimSpace(startKey, endKey);
+            return true;
+          });
+    } catch (CorruptionException damage) {
+      LOG.error("A compaction found damage in the checkpoint store", damage);
+    }
   }
 
   @Override

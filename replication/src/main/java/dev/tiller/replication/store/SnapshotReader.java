@@ -14,6 +14,7 @@ import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.checkpoint.CheckpointSnapshot;
 import dev.tiller.storage.checkpoint.KeyValue;
 import dev.tiller.storage.checkpoint.ScanResult;
+import dev.tiller.storage.checkpoint.SnapshotExpiredException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -96,16 +97,20 @@ public final class SnapshotReader implements AutoCloseable {
   }
 
   /**
-   * Returns up to {@code maxCount} chunks, and none once closed. The snapshot's last chunk has the
-   * checkpoint.
+   * Returns up to {@code maxCount} chunks, and none once closed or expired. The snapshot's last
+   * chunk has the checkpoint.
    */
   public synchronized List<SnapshotChunk.Builder> readChunks(long maxCount) {
     List<SnapshotChunk.Builder> chunks = new ArrayList<>();
     boolean hasMore = !isClosed;
-    while (hasMore && chunks.size() < maxCount) {
-      SnapshotChunk.Builder chunk = readChunk();
-      chunks.add(chunk);
-      hasMore = !chunk.hasCheckpoint();
+    try {
+      while (hasMore && chunks.size() < maxCount) {
+        SnapshotChunk.Builder chunk = readChunk();
+        chunks.add(chunk);
+        hasMore = !chunk.hasCheckpoint();
+      }
+    } catch (SnapshotExpiredException e) {
+      return List.of();
     }
     return chunks;
   }

@@ -11,6 +11,7 @@ import dev.tiller.storage.checkpoint.CheckpointSnapshot;
 import dev.tiller.storage.checkpoint.CheckpointStore;
 import dev.tiller.storage.checkpoint.KeyValue;
 import dev.tiller.storage.checkpoint.ScanResult;
+import dev.tiller.storage.checkpoint.SnapshotExpiredException;
 import dev.tiller.storage.checkpoint.StoreUsage;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -41,6 +42,9 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
   private SimulatedStore origin = this;
 
   private boolean damageKnown;
+
+  /** A compaction that finds damage reopens the store, which expires its snapshots. */
+  private int reopenCount;
 
   SimulatedStore(SimulatedDisk disk) {
     this.disk = disk;
@@ -123,7 +127,11 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
 
   @Override
   public void flush() {
-    verifyChecksums(hasDamagedRows() && !damageKnown && disk.drawCompaction());
+    verifyChecksums(false);
+    if (hasDamagedRows() && !damageKnown && disk.drawCompaction()) {
+      damageKnown = true;
+      reopenCount++;
+    }
     try {
       disk.checkFreeSpace(unflushedBatches.stream().mapToLong(CheckpointBatch::getSizeBytes).sum());
       disk.checkSync();
@@ -138,6 +146,7 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
     verifyChecksums(false);
     SimulatedStore snapshot = new SimulatedStore(disk);
     snapshot.origin = this;
+    snapshot.reopenCount = reopenCount;
     snapshot.damagedKeys.addAll(damagedKeys);
     snapshot.rows.putAll(rows);
     return snapshot;
@@ -178,6 +187,9 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
   public void close() {}
 
   private void verifyChecksums(boolean readsDamagedRow) {
+    if (reopenCount != origin.reopenCount) {
+      throw new SnapshotExpiredException("the checkpoint store was reopened");
+    }
     if (corrupt || readsDamagedRow) {
       origin.damageKnown = true;
       throw new CorruptionException("checksum mismatch in the checkpoint store");

@@ -21,7 +21,10 @@ public interface CheckpointStore extends CheckpointReader, AutoCloseable {
   /** Makes every batch written before this call durable. */
   void flush();
 
-  /** Opens a view of the batches written before this call. */
+  /**
+   * Opens a view of the batches written before this call. Its reads throw {@link
+   * SnapshotExpiredException} once the store has recovered from a compaction of damaged rows.
+   */
   CheckpointSnapshot openSnapshot();
 
   /** Returns the approximate size of the keys and values of the live rows in a range. */

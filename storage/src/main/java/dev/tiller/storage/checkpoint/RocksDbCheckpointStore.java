@@ -40,10 +40,15 @@ import org.rocksdb.Snapshot;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A {@link CheckpointStore} in one RocksDB column family, with RocksDB's own log disabled. A batch
  * never spans memtables and memtables become durable in order, so a crash leaves a prefix.
+ *
+ * <p>After a compaction has read a damaged block, RocksDB takes no write until it is reopened. The
+ * next write or flush then reopens it and repeats the unflushed batches.
  */
 public final class RocksDbCheckpointStore implements CheckpointStore {
   @FunctionalInterface
@@ -56,6 +61,8 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     void run() throws RocksDBException;
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(RocksDbCheckpointStore.class);
+  private static final long MAX_MEMTABLE_BYTES = 64L << 30;
   private static final String DAMAGE_MARKER_FILE = "DAMAGED";
   private static final long STALL_RETRY_NANOS = 1_000_000;
 
@@ -68,16 +75,21 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   private final Path directory;
   private final AtomicBoolean isDamaged;
   private final RocksDbOptions options;
-  private final RocksDB database;
-  private final BlobCollectionPolicy blobCollectionPolicy;
+  private final UnflushedBatches unflushedBatches;
   private final MeterRegistry registry;
   private final List<Meter> meters;
   private final Set<RocksDbSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
 
-  /** Shared by native calls and exclusive for {@link #close}: use after free crashes the JVM. */
+  /**
+   * Shared by native calls, and exclusive for closing the database and for replacing the next two
+   * fields: use after free crashes the JVM.
+   */
   private final ReadWriteLock lifecycleLock = new ReentrantReadWriteLock();
 
-  /** Its monitor guards itself and {@code unwrittenSampleUpdates}. */
+  private RocksDB database;
+  private BlobCollectionPolicy blobCollectionPolicy;
+
+  /** Its monitor orders the writes and flushes, and guards {@code unwrittenSampleUpdates}. */
   private final WriteBatchEncoder encoder = new WriteBatchEncoder();
 
   /** Kept after a failed write, which has already changed the sample in memory. */
@@ -93,6 +105,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     this.directory = directory;
     this.isDamaged = new AtomicBoolean(options.getOptions().disableAutoCompactions());
     this.options = options;
+    this.unflushedBatches = new UnflushedBatches(options.getOptions().writeBufferSize());
     this.database = database;
     this.blobCollectionPolicy = new BlobCollectionPolicy(database);
     this.registry = registry;
@@ -170,7 +183,8 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   private void writeBatches(CheckpointBatch... batches) {
     long sizeBytes =
         Arrays.stream(batches).mapToLong(WriteBatchEncoder::estimateEncodedBytes).sum();
-    try (WriteBatch nativeBatch = new WriteBatch(Ints.saturatedCast(sizeBytes))) {
+    WriteBatch nativeBatch = new WriteBatch(Ints.saturatedCast(sizeBytes));
+    try {
       runUpdate(
           "write",
           () -> {
@@ -178,10 +192,24 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
               encoder.addOperations(batch, nativeBatch);
             }
           });
-      while (!runQuery("write", () -> tryWrite(nativeBatch))) {
-        LockSupport.parkNanos(STALL_RETRY_NANOS);
-      }
+      runWithReopening(
+          () -> {
+            while (!runQuery("write", () -> tryWriteAndRetain(nativeBatch))) {
+              LockSupport.parkNanos(STALL_RETRY_NANOS);
+            }
+          });
+    } catch (RuntimeException e) {
+      nativeBatch.close();
+      throw e;
     }
+  }
+
+  private boolean tryWriteAndRetain(WriteBatch nativeBatch) throws RocksDBException {
+    boolean isWritten = tryWrite(nativeBatch);
+    if (isWritten) {
+      unflushedBatches.addBatch(nativeBatch, database);
+    }
+    return isWritten;
   }
 
   /**
@@ -207,11 +235,23 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
    * empty write reports the error without a job.
    */
   private void requireWritable() {
-    writeBatches();
+    runUpdate(
+        "write",
+        () -> {
+          try (WriteBatch emptyBatch = new WriteBatch()) {
+            tryWrite(emptyBatch);
+          }
+        });
   }
 
   @Override
   public void flush() {
+    synchronized (encoder) {
+      runWithReopening(this::flushMemtables);
+    }
+  }
+
+  private void flushMemtables() {
     requireWritable();
     runUpdate(
         "flush",
@@ -219,8 +259,41 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
           try (FlushOptions flushOptions = new FlushOptions()) {
             database.flush(flushOptions.setWaitForFlush(true).setAllowWriteStall(true));
           }
+          unflushedBatches.releaseAllBatches();
           blobCollectionPolicy.updateCollection(getFreeDiskBytes());
         });
+  }
+
+  private void runWithReopening(Runnable update) {
+    try {
+      update.run();
+    } catch (CorruptionException damage) {
+      LOG.error("A compaction found damage; reopening the store without compactions", damage);
+      reopenDatabase();
+      update.run();
+    }
+  }
+
+  private void reopenDatabase() {
+    lifecycleLock.writeLock().lock();
+    try {
+      requireOpen();
+      closeDatabase();
+      // A flush of only some of the repeated batches could undo later ones that were durable.
+      long memtableBytes = options.getOptions().writeBufferSize();
+      options.getOptions().setDisableAutoCompactions(true).setWriteBufferSize(MAX_MEMTABLE_BYTES);
+      database = RocksDB.open(options.getOptions(), directory.toString());
+      options.getOptions().setWriteBufferSize(memtableBytes);
+      blobCollectionPolicy = new BlobCollectionPolicy(database);
+      unflushedBatches.repeatBatches(database);
+      database.setOptions(
+          MutableColumnFamilyOptions.builder().setWriteBufferSize(memtableBytes).build());
+    } catch (RocksDBException e) {
+      close();
+      throw new StorageException("cannot reopen checkpoint store " + directory, e);
+    } finally {
+      lifecycleLock.writeLock().unlock();
+    }
   }
 
   @Override
@@ -311,7 +384,6 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     return isDamaged.get();
   }
 
-  /** After a compaction has read a damaged block, RocksDB takes no write until it is reopened. */
   private void stopCompactions(StorageException damage) {
     if (isDamaged.compareAndSet(false, true)) {
       try {
@@ -355,12 +427,23 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
       if (!closed) {
         closed = true;
         meters.forEach(registry::remove);
-        List.copyOf(openSnapshots).forEach(RocksDbSnapshot::close);
-        database.close();
+        closeDatabase();
+        unflushedBatches.releaseAllBatches();
         options.close();
       }
     } finally {
       lifecycleLock.writeLock().unlock();
+    }
+  }
+
+  private void closeDatabase() {
+    List.copyOf(openSnapshots).forEach(RocksDbSnapshot::close);
+    database.close();
+  }
+
+  private void requireOpen() {
+    if (closed) {
+      throw new StorageException("checkpoint store " + directory + " is closed");
     }
   }
 
@@ -376,9 +459,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   private <T> T runQuery(String operationName, NativeQuery<T> query) {
     lifecycleLock.readLock().lock();
     try {
-      if (closed) {
-        throw new StorageException("checkpoint store " + directory + " is closed");
-      }
+      requireOpen();
       return query.call();
     } catch (RocksDBException e) {
       StorageException failure =
@@ -417,7 +498,8 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
 
     private synchronized <T> T queryIfOpen(NativeQuery<T> query) throws RocksDBException {
       if (!openSnapshots.contains(this)) {
-        throw new StorageException("snapshot of checkpoint store " + directory + " is closed");
+        throw new SnapshotExpiredException(
+            "snapshot of checkpoint store " + directory + " is closed");
       }
       return query.call();
     }

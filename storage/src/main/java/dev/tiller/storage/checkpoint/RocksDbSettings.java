@@ -2,7 +2,8 @@ package dev.tiller.storage.checkpoint;
 
 /**
  * Resource limits of a {@link RocksDbCheckpointStore}. Its native memory is at most {@code
- * cacheBytes} plus three memtables, plus a few MiB for each background job.
+ * cacheBytes} plus three memtables and a copy of their batches, plus a few MiB for each background
+ * job.
  *
  * @param cacheBytes the capacity of the cache of data, index and filter blocks
  * @param memtableBytes the size at which a memtable is flushed

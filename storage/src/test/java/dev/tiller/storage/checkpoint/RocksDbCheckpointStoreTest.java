@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -265,6 +266,37 @@ class RocksDbCheckpointStoreTest {
     store.close();
     openStore();
 
+    assertDamagedStoreTakesWrites();
+  }
+
+  /** The eighth memtable starts a compaction, while later ones are unflushed. */
+  @Test
+  void storeKeepsUnflushedBatchesAndTakesWritesAfterACompactionFoundDamage() throws IOException {
+    damageDataBlock();
+    store.close();
+    store =
+        RocksDbCheckpointStore.open(
+            directory, new RocksDbSettings(1 << 20, 2 << 20, 1024, 2, 1 << 30), registry);
+    CheckpointSnapshot snapshot = store.openSnapshot();
+    List<ByteString> keys = new ArrayList<>();
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .pollInterval(Duration.ofMillis(1))
+        .until(
+            () -> {
+              keys.add(createKey(ROW_COUNT + keys.size()));
+              CheckpointBatch batch = new CheckpointBatch();
+              batch.delete(START_KEY);
+              batch.put(keys.get(keys.size() - 1), LARGE_VALUE);
+              store.write(batch);
+              return store.isDamaged();
+            });
+
+    assertThatThrownBy(() -> scanAll(snapshot)).isInstanceOf(SnapshotExpiredException.class);
+    store.flush();
+    store.close();
+    assertThat(openStore().multiGet(keys)).containsOnly(LARGE_VALUE);
     assertDamagedStoreTakesWrites();
   }
 
