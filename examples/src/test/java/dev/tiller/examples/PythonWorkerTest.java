@@ -53,7 +53,8 @@ class PythonWorkerTest {
     List<String> command =
         List.of("python3", "python/worker.py", "http://" + address, "input", "output");
     BrokerProbes probes =
-        new BrokerProbes(() -> "", () -> "", CompletableFuture::new, CompletableFuture::new);
+        new BrokerProbes(
+            () -> "embedded", () -> "", CompletableFuture::new, CompletableFuture::new);
     try (Gateway gateway =
             new Gateway(
                 new GatewayConfiguration(address, broker.getBootstrap(), null),
