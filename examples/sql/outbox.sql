@@ -1,8 +1,3 @@
--- Changes when the server restarts or fails over, and when the table is restored from a dump.
-CREATE FUNCTION get_outbox_incarnation() RETURNS text LANGUAGE sql STABLE AS $$
-  SELECT concat(extract(epoch FROM pg_postmaster_start_time()), pg_relation_filepath(to_regclass('outbox')))
-$$;
-
 -- The application inserts queue, key and body in the same transaction as its own changes.
 CREATE TABLE outbox (
   id bigserial PRIMARY KEY,
@@ -10,8 +5,35 @@ CREATE TABLE outbox (
   key text,
   body bytea NOT NULL,
   sequence bigint UNIQUE, -- Assigned by the relay.
-  incarnation text NOT NULL DEFAULT get_outbox_incarnation()
+  -- The other columns show whether a restore may have brought the row back.
+  inserted_at timestamptz NOT NULL DEFAULT now(),
+  origin text NOT NULL DEFAULT 'unknown', -- Equals get_outbox_origin() unless the row is from a dump.
+  server_started_at timestamptz NOT NULL DEFAULT pg_postmaster_start_time()
 );
+
+-- A dump's rows pass the trigger below, unless the restore creates it later or disables it.
+-- Either changes this value. Until the trigger is back, the error stops the relay.
+CREATE FUNCTION get_outbox_origin() RETURNS text LANGUAGE plpgsql STABLE SET search_path FROM CURRENT AS $$
+DECLARE
+  origin text := (
+    SELECT concat(oid, '/', xmin) FROM pg_trigger
+    WHERE tgrelid = to_regclass('outbox') AND tgname = 'set_origin' AND tgenabled <> 'D');
+BEGIN
+  IF origin IS NULL THEN
+    RAISE 'the trigger set_origin of the table outbox is missing or disabled';
+  END IF;
+  RETURN origin;
+END $$;
+
+CREATE FUNCTION set_outbox_origin() RETURNS trigger LANGUAGE plpgsql SET search_path FROM CURRENT AS $$
+BEGIN
+  NEW.origin := CASE WHEN NEW.inserted_at = now() THEN get_outbox_origin() ELSE 'dump' END;
+  NEW.sequence := NULL;
+  RETURN NEW;
+END $$;
+
+CREATE TRIGGER set_origin BEFORE INSERT ON outbox FOR EACH ROW EXECUTE FUNCTION set_outbox_origin();
+ALTER TABLE outbox ENABLE ALWAYS TRIGGER set_origin;
 
 -- Rows that wait for an operator. The other rows of their queue and key wait too.
 CREATE TABLE outbox_held (
@@ -24,8 +46,10 @@ CREATE TABLE outbox_held (
 
 CREATE TABLE outbox_counter (
   last_sequence bigint NOT NULL,
+  producer_name text NOT NULL DEFAULT 'postgres-outbox-' || gen_random_uuid(),
   epoch bigint NOT NULL DEFAULT 0, -- Of the producer.
   relay_id uuid, -- The holder of the lease.
   lease_expires_at timestamptz NOT NULL DEFAULT '-infinity'
 );
+CREATE UNIQUE INDEX outbox_counter_has_one_row ON outbox_counter ((true));
 INSERT INTO outbox_counter VALUES (0);

@@ -2,6 +2,7 @@ package dev.tiller.examples;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tiller.client.ClientBuilder;
 import dev.tiller.client.Message;
 import dev.tiller.client.NamedProducer;
 import dev.tiller.client.ReceivedMessage;
@@ -11,6 +12,7 @@ import dev.tiller.client.Transaction;
 import dev.tiller.client.Worker;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueOptions;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +40,7 @@ public final class FreightPipeline {
   private FreightPipeline() {}
 
   public static void main(String[] arguments) throws InterruptedException {
-    try (TillerClient client = TillerClient.connect(arguments[0])) {
+    try (TillerClient client = connectClient(arguments[0])) {
       runPipeline(client)
           .forEach((customer, balance) -> System.out.println(customer + " owes " + balance));
     }
@@ -105,5 +107,12 @@ public final class FreightPipeline {
 
   private static long decodeNumber(byte @Nullable [] bytes) {
     return bytes == null ? 0 : Long.parseLong(new String(bytes, UTF_8));
+  }
+
+  private static TillerClient connectClient(String bootstrap) {
+    ClientBuilder builder =
+        TillerClient.builder(bootstrap).token(System.getenv().getOrDefault("TILLER_TOKEN", ""));
+    String caFile = System.getenv().getOrDefault("TILLER_TLS_CA", "");
+    return (caFile.isEmpty() ? builder : builder.tlsCaFile(Path.of(caFile))).build();
   }
 }

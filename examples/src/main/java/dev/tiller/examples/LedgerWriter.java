@@ -3,9 +3,11 @@ package dev.tiller.examples;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.tiller.client.ClientBuilder;
 import dev.tiller.client.ReceivedMessage;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.Worker;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -37,7 +39,7 @@ public final class LedgerWriter {
   private LedgerWriter() {}
 
   public static void main(String[] arguments) throws InterruptedException {
-    try (TillerClient client = TillerClient.connect(arguments[0]);
+    try (TillerClient client = connectClient(arguments[0]);
         Worker worker =
             client
                 .newWorker("payments")
@@ -55,6 +57,8 @@ public final class LedgerWriter {
       try (Statement statement = database.createStatement()) {
         // Otherwise a paused writer would keep the account's row lock from its successor.
         statement.execute("SET idle_in_transaction_session_timeout = '2 s'");
+        // Tiller deletes the payment after this commit, so the commit must survive a crash.
+        statement.execute("SET synchronous_commit = on");
       }
       database.setAutoCommit(false);
       if (executeUpdate(database, ADVANCE_FENCING_TOKEN, account, payment.fencingToken()) == 0) {
@@ -74,5 +78,12 @@ public final class LedgerWriter {
       statement.setObject(2, second);
       return statement.executeUpdate();
     }
+  }
+
+  private static TillerClient connectClient(String bootstrap) {
+    ClientBuilder builder =
+        TillerClient.builder(bootstrap).token(System.getenv().getOrDefault("TILLER_TOKEN", ""));
+    String caFile = System.getenv().getOrDefault("TILLER_TLS_CA", "");
+    return (caFile.isEmpty() ? builder : builder.tlsCaFile(Path.of(caFile))).build();
   }
 }

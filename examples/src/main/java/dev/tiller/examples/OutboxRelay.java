@@ -1,7 +1,9 @@
 package dev.tiller.examples;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.tiller.client.ClientBuilder;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.Message;
 import dev.tiller.client.NamedProducer;
@@ -9,6 +11,7 @@ import dev.tiller.client.SendReceipt;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.QueueOptions;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -18,12 +21,11 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
@@ -40,11 +42,13 @@ import org.jspecify.annotations.Nullable;
  * epoch fences its predecessor in both systems. Each statement is its own transaction, so a paused
  * relay holds no lock.
  *
+ * <p>A row that a restore has brought back may have been sent since the backup, and its sequence
+ * may have been given to another row. The relay neither sends nor deletes it, but holds it.
+ *
  * <p>Usage: {@code OutboxRelay BOOTSTRAP JDBC_URL}.
  */
 public final class OutboxRelay {
   private static final Logger LOGGER = Logger.getLogger(OutboxRelay.class.getName());
-  private static final String PRODUCER_NAME = "postgres-outbox";
   private static final String NOTICE_QUEUE = "outbox.refused";
   private static final long POLL_INTERVAL_MS = 100;
   private static final long RETRY_DELAY_MS = 1000;
@@ -55,62 +59,111 @@ public final class OutboxRelay {
           ErrorCode.INVALID_REQUEST,
           ErrorCode.TOO_LARGE);
 
+  /**
+   * The statements on the counter return its {@code xmin}, which the next one takes as its first
+   * parameter. So any other write, such as a takeover or a restore, ends the relay's epoch.
+   */
   private static final String ACQUIRE_LEASE =
       """
       UPDATE outbox_counter SET relay_id = ?, lease_expires_at = now() + interval '3 s'
-      WHERE relay_id = ? OR lease_expires_at < now() RETURNING epoch
+      WHERE (relay_id = ? OR lease_expires_at < now()) AND get_outbox_origin() IS NOT NULL
+      RETURNING xmin, producer_name, epoch
       """;
 
+  private static final String RENEW_LEASE =
+      """
+      UPDATE outbox_counter SET lease_expires_at = now() + interval '3 s'
+      WHERE xmin::text = ? RETURNING xmin, lease_expires_at
+      """;
+
+  private static final String RELEASE_LEASE =
+      "UPDATE outbox_counter SET lease_expires_at = now() WHERE xmin::text = ?";
+
   /**
-   * Tiller is ahead of the counter only if the database was restored. New rows must then skip the
-   * used sequences, and the backup's unnumbered rows may be the ones that used them.
+   * Holds the rows of a dump. A restore of the server's files looks like a restart, except that
+   * Tiller has a sequence or an epoch that the counter lacks. Then it holds the older rows too. A
+   * missing epoch may also be that of a copy of this database, which used the same sequences.
    */
   private static final String START_EPOCH =
       """
       WITH counter AS (
-        SELECT greatest(? - last_sequence, 0) AS missing_count
-        FROM outbox_counter WHERE relay_id = ? FOR UPDATE
+        SELECT epoch, last_sequence FROM outbox_counter WHERE xmin::text = ? FOR UPDATE
+      ), producer AS (
+        SELECT opened.*, greatest(saved_sequence - last_sequence, 0) AS missing_count,
+          opened.epoch > counter.epoch + 1 AS has_missing_epoch
+        FROM counter, (SELECT ? AS epoch, ? AS saved_sequence) opened
       ), uncertain AS (
-        DELETE FROM outbox USING counter
-        WHERE missing_count > 0 AND sequence IS NULL AND incarnation <> get_outbox_incarnation()
-        RETURNING id, queue, key, body
+        DELETE FROM outbox USING producer
+        WHERE origin <> (SELECT get_outbox_origin())
+          OR (missing_count > 0 OR has_missing_epoch)
+            AND server_started_at <> pg_postmaster_start_time()
+          OR has_missing_epoch AND sequence <= saved_sequence
+        RETURNING id, queue, key, body, sequence
       ), held AS (
-        INSERT INTO outbox_held SELECT *, 'may have been sent before a restore' FROM uncertain
+        INSERT INTO outbox_held
+        SELECT id, queue, key, body, 'may have been sent' FROM uncertain
       )
-      UPDATE outbox_counter SET epoch = ?, last_sequence = last_sequence + missing_count
-      FROM counter RETURNING missing_count
+      UPDATE outbox_counter SET epoch = producer.epoch, last_sequence = greatest(saved_sequence, (
+        SELECT max(sequence) FROM (
+          SELECT sequence FROM outbox WHERE sequence IS NOT NULL
+          EXCEPT SELECT sequence FROM uncertain) remaining))
+      FROM producer RETURNING outbox_counter.xmin, missing_count, (SELECT count(*) FROM uncertain)
       """;
 
+  private static final String DELETE_SAVED_ROWS =
+      "DELETE FROM outbox WHERE sequence <= ? AND origin = (SELECT get_outbox_origin())";
+
+  /**
+   * Numbers up to 100 rows or about 1 MB, which the relay can read within its lease. It matches
+   * nothing if one of them is from a dump.
+   */
   private static final String NUMBER_ROWS =
       """
-      WITH counter AS (
-        SELECT last_sequence FROM outbox_counter WHERE epoch = ? AND last_sequence = ? FOR UPDATE
-      ), batch AS (
-        SELECT id, row_number() OVER (ORDER BY id) AS position FROM outbox
+      WITH candidates AS (
+        SELECT id, origin, octet_length(body) AS byte_count FROM outbox
         WHERE sequence IS NULL AND NOT EXISTS (
           SELECT FROM outbox_held held WHERE held.queue = outbox.queue AND held.key = outbox.key)
         ORDER BY id LIMIT 100
+      ), batch AS (
+        SELECT * FROM (
+          SELECT id, row_number() OVER earlier AS position, sum(byte_count) OVER earlier AS end_offset
+          FROM candidates WINDOW earlier AS (ORDER BY id)) positions
+        WHERE position = 1 OR end_offset <= 1000000
+      ), counter AS (
+        SELECT last_sequence FROM outbox_counter WHERE xmin::text = ? AND last_sequence = ?
+          AND NOT EXISTS (SELECT FROM candidates WHERE origin <> (SELECT get_outbox_origin()))
+        FOR UPDATE
       ), numbered AS (
-        UPDATE outbox SET sequence = last_sequence + position
+        UPDATE outbox
+        SET sequence = last_sequence + position, server_started_at = pg_postmaster_start_time()
         FROM batch, counter WHERE outbox.id = batch.id
       )
       UPDATE outbox_counter SET last_sequence = counter.last_sequence + (SELECT count(*) FROM batch)
-      FROM counter RETURNING outbox_counter.last_sequence
+      FROM counter RETURNING outbox_counter.xmin, outbox_counter.last_sequence
       """;
 
-  /**
-   * Holds a refused row and its key's numbered successors. A notice takes the sequence of each, so
-   * the other rows keep the sequences that a backup may have recorded.
-   */
+  /** A row that is far above Tiller's limits has a null queue, since it may not fit in memory. */
+  private static final String READ_NUMBERED_ROWS =
+      """
+      SELECT sequence, origin <> (SELECT get_outbox_origin()) AS is_restored, content.*
+      FROM outbox LEFT JOIN LATERAL (
+        SELECT queue, key, body
+        WHERE octet_length(body) <= 1100000 AND octet_length(queue) <= 2000
+          AND coalesce(octet_length(key), 0) <= 2000) content ON true
+      WHERE sequence IS NOT NULL ORDER BY sequence
+      """;
+
+  /** Holds a refused row and its key's numbered successors. A notice takes each sequence. */
   private static final String HOLD_ROWS =
       """
       WITH counter AS (
-        SELECT FROM outbox_counter WHERE epoch = ? FOR UPDATE
+        SELECT FROM outbox_counter WHERE xmin::text = ? FOR UPDATE
       ), held AS (
         INSERT INTO outbox_held
         SELECT outbox.id, outbox.queue, outbox.key, outbox.body, ? FROM outbox, outbox refused, counter
         WHERE refused.sequence = ? AND outbox.sequence >= refused.sequence
           AND (outbox.id = refused.id OR (outbox.queue, outbox.key) = (refused.queue, refused.key))
+          AND refused.origin = (SELECT get_outbox_origin())
         RETURNING id, reason
       )
       UPDATE outbox SET id = DEFAULT, queue = ?, key = NULL,
@@ -118,11 +171,15 @@ public final class OutboxRelay {
       FROM held WHERE outbox.id = held.id
       """;
 
-  private record PendingRow(long sequence, String queue, Future<SendReceipt> receipt) {}
+  private record PendingRow(
+      long sequence, boolean isNotice, CompletableFuture<SendReceipt> receipt) {}
 
   private final TillerClient client;
   private final Connection database;
   private final UUID relayId;
+
+  /** The {@code xmin} of the relay's last write to the counter. */
+  private String counterVersion = "";
 
   private OutboxRelay(TillerClient client, Connection database, UUID relayId) {
     this.client = client;
@@ -132,7 +189,7 @@ public final class OutboxRelay {
 
   public static void main(String[] arguments) throws InterruptedException {
     UUID relayId = UUID.randomUUID();
-    try (TillerClient client = TillerClient.connect(arguments[0])) {
+    try (TillerClient client = connectClient(arguments[0])) {
       while (true) {
         try (Connection database = DriverManager.getConnection(arguments[1])) {
           new OutboxRelay(client, database, relayId).runEpochs();
@@ -145,120 +202,169 @@ public final class OutboxRelay {
   }
 
   private void runEpochs() throws SQLException, InterruptedException {
-    while (true) {
-      OptionalLong previousEpoch = acquireLease();
-      if (previousEpoch.isEmpty()) {
-        Thread.sleep(POLL_INTERVAL_MS);
-        continue;
+    // A row's sequence must survive a crash of the database, whatever the server's default is.
+    executeSql("SET synchronous_commit = on");
+    try {
+      while (true) {
+        List<String> lease = updateCounter(ACQUIRE_LEASE, relayId, relayId);
+        if (!lease.isEmpty()) {
+          runEpoch(lease.get(0), Long.parseLong(lease.get(1)));
+        } else {
+          Thread.sleep(POLL_INTERVAL_MS);
+        }
       }
-      NamedProducer producer = client.openProducer(PRODUCER_NAME, previousEpoch.getAsLong());
-      try {
-        relayRows(producer);
-      } finally {
-        producer.close(Duration.ZERO);
-      }
+    } catch (TillerException | CompletionException failure) {
+      // Another relay may be able to reach the brokers.
+      executeSql(RELEASE_LEASE, counterVersion);
+      throw failure;
     }
   }
 
-  /**
-   * Acquires or renews the lease and returns the recorded epoch, unless another relay is active.
-   */
-  private OptionalLong acquireLease() throws SQLException {
-    return executeSql(ACQUIRE_LEASE, relayId, relayId);
+  private void runEpoch(String name, long previousEpoch) throws SQLException, InterruptedException {
+    NamedProducer producer = awaitResult(client.openProducerAsync(name, previousEpoch));
+    try {
+      if (startEpoch(producer)) {
+        relayRows(producer);
+      }
+    } finally {
+      producer.close(Duration.ZERO);
+    }
+  }
+
+  /** Returns whether the epoch is recorded. Until then, the relay must not send. */
+  private boolean startEpoch(NamedProducer producer) throws SQLException {
+    List<String> counts =
+        updateCounter(
+            START_EPOCH, counterVersion, producer.getEpoch(), producer.getInitialSequence() - 1);
+    if (counts.isEmpty()) {
+      return false;
+    }
+    if (!counts.get(0).equals("0")) {
+      LOGGER.severe("The database was restored to before its last " + counts.get(0) + " sends");
+    }
+    if (!counts.get(1).equals("0")) {
+      LOGGER.severe("Moved " + counts.get(1) + " rows that may have been sent to outbox_held");
+    }
+    return true;
   }
 
   /** Returns when a row is refused, another relay takes over, or the database is restored. */
   private void relayRows(NamedProducer producer) throws SQLException, InterruptedException {
     long savedSequence = producer.getInitialSequence() - 1;
-    long missingCount =
-        executeSql(START_EPOCH, savedSequence, relayId, producer.getEpoch()).orElse(0);
-    if (missingCount > 0) {
-      LOGGER.severe(
-          "The database was restored to before its last %d sends; check outbox_held"
-              .formatted(missingCount));
-    }
-    while (acquireLease().isPresent()) {
+    executeSql(DELETE_SAVED_ROWS, savedSequence);
+    while (renewLease()) {
       List<PendingRow> rows = sendNumberedRows(producer);
+      if (rows == null) {
+        return;
+      }
       for (PendingRow row : rows) {
-        TillerException failure = awaitFailure(row.receipt());
-        if (failure != null && row.sequence() > savedSequence) {
+        try {
+          savedSequence = awaitResult(row.receipt()).sequence();
+        } catch (TillerException failure) {
           handleFailure(producer, row, failure);
           return;
         }
-        savedSequence = Math.max(savedSequence, row.sequence());
       }
       if (!rows.isEmpty()) {
-        executeSql("DELETE FROM outbox WHERE sequence <= ?", savedSequence);
+        executeSql(DELETE_SAVED_ROWS, savedSequence);
       }
-      OptionalLong lastSequence = executeSql(NUMBER_ROWS, producer.getEpoch(), savedSequence);
+      List<String> lastSequence = updateCounter(NUMBER_ROWS, counterVersion, savedSequence);
       if (lastSequence.isEmpty()) {
-        LOGGER.warning(
-            "outbox_counter no longer has epoch %d and last_sequence %d"
-                .formatted(producer.getEpoch(), savedSequence));
+        LOGGER.warning("Ending epoch " + producer.getEpoch() + " after a takeover or a restore");
         Thread.sleep(POLL_INTERVAL_MS);
         return;
       }
-      if (lastSequence.getAsLong() == savedSequence) {
+      if (Long.parseLong(lastSequence.get(0)) == savedSequence) {
         Thread.sleep(POLL_INTERVAL_MS);
       }
     }
   }
 
-  private List<PendingRow> sendNumberedRows(NamedProducer producer) throws SQLException {
+  /** Returns null if it meets a row from a dump. */
+  private @Nullable List<PendingRow> sendNumberedRows(NamedProducer producer) throws SQLException {
     List<PendingRow> pendingRows = new ArrayList<>();
     try (Statement statement = database.createStatement();
-        ResultSet rows =
-            statement.executeQuery(
-                "SELECT * FROM outbox WHERE sequence IS NOT NULL ORDER BY sequence")) {
+        ResultSet rows = statement.executeQuery(READ_NUMBERED_ROWS)) {
       while (rows.next()) {
+        if (rows.getBoolean("is_restored")) {
+          return null;
+        }
         long sequence = rows.getLong("sequence");
-        Message message =
-            Message.of(rows.getString("queue"), rows.getString("key"), rows.getBytes("body"));
-        pendingRows.add(
-            new PendingRow(sequence, message.queue(), producer.send(sequence, message)));
+        String queue = rows.getString("queue");
+        CompletableFuture<SendReceipt> receipt =
+            queue == null
+                ? CompletableFuture.failedFuture(
+                    new TillerException(
+                        ErrorCode.TOO_LARGE, "the queue, key or body exceeds its limit"))
+                : producer.send(
+                    sequence, Message.of(queue, rows.getString("key"), rows.getBytes("body")));
+        pendingRows.add(new PendingRow(sequence, NOTICE_QUEUE.equals(queue), receipt));
       }
     }
     return pendingRows;
   }
 
-  /** Renews the lease until the send ends, and returns null if it was saved. */
-  private @Nullable TillerException awaitFailure(Future<SendReceipt> receipt)
-      throws SQLException, InterruptedException {
+  /** Renews the lease until {@code result} completes, and throws its {@link TillerException}. */
+  private <T> T awaitResult(CompletableFuture<T> result) throws SQLException, InterruptedException {
     while (true) {
       try {
-        receipt.get(POLL_INTERVAL_MS, MILLISECONDS);
-        return null;
+        return result.get(POLL_INTERVAL_MS, MILLISECONDS);
       } catch (ExecutionException failure) {
-        return (TillerException) failure.getCause();
+        throw (TillerException) requireNonNull(failure.getCause());
       } catch (TimeoutException pending) {
-        acquireLease();
+        renewLease();
       }
     }
+  }
+
+  private boolean renewLease() throws SQLException {
+    return !updateCounter(RENEW_LEASE, counterVersion).isEmpty();
   }
 
   private void handleFailure(NamedProducer producer, PendingRow row, TillerException failure)
       throws SQLException {
-    boolean isNotice = row.queue().equals(NOTICE_QUEUE);
-    if (isNotice && failure.getCode() == ErrorCode.QUEUE_NOT_FOUND) {
+    if (row.isNotice() && failure.getCode() == ErrorCode.QUEUE_NOT_FOUND) {
       client.getAdminClient().putQueue(NOTICE_QUEUE, QueueOptions.DEFAULT).join();
-    } else if (isNotice || !ROW_REFUSALS.contains(failure.getCode())) {
+    } else if (row.isNotice() || !ROW_REFUSALS.contains(failure.getCode())) {
       throw failure;
     } else if (row.sequence() == producer.getInitialSequence()) {
       // Any other row is tried once more, in case its queue was just deleted and created again.
       LOGGER.severe("Moving sequence " + row.sequence() + " to outbox_held: " + failure.getCode());
-      executeSql(HOLD_ROWS, producer.getEpoch(), failure.getDetail(), row.sequence(), NOTICE_QUEUE);
+      executeSql(HOLD_ROWS, counterVersion, failure.getDetail(), row.sequence(), NOTICE_QUEUE);
     }
   }
 
-  /** Returns the first column of the first row, if the statement yields one. */
-  private OptionalLong executeSql(String sql, Object... parameters) throws SQLException {
+  /**
+   * Records the counter's new version, and returns the other columns, or none if no row matched.
+   */
+  private List<String> updateCounter(String sql, Object... parameters) throws SQLException {
+    List<String> columns = executeSql(sql, parameters);
+    if (!columns.isEmpty()) {
+      counterVersion = columns.get(0);
+    }
+    return columns.stream().skip(1).toList();
+  }
+
+  /** Returns the columns of the first row, if the statement yields one. */
+  private List<String> executeSql(String sql, Object... parameters) throws SQLException {
     try (PreparedStatement statement = database.prepareStatement(sql)) {
       for (int index = 0; index < parameters.length; index++) {
         statement.setObject(index + 1, parameters[index]);
       }
-      return statement.execute() && statement.getResultSet().next()
-          ? OptionalLong.of(statement.getResultSet().getLong(1))
-          : OptionalLong.empty();
+      List<String> columns = new ArrayList<>();
+      if (statement.execute() && statement.getResultSet().next()) {
+        for (int index = 1; index <= statement.getMetaData().getColumnCount(); index++) {
+          columns.add(statement.getResultSet().getString(index));
+        }
+      }
+      return columns;
     }
+  }
+
+  private static TillerClient connectClient(String bootstrap) {
+    ClientBuilder builder =
+        TillerClient.builder(bootstrap).token(System.getenv().getOrDefault("TILLER_TOKEN", ""));
+    String caFile = System.getenv().getOrDefault("TILLER_TLS_CA", "");
+    return (caFile.isEmpty() ? builder : builder.tlsCaFile(Path.of(caFile))).build();
   }
 }

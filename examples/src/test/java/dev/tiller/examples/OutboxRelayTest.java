@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tiller.client.NamedProducer;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.junit.EmbeddedBroker;
@@ -26,6 +27,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Follows "Operating the outbox relay" in README.md, against a real PostgreSQL server. */
 @ExtendWith(TillerExtension.class)
@@ -52,6 +56,7 @@ class OutboxRelayTest {
     admin.createQueue(QUEUE, QueueOptions.DEFAULT).join();
     postgres.executeSql("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
     postgres.executeSql(Files.readString(Path.of("sql/outbox.sql")));
+    postgres.executeSql("UPDATE outbox_counter SET producer_name = '" + PRODUCER + "'");
     RELAY_LOGGER.setFilter(entry -> !logLines.add(entry.getMessage()));
   }
 
@@ -143,6 +148,177 @@ class OutboxRelayTest {
     assertStoredRows(QUEUE, 20);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "DELETE FROM outbox_counter, --table=outbox*, --data-only",
+    "DELETE FROM outbox_counter, --table=outbox*, --disable-triggers",
+    "TRUNCATE outbox, --table=outbox, --disable-triggers",
+    "DELETE FROM outbox, --table=outbox, --inserts"
+  })
+  void rowsOfADataOnlyRestoreBesideARunningRelayAreHeld(
+      String deletion, String tables, String option) throws SQLException {
+    insertRows(QUEUE, 1, 5);
+    postgres.dumpDatabase("--data-only", tables, option);
+    startRelay();
+    awaitOutboxSize(0);
+
+    postgres.executeSql(deletion);
+    postgres.restoreDatabase();
+
+    awaitOutboxSize(0);
+    assertStoredRows(QUEUE, 5);
+    assertThat(countHeldRows()).isEqualTo(5);
+  }
+
+  @Test
+  void rowsThatReturnAfterTheCounterAreHeld() throws SQLException {
+    insertRows(QUEUE, 1, 5);
+    postgres.dumpDatabase("--data-only", "--table=outbox");
+    startRelay();
+    awaitOutboxSize(0);
+    postgres.executeSql(
+        "TRUNCATE outbox, outbox_counter; INSERT INTO outbox_counter VALUES (0, '"
+            + PRODUCER
+            + "')");
+    awaitLogLine("restored to before its last 5 sends");
+
+    postgres.restoreDatabase();
+
+    awaitOutboxSize(0);
+    assertStoredRows(QUEUE, 5);
+    assertThat(countHeldRows()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredRowsWhoseSequencesWentToNoticesAreHeld(boolean restoresFiles) throws Exception {
+    insertNumberedRows("unknown", 2);
+    if (restoresFiles) {
+      postgres.backUpFiles("numbered");
+    } else {
+      postgres.dumpDatabase();
+    }
+    startRelay();
+    awaitOutboxSize(0);
+    stopRelays();
+
+    if (restoresFiles) {
+      postgres.restoreFiles("numbered");
+    } else {
+      postgres.restoreDatabase();
+    }
+    startRelay();
+
+    awaitOutboxSize(0);
+    assertThat(countHeldRows()).isEqualTo(2);
+    admin.createQueue("unknown", QueueOptions.DEFAULT).join();
+    postgres.executeSql(Files.readString(Path.of("sql/release-held.sql")));
+    awaitOutboxSize(0);
+    assertStoredRows("unknown", 2);
+  }
+
+  @Test
+  void twoOutboxesShareACluster() throws IOException, SQLException {
+    for (String schema : List.of("billing", "dispatch")) {
+      admin.createQueue(schema, QueueOptions.DEFAULT).join();
+      postgres.executeSql(
+          "DROP SCHEMA IF EXISTS %s CASCADE; CREATE SCHEMA %<s; SET search_path = %<s"
+              .formatted(schema));
+      try {
+        postgres.executeSql(Files.readString(Path.of("sql/outbox.sql")));
+        insertNumberedRows(schema, 3);
+        startRelay(postgres.getJdbcUrl() + "&currentSchema=" + schema);
+        awaitOutboxSize(0);
+      } finally {
+        postgres.executeSql("RESET search_path");
+      }
+
+      assertStoredRows(schema, 3);
+    }
+  }
+
+  @Test
+  void rowsWhoseSequencesACopyOfTheDatabaseUsedAreHeld() throws SQLException {
+    insertNumberedRows(QUEUE, 2);
+    broker.getClient().openProducer(PRODUCER, 0).send(QUEUE, "other", new byte[0]).join();
+
+    startRelay();
+
+    awaitOutboxSize(0);
+    assertThat(postgres.queryNumber("SELECT id FROM outbox_held")).isEqualTo(1);
+  }
+
+  @Test
+  void restartOfTheServerHoldsNoRow() throws SQLException {
+    insertNumberedRows(QUEUE, 2);
+    insertRows(QUEUE, 3, 5);
+    NamedProducer crashed = broker.getClient().openProducer(PRODUCER, 0);
+    crashed.send(QUEUE, "key", "1".getBytes(UTF_8)).join();
+    postgres.executeSql("UPDATE outbox_counter SET epoch = " + crashed.getEpoch());
+    postgres.backUpFiles("unused");
+    postgres.executeSql("BEGIN; SAVEPOINT nested");
+    insertRows(QUEUE, 6, 6);
+    postgres.executeSql("COMMIT");
+    postgres.executeSql("VACUUM FULL");
+
+    startRelay();
+
+    awaitOutboxSize(0);
+    assertStoredRows(QUEUE, 6);
+    assertThat(countHeldRows()).isZero();
+  }
+
+  @Test
+  void sequencesAreDurableWhateverTheServersDefault() throws SQLException {
+    postgres.executeSql(
+        "CREATE TRIGGER record AFTER UPDATE ON outbox FOR EACH ROW EXECUTE FUNCTION faults.record_durability()");
+    insertRows(QUEUE, 1, 1);
+    startRelay();
+
+    awaitOutboxSize(0);
+    postgres.assertDurableWrites();
+  }
+
+  @Test
+  void relayDoesNotSendInAnEpochThatItCouldNotRecord() throws SQLException {
+    insertNumberedRows(QUEUE, 1);
+    postgres.executeSql(
+        """
+        CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER skip BEFORE UPDATE ON outbox_counter
+          FOR EACH ROW WHEN (NEW.epoch <> OLD.epoch) EXECUTE FUNCTION skip_row();
+        """);
+    startRelay();
+
+    await().atMost(PostgresServer.TIMEOUT).ignoreExceptions().until(() -> readEpoch() > 1);
+    assertStoredRows(QUEUE, 0);
+  }
+
+  @Test
+  void largeRowsAreSentInSmallBatchesAndOneBeyondTheHeapIsHeld() throws SQLException {
+    postgres.executeSql(
+        """
+        INSERT INTO outbox (queue, key, body) VALUES ('orders', 'huge', repeat('x', 150000000)::bytea);
+        INSERT INTO outbox (queue, key, body)
+          SELECT 'orders', 'large', repeat('x', 1000000)::bytea FROM generate_series(1, 10);
+        CREATE TABLE batch_sizes (row_count bigint);
+        CREATE FUNCTION record_batch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO batch_sizes VALUES (NEW.last_sequence - OLD.last_sequence);
+          RETURN NULL;
+        END $$;
+        CREATE TRIGGER record AFTER UPDATE ON outbox_counter
+          FOR EACH ROW EXECUTE FUNCTION record_batch();
+        """);
+
+    try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
+      awaitOutboxSize(0);
+    }
+
+    assertThat(countHeldRows()).isEqualTo(1);
+    assertThat(admin.getMessageAdmin().getQueueStats(QUEUE).join().storedTotal()).isEqualTo(10);
+    assertThat(postgres.queryNumber("SELECT max(row_count) FROM batch_sizes")).isEqualTo(1);
+  }
+
   @Test
   void refusedRowsAreHeldInOrderWhileOthersArrive() throws IOException, SQLException {
     insertRows(QUEUE, 1, 5);
@@ -183,11 +359,15 @@ class OutboxRelayTest {
     assertStoredRows(QUEUE, 20);
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // A relay ends only when it is interrupted.
   private void startRelay() {
+    startRelay(postgres.getJdbcUrl());
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A relay ends only when it is interrupted.
+  private void startRelay(String jdbcUrl) {
     relays.submit(
         () -> {
-          OutboxRelay.main(new String[] {broker.getBootstrap(), postgres.getJdbcUrl()});
+          OutboxRelay.main(new String[] {broker.getBootstrap(), jdbcUrl});
           return null;
         });
   }
@@ -202,6 +382,17 @@ class OutboxRelayTest {
     postgres.executeSql(
         "INSERT INTO outbox (queue, key, body) SELECT '%s', 'key', n::text::bytea FROM generate_series(%d, %d) n"
             .formatted(queue, first, last));
+  }
+
+  /** Inserts the first rows as a relay leaves them that is killed before it sends. */
+  private static void insertNumberedRows(String queue, int rowCount) throws SQLException {
+    insertRows(queue, 1, rowCount);
+    postgres.executeSql("UPDATE outbox SET sequence = id");
+    postgres.executeSql("UPDATE outbox_counter SET last_sequence = " + rowCount);
+  }
+
+  private static long countHeldRows() throws SQLException {
+    return postgres.queryNumber("SELECT count(*) FROM outbox_held");
   }
 
   private static void awaitOutboxSize(int rowCount) {

@@ -111,6 +111,23 @@ class PostgresExamplesTest {
         .isEqualTo(7);
   }
 
+  @Test
+  void paymentIsDurableWhateverTheServersDefault() throws SQLException {
+    postgres.executeSql(
+        """
+        CREATE TRIGGER record AFTER UPDATE ON accounts
+          FOR EACH ROW WHEN (NEW.account = 'durable') EXECUTE FUNCTION faults.record_durability()
+        """);
+    sendPayment("durable", 7);
+    ReceiveOptions options = ReceiveOptions.DEFAULT.withWaitTime(TIMEOUT);
+
+    LedgerWriter.applyPayment(
+        postgres.getJdbcUrl(),
+        broker.getClient().getLowLevelClient().receive(QUEUE, options).join().get(0));
+
+    postgres.assertDurableWrites();
+  }
+
   private void sendPayment(String account, int amount) {
     try (Producer producer = broker.getClient().openProducer()) {
       producer.send(QUEUE, account, Integer.toString(amount).getBytes(UTF_8)).join();

@@ -26,7 +26,10 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** A temporary PostgreSQL server on a free loopback port, with one connection to it. */
+/**
+ * A temporary PostgreSQL server on a free loopback port, with one connection to it. Its commits are
+ * asynchronous by default.
+ */
 final class PostgresServer implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final File INSTALLATIONS = new File("/usr/lib/postgresql");
@@ -35,8 +38,8 @@ final class PostgresServer implements AutoCloseable {
   private final Path directory = Files.createTempDirectory("tiller-postgres-");
   private final int port = Ports.reserveFreePair();
   private final List<String> commandPrefix = new ArrayList<>();
-  private final ChildProcess process;
-  private final Connection connection;
+  private ChildProcess process;
+  private Connection connection;
 
   /** Skips the calling test if PostgreSQL is not installed. */
   PostgresServer() throws IOException, SQLException {
@@ -49,6 +52,22 @@ final class PostgresServer implements AutoCloseable {
     ChildProcess.runUtility(
         buildCommand("initdb", "--no-sync", "--auth=trust", "--username=test")
             .toArray(String[]::new));
+    startServer();
+    executeSql(
+        """
+        CREATE SCHEMA faults;
+        CREATE FUNCTION faults.wait_for_lock() RETURNS trigger LANGUAGE plpgsql
+          AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN NULL; END';
+        CREATE FUNCTION faults.record_durability() RETURNS trigger LANGUAGE plpgsql
+          AS $$ BEGIN
+            INSERT INTO faults.durability VALUES (current_setting('synchronous_commit'));
+            RETURN NULL;
+          END $$;
+        CREATE TABLE faults.durability (setting text);
+        """);
+  }
+
+  private void startServer() {
     process =
         ChildProcess.start(
             buildCommand(
@@ -56,7 +75,8 @@ final class PostgresServer implements AutoCloseable {
                 "--listen-addresses=127.0.0.1",
                 "--port=" + port,
                 "--unix-socket-directories=",
-                "--fsync=off"),
+                "--fsync=off",
+                "--synchronous-commit=off"),
             Map.of(),
             directory.resolve("postgres.log"));
     connection =
@@ -64,12 +84,13 @@ final class PostgresServer implements AutoCloseable {
             .atMost(Duration.ofSeconds(30))
             .ignoreExceptions()
             .until(() -> DriverManager.getConnection(getJdbcUrl()), Objects::nonNull);
-    executeSql(
-        """
-        CREATE SCHEMA faults;
-        CREATE FUNCTION faults.wait_for_lock() RETURNS trigger LANGUAGE plpgsql
-          AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN NULL; END';
-        """);
+  }
+
+  private void stopServer() throws SQLException {
+    connection.close();
+    // An immediate shutdown would lose the test's own asynchronous commits.
+    ChildProcess.runUtility(buildCommand("pg_ctl", "stop", "--mode=fast").toArray(String[]::new));
+    process.close();
   }
 
   String getJdbcUrl() {
@@ -94,8 +115,36 @@ final class PostgresServer implements AutoCloseable {
     await().atMost(TIMEOUT).until(() -> queryNumber(sql), number -> number == expected);
   }
 
+  /** Asserts that {@code faults.record_durability} has fired, and only in synchronous commits. */
+  void assertDurableWrites() throws SQLException {
+    assertThat(queryNumber("SELECT count(*) FROM faults.durability")).isPositive();
+    assertThat(queryNumber("SELECT count(*) FROM faults.durability WHERE setting <> 'on'"))
+        .isZero();
+  }
+
   void dumpDatabase() {
-    runClient("pg_dump", "--clean");
+    dumpDatabase("--clean");
+  }
+
+  void dumpDatabase(String... options) {
+    runClient("pg_dump", options);
+  }
+
+  /** Restarts the server, and copies its files meanwhile. */
+  void backUpFiles(String backupName) throws SQLException {
+    copyFiles("data", backupName);
+  }
+
+  void restoreFiles(String backupName) throws SQLException {
+    copyFiles(backupName, "data");
+  }
+
+  private void copyFiles(String sourceName, String targetName) throws SQLException {
+    stopServer();
+    String target = directory.resolve(targetName).toString();
+    ChildProcess.runUtility("rm", "-rf", target);
+    ChildProcess.runUtility("cp", "--archive", directory.resolve(sourceName).toString(), target);
+    startServer();
   }
 
   /** Replaces the database with its last dump. */
@@ -131,17 +180,16 @@ final class PostgresServer implements AutoCloseable {
 
   @Override
   public void close() throws SQLException {
-    connection.close();
-    process.terminate().join();
+    stopServer();
     Directories.deleteRecursively(directory);
   }
 
-  private void runClient(String program, String option) {
-    ChildProcess.runUtility(
-        binDirectory.resolve(program).toString(),
-        option,
-        "--file=" + directory.resolve("dump.sql"),
-        "--dbname=postgresql://test@127.0.0.1:" + port + "/postgres");
+  private void runClient(String program, String... options) {
+    List<String> command = new ArrayList<>(List.of(binDirectory.resolve(program).toString()));
+    command.addAll(List.of(options));
+    command.add("--file=" + directory.resolve("dump.sql"));
+    command.add("--dbname=postgresql://test@127.0.0.1:" + port + "/postgres");
+    ChildProcess.runUtility(command.toArray(String[]::new));
   }
 
   private List<String> buildCommand(String program, String... arguments) {

@@ -1,0 +1,40 @@
+# OutboxRelay deleted or repeated rows after a restore
+
+Found by the `java` and `leads` testers, both models.
+
+## Symptom
+
+- A backup had numbered rows that were not yet sent. Their sequences later went to notices, or to other rows after an earlier backup was
+  restored. Once the first backup was restored, the relay deleted them as sent.
+- After `DELETE` and a data-only restore, or after a parallel restore beside a running relay, it sent the backup's rows again.
+
+## Cause
+
+The relay trusted every numbered row. It looked for restored rows only at the start of an epoch, only if Tiller's sequence was ahead of the
+counter, and only by the table's file name, which `DELETE` keeps.
+
+## Fix
+
+- A trigger marks each row with the identity of that trigger's catalog row. A row of a dump either passes the trigger, which sees that it is
+  older than its transaction, or was loaded while the trigger was missing or disabled, which changes the identity. No statement sends or
+  deletes such a row, whenever it appears. It is held.
+- A restore of the server's files leaves no such trace. The rows from before the server's start are held if Tiller has a sequence or an
+  epoch that the counter lacks.
+- Each statement on the counter requires the `xmin` of the relay's previous one, so a restored counter ends the epoch even if its values are
+  equal.
+
+## Rejected
+
+None was built.
+- Comparing a row's `xmin` with a stored transaction ID mistakes every insert under a savepoint for a restore.
+- Holding all rows after each start of the server needs an operator after every ordinary restart.
+
+## Cost
+
+The tables have new columns, and each insert runs a trigger; the time was not measured. Rows of a dump are held even if nothing was sent
+since. A relay that fails between its open and the record of its epoch can cause rows to be held.
+
+## Test
+
+`OutboxRelayTest`: the tests of data-only restores, of rows that return after the counter, and of sequences that went to notices.
+`restartOfTheServerHoldsNoRow` checks the opposite case.
