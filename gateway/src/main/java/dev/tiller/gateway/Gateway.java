@@ -27,7 +27,7 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.SocketAddress;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
@@ -185,10 +185,7 @@ public final class Gateway implements AutoCloseable {
     if (tls != null) {
       options
           .setSsl(true)
-          .setKeyCertOptions(
-              new PemKeyCertOptions()
-                  .setCertPath(tls.certificateFile().toString())
-                  .setKeyPath(tls.keyFile().toString()));
+          .setKeyCertOptions(KeyCertOptions.wrap(PemKeyManagers.loadKeyManagers(tls)));
     }
     return options;
   }
