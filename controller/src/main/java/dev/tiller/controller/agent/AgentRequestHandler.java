@@ -56,6 +56,10 @@ final class AgentRequestHandler {
     incarnation = context.environment().random().nextLong();
   }
 
+  long getIncarnation() {
+    return incarnation;
+  }
+
   void onCall(Call call) {
     Request request = call.getRequest();
     try {
@@ -144,6 +148,7 @@ final class AgentRequestHandler {
                     .addAllReplicas(isStopping.getAsBoolean() ? List.of() : reports);
                 sendInternalResponse(call, response);
               });
+      case GET_INCARNATION -> sendInternalResponse(call, response.setIncarnation(incarnation));
       case PREPARE_BOOTSTRAP ->
           sendInternalResponse(call, response.setBootstrapPromise(bootstrap.makePromise()));
       case BOOTSTRAP_ORDER ->

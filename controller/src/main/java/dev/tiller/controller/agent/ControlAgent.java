@@ -5,6 +5,8 @@ import dev.tiller.controller.StoppableLoop;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.metadata.TokenPrincipal;
 import dev.tiller.controller.wire.BrokerRecord;
+import dev.tiller.controller.wire.GetIncarnation;
+import dev.tiller.controller.wire.InternalRequest;
 import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.controller.wire.TokenRecord;
@@ -75,11 +77,7 @@ public final class ControlAgent implements AutoCloseable {
 
   /** Joins the cluster if necessary, and then calls {@code ReplicaManager.start}. Call it once. */
   public void start() {
-    loop.execute(
-        () -> {
-          context.membership().runWhenJoined(this::onJoined);
-          new ClusterJoiner(context, synchronizer).joinCluster();
-        });
+    loop.execute(this::checkOwnAddress);
   }
 
   /**
@@ -233,6 +231,34 @@ public final class ControlAgent implements AutoCloseable {
     } else {
       action.run();
     }
+  }
+
+  /**
+   * A second process with a running broker's address would get its ID. No answer does not prevent
+   * the start, because the broker's host name may not resolve yet.
+   */
+  private void checkOwnAddress() {
+    String address = context.configuration().address();
+    context
+        .client()
+        .getAgent(address)
+        .sendRequest(
+            InternalRequest.newBuilder().setGetIncarnation(GetIncarnation.getDefaultInstance()),
+            response -> {
+              if (response.getIncarnation() != requestHandler.getIncarnation()) {
+                throw new IllegalStateException(
+                    "another broker process answers at the advertised address "
+                        + address
+                        + "; stop it, or give this broker an address of its own");
+              }
+              joinCluster();
+            },
+            failure -> joinCluster());
+  }
+
+  private void joinCluster() {
+    context.membership().runWhenJoined(this::onJoined);
+    new ClusterJoiner(context, synchronizer).joinCluster();
   }
 
   private void onJoined() {
