@@ -3,6 +3,7 @@ package dev.tiller.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.wire.BrokerRecord;
 import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.protocol.wire.AgentRequest;
 import dev.tiller.protocol.wire.BrokerRoute;
@@ -23,6 +24,7 @@ import dev.tiller.protocol.wire.TransferLeader;
 import dev.tiller.protocol.wire.VouchForDisk;
 import dev.tiller.shard.replica.SplitPoint;
 import dev.tiller.testsupport.TestPrincipal;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -131,7 +133,9 @@ class ClusterOperationsTest {
 
     assertThat(cluster.callController(request).getFailure().getDetail())
         .contains("controller_replica_count is 1", "replica count 3");
-    assertThat(ClusterMetadata.chooseControllerReplicaCount(storedByEarlierRelease, 5))
+    assertThat(
+            ClusterMetadata.chooseControllerReplicaCount(
+                storedByEarlierRelease, Collections.nCopies(5, BrokerRecord.getDefaultInstance())))
         .isEqualTo(3);
   }
 
@@ -140,13 +144,13 @@ class ClusterOperationsTest {
     assertThat(cluster.shards.get(0).voterIds).hasSize(5);
 
     cluster.executeRequest(FakeCluster.createDrainRequest(2));
-    cluster.executeRequest(FakeCluster.createDrainRequest(3));
+    cluster.executeRequest(FakeCluster.createDrainRequest(4));
     cluster.loop.advanceMs(30_000);
-    assertThat(cluster.shards.get(0).voterIds).hasSize(3).doesNotContain(2, 3);
+    assertThat(cluster.shards.get(0).voterIds).hasSize(3).doesNotContain(2, 4);
 
     cluster.addBrokers(1);
     cluster.loop.advanceMs(30_000);
-    assertThat(cluster.shards.get(0).voterIds).containsExactly(1, 4, 5, 6, 7);
+    assertThat(cluster.shards.get(0).voterIds).containsExactly(1, 3, 5, 6, 7);
 
     cluster.getBroker(7).killProcess();
     cluster.loop.advanceMs(20_000);

@@ -167,7 +167,7 @@ final class ReplicaCommands implements ReplicaManager {
 
   @Override
   public long getFreeDiskBytes() {
-    return host.disk.getFreeBytes();
+    return host.disk.getBytesAboveReserve();
   }
 
   private void bootstrapShard(

@@ -173,15 +173,25 @@ public final class ClusterMetadata implements Catalog {
     return memberIds;
   }
 
-  /** Returns the number of voters that the controller should have with that many usable brokers. */
-  public static int chooseControllerReplicaCount(ClusterRecord cluster, long brokerCount) {
+  /** Returns the number of voters that the controller should have on {@code usableBrokers}. */
+  public static int chooseControllerReplicaCount(
+      ClusterRecord cluster, List<BrokerRecord> usableBrokers) {
     if (cluster.getControllerReplicaCount() != 0) {
       // An earlier release may have stored a lower count.
       return Math.max(cluster.getControllerReplicaCount(), cluster.getReplicaCount());
     }
-    return brokerCount >= DEFAULT_CONTROLLER_REPLICA_COUNT
-        ? DEFAULT_CONTROLLER_REPLICA_COUNT
-        : cluster.getReplicaCount();
+    if (usableBrokers.size() < DEFAULT_CONTROLLER_REPLICA_COUNT) {
+      return cluster.getReplicaCount();
+    }
+    // Three voters in three zones survive the loss of any zone. Five need at most two in each.
+    Collection<Long> zoneSizes =
+        usableBrokers.stream()
+            .collect(Collectors.groupingBy(BrokerRecord::getZone, Collectors.counting()))
+            .values();
+    long spreadCount = zoneSizes.stream().mapToLong(size -> Math.min(size, 2)).sum();
+    return zoneSizes.size() >= 3 && spreadCount < DEFAULT_CONTROLLER_REPLICA_COUNT
+        ? Math.max(3, cluster.getReplicaCount())
+        : DEFAULT_CONTROLLER_REPLICA_COUNT;
   }
 
   /** Returns the number of shards that hold a part of a queue. */

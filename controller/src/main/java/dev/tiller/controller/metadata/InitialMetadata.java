@@ -41,7 +41,7 @@ public final class InitialMetadata {
         InitialPlacement.placeShards(
             brokers,
             identity.getReplicaCount(),
-            ClusterMetadata.chooseControllerReplicaCount(identity, brokers.size()),
+            ClusterMetadata.chooseControllerReplicaCount(identity, brokers),
             shardsPerBroker);
     QueueDescriptor deadLetterQueue =
         QueueDescriptor.newBuilder()

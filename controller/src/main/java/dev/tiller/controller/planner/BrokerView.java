@@ -5,6 +5,7 @@ package dev.tiller.controller.planner;
  *
  * @param warmingUp it became the leader of a shard, or had an unverified replica, within the last
  *     load window
+ * @param freeDiskBytes the space that new replicas may take, or 0 if it must receive none
  */
 public record BrokerView(
     int brokerId,
@@ -29,6 +30,11 @@ public record BrokerView(
   /** Returns whether the broker may be given a replica or a leadership. */
   boolean isEligible() {
     return state == State.UP && !draining;
+  }
+
+  /** Returns whether a move to this broker must be cancelled. */
+  boolean isUnfitAsTarget() {
+    return isLeaving() || state == State.DOWN || (isRunning() && freeDiskBytes == 0);
   }
 
   /** Returns whether the broker sends heartbeats. A shard that needs a split may make it slow. */

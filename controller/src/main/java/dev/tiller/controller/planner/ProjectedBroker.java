@@ -97,7 +97,6 @@ final class ProjectedBroker {
   /** Returns whether this broker may receive a replica of {@code shard} and has the disk space. */
   boolean canStore(ProjectedShard shard) {
     return view.isEligible()
-        && view.freeDiskBytes()
-            >= DISK_HEADROOM_FACTOR * (incomingBytes + shard.view.storedBytes());
+        && view.freeDiskBytes() > DISK_HEADROOM_FACTOR * (incomingBytes + shard.view.storedBytes());
   }
 }

@@ -50,7 +50,7 @@ final class RepairPlanner {
     if (shard.isMoving()) {
       return shard.voters.stream()
           .filter(voter -> !shard.currentVoters.contains(voter))
-          .anyMatch(voter -> voter.view.isLeaving() || voter.view.state() == BrokerView.State.DOWN);
+          .anyMatch(voter -> voter.view.isUnfitAsTarget());
     }
     return shard.voters.size() != shard.view.replicaCount()
         || shard.view.record().getLearnerIdsCount() > 0
@@ -130,7 +130,7 @@ final class RepairPlanner {
 
   private static String explainRepair(ProjectedShard shard) {
     if (shard.isMoving()) {
-      return "the target of its move is down or draining";
+      return "the target of its move is down, draining or unable to receive it";
     }
     return shard.currentVoters.stream()
         .filter(voter -> voter.view.isLeaving())

@@ -189,6 +189,10 @@ final class ClusterAdministration {
       return;
     }
     checkTarget(targetId);
+    String refusal = observer.getMoveTargets().listRefusals().get(targetId);
+    if (refusal != null) {
+      throw createConflict("target broker " + targetId + " can receive no replica: " + refusal);
+    }
     if (voterIds.contains(targetId) || !voterIds.contains(sourceId)) {
       throw createConflict(
           "shard %d has the replicas %s, which must include source broker %d and not target broker %d"

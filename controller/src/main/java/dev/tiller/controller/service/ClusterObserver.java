@@ -40,6 +40,7 @@ final class ClusterObserver {
   private final ControlSettings settings;
   private final LoadEstimator estimator;
   private final SlowBrokerDetector slowBrokers;
+  private final MoveTargets moveTargets;
   private final CapacityEstimator capacities = new CapacityEstimator();
   private final Map<Integer, ReceivedHeartbeat> heartbeats = new HashMap<>();
   private final Map<Integer, LoadAverage> loads = new HashMap<>();
@@ -57,12 +58,17 @@ final class ClusterObserver {
     estimator =
         new LoadEstimator(settings.heartbeatIntervalMs(), settings.planner().loadWindowMs());
     slowBrokers = new SlowBrokerDetector(loop, settings);
+    moveTargets = new MoveTargets(metadata, this, loop, settings);
     initialHeartbeat =
         new ReceivedHeartbeat(Heartbeat.getDefaultInstance(), loop.getMonotonicMs(), Map.of());
   }
 
   SlowBrokerDetector getSlowBrokers() {
     return slowBrokers;
+  }
+
+  MoveTargets getMoveTargets() {
+    return moveTargets;
   }
 
   void recordHeartbeat(Heartbeat heartbeat) {
@@ -119,14 +125,17 @@ final class ClusterObserver {
       return cluster.getReplicaCount();
     }
     // A voter counts until it would be replaced, so that a restart changes nothing.
-    long brokerCount =
+    List<Integer> voterIds = shard.getRoute().getReplicaIdsList();
+    List<BrokerRecord> usableBrokers =
         metadata.getBrokers().stream()
             .filter(broker -> !broker.getDraining())
-            .map(BrokerRecord::getBrokerId)
             .filter(
-                id -> shard.getRoute().getReplicaIdsList().contains(id) ? !hasFailed(id) : isUp(id))
-            .count();
-    return ClusterMetadata.chooseControllerReplicaCount(cluster, brokerCount);
+                broker ->
+                    voterIds.contains(broker.getBrokerId())
+                        ? !hasFailed(broker.getBrokerId())
+                        : isUp(broker.getBrokerId()))
+            .toList();
+    return ClusterMetadata.chooseControllerReplicaCount(cluster, usableBrokers);
   }
 
   /** Returns whether a broker has been down for the repair delay. */

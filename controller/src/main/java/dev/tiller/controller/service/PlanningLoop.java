@@ -59,11 +59,15 @@ final class PlanningLoop {
     List.copyOf(metadata.getShards()).forEach(operations::retireOperations);
     observer.getSlowBrokers().updateMedian();
     transferControllerIfSuspect();
+    observer.getMoveTargets().trackLearners();
+    Set<Integer> refusedIds = observer.getMoveTargets().listRefusals().keySet();
     LoadEstimator loads = observer.updateLoadEstimates();
     ClusterView view =
         new ClusterView(
             loop.getMonotonicMs(),
-            metadata.getBrokers().stream().map(this::createBrokerView).toList(),
+            metadata.getBrokers().stream()
+                .map(broker -> createBrokerView(broker, refusedIds))
+                .toList(),
             metadata.getShards().stream().map(shard -> createShardView(shard, loads)).toList(),
             loads.getLoadVariance(),
             queues.getExpectedRates().pollRates(),
@@ -105,7 +109,7 @@ final class PlanningLoop {
     }
   }
 
-  private BrokerView createBrokerView(BrokerRecord broker) {
+  private BrokerView createBrokerView(BrokerRecord broker, Set<Integer> refusedIds) {
     int brokerId = broker.getBrokerId();
     Heartbeat heartbeat = observer.getHeartbeat(brokerId);
     BrokerView.State state = BrokerView.State.TRANSITIONING;
@@ -124,7 +128,7 @@ final class PlanningLoop {
         state,
         broker.getDraining(),
         observer.isWarmingUp(brokerId),
-        heartbeat.getFreeDiskBytes(),
+        refusedIds.contains(brokerId) ? 0 : heartbeat.getFreeDiskBytes(),
         observer.getCapacity(brokerId));
   }
 

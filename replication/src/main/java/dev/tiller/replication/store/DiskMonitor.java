@@ -86,6 +86,11 @@ public final class DiskMonitor {
     return freeBytes;
   }
 
+  /** Returns the space that can be taken before sends are refused, which is 0 on a full disk. */
+  public long getBytesAboveReserve() {
+    return isFull ? 0 : Math.max(0, getAvailableBytes() - scaleToCapacity(reserveBytes));
+  }
+
   /** Returns the free space that will be left once everything admitted is written. */
   private long getAvailableBytes() {
     return Math.max(0, budgetBytes - COPY_COUNT * admittedBytes.get());

@@ -81,7 +81,7 @@ public interface ReplicaManager {
    */
   void setShardLoads(List<ShardLoad> loads);
 
-  /** Returns the last measured free space of the data volume. */
+  /** Returns the free space of the data volume above its reserve. */
   long getFreeDiskBytes();
 
   /** Returns the age of the oldest unflushed log write at the last tick, or 0. */

@@ -1,0 +1,114 @@
+package dev.tiller.controller.service;
+
+import dev.tiller.controller.ControlSettings;
+import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.wire.BrokerRecord;
+import dev.tiller.controller.wire.ReplicaReport;
+import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.transport.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds the running brokers that must receive no replica. Owned by the shard's loop. */
+final class MoveTargets {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MoveTargets.class);
+
+  /** How long a learner may be without contact to its leader, in broker timeouts. */
+  private static final int CONTACT_TIMEOUT_FACTOR = 4;
+
+  /** How long such a learner's broker then gets no replica, in broker timeouts. */
+  private static final int BACKOFF_FACTOR = 40;
+
+  private record Learner(int shardId, int brokerId) {}
+
+  private final ClusterMetadata metadata;
+  private final ClusterObserver observer;
+  private final EventLoop loop;
+  private final long brokerTimeoutMs;
+  private final Map<Integer, Long> backoffEndsMs = new HashMap<>();
+  private Map<Learner, Long> contactLossTimesMs = Map.of();
+
+  MoveTargets(
+      ClusterMetadata metadata,
+      ClusterObserver observer,
+      EventLoop loop,
+      ControlSettings settings) {
+    this.metadata = metadata;
+    this.observer = observer;
+    this.loop = loop;
+    brokerTimeoutMs = settings.brokerTimeoutMs();
+  }
+
+  /** Notes the learners that their leader does not reach. Call it once per planning round. */
+  void trackLearners() {
+    long nowMs = loop.getMonotonicMs();
+    backoffEndsMs.values().removeIf(endMs -> endMs <= nowMs);
+    Map<Learner, Long> lossTimesMs = new HashMap<>();
+    for (ShardRecord shard : metadata.getShards()) {
+      for (int brokerId : shard.getLearnerIdsList()) {
+        if (isUnreached(shard, brokerId)) {
+          Learner learner = new Learner(shard.getRoute().getShardId(), brokerId);
+          lossTimesMs.put(learner, contactLossTimesMs.getOrDefault(learner, nowMs));
+        }
+      }
+    }
+    contactLossTimesMs = lossTimesMs;
+    lossTimesMs.forEach(
+        (learner, lossTimeMs) -> {
+          if (nowMs - lossTimeMs >= CONTACT_TIMEOUT_FACTOR * brokerTimeoutMs) {
+            startBackoff(learner, nowMs);
+          }
+        });
+  }
+
+  /** Returns by broker ID why it must receive no replica. */
+  Map<Integer, String> listRefusals() {
+    Map<Integer, String> refusals = new HashMap<>();
+    backoffEndsMs.keySet().forEach(id -> refusals.put(id, "a shard's leader could not reach it"));
+    for (BrokerRecord broker : metadata.getBrokers()) {
+      int brokerId = broker.getBrokerId();
+      if (observer.isUp(brokerId) && observer.getHeartbeat(brokerId).getFreeDiskBytes() == 0) {
+        refusals.put(brokerId, "its disk is full");
+      }
+    }
+    for (ShardRecord shard : metadata.getShards()) {
+      if (!shard.getAwaitingBootstrap() && observer.findLeaderReport(shard) == null) {
+        int shardId = shard.getRoute().getShardId();
+        shard.getRoute().getReplicaIdsList().stream()
+            .filter(id -> hasLostReplica(id, shardId))
+            .forEach(
+                id -> refusals.put(id, "it lacks the data for which shard " + shardId + " waits"));
+      }
+    }
+    return refusals;
+  }
+
+  /** Such a broker may run without its volume. Mounting that would hide what it has received. */
+  private boolean hasLostReplica(int brokerId, int shardId) {
+    ReplicaReport report = observer.findReport(brokerId, shardId);
+    return observer.isUp(brokerId)
+        && (report == null
+            || report.getRoute().getStartKey() == report.getRoute().getEndKey()
+            || report.getEmptyVoterIdsList().contains(brokerId));
+  }
+
+  private boolean isUnreached(ShardRecord shard, int learnerId) {
+    ReplicaReport report = observer.findReport(learnerId, shard.getRoute().getShardId());
+    return observer.isUp(learnerId)
+        && observer.findLeaderReport(shard) != null
+        && (report == null || report.getRoute().getLeaderId() == 0);
+  }
+
+  private void startBackoff(Learner learner, long nowMs) {
+    long backoffMs = BACKOFF_FACTOR * brokerTimeoutMs;
+    if (backoffEndsMs.putIfAbsent(learner.brokerId(), nowMs + backoffMs) == null) {
+      LOGGER.warn(
+          "The leader of shard {} cannot reach broker {}, which gets no replica for {} ms",
+          learner.shardId(),
+          learner.brokerId(),
+          backoffMs);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package dev.tiller.simulator.scenario;
+
+import static dev.tiller.simulator.scenario.Pipeline.INPUT;
+import static dev.tiller.simulator.scenario.Pipeline.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.simulator.cluster.SimulatedBroker;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** No replica moves to a broker that cannot hold it, and no move waits for such a broker. */
+class MoveTargetScenarioTest {
+  @ScenarioTest
+  void brokerWithoutItsVolumeReceivesNoReplica(Pipeline pipeline) {
+    pipeline.saveMessages(KEY, "ab");
+    addBrokers(pipeline, 3);
+    int shardId = pipeline.findShard(INPUT).shardId();
+    for (int sourceId = 1; sourceId <= 2; sourceId++) {
+      pipeline.awaitResult(pipeline.getAdmin().moveReplica(shardId, sourceId, sourceId + 4));
+      int targetId = sourceId + 4;
+      awaitShard(pipeline, shard -> isHealthy(shard) && shard.replicaIds().contains(targetId));
+    }
+    List<SimulatedBroker> emptied = pipeline.listBrokers().subList(4, 6);
+    for (SimulatedBroker broker : emptied) {
+      broker.crashProcess(false);
+      broker.getDisk().eraseData();
+    }
+    pipeline.runForMs(5000);
+    emptied.forEach(SimulatedBroker::startProcess);
+    pipeline.runForMs(10_000);
+
+    pipeline.awaitResult(pipeline.getAdmin().setBalancingEnabled(true));
+    pipeline.awaitResult(pipeline.getAdmin().drainBroker(1));
+    pipeline.runForMs(30_000);
+
+    assertThat(getStatus(pipeline).shards())
+        .filteredOn(shard -> shard.shardId() > 0 && shard.shardId() != shardId)
+        .isNotEmpty()
+        .allSatisfy(shard -> assertThat(shard.replicaIds()).doesNotContain(5, 6));
+    assertThat(pipeline.findShard(INPUT).health()).isEqualTo(ClusterStatus.Health.WAITING);
+  }
+
+  @ScenarioTest
+  void brokerWithAFullDiskReceivesNoReplica(Pipeline pipeline) {
+    addBrokers(pipeline, 1);
+    pipeline.listBrokers().get(3).getDisk().setFreeBytes(300);
+    pipeline.runForMs(5000);
+    int shardId = pipeline.findShard(INPUT).shardId();
+
+    assertThat(pipeline.awaitErrorCode(pipeline.getAdmin().moveReplica(shardId, 1, 4)))
+        .isEqualTo(ErrorCode.CONFLICT);
+    pipeline.awaitResult(pipeline.getAdmin().setBalancingEnabled(true));
+    pipeline.runForMs(30_000);
+
+    assertThat(getStatus(pipeline).brokers().get(3).replicaCount()).isZero();
+  }
+
+  @ScenarioTest
+  void moveToAnUnreachableBrokerIsCancelled(Pipeline pipeline) {
+    pipeline.saveMessages(KEY, "ab");
+    addBrokers(pipeline, 1);
+    ClusterStatus.Shard shard = pipeline.findShard(INPUT);
+    // Broker 4 must still reach the controller's leader.
+    int leaderId = getStatus(pipeline).controllerLeaderId() % 3 + 1;
+    SimulatedBroker leader = pipeline.listBrokers().get(leaderId - 1);
+    pipeline.transferLeadership(shard.shardId(), leader);
+    pipeline.blockPath(leader.getProcess(), pipeline.listBrokers().get(3).getProcess(), 3_600_000);
+
+    pipeline.awaitResult(pipeline.getAdmin().moveReplica(shard.shardId(), leaderId % 3 + 1, 4));
+
+    awaitShard(pipeline, MoveTargetScenarioTest::isHealthy);
+    assertThat(pipeline.findShard(INPUT).replicaIds()).containsExactlyInAnyOrder(1, 2, 3);
+    pipeline.verifyEffects(Map.of(KEY, "ab"));
+  }
+
+  private static void addBrokers(Pipeline pipeline, int count) {
+    pipeline.awaitResult(pipeline.getAdmin().setControllerReplicaCount(Pipeline.BROKER_COUNT));
+    for (int index = 1; index <= count; index++) {
+      pipeline.addBroker();
+      long expectedCount = Pipeline.BROKER_COUNT + index;
+      pipeline.runUntil(
+          () ->
+              getStatus(pipeline).brokers().stream().filter(ClusterStatus.Broker::up).count()
+                  == expectedCount);
+    }
+  }
+
+  private static void awaitShard(Pipeline pipeline, Predicate<ClusterStatus.Shard> condition) {
+    pipeline.runUntil(
+        () -> {
+          pipeline.runForMs(1000);
+          return condition.test(pipeline.findShard(INPUT));
+        });
+  }
+
+  private static boolean isHealthy(ClusterStatus.Shard shard) {
+    return shard.health() == ClusterStatus.Health.HEALTHY;
+  }
+
+  private static ClusterStatus getStatus(Pipeline pipeline) {
+    return pipeline.awaitResult(pipeline.getAdmin().getClusterStatus(true));
+  }
+}
