@@ -191,6 +191,7 @@ public final class Broker {
         ? new ControllerService(
             context,
             dependencies.router()::sendToKey,
+            environment.random(),
             settings.control(),
             environment.meterRegistry())
         : new QueueService(context, dependencies);

@@ -84,6 +84,25 @@ class EverydayCommandsTest {
   }
 
   @Test
+  void discardsMoreParkedKeysThanOnePageHas() throws IOException {
+    int keyCount = MessageAdmin.MAX_RESULT_COUNT + 1;
+    runJson("queue create parked");
+    runJson("send parked --jsonl " + writeLines(Collections.nCopies(keyCount, "{\"body\":\"\"}")));
+    try (TillerClient client = TillerClient.connect(cluster.getBootstrap())) {
+      client
+          .newWorker("parked")
+          .concurrency(256)
+          .start((message, transaction) -> transaction.park("failed"));
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> runJson("queue show parked").get("parked_keys").asInt() == keyCount);
+    }
+
+    assertThat(runJson("queue discard parked --all --yes").get("discarded").asInt())
+        .isEqualTo(keyCount);
+  }
+
+  @Test
   void exportsStatesUntilTheirTtlEnds() throws IOException {
     runJson("queue create shipments");
     runJson("send shipments order --key container");

@@ -22,6 +22,7 @@ import dev.tiller.protocol.wire.PutQueue;
 import dev.tiller.protocol.wire.QueueChanges;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Ticket;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Principal;
@@ -59,6 +60,7 @@ final class FakeCluster {
   final TimedLoop controllerLoop = new TimedLoop(loop);
   final InMemoryNetwork network = new InMemoryNetwork();
   final RandomGenerator random = new SplittableRandom(1);
+  private final RandomGenerator ticketRandom = new SplittableRandom(2);
   final ControlSettings settings;
   final List<FakeBroker> brokers = new ArrayList<>();
   final Map<Integer, FakeBroker> brokersById = new HashMap<>();
@@ -141,8 +143,21 @@ final class FakeCluster {
   }
 
   RecordingCall startControllerCall(ControllerRequest.Builder request, Principal principal) {
+    RecordingCall call = startControllerAttempt(request, Ticket.getDefaultInstance(), principal);
+    loop.runUntilIdle();
+    return call.isEnded() && call.getFinalResponse().getFailure().hasTicket()
+        ? startControllerAttempt(
+            request, call.getFinalResponse().getFailure().getTicket(), principal)
+        : call;
+  }
+
+  /** Unlike {@link #startControllerCall}, it does not repeat the request with a fresh ticket. */
+  RecordingCall startControllerAttempt(
+      ControllerRequest.Builder request, Ticket ticket, Principal principal) {
     return startCall(
-        getBroker(shards.get(0).leaderId), Request.newBuilder().setController(request), principal);
+        getBroker(shards.get(0).leaderId),
+        Request.newBuilder().setController(request).setTicket(ticket),
+        principal);
   }
 
   Response callController(ControllerRequest.Builder request) {
@@ -300,6 +315,7 @@ final class FakeCluster {
           new ControllerService(
               new ShardContext(0, shard.range, controllerStore, controllerLoop),
               this::callShard,
+              ticketRandom,
               settings,
               meters);
     }

@@ -36,6 +36,27 @@ class QueueCatalogTest {
   private final FakeCluster cluster = FakeCluster.startCluster(SMALL_BOUNDS, 3, 1);
 
   @Test
+  void longBackoffRaisesOnlyTheDefaultMaximumOfANewQueue() {
+    QueueChanges.Builder changes = QueueChanges.newBuilder().setRetryBackoffMs(3_600_000);
+    cluster.createQueue("existing");
+
+    assertThat(
+            cluster
+                .executeRequest(FakeCluster.createPutRequest("new", changes))
+                .getQueue()
+                .getQueue()
+                .getSettings()
+                .getMaxRetryBackoffMs())
+        .isEqualTo(3_600_000);
+    assertThat(
+            cluster
+                .callController(FakeCluster.createPutRequest("existing", changes))
+                .getFailure()
+                .getDetail())
+        .contains("max_retry_backoff_ms");
+  }
+
+  @Test
   void everyBrokerFindsAQueueDirectlyAfterItsCreation() {
     int queueId = cluster.createQueue("orders");
 

@@ -15,6 +15,7 @@ import dev.tiller.queue.admin.DeletedQueueCleaner;
 import dev.tiller.queue.admin.KeyInspector;
 import dev.tiller.queue.admin.KeyResolver;
 import dev.tiller.queue.admin.MessagePeeker;
+import dev.tiller.queue.admin.PurgeHandler;
 import dev.tiller.queue.admin.QueuePurger;
 import dev.tiller.queue.admin.QueueRanker;
 import dev.tiller.queue.admin.QueueStatistics;
@@ -137,7 +138,7 @@ final class QueueShard implements KeyListener {
             new KeyInspector(runtime, metadata, keys, outbox, holds, writer.getDelayedMessages()),
             new StateLister(runtime, outbox),
             new KeyResolver(runtime, keys, editor),
-            purger,
+            new PurgeHandler(runtime, metadata, outbox, purger),
             new RedriveHandler(
                 runtime,
                 metadata,

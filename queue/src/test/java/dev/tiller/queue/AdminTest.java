@@ -62,6 +62,7 @@ class AdminTest {
         ResolveKey.newBuilder()
             .setKey(key.getKey())
             .setHeadNumber(key.getHeadNumber())
+            .setFailureNumber(key.getFailureNumber())
             .setDiscard(discard));
     cluster.callAdmin(key.getRouteKey(), request);
     assertThat(cluster.metrics.currentParkedKeys.sum()).isZero();

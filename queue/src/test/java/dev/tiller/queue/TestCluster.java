@@ -24,6 +24,7 @@ import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardAdminResponse;
 import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.protocol.wire.Ticket;
 import dev.tiller.queue.flow.FlowScheduler;
 import dev.tiller.queue.runtime.QueueDependencies;
 import dev.tiller.queue.runtime.QueueMemory;
@@ -151,8 +152,15 @@ final class TestCluster {
     return submitRequest(routeKey, request, TestPrincipal.ADMIN);
   }
 
+  /** Repeats the request if it needs a ticket. The method for a {@link RequestBody} does not. */
   RecordingCall submitRequest(long routeKey, Request.Builder request, Principal principal) {
-    return submitRequest(routeKey, ProtobufRequest.of(request), principal);
+    RecordingCall call = submitRequest(routeKey, ProtobufRequest.of(request), principal);
+    if (!call.isEnded() || !call.getFinalResponse().getFailure().hasTicket()) {
+      return call;
+    }
+    Ticket ticket = call.getFinalResponse().getFailure().getTicket();
+    return submitRequest(
+        routeKey, ProtobufRequest.of(request.clone().setTicket(ticket)), principal);
   }
 
   RecordingCall submitRequest(long routeKey, RequestBody request, Principal principal) {

@@ -75,7 +75,7 @@ final class CatalogCommands {
       QueueInfo queue = client.getAdminClient().getQueue(name).join();
       requireConfirmation(
           "This deletes queue " + queue.name() + " with all its messages and state.");
-      client.getAdminClient().deleteQueue(name).join();
+      client.getAdminClient().deleteQueue(name, queue.id()).join();
       printResult(Map.of("deleted", name), "Deleted queue " + name + ".");
     }
   }

@@ -3,14 +3,14 @@ package dev.tiller.cli.queue;
 import dev.tiller.cli.common.ClientCommand;
 import dev.tiller.cli.common.DestructiveCommand;
 import dev.tiller.client.TillerClient;
-import dev.tiller.client.admin.KeyInfo;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueStats;
 import dev.tiller.client.admin.RedriveOptions;
 import dev.tiller.client.admin.RedriveResult;
+import dev.tiller.gateway.api.BulkResult;
 import dev.tiller.gateway.json.JsonOutput;
-import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -20,6 +20,12 @@ import picocli.CommandLine.Parameters;
 /** The commands that move or delete a queue's messages. */
 final class RepairCommands {
   private RepairCommands() {}
+
+  private static void reportConflicts(BulkResult result, Consumer<String> printer) {
+    if (result.conflictCount() > 0) {
+      printer.accept("Keys skipped because they changed meanwhile: " + result.conflictCount());
+    }
+  }
 
   @Command(
       name = "retry",
@@ -38,8 +44,10 @@ final class RepairCommands {
     @Override
     protected void runCommand(TillerClient client) {
       MessageAdmin admin = client.getAdminClient().getMessageAdmin();
-      int retriedCount = selection.applyAction(admin, queue, keys -> {}, admin::retryHead);
-      printResult(Map.of("retried", retriedCount), "Messages retried: " + retriedCount);
+      BulkResult result = selection.applyAction(admin, queue, messages -> {}, admin::retryHead);
+      printResult(
+          Map.of("retried", result.appliedCount()), "Messages retried: " + result.appliedCount());
+      reportConflicts(result, this::printNotice);
     }
   }
 
@@ -58,14 +66,15 @@ final class RepairCommands {
     @Override
     protected void runCommand(TillerClient client) {
       MessageAdmin admin = client.getAdminClient().getMessageAdmin();
-      int discardedCount =
+      BulkResult result =
           selection.applyAction(admin, queue, this::confirmDiscard, admin::discardHead);
-      printResult(Map.of("discarded", discardedCount), "Messages discarded: " + discardedCount);
+      printResult(
+          Map.of("discarded", result.appliedCount()),
+          "Messages discarded: " + result.appliedCount());
+      reportConflicts(result, this::printNotice);
     }
 
-    private void confirmDiscard(List<KeyInfo> keys) {
-      String messages =
-          keys.size() == 1 ? "message " + keys.get(0).headMessageId() : keys.size() + " messages";
+    private void confirmDiscard(String messages) {
       requireConfirmation("This deletes " + messages + " of queue " + queue + ".");
     }
   }
@@ -82,12 +91,15 @@ final class RepairCommands {
     @Override
     protected void runCommand(TillerClient client) {
       MessageAdmin admin = client.getAdminClient().getMessageAdmin();
+      int queueId = client.getAdminClient().getQueue(queue).join().id();
       QueueStats stats = admin.getQueueStats(queue).join();
       requireConfirmation(
           "This deletes every message of queue %s, now %d."
               .formatted(queue, stats.ready() + stats.leased() + stats.delayed()));
       long purgedCount =
-          admin.purgeQueue(queue, count -> reportProgress(() -> "Purged so far: " + count)).join();
+          admin
+              .purgeQueue(queue, queueId, count -> reportProgress(() -> "Purged so far: " + count))
+              .join();
       printResult(Map.of("purged", purgedCount), "Messages purged: " + purgedCount);
     }
   }

@@ -32,6 +32,12 @@ public interface AdminClient {
   /** Deletes a queue with all its messages and state. */
   CompletableFuture<Void> deleteQueue(String name);
 
+  /**
+   * Deletes the queue whose {@link QueueInfo#id} is {@code queueId}, and never a later one of the
+   * same name. It succeeds if that queue is already deleted.
+   */
+  CompletableFuture<Void> deleteQueue(String name, int queueId);
+
   /** Lists the queues on which the token has a right, in order of name. */
   CompletableFuture<QueuePage> listQueues(QueueQuery query);
 

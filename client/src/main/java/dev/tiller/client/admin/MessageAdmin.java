@@ -89,8 +89,9 @@ public interface MessageAdmin {
   CompletableFuture<KeyInfo> describeKey(String queue, String key);
 
   /**
-   * Makes the first message of a key that is parked or in backoff deliverable now. It fails with
-   * {@code CONFLICT} if the key has since changed its status or its first message.
+   * Forgets the failed attempts of a key's first message, and makes it deliverable now. It fails
+   * with {@code CONFLICT} if that message has no failed attempt or is leased, and if it has been
+   * retried, has failed again or has left the key since the reference was read.
    *
    * @param headReference from {@link KeyInfo#headReference}
    */
@@ -100,13 +101,18 @@ public interface MessageAdmin {
   CompletableFuture<Void> discardHead(String headReference);
 
   /**
-   * Deletes a queue's messages, including leased and delayed ones. States stay. After a failure,
-   * some messages may have been deleted.
+   * Deletes a queue's messages, including leased and delayed ones. States stay. A failure after any
+   * message was deleted is {@code OUTCOME_UNKNOWN}, and names the count.
    *
    * @param progressListener receives the count so far, on the client's I/O thread
-   * @return the number of messages deleted, leaving out any step whose response was lost
+   * @return the number of messages deleted
    */
   CompletableFuture<Long> purgeQueue(String queue, LongConsumer progressListener);
+
+  /**
+   * Does the same, but fails with {@code CONFLICT} unless {@link QueueInfo#id} is {@code queueId}.
+   */
+  CompletableFuture<Long> purgeQueue(String queue, int queueId, LongConsumer progressListener);
 
   /**
    * Moves the messages that are in a dead-letter queue, with their IDs and without the headers that

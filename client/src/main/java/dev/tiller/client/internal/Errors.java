@@ -18,7 +18,7 @@ public final class Errors {
   public static TillerException toException(Failure failure) {
     ErrorCode code =
         switch (failure.getCode()) {
-          case NOT_LEADER, WRONG_SHARD, STALE_METADATA -> ErrorCode.UNAVAILABLE;
+          case NOT_LEADER, WRONG_SHARD, STALE_METADATA, STALE_TICKET -> ErrorCode.UNAVAILABLE;
           case FAILURE_CODE_UNSPECIFIED, UNRECOGNIZED -> ErrorCode.OUTCOME_UNKNOWN;
           default -> ErrorCode.valueOf(failure.getCode().name());
         };

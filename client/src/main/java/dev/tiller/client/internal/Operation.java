@@ -2,12 +2,14 @@ package dev.tiller.client.internal;
 
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.proxy.StaleTicketException;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.routing.RetryingRequest;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Ticket;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -30,6 +32,10 @@ public final class Operation<T> implements Resource {
   private final ClientContext context;
   private final CompletableFuture<T> future;
   private final ResponseRetention retention = ResponseRetention.getCurrent();
+
+  /** The ticket of a proxy's caller, until a request with it has succeeded. */
+  private @Nullable Ticket proxiedTicket = ProxiedTickets.getCurrent();
+
   private long deadlineMs;
   private boolean mayHaveEffect;
   private boolean ended;
@@ -80,6 +86,11 @@ public final class Operation<T> implements Resource {
   /** Halves the time until the deadline, for a call that consists of two operations. */
   public void halveTimeout() {
     deadlineMs -= getRemainingMs() / 2;
+  }
+
+  /** Returns whether the deadline has passed, which its timer may not yet have reported. */
+  public boolean isOverdue() {
+    return context.getMonotonicMs() > deadlineMs;
   }
 
   /** Returns the time until the deadline. */
@@ -179,7 +190,10 @@ public final class Operation<T> implements Resource {
 
   /** Retries a request to the shard of {@code routeKey} until the deadline. */
   public void callKey(long routeKey, Request.Builder request, RetryingRequest.Callback callback) {
-    callKey(routeKey, ProtobufRequest.of(request), callback);
+    if (proxiedTicket != null) {
+      request.setTicket(proxiedTicket);
+    }
+    callKey(routeKey, ProtobufRequest.of(request), new TicketCallback(callback));
   }
 
   public void callKey(long routeKey, RequestBody body, RetryingRequest.Callback callback) {
@@ -314,6 +328,33 @@ public final class Operation<T> implements Resource {
       runUnlessFinished(() -> firstStep.accept(this));
     } else {
       fail(Errors.createClosed("client"));
+    }
+  }
+
+  /** Takes a fresh ticket only for a caller that is known to wait. */
+  private final class TicketCallback implements RetryingRequest.Callback {
+    private final RetryingRequest.Callback callback;
+
+    TicketCallback(RetryingRequest.Callback callback) {
+      this.callback = callback;
+    }
+
+    @Override
+    public boolean acceptsTicket() {
+      return proxiedTicket == null && !ended && !future.isDone();
+    }
+
+    @Override
+    public void onOutcome(Response response, boolean earlierOutcomeUnknown) {
+      if (!response.hasFailure()) {
+        proxiedTicket = null;
+      }
+      if (proxiedTicket != null && response.getFailure().hasTicket() && !earlierOutcomeUnknown) {
+        String ticket = ProxiedTickets.formatTicket(response.getFailure().getTicket());
+        endOperation(() -> future.completeExceptionally(new StaleTicketException(ticket)));
+      } else {
+        callback.onOutcome(response, earlierOutcomeUnknown);
+      }
     }
   }
 }

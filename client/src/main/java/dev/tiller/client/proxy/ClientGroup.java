@@ -6,6 +6,7 @@ import dev.tiller.client.TillerClient;
 import dev.tiller.client.internal.ClientEnvironment;
 import dev.tiller.client.internal.ClientSettings;
 import dev.tiller.client.internal.DefaultClient;
+import dev.tiller.client.internal.ProxiedTickets;
 import dev.tiller.client.internal.ResponseRetention;
 import dev.tiller.client.internal.lowlevel.DefaultLowLevelClient;
 import dev.tiller.transport.LimitedNetwork;
@@ -82,6 +83,14 @@ public final class ClientGroup implements AutoCloseable {
   public static CompletableFuture<Void> closeSessionUnlessStored(
       TillerClient client, String producerId, long sequence) {
     return getOperations(client).closeSessionUnlessStored(producerId, sequence);
+  }
+
+  /**
+   * Makes the write that {@code starter} starts on this thread use {@code ticket}, which is empty
+   * at first. If that is not valid, the write fails with a {@link StaleTicketException}.
+   */
+  public static <T> T startWithTicket(String ticket, Supplier<T> starter) {
+    return ProxiedTickets.startWithTicket(ticket, starter);
   }
 
   private static DefaultLowLevelClient getOperations(TillerClient client) {

@@ -97,7 +97,7 @@ final class ControlClient {
   }
 
   private Endpoint createRetryingEndpoint(
-      BiConsumer<InternalRequest.Builder, ResponseHandler> attempt) {
+      BiConsumer<InternalRequest.Builder, RetryingRequest> attempt) {
     return (request, onSuccess, onFailure) ->
         RetryingRequest.start(
             pool,
@@ -106,10 +106,10 @@ final class ControlClient {
             (response, earlierOutcomeUnknown) -> deliverResponse(response, onSuccess, onFailure));
   }
 
-  private void sendToController(InternalRequest.Builder request, ResponseHandler handler) {
+  private void sendToController(InternalRequest.Builder request, RetryingRequest retry) {
     ControllerRequest.Builder body =
         ControllerRequest.newBuilder().setInternal(request.build().toByteString());
-    locator.sendRequest(Request.newBuilder().setController(body), handler);
+    locator.sendRequest(retry.attachTicket(Request.newBuilder().setController(body)), retry);
   }
 
   private void sendToAgent(

@@ -11,6 +11,7 @@ import dev.tiller.shard.ShardService;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,7 @@ public final class ControllerService implements ShardService {
 
   private final ShardContext context;
   private final ShardCaller shards;
+  private final RandomGenerator random;
   private final ControlSettings settings;
   private final MeterRegistry meters;
   private final StoppableLoop loop;
@@ -32,9 +34,14 @@ public final class ControllerService implements ShardService {
 
   /** Starts the service for one period of leadership. */
   public ControllerService(
-      ShardContext context, ShardCaller shards, ControlSettings settings, MeterRegistry meters) {
+      ShardContext context,
+      ShardCaller shards,
+      RandomGenerator random,
+      ControlSettings settings,
+      MeterRegistry meters) {
     this.context = context;
     this.shards = shards;
+    this.random = random;
     this.settings = settings;
     this.meters = meters;
     loop = new StoppableLoop(context.loop());
@@ -69,7 +76,8 @@ public final class ControllerService implements ShardService {
       // This must be the first change: agents take metadata with the flag as the initial rows.
       store.putShard(ownShard.toBuilder().setAwaitingBootstrap(false));
     }
-    dispatcher = new RequestDispatcher(context.store(), store, shards, loop, settings, meters);
+    dispatcher =
+        new RequestDispatcher(context.store(), store, shards, loop, random, settings, meters);
     waitingCalls.forEach(dispatcher::dispatchCall);
     waitingCalls.clear();
   }

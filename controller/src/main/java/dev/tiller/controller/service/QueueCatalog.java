@@ -19,6 +19,7 @@ import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.QueueEntry;
 import dev.tiller.protocol.wire.QueuePage;
 import dev.tiller.protocol.wire.QueueSettings;
+import dev.tiller.protocol.wire.Ticket;
 import dev.tiller.shard.Catalog;
 import dev.tiller.shard.Principal;
 import dev.tiller.transport.EventLoop;
@@ -43,6 +44,7 @@ final class QueueCatalog {
   private final MetadataStore store;
   private final ClusterMetadata metadata;
   private final MetadataBarrier barrier;
+  private final WriteGuard guard;
   private final EventLoop loop;
   private final ControlSettings settings;
 
@@ -52,10 +54,15 @@ final class QueueCatalog {
   private final ExpectedRateIndex expectedRates;
 
   QueueCatalog(
-      MetadataStore store, MetadataBarrier barrier, EventLoop loop, ControlSettings settings) {
+      MetadataStore store,
+      MetadataBarrier barrier,
+      WriteGuard guard,
+      EventLoop loop,
+      ControlSettings settings) {
     this.store = store;
     this.metadata = store.getMetadata();
     this.barrier = barrier;
+    this.guard = guard;
     this.loop = loop;
     this.settings = settings;
     expectedRates = new ExpectedRateIndex(loop, settings.planner().loadWindowMs());
@@ -66,7 +73,7 @@ final class QueueCatalog {
     return expectedRates;
   }
 
-  QueueEntry putQueue(Principal principal, PutQueue request) {
+  QueueEntry putQueue(Principal principal, PutQueue request, Ticket ticket) {
     String name = request.getName();
     requireRight(principal, Principal.Right.ADMIN, name);
     if (request.getMode() == PutQueue.Mode.UNRECOGNIZED) {
@@ -74,7 +81,7 @@ final class QueueCatalog {
           FailureCode.INVALID_REQUEST, "mode " + request.getModeValue() + " is unknown");
     }
     if (request.getMode() != PutQueue.Mode.UPDATE && !metadata.getQueues().containsKey(name)) {
-      return createEntry(createQueue(principal, request)).setCreated(true).build();
+      return createEntry(createQueue(principal, request, ticket)).setCreated(true).build();
     }
     QueueRecord existing = requireQueue(name);
     QueueRecord updated = applyChanges(principal, existing, request.getChanges());
@@ -83,6 +90,7 @@ final class QueueCatalog {
         throw new RefusalException(
             FailureCode.CONFLICT, "queue \"" + name + "\" already exists with other settings");
       }
+      guard.checkQueueChange(request, ticket);
       if (!updated.getQueue().equals(existing.getQueue())) {
         updated = updated.toBuilder().setSettingsVersion(metadata.getVersion() + 1).build();
       }
@@ -90,6 +98,7 @@ final class QueueCatalog {
       store.putQueue(updated);
       addToIndexes(updated);
     }
+    guard.recordSettings(request);
     return createEntry(updated).build();
   }
 
@@ -133,6 +142,7 @@ final class QueueCatalog {
           FailureCode.CONFLICT,
           "queue \"%s\" is the dead-letter queue of %s".formatted(name, source));
     }
+    guard.recordCreationOrDeletion(name);
     removeFromIndexes(queue);
     store.deleteRecord(MetadataRecord.newBuilder().setQueue(queue));
   }
@@ -174,7 +184,7 @@ final class QueueCatalog {
     return matches;
   }
 
-  private QueueRecord createQueue(Principal principal, PutQueue request) {
+  private QueueRecord createQueue(Principal principal, PutQueue request, Ticket ticket) {
     int queueNumber = metadata.getCluster().getLastQueueNumber() + 1;
     if (metadata.getQueues().size() >= settings.maxQueueCount()) {
       throw new RefusalException(
@@ -184,15 +194,20 @@ final class QueueCatalog {
     if (queueNumber > RouteKeys.MAX_QUEUE_NUMBER) {
       throw new RefusalException(FailureCode.QUOTA_EXCEEDED, "the cluster has used all queue IDs");
     }
+    QueueSettings.Builder defaultSettings = InitialMetadata.DEFAULT_QUEUE_SETTINGS.toBuilder();
+    defaultSettings.setMaxRetryBackoffMs(
+        Math.max(defaultSettings.getMaxRetryBackoffMs(), request.getChanges().getRetryBackoffMs()));
     QueueDescriptor.Builder descriptor =
         QueueDescriptor.newBuilder()
             .setQueueId(RouteKeys.toQueueId(queueNumber))
             .setName(request.getName())
-            .setSettings(InitialMetadata.DEFAULT_QUEUE_SETTINGS);
+            .setSettings(defaultSettings);
     QueueRecord defaults =
         QueueRecord.newBuilder().setQueue(descriptor).setCreatedAtMs(loop.getWallClockMs()).build();
     QueueRecord queue = applyChanges(principal, defaults, request.getChanges());
     barrier.checkNameReusable(request.getName());
+    guard.checkQueueChange(request, ticket);
+    guard.recordCreationOrDeletion(request.getName());
     store.putQueue(queue);
     store.putCluster(metadata.getCluster().toBuilder().setLastQueueNumber(queueNumber));
     addToIndexes(queue);
@@ -227,8 +242,6 @@ final class QueueCatalog {
     }
     if (changes.hasRetryBackoffMs()) {
       merged.setRetryBackoffMs(changes.getRetryBackoffMs());
-      merged.setMaxRetryBackoffMs(
-          Math.max(current.getMaxRetryBackoffMs(), changes.getRetryBackoffMs()));
     }
     if (changes.hasMaxRetryBackoffMs()) {
       merged.setMaxRetryBackoffMs(changes.getMaxRetryBackoffMs());

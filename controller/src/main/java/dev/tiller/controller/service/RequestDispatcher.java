@@ -14,12 +14,15 @@ import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.ControllerResponse;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Ticket;
 import dev.tiller.shard.AuditLog;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
 import dev.tiller.shard.RowStore;
+import dev.tiller.shard.TicketIssuer;
 import dev.tiller.transport.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.random.RandomGenerator;
 
 /** Authorizes and executes requests against loaded metadata. Owned by the shard's loop. */
 final class RequestDispatcher {
@@ -27,6 +30,7 @@ final class RequestDispatcher {
   private final ClusterMetadata metadata;
   private final ControlSettings settings;
   private final MetadataBarrier barrier;
+  private final WriteGuard guard;
   private final QueueCatalog queues;
   private final TokenRegistry tokens;
   private final HeartbeatResponder heartbeats;
@@ -39,6 +43,7 @@ final class RequestDispatcher {
       MetadataStore store,
       ShardCaller shards,
       EventLoop loop,
+      RandomGenerator random,
       ControlSettings settings,
       MeterRegistry meters) {
     this.rows = rows;
@@ -47,7 +52,8 @@ final class RequestDispatcher {
     ClusterObserver observer = new ClusterObserver(store, loop, settings);
     ShardOperations operations = new ShardOperations(store, observer, loop, settings, meters);
     barrier = new MetadataBarrier(store, shards, loop, settings.brokerTimeoutMs());
-    queues = new QueueCatalog(store, barrier, loop, settings);
+    guard = new WriteGuard(metadata, new TicketIssuer<>(loop, random));
+    queues = new QueueCatalog(store, barrier, guard, loop, settings);
     tokens = new TokenRegistry(store, loop);
     heartbeats = new HeartbeatResponder(store, observer, operations, loop, settings);
     administration = new ClusterAdministration(store, observer, operations, heartbeats);
@@ -70,7 +76,8 @@ final class RequestDispatcher {
         return;
       }
       long previousVersion = metadata.getVersion();
-      ControllerResponse.Builder response = executeRequest(call.getPrincipal(), request);
+      ControllerResponse.Builder response =
+          executeRequest(call.getPrincipal(), request, call.getRequest().getTicket());
       if (metadata.getVersion() != previousVersion
           || request.hasSplitShard()
           || request.hasTransferLeader()) {
@@ -117,10 +124,11 @@ final class RequestDispatcher {
   }
 
   private ControllerResponse.Builder executeRequest(
-      Principal principal, ControllerRequest request) {
+      Principal principal, ControllerRequest request, Ticket ticket) {
     ControllerResponse.Builder response = ControllerResponse.newBuilder();
     switch (request.getBodyCase()) {
-      case PUT_QUEUE -> response.setQueue(queues.putQueue(principal, request.getPutQueue()));
+      case PUT_QUEUE ->
+          response.setQueue(queues.putQueue(principal, request.getPutQueue(), ticket));
       case GET_QUEUE ->
           response.setQueue(queues.getQueue(principal, request.getGetQueue().getName()));
       case DELETE_QUEUE -> queues.deleteQueue(principal, request.getDeleteQueue());
@@ -130,7 +138,7 @@ final class RequestDispatcher {
         RequestChecks.requireClusterRight(
             principal,
             request.hasGetClusterStatus() ? Principal.Right.READ : Principal.Right.ADMIN);
-        executeClusterRequest(request, response);
+        guard.runClusterRequest(request, ticket, () -> executeClusterRequest(request, response));
       }
     }
     return response;
@@ -162,7 +170,11 @@ final class RequestDispatcher {
         administration.acceptHeartbeat(call, request.getHeartbeat());
         return;
       }
-      case JOIN_CLUSTER -> administration.addBroker(request.getJoinCluster());
+      case JOIN_CLUSTER ->
+          guard.runJoin(
+              request.getJoinCluster().getAddress(),
+              call.getRequest().getTicket(),
+              () -> administration.addBroker(request.getJoinCluster()));
       case FETCH_METADATA ->
           result.setMetadataPage(
               metadata.createPage(

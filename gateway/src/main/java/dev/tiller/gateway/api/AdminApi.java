@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueInfo;
+import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.QueuePage;
 import dev.tiller.client.admin.QueueQuery;
 import dev.tiller.gateway.http.ApiRequest;
@@ -31,9 +32,9 @@ public final class AdminApi {
   public static void addRoutes(ApiRouter api) {
     api.addRoute(
         GET, "/v1/queues", AdminApi::listQueues, "prefix", "search", "after", "limit", "counts");
-    api.addRoute(PUT, "/v1/queues/:queue", AdminApi::putQueue);
+    api.addRoute(PUT, "/v1/queues/:queue", AdminApi::putQueue, "ticket");
     api.addRoute(GET, "/v1/queues/:queue", AdminApi::describeQueue);
-    api.addRoute(DELETE, "/v1/queues/:queue", AdminApi::deleteQueue);
+    api.addRoute(DELETE, "/v1/queues/:queue", AdminApi::deleteQueue, "id");
     api.addRoute(
         GET, "/v1/queues/:queue/messages", AdminApi::peekMessages, "key", "after", "limit");
     api.addRoute(
@@ -89,14 +90,20 @@ public final class AdminApi {
   }
 
   private static CompletableFuture<?> putQueue(ApiRequest request) throws IOException {
-    return getAdmin(request)
-        .putQueue(getQueue(request), request.parseBody(RequestBodies::parseQueueOptions))
+    QueueOptions options = request.parseBody(RequestBodies::parseQueueOptions);
+    return request
+        .startWrite(() -> getAdmin(request).putQueue(getQueue(request), options))
         .thenApply(JsonOutput::toJson);
   }
 
   private static CompletableFuture<?> deleteQueue(ApiRequest request) throws IOException {
     request.requireEmptyBody();
-    return getAdmin(request).deleteQueue(getQueue(request));
+    Integer queueId = request.findQueueId();
+    return request.startWrite(
+        () ->
+            queueId == null
+                ? getAdmin(request).deleteQueue(getQueue(request))
+                : getAdmin(request).deleteQueue(getQueue(request), queueId));
   }
 
   private static CompletableFuture<?> describeQueue(ApiRequest request) {

@@ -24,8 +24,8 @@ public final class ProducerApi {
   public static void addRoutes(ApiRouter api) {
     api.addRoute(POST, "/v1/producers", ProducerApi::openAnonymousSession);
     api.addRoute(POST, "/v1/producers/:id/close", ProducerApi::closeAnonymousSession);
-    api.addRoute(POST, "/v1/producers/:id/open", ProducerApi::openProducer);
-    api.addRoute(POST, "/v1/producers/:id/reset", ProducerApi::resetProducer);
+    api.addRoute(POST, "/v1/producers/:id/open", ProducerApi::openProducer, "ticket");
+    api.addRoute(POST, "/v1/producers/:id/reset", ProducerApi::resetProducer, "ticket");
     api.addRoute(GET, "/v1/producers", ProducerApi::listProducers, "after", "limit");
     api.addRoute(
         GET, "/v1/producers/:id", request -> getAdmin(request).describeProducer(getName(request)));
@@ -51,7 +51,9 @@ public final class ProducerApi {
         request
             .parseBody(input -> parseSingleField(input, "previous_epoch", JsonInput::readLong))
             .orElse(0L);
-    return request.getClient().getLowLevelClient().openProducer(getName(request), previousEpoch);
+    return request.startWrite(
+        () ->
+            request.getClient().getLowLevelClient().openProducer(getName(request), previousEpoch));
   }
 
   private static CompletableFuture<?> resetProducer(ApiRequest request) throws IOException {
@@ -60,7 +62,9 @@ public final class ProducerApi {
             input ->
                 parseSingleField(input, "next_sequence", JsonInput::readLong)
                     .orElseThrow(() -> input.createError("\"next_sequence\" is required")));
-    return request.getClient().getLowLevelClient().resetProducer(getName(request), nextSequence);
+    return request.startWrite(
+        () ->
+            request.getClient().getLowLevelClient().resetProducer(getName(request), nextSequence));
   }
 
   private static CompletableFuture<?> listProducers(ApiRequest request) {
@@ -85,9 +89,9 @@ public final class ProducerApi {
     String name = getName(request);
     Long epoch = request.findLongParameter("epoch");
     return epoch != null
-        ? admin.deleteProducer(name, epoch)
-        : admin
-            .describeProducer(name)
+        ? request.startWrite(() -> admin.deleteProducer(name, epoch))
+        : request
+            .startWrite(() -> admin.describeProducer(name))
             .thenCompose(producer -> admin.deleteProducer(name, producer.epoch()));
   }
 

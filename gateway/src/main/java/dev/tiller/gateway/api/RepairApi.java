@@ -17,12 +17,16 @@ import dev.tiller.gateway.http.Problem;
 import dev.tiller.gateway.json.JsonOutput;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The routes with which an operator retries, deletes and moves messages. */
 public final class RepairApi {
@@ -36,6 +40,9 @@ public final class RepairApi {
   /** Above the client's request timeout, and below the 10 s within which a request ends. */
   private static final long BULK_TIMEOUT_MS = 9000;
 
+  /** A purge starts no later step, so that its last one normally ends in time and is counted. */
+  private static final long LAST_PURGE_STEP_MS = 7000;
+
   private static final RedriveOptions REDRIVE_DEFAULTS =
       RedriveOptions.DEFAULT.withMaxCount(10_000).withTimeout(Duration.ofMillis(BULK_TIMEOUT_MS));
 
@@ -45,16 +52,22 @@ public final class RepairApi {
 
   public static void addRoutes(ApiRouter api) {
     api.addRoute(
-        POST,
-        "/v1/heads/:head/retry",
-        request -> request.getMessageAdmin().retryHead(request.getPathParameter("head")));
+        POST, "/v1/heads/:head/retry", request -> resolveHead(request, MessageAdmin::retryHead));
     api.addRoute(
         POST,
         "/v1/heads/:head/discard",
-        request -> request.getMessageAdmin().discardHead(request.getPathParameter("head")));
+        request -> resolveHead(request, MessageAdmin::discardHead));
     api.addRoute(POST, "/v1/queues/:queue/retry", RepairApi::retryParkedKeys, "after");
-    api.addRoute(POST, "/v1/queues/:queue/purge", RepairApi::purgeQueue);
+    api.addRoute(POST, "/v1/queues/:queue/purge", RepairApi::purgeQueue, "id", "ticket");
     api.addRoute(POST, "/v1/queues/:queue/redrive", RepairApi::redriveMessages);
+  }
+
+  private static CompletableFuture<?> resolveHead(
+      ApiRequest request, BiFunction<MessageAdmin, String, CompletableFuture<Void>> action)
+      throws IOException {
+    request.requireEmptyBody();
+    return request.startWrite(
+        () -> action.apply(request.getMessageAdmin(), request.getPathParameter("head")));
   }
 
   /** The cursor makes a series of requests end, even if the keys are parked again meanwhile. */
@@ -72,48 +85,78 @@ public final class RepairApi {
   }
 
   private static CompletableFuture<ObjectNode> retryPage(MessageAdmin admin, Page<KeyInfo> page) {
-    List<CompletableFuture<Boolean>> retries =
+    List<String> headReferences =
         page.items().stream()
             .filter(key -> key.status() == KeyInfo.Status.PARKED)
-            .map(key -> tryRetryHead(admin, key))
+            .map(KeyInfo::headReference)
             .toList();
-    return FutureLists.collectResults(retries)
+    return BulkResult.applyAction(headReferences, admin::retryHead)
         .thenApply(
-            results ->
-                JsonOutput.createObject()
-                    .put("key_count", Collections.frequency(results, true))
-                    .put("next_after", page.nextCursor()));
-  }
-
-  /** The result is false if the key has changed since it was listed. */
-  private static CompletableFuture<Boolean> tryRetryHead(MessageAdmin admin, KeyInfo key) {
-    return admin
-        .retryHead(key.headReference())
-        .thenApply(unused -> true)
-        .exceptionallyCompose(
-            failure ->
-                failure.getCause() instanceof TillerException cause
-                        && cause.getCode() == ErrorCode.CONFLICT
-                    ? CompletableFuture.completedFuture(false)
-                    : CompletableFuture.failedFuture(failure));
+            result -> {
+              ObjectNode reply = JsonOutput.createObject().put("key_count", result.appliedCount());
+              TillerException failure = result.getOverallFailure();
+              if (failure != null) {
+                throw new ExtendedProblemException(failure, reply);
+              }
+              return reply.put("next_after", page.nextCursor());
+            });
   }
 
   private static CompletableFuture<?> purgeQueue(ApiRequest request) throws IOException {
     request.requireEmptyBody();
+    Integer queueId = request.findQueueId();
     AtomicLong reportedCount = new AtomicLong();
+    CompletableFuture<Void> stopSignal = new CompletableFuture<>();
+    long startNanos = System.nanoTime();
+    // The listener runs between two steps.
+    LongConsumer listener =
+        count -> {
+          reportedCount.set(count);
+          if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) > LAST_PURGE_STEP_MS) {
+            stopSignal.complete(null);
+          }
+        };
+    return request
+        .startWrite(() -> startPurge(request, queueId, listener, stopSignal))
+        .thenApply(count -> new Progress(count, true))
+        .exceptionally(failure -> formatInterruptedPurge(failure, reportedCount.get()));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback only passes a cancellation on.
+  private static CompletableFuture<Long> startPurge(
+      ApiRequest request,
+      @Nullable Integer queueId,
+      LongConsumer listener,
+      CompletableFuture<Void> stopSignal) {
+    String queue = request.getPathParameter("queue");
     CompletableFuture<Long> operation =
-        request.cancelOnDisconnect(
-            request
-                .getMessageAdmin()
-                .purgeQueue(request.getPathParameter("queue"), reportedCount::set));
-    return operation
-        .thenApply(Optional::of)
-        .completeOnTimeout(Optional.empty(), BULK_TIMEOUT_MS, TimeUnit.MILLISECONDS)
-        .thenApply(
-            total -> {
-              operation.cancel(false);
-              return new Progress(total.orElseGet(reportedCount::get), total.isPresent());
-            });
+        queueId == null
+            ? request.getMessageAdmin().purgeQueue(queue, listener)
+            : request.getMessageAdmin().purgeQueue(queue, queueId, listener);
+    stopSignal.thenRun(() -> operation.cancel(false));
+    return operation.orTimeout(BULK_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private static Progress formatInterruptedPurge(Throwable failure, long messageCount) {
+    Throwable cause = failure.getCause();
+    if (cause instanceof CancellationException) {
+      return new Progress(messageCount, false);
+    }
+    if (cause instanceof TimeoutException) {
+      cause =
+          new TillerException(
+              ErrorCode.OUTCOME_UNKNOWN,
+              "the purge deleted %d messages, and its next step had no result in time"
+                  .formatted(messageCount));
+    }
+    if (cause instanceof TillerException exception
+        && exception.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+      throw new ExtendedProblemException(
+          exception, JsonOutput.createObject().put("message_count", messageCount));
+    }
+    throw failure instanceof CompletionException wrapped
+        ? wrapped
+        : new CompletionException(failure);
   }
 
   private static CompletableFuture<?> redriveMessages(ApiRequest request) throws IOException {

@@ -6,12 +6,18 @@ import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.MessageAdmin;
+import dev.tiller.client.proxy.ClientGroup;
+import dev.tiller.client.proxy.StaleTicketException;
 import dev.tiller.gateway.json.JsonInput;
+import dev.tiller.gateway.json.JsonOutput;
+import io.vertx.core.Vertx;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +74,16 @@ public final class ApiRequest {
     return value == null ? null : Long.valueOf(value);
   }
 
+  /** Returns the query parameter {@code id}, which names a queue, or null if it is absent. */
+  public @Nullable Integer findQueueId() {
+    Long queueId = findLongParameter("id");
+    if (queueId != null && queueId > Integer.MAX_VALUE) {
+      throw new TillerException(
+          ErrorCode.INVALID_REQUEST, "id is " + queueId + ", which is not the ID of a queue");
+    }
+    return queueId == null ? null : queueId.intValue();
+  }
+
   /** Returns a query parameter that must be the lower-case name of an enum constant. */
   public <E extends Enum<E>> E getEnumParameter(String name, E defaultValue) {
     Class<E> type = defaultValue.getDeclaringClass();
@@ -102,6 +118,41 @@ public final class ApiRequest {
           }
         });
     return operation;
+  }
+
+  /**
+   * Starts a write that must not run once its caller has left, with the query parameter {@code
+   * ticket} if there is one. The caller's disconnection cancels the future of {@code starter}.
+   */
+  public <T> CompletableFuture<T> startWrite(Supplier<CompletableFuture<T>> starter) {
+    // After a pause, the end of the connection may wait in the socket behind the request. The loop
+    // polls its sockets between two successive timers.
+    Vertx vertx = context.vertx();
+    return vertx
+        .timer(1)
+        .compose(unused -> vertx.timer(1))
+        .toCompletionStage()
+        .thenCompose(unused -> startUnlessDisconnected(starter))
+        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(addFreshTicket(failure)))
+        .toCompletableFuture();
+  }
+
+  private <T> CompletableFuture<T> startUnlessDisconnected(Supplier<CompletableFuture<T>> starter) {
+    if (context.response().closed()) {
+      throw new CancellationException();
+    }
+    String ticket = findQueryParameter("ticket");
+    return cancelOnDisconnect(
+        ticket == null ? starter.get() : ClientGroup.startWithTicket(ticket, starter));
+  }
+
+  private static Throwable addFreshTicket(Throwable failure) {
+    return failure.getCause() instanceof StaleTicketException stale
+        ? new ExtendedProblemException(
+            new TillerException(
+                ErrorCode.CONFLICT, stale.getMessage() + "; repeat the request with this ticket"),
+            JsonOutput.createObject().put("ticket", stale.getTicket()))
+        : failure;
   }
 
   /**

@@ -64,6 +64,7 @@ public final class JsonOutput {
   public static ObjectNode toJson(QueueInfo queue) {
     return createObject()
         .put("name", queue.name())
+        .put("id", queue.id())
         .put("lease_ms", queue.leaseDuration().toMillis())
         .put("max_attempts", queue.maxAttempts())
         .put("retry_backoff_ms", queue.retryBackoff().toMillis())

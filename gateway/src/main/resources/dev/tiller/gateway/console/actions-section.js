@@ -1,6 +1,6 @@
 // The repairs of a whole queue. Each asks first, and repeats its request until the work is done.
 
-import { callApi, formatQueuePath } from "./api.js";
+import { callApi, callApiWithTicket, formatQueuePath } from "./api.js";
 import { createAlert, createElement, createSection, createToolbar } from "./dom.js";
 import { formatNumber } from "./format.js";
 
@@ -38,13 +38,14 @@ export function createActionsSection(queue, repairs) {
   const alert = createAlert();
 
   async function runAction({ formatQuestion, countLabel, runSteps }) {
-    if (!confirm(formatQuestion(await callApi("GET", path)))) {
+    const description = await callApi("GET", path);
+    if (!confirm(formatQuestion(description))) {
       return;
     }
     let totalCount = 0;
     progress.textContent = "Running. Keep this tab open.";
     try {
-      for await (const count of runSteps(path)) {
+      for await (const count of runSteps(path, description.id)) {
         totalCount += count;
         progress.textContent = `${countLabel} so far: ${formatNumber(totalCount)}. Keep this tab open.`;
       }
@@ -85,7 +86,8 @@ async function* retryParkedKeys(path) {
 
 /** Continues past keys that cannot be moved, and reports them at the end. */
 async function* redriveMessages(path) {
-  let reply = {};
+  // A redrive that has a cursor before its first move can repeat any request.
+  let reply = await callApi("POST", `${path}/redrive`, {}, { max_messages: 0 });
   let skippedCount = 0;
   let firstError;
   do {
@@ -100,10 +102,10 @@ async function* redriveMessages(path) {
   }
 }
 
-async function* purgeMessages(path) {
+async function* purgeMessages(path, id) {
   let reply;
   do {
-    reply = await callApi("POST", `${path}/purge`);
+    reply = await callApiWithTicket("POST", `${path}/purge`, { id });
     yield reply.message_count;
   } while (!reply.complete);
 }

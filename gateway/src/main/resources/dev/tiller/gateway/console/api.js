@@ -26,7 +26,21 @@ export async function callApi(method, path, query = {}, body = undefined) {
     dispatchEvent(new Event("unauthenticated"));
   }
   if (!response.ok) {
-    throw Object.assign(new Error(`${reply.code}: ${reply.detail}`), { code: reply.code });
+    throw Object.assign(new Error(`${reply.code}: ${reply.detail}`), { code: reply.code, ticket: reply.ticket });
   }
   return reply;
+}
+
+/** Does `callApi` for a write whose late copy must have no effect. */
+export async function callApiWithTicket(method, path, query) {
+  for (let ticket = ""; ; ) {
+    try {
+      return await callApi(method, path, { ...query, ticket });
+    } catch (error) {
+      if (!error.ticket) {
+        throw error;
+      }
+      ticket = error.ticket;
+    }
+  }
 }

@@ -1,9 +1,13 @@
 package dev.tiller.protocol.routing;
 
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Ticket;
 import dev.tiller.transport.EventLoop;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Repeats an idempotent request with backoff until it succeeds, is refused for good or times out. A
  * timeout yields {@code OUTCOME_UNKNOWN} if any attempt may have been applied, and otherwise {@code
- * OVERLOADED} or {@code UNAVAILABLE}. Owned by the pool's loop.
+ * OVERLOADED} or {@code UNAVAILABLE}. A request that needs a ticket is repeated at once with the
+ * one in its refusal. Owned by the pool's loop.
  */
 public final class RetryingRequest implements ResponseHandler {
   /** Receives the outcome, once. */
@@ -23,6 +28,11 @@ public final class RetryingRequest implements ResponseHandler {
      *     only the last attempt
      */
     void onOutcome(Response response, boolean earlierOutcomeUnknown);
+
+    /** Returns whether to take a fresh ticket. If not, {@code STALE_TICKET} is the outcome. */
+    default boolean acceptsTicket() {
+      return true;
+    }
   }
 
   private final ConnectionPool pool;
@@ -31,17 +41,18 @@ public final class RetryingRequest implements ResponseHandler {
   /** No attempt starts later, because one in flight at the timeout has an unknown outcome. */
   private final long lastAttemptMs;
 
-  private final Consumer<ResponseHandler> attempt;
+  private final Consumer<RetryingRequest> attempt;
   private final Callback callback;
   private final EventLoop.Timer timeoutTimer;
   private @Nullable Failure lastFailure;
+  private @Nullable Ticket ticket;
   private int failureCount;
   private boolean inFlight;
   private boolean outcomeUnknown;
   private boolean finished;
 
   private RetryingRequest(
-      ConnectionPool pool, long timeoutMs, Consumer<ResponseHandler> attempt, Callback callback) {
+      ConnectionPool pool, long timeoutMs, Consumer<RetryingRequest> attempt, Callback callback) {
     this.pool = pool;
     this.timeoutMs = timeoutMs;
     long nowMs = pool.getLoop().getMonotonicMs();
@@ -53,13 +64,31 @@ public final class RetryingRequest implements ResponseHandler {
 
   /** Starts a request, of which {@code attempt} makes one attempt with the given handler. */
   public static void start(
-      ConnectionPool pool, long timeoutMs, Consumer<ResponseHandler> attempt, Callback callback) {
+      ConnectionPool pool, long timeoutMs, Consumer<RetryingRequest> attempt, Callback callback) {
     new RetryingRequest(pool, timeoutMs, attempt, callback).makeAttempt();
+  }
+
+  /** Adds the last ticket that this request has received, if any, and returns {@code request}. */
+  public Request.Builder attachTicket(Request.Builder request) {
+    return ticket == null ? request : request.setTicket(ticket);
+  }
+
+  /** Does the same for an encoded request. */
+  public RequestBody attachTicket(RequestBody body) {
+    return ticket == null
+        ? body
+        : ProtobufRequest.of(attachTicket(ProtobufRequest.unwrapRequest(body).toBuilder()));
   }
 
   @Override
   public void onResponse(Response response) {
     inFlight = false;
+    if (response.getFailure().hasTicket() && callback.acceptsTicket()) {
+      lastFailure = response.getFailure();
+      ticket = lastFailure.getTicket();
+      makeAttempt();
+      return;
+    }
     if (!Failures.isRetriable(response.getFailure().getCode())) {
       finish(response);
       return;
@@ -75,7 +104,7 @@ public final class RetryingRequest implements ResponseHandler {
   }
 
   private void makeAttempt() {
-    if (!finished && (failureCount == 0 || pool.getLoop().getMonotonicMs() <= lastAttemptMs)) {
+    if (!finished && (lastFailure == null || pool.getLoop().getMonotonicMs() <= lastAttemptMs)) {
       inFlight = true;
       attempt.accept(this);
     }

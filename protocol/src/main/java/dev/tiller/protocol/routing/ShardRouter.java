@@ -182,7 +182,8 @@ public final class ShardRouter {
   /** Repeats a request whose {@code body} stays valid until the outcome. */
   public void callKey(
       long routeKey, RequestBody body, long timeoutMs, RetryingRequest.Callback callback) {
-    RetryingRequest.start(pool, timeoutMs, handler -> sendToKey(routeKey, body, handler), callback);
+    RetryingRequest.start(
+        pool, timeoutMs, retry -> sendToKey(routeKey, retry.attachTicket(body), retry), callback);
   }
 
   /** Repeats {@link #sendToAnyBroker} as {@link RetryingRequest} describes. */

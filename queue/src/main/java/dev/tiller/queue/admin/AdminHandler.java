@@ -7,7 +7,6 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
-import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.RankQueues;
 import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.queue.producer.ProducerAdmin;
@@ -29,7 +28,7 @@ public final class AdminHandler {
   private final KeyInspector inspector;
   private final StateLister stateLister;
   private final KeyResolver resolver;
-  private final QueuePurger purger;
+  private final PurgeHandler purgeHandler;
   private final RedriveHandler redriveHandler;
   private final ProducerAdmin producers;
 
@@ -42,7 +41,7 @@ public final class AdminHandler {
       KeyInspector inspector,
       StateLister stateLister,
       KeyResolver resolver,
-      QueuePurger purger,
+      PurgeHandler purgeHandler,
       RedriveHandler redriveHandler,
       ProducerAdmin producers) {
     this.runtime = runtime;
@@ -52,7 +51,7 @@ public final class AdminHandler {
     this.inspector = inspector;
     this.stateLister = stateLister;
     this.resolver = resolver;
-    this.purger = purger;
+    this.purgeHandler = purgeHandler;
     this.redriveHandler = redriveHandler;
     this.producers = producers;
   }
@@ -75,7 +74,7 @@ public final class AdminHandler {
       case LIST_STATES -> stateLister.listStates(call, request.getListStates());
       case DESCRIBE_KEY -> inspector.describeKey(call, request.getDescribeKey());
       case RESOLVE_KEY -> resolver.resolveKey(call, request.getResolveKey());
-      case PURGE_QUEUE -> purger.purgeQueue(call);
+      case PURGE_QUEUE -> purgeHandler.purgeQueue(call);
       case REDRIVE_MESSAGES -> redriveHandler.redriveMessages(call, request.getRedriveMessages());
       case LIST_PRODUCERS -> producers.listProducers(call, request.getListProducers());
       case DESCRIBE_PRODUCER -> producers.describeProducer(call, request.getDescribeProducer());
@@ -136,18 +135,12 @@ public final class AdminHandler {
       case PEEK_MESSAGES, LIST_KEYS, LIST_WORKERS, DESCRIBE_KEY ->
           runtime.checkAccess(principal, Principal.Right.READ, queueId);
       case LIST_STATES -> runtime.checkStateAccess(principal, queueId);
-      case PURGE_QUEUE -> checkPurge(principal, queueId);
+      case PURGE_QUEUE -> purgeHandler.checkPurge(principal, queueId);
       case RESOLVE_KEY -> runtime.checkAccess(principal, Principal.Right.ADMIN, queueId);
       case REDRIVE_MESSAGES -> runtime.checkAccess(principal, Principal.Right.CONSUME, queueId);
       case LIST_PRODUCERS, DESCRIBE_PRODUCER -> checkClusterRight(principal, Principal.Right.READ);
       case DELETE_PRODUCER -> checkClusterRight(principal, Principal.Right.ADMIN);
     };
-  }
-
-  private @Nullable Failure checkPurge(Principal principal, int queueId) {
-    Failure failure = runtime.checkAccess(principal, Principal.Right.ADMIN, queueId);
-    QueueDescriptor queue = runtime.catalog.findQueue(queueId);
-    return failure != null || queue == null ? failure : Validation.checkUnprotected(queue);
   }
 
   private static @Nullable Failure checkClusterRight(Principal principal, Principal.Right right) {

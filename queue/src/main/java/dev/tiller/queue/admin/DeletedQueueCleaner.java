@@ -99,12 +99,10 @@ public final class DeletedQueueCleaner {
   private void deleteMessages(RowKey from, Runnable onDeleted) {
     purger.purgePage(
         from,
-        null,
-        progress -> {
-          RowKey nextKey = progress.nextKey();
-          runtime.store.afterCommit(
-              nextKey == null ? onDeleted : () -> deleteMessages(nextKey, onDeleted));
-        });
+        Long.MAX_VALUE,
+        (purgedCount, nextKey) ->
+            runtime.store.afterCommit(
+                nextKey == null ? onDeleted : () -> deleteMessages(nextKey, onDeleted)));
   }
 
   private void deleteTableRows(RowKey from, Runnable onDeleted) {

@@ -101,24 +101,34 @@ public final class KeyInspector {
   private void describeEntries(AdminCall call, List<KeyEntry> entries, Runnable onDescribed) {
     Operation operation = new Operation();
     for (KeyEntry entry : entries) {
-      KeyDescription.Builder description = call.response.addKeysBuilder();
-      describeRow(entry, description);
-      if (entry.getMessageCount() > 0) {
-        operation.addDependency();
-        reader.readMessages(
-            entry,
-            0,
-            1,
-            messages -> {
-              messages.forEach(head -> describeHead(entry, head, description));
-              operation.resolveDependency();
-            });
-      }
+      describeEntry(entry, call.response.addKeysBuilder(), operation);
     }
     operation.start(
         () -> {
           onDescribed.run();
           call.respond();
+        });
+  }
+
+  /** Starts again if the first message is removed before it has been read. */
+  private void describeEntry(
+      KeyEntry entry, KeyDescription.Builder description, Operation operation) {
+    describeRow(entry, description.clear());
+    if (entry.getMessageCount() == 0) {
+      return;
+    }
+    operation.addDependency();
+    reader.readRemainingMessages(
+        entry,
+        0,
+        1,
+        messages -> {
+          if (messages.isEmpty()) {
+            describeEntry(entry, description, operation);
+          } else {
+            describeHead(entry, messages.get(0), description);
+          }
+          operation.resolveDependency();
         });
   }
 
@@ -131,6 +141,7 @@ public final class KeyInspector {
         .setStatus(getStatus(entry))
         .setMessageCount(entry.getMessageCount())
         .setFailedAttempts(entry.getFailedAttempts())
+        .setFailureNumber(entry.getFailureNumber())
         .setLastError(entry.getLastError())
         .setRemainingMs(Math.max(0, entry.getRetryAtMs() - nowMs));
     Lease lease = entry.getLease();

@@ -1,5 +1,6 @@
 package dev.tiller.queue.admin;
 
+import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.ResolveKey;
 import dev.tiller.queue.ordering.KeyEditor;
@@ -10,45 +11,78 @@ import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.runtime.AdminCall;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.TicketIssuer;
 import java.util.List;
 
 /** Lets an operator retry or discard the message that blocks a key. */
 public final class KeyResolver {
+  private final ShardRuntime runtime;
   private final KeyTable keys;
   private final KeyEditor editor;
   private final MessageReader reader;
+  private final TicketIssuer<Long> tickets;
 
   /** Creates a resolver. */
   public KeyResolver(ShardRuntime runtime, KeyTable keys, KeyEditor editor) {
+    this.runtime = runtime;
     this.keys = keys;
     this.editor = editor;
     reader = new MessageReader(runtime.store);
+    tickets = new TicketIssuer<>(runtime.loop, runtime.random);
   }
 
   void resolveKey(AdminCall call, ResolveKey request) {
+    Failure failure = tickets.checkTicket(call.ticket, call.getRouteKey());
+    if (failure != null) {
+      call.call.fail(failure);
+      return;
+    }
     Operation operation = new Operation();
     KeyEntry entry = keys.acquireKey(call.getRouteKey(), request.getKey(), operation);
-    operation.start(
-        () ->
-            reader.readMessages(
-                entry,
-                0,
-                (int) Math.min(1, entry.getMessageCount()),
-                messages -> {
-                  resolveHead(call, request, entry, messages);
-                  keys.releaseKey(entry);
+    operation.start(() -> readHead(call, request, entry));
+  }
+
+  private void readHead(AdminCall call, ResolveKey request, KeyEntry entry) {
+    long headSequence = entry.getHeadSequence();
+    Operation write = new Operation(runtime.batchGate);
+    reader.readMessages(
+        entry,
+        0,
+        (int) Math.min(1, entry.getMessageCount()),
+        messages ->
+            write.start(
+                () -> {
+                  if (!runtime.failIfRevoked(call.call)) {
+                    resolveHead(
+                        call,
+                        request,
+                        entry,
+                        entry.getHeadSequence() == headSequence ? messages : List.of());
+                  }
+                  keys.releasePurgedKeys(List.of(entry));
                 }));
   }
 
   private void resolveHead(
       AdminCall call, ResolveKey request, KeyEntry entry, List<StoredMessage> messages) {
-    if (messages.isEmpty() || messages.get(0).getArrivalNumber() != request.getHeadNumber()) {
+    Failure failure = tickets.checkTicket(call.ticket, call.getRouteKey());
+    if (failure != null) {
+      call.call.fail(failure);
+    } else if (messages.isEmpty()
+        || messages.get(0).getArrivalNumber() != request.getHeadNumber()) {
       call.fail(
           FailureCode.CONFLICT,
           "the key's first message has changed since head_reference was read");
-    } else if (!entry.isParked() && entry.getRetryAtMs() == 0) {
-      call.fail(FailureCode.CONFLICT, "the key is neither parked nor in backoff");
+    } else if (entry.getFailureNumber() != request.getFailureNumber()) {
+      call.fail(
+          FailureCode.CONFLICT,
+          "the key's first message has been retried or has failed since head_reference was read");
+    } else if (!entry.isStuck()) {
+      call.fail(FailureCode.CONFLICT, "the key's first message has no failed attempt");
+    } else if (entry.getLease() != null) {
+      call.fail(FailureCode.CONFLICT, "the key's first message is leased");
     } else {
+      tickets.recordWrite(call.getRouteKey());
       call.logQueueChange(request.getDiscard() ? "discard_message" : "retry_message", request);
       if (request.getDiscard()) {
         editor.discardMessages(entry, messages);

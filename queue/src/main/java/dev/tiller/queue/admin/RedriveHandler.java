@@ -1,5 +1,6 @@
 package dev.tiller.queue.admin;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
@@ -18,29 +19,24 @@ import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
 import dev.tiller.shard.RowKey;
-import java.util.HashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Performs each step of a redrive once. A step writes its response as a receipt, which answers
- * repeated requests and is trimmed with the revocations.
+ * Handles the steps of a redrive.
  *
  * <p>The cutoff is the shard's counter when the cursor enters the shard, and both halves of a split
  * continue that counter. A moved message keeps its hash, so if it fails again it returns behind the
- * cursor or above the cutoff.
+ * cursor or above the cutoff. Each shard stores its first token and its cutoff under the redrive's
+ * ID, so a repeated cursor leads through the same steps in every later shard.
  */
 public final class RedriveHandler {
-  /** Keeps a receipt apart from the revocation of a lease, whatever token a request names. */
   private static final ByteString RECEIPT_SUFFIX = ByteString.copyFromUtf8("R");
 
   private final ShardRuntime runtime;
   private final ShardMetadata metadata;
   private final Outbox outbox;
   private final RedriveMover mover;
-
-  /** The receipts that are being read, or whose steps have not yet committed. */
-  private final Set<RowKey> pendingReceipts = new HashSet<>();
+  private final StepReceipts receipts;
 
   /** Creates a handler. */
   public RedriveHandler(
@@ -49,38 +45,17 @@ public final class RedriveHandler {
     this.metadata = metadata;
     this.outbox = outbox;
     this.mover = mover;
+    receipts = new StepReceipts(runtime, metadata);
   }
 
   void redriveMessages(AdminCall call, RedriveMessages request) {
-    if (call.cursor.getRedriveToken() == 0) {
-      issueToken(call, request);
-      return;
-    }
     RowKey receiptKey = createReceiptKey(call.cursor);
-    if (!pendingReceipts.add(receiptKey)) {
-      call.fail(FailureCode.OUTCOME_UNKNOWN, "an earlier request for this step is in progress");
-      return;
-    }
-    runtime.store.get(receiptKey, receipt -> onReceiptRead(call, request, receiptKey, receipt));
-  }
-
-  private void onReceiptRead(
-      AdminCall call, RedriveMessages request, RowKey receiptKey, @Nullable ByteString receipt) {
-    long token = call.cursor.getRedriveToken();
-    if (receipt != null) {
-      sendReceipt(call.call, receiptKey, RowCodec.parseRow(ShardAdminResponse.parser(), receipt));
-    } else if (token < metadata.getRow().getTokenHorizon()
-        || token >= metadata.getRow().getNextToken()) {
-      issueToken(call, request);
-    } else if (runtime.store.isDiskFull()) {
-      call.fail(FailureCode.OVERLOADED, "a disk of shard " + runtime.shardId + " is full");
-    } else if (runtime.deliveryMemory.isExhausted() || runtime.pinnedMemory.isExhausted()) {
-      call.fail(FailureCode.OVERLOADED, "the broker's memory for deliveries is full");
-    } else {
-      runStep(call, request, receiptKey);
-      return;
-    }
-    pendingReceipts.remove(receiptKey);
+    receipts.runOnce(
+        call,
+        receiptKey,
+        () -> issueToken(call, request),
+        receipt -> sendReceipt(call.call, receiptKey, receipt),
+        () -> runStep(call, request, receiptKey));
   }
 
   private void issueToken(AdminCall call, RedriveMessages request) {
@@ -89,34 +64,75 @@ public final class RedriveHandler {
         targetId == 0 ? null : runtime.checkAccess(call.principal, Principal.Right.SEND, targetId);
     if (failure != null) {
       call.fail(failure.getCode(), failure.getDetail());
+      return;
+    }
+    call.logQueueChange("redrive_messages", request);
+    if (call.cursor.getRedriveCutoff() == 0 && call.cursor.getRedriveId() != 0) {
+      enterShard(call);
     } else {
-      call.logQueueChange("redrive_messages", request);
       setNextCursor(call, call.getCursorKey(Tables.KEY));
       call.respond();
     }
   }
 
+  private void enterShard(AdminCall call) {
+    ByteString redriveId = ByteString.copyFrom(Longs.toByteArray(call.cursor.getRedriveId()));
+    RowKey startKey = StepReceipts.createKey(call.getRouteKey(), 0, redriveId);
+    receipts.acquireKey(
+        call,
+        startKey,
+        value -> {
+          if (value != null) {
+            receipts.releaseKey(startKey);
+            call.response.setNextCursor(RowCodec.parseRow(AdminCursor.parser(), value));
+          } else if (runtime.store.isDiskFull()) {
+            refuseOverloaded(call, startKey);
+            return;
+          } else {
+            setNextCursor(call, call.getCursorKey(Tables.KEY));
+            receipts.insertRow(startKey, call.response.getNextCursor().toByteString());
+          }
+          call.respond();
+        });
+  }
+
   private void runStep(AdminCall call, RedriveMessages request, RowKey receiptKey) {
+    if (runtime.store.isDiskFull()
+        || runtime.deliveryMemory.isExhausted()
+        || runtime.pinnedMemory.isExhausted()) {
+      refuseOverloaded(call, receiptKey);
+      return;
+    }
     long reservedBytes = (long) runtime.sizes.pageBytes() + Limits.MAX_BODY_BYTES;
     runtime.deliveryMemory.addBytes(reservedBytes);
     mover.movePage(
         call,
         request,
         nextKey -> {
+          call.logMessageCount(
+              "move_messages", call.response.getRedriveProgress().getMovedCount(), request);
           setNextCursor(call, nextKey);
+          runtime.store.afterCommit(() -> runtime.deliveryMemory.releaseBytes(reservedBytes));
           ShardAdminResponse receipt = call.response.build();
-          runtime.store.insert(receiptKey, receipt.toByteString());
-          runtime.store.afterCommit(
-              () -> {
-                pendingReceipts.remove(receiptKey);
-                runtime.deliveryMemory.releaseBytes(reservedBytes);
-              });
+          receipts.insertRow(receiptKey, receipt.toByteString());
           sendReceipt(call.call, receiptKey, receipt);
         });
   }
 
+  private void refuseOverloaded(AdminCall call, RowKey acquiredKey) {
+    receipts.releaseKey(acquiredKey);
+    call.fail(
+        FailureCode.OVERLOADED,
+        runtime.store.isDiskFull()
+            ? "a disk of shard " + runtime.shardId + " is full"
+            : "the broker's memory for deliveries is full");
+  }
+
   private void setNextCursor(AdminCall call, @Nullable RowKey nextKey) {
     call.setNextCursor(nextKey, RouteKeys.getQueueEnd(call.getQueueId()));
+    if (call.response.hasNextCursor()) {
+      call.response.getNextCursorBuilder().setRedriveId(call.cursor.getRedriveId());
+    }
     if (nextKey != null) {
       long cutoff = call.cursor.getRedriveCutoff();
       call.response
@@ -133,9 +149,6 @@ public final class RedriveHandler {
 
   /** Returns the key of a step's receipt, which also owns the step's outbox records. */
   static RowKey createReceiptKey(AdminCursor cursor) {
-    RowKey tokenKey =
-        Tables.createKey(Tables.REVOCATION, cursor.getRouteKey(), cursor.getRedriveToken());
-    return new RowKey(
-        tokenKey.table(), tokenKey.routeKey(), tokenKey.suffix().concat(RECEIPT_SUFFIX));
+    return StepReceipts.createKey(cursor.getRouteKey(), cursor.getRedriveToken(), RECEIPT_SUFFIX);
   }
 }

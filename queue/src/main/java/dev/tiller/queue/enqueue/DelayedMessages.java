@@ -16,7 +16,9 @@ import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -63,16 +65,28 @@ public final class DelayedMessages {
 
   /**
    * Deletes {@code pageCount} pages of a queue's delayed messages, from the row key {@code from}.
+   *
+   * @param cutoff the messages with this or a higher number stay
+   * @param guard is asked after the last wait; if it returns false, nothing else happens
    */
-  public void purgePage(RowKey from, int pageCount, PurgeCallback callback) {
+  public void purgePage(
+      RowKey from, int pageCount, long cutoff, BooleanSupplier guard, PurgeCallback callback) {
     steps.submitPageStep(
         from,
         pageCount,
         (queue, page) -> {
+          if (!guard.getAsBoolean()) {
+            return;
+          }
           if (queue.getCounts().getLegacyPurgeNumber() == ALL_NUMBERS
               || runtime.catalog.isDeleted(queue.queueId)) {
-            page.rows().forEach(row -> rows.deleteMessage(queue, row.key()));
-            callback.onPurged(page.rows().size(), page.nextKey());
+            List<RowKey> messageKeys =
+                page.rows().stream()
+                    .map(Row::key)
+                    .filter(key -> DelayedRows.getNumber(key) < cutoff)
+                    .toList();
+            messageKeys.forEach(key -> rows.deleteMessage(queue, key));
+            callback.onPurged(messageKeys.size(), page.nextKey());
           } else {
             // The page may lack a message that has just been migrated, so it is read again.
             callback.onPurged(purgeLegacyMessages(queue), from);

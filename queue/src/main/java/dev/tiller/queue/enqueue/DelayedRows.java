@@ -58,6 +58,11 @@ final class DelayedRows {
     return getPosition(messageKey).asReadOnlyByteBuffer().getLong();
   }
 
+  /** Returns the shard's counter at the time when a message row was written. */
+  static long getNumber(RowKey messageKey) {
+    return getPosition(messageKey).substring(Long.BYTES).asReadOnlyByteBuffer().getLong();
+  }
+
   /** Returns the lowest key of a message row that {@code build} has not visited. */
   static RowKey getBuildCursor(DelayIndexBuild build) {
     return new RowKey(Tables.DELAYED_MESSAGE, build.getCursorRouteKey(), build.getCursorSuffix());
@@ -120,8 +125,8 @@ final class DelayedRows {
   /** Returns whether an existing message row has an index row. */
   static boolean isIndexed(QueueState queue, RowKey messageKey) {
     DelayIndexBuild build = queue.getCounts().getDelayIndexBuild();
-    long number = getPosition(messageKey).substring(Long.BYTES).asReadOnlyByteBuffer().getLong();
-    return number >= build.getEndNumber() || messageKey.compareTo(getBuildCursor(build)) < 0;
+    return getNumber(messageKey) >= build.getEndNumber()
+        || messageKey.compareTo(getBuildCursor(build)) < 0;
   }
 
   /** Parses a message row, with its body. */

@@ -1,6 +1,7 @@
 package dev.tiller.queue.lease;
 
 import dev.tiller.protocol.packed.LeaseView;
+import dev.tiller.protocol.wire.AdminCursor;
 import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.rows.RevocationRow;
 import dev.tiller.queue.rows.ShardRow;
@@ -94,10 +95,17 @@ final class RevocationLog {
   private void trimPage(List<Row> rows, Runnable continuation) {
     List<RowKey> expiredKeys =
         rows.stream()
+            .filter(row -> getToken(row) < shardRow.getTokenHorizon())
             .map(Row::key)
-            .filter(key -> Tables.getLeadingNumber(key) < shardRow.getTokenHorizon())
             .toList();
     TableScan.deleteRows(runtime, expiredKeys, continuation);
+  }
+
+  private static long getToken(Row row) {
+    long token = Tables.getLeadingNumber(row.key());
+    return token != 0
+        ? token
+        : RowCodec.parseRow(AdminCursor.parser(), row.value()).getRedriveToken();
   }
 
   private static RowKey getRowKey(long routeKey, long firstToken) {

@@ -32,6 +32,7 @@ public final class KeyEditor {
   private final KeyTable keys;
   private final KeyStates states;
   private final LoadSampler loadSampler;
+  private final RecentArrivals recentArrivals;
   private int unpublishedStoredCount;
   private int unpublishedCommittedCount;
 
@@ -47,6 +48,11 @@ public final class KeyEditor {
     this.keys = keys;
     this.states = states;
     this.loadSampler = loadSampler;
+    recentArrivals = new RecentArrivals(metadata);
+  }
+
+  public RecentArrivals getRecentArrivals() {
+    return recentArrivals;
   }
 
   /**
@@ -57,6 +63,7 @@ public final class KeyEditor {
   public void appendMessage(
       KeyEntry entry, MessageContent content, @Nullable TransferRecord extras) {
     long number = metadata.allocateNumber();
+    recentArrivals.recordArrival(entry, number);
     long nowMs = runtime.loop.getWallClockMs();
     StoredMessage message =
         new StoredMessage(runtime.shardId, number, nowMs, MessageRow.getDefaultInstance(), content);
@@ -139,6 +146,7 @@ public final class KeyEditor {
   /** Counts a failed attempt of the first message. */
   public void recordFailure(KeyEntry entry, String error) {
     entry.failedAttempts = Math.min(entry.failedAttempts + 1, Integer.MAX_VALUE - 1);
+    entry.failureNumber = metadata.allocateNumber();
     entry.setLastError(error);
     // The key may already be dirty, and it may also get a stuck key row.
     runtime.store.reserveBytes(entry.estimateRowBytes());
@@ -182,6 +190,7 @@ public final class KeyEditor {
     entry.parked = false;
     entry.awaitingOperator = false;
     entry.failedAttempts = 0;
+    entry.failureNumber = 0;
     entry.retryAtMs = 0;
     entry.setLastError("");
   }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyEntry {
   /** The heap size of an entry with its lease and index nodes, without the key's bytes. */
-  static final int BASE_BYTES = 358;
+  static final int BASE_BYTES = 366;
 
   /** The size of a row with a lease, without its key and error. */
   private static final int ROW_OVERHEAD_BYTES = 80;
@@ -42,6 +42,7 @@ public final class KeyEntry {
   long headStoredAtMs;
   @Nullable Lease lease;
   int failedAttempts;
+  long failureNumber;
   String lastError = "";
   long retryAtMs;
   boolean parked;
@@ -131,6 +132,11 @@ public final class KeyEntry {
 
   public int getFailedAttempts() {
     return failedAttempts;
+  }
+
+  /** Returns a number that identifies the first message's last failed attempt, or 0. */
+  public long getFailureNumber() {
+    return failureNumber;
   }
 
   public String getLastError() {
@@ -232,6 +238,7 @@ public final class KeyEntry {
     headStoredAtMs = row.getHeadStoredAtMs();
     lease = row.hasLease() ? new Lease(row.getLease()) : null;
     failedAttempts = row.getFailedAttempts();
+    failureNumber = row.getFailureNumber();
     setLastError(row.getLastError());
     retryAtMs = row.getRetryAtMs();
     parked = row.getParked();

@@ -50,6 +50,20 @@ public final class MessageReader {
    */
   public void readMessages(
       KeyEntry entry, long firstIndex, int count, Consumer<List<StoredMessage>> callback) {
+    long headSequence = entry.headSequence;
+    readRemainingMessages(
+        entry,
+        firstIndex,
+        count,
+        messages -> callback.accept(entry.headSequence == headSequence ? messages : List.of()));
+  }
+
+  /**
+   * Does {@link #readMessages} for a key that is being consumed. The list lacks only its leading
+   * messages that were removed before they could be read.
+   */
+  public void readRemainingMessages(
+      KeyEntry entry, long firstIndex, int count, Consumer<List<StoredMessage>> callback) {
     Read read = new Read(entry, count);
     for (int offset = 0; offset < count; offset++) {
       read.readMessage(firstIndex + offset, offset);
@@ -75,7 +89,7 @@ public final class MessageReader {
     }
   }
 
-  /** One call of {@link #readMessages}. */
+  /** One call of {@link #readRemainingMessages}. */
   private final class Read {
     private final KeyEntry entry;
     private final long headSequence;
@@ -100,16 +114,19 @@ public final class MessageReader {
     }
 
     List<StoredMessage> getResult(long firstIndex) {
-      if (entry.headSequence != headSequence) {
-        return List.of();
+      List<StoredMessage> result = Arrays.asList(messages);
+      int removedCount = result.lastIndexOf(null) + 1;
+      if (removedCount > 0) {
+        checkState(
+            headSequence + firstIndex + removedCount <= entry.headSequence,
+            "a message row of queue %s is missing",
+            entry.queue.queueId);
+        return result.subList(removedCount, messages.length);
       }
-      for (StoredMessage message : messages) {
-        checkState(message != null, "a message row of queue %s is missing", entry.queue.queueId);
-      }
-      if (firstIndex == 0) {
+      if (firstIndex == 0 && entry.headSequence == headSequence) {
         recordHeadTime(entry, messages);
       }
-      return Arrays.asList(messages);
+      return result;
     }
 
     private void completeMessage(SharedBuffer row, int offset) {

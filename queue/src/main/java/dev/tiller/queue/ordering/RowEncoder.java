@@ -52,6 +52,7 @@ final class RowEncoder {
     writeFlag(KeyRow.HAS_BODY_ROWS_FIELD_NUMBER, entry.hasBodyRows);
     writeFlag(KeyRow.HAS_STUCK_KEY_ROW_FIELD_NUMBER, entry.hasStuckKeyRow);
     writeFlag(KeyRow.AWAITING_OPERATOR_FIELD_NUMBER, entry.awaitingOperator);
+    writeUnsigned(KeyRow.FAILURE_NUMBER_FIELD_NUMBER, entry.failureNumber);
     flushRow(writer);
   }
 

@@ -18,6 +18,7 @@ import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.AuditLog;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.TicketIssuer;
 import java.util.function.BiConsumer;
 
 /** Lists, describes and deletes named producers. The caller has checked the admin right. */
@@ -26,11 +27,18 @@ public final class ProducerAdmin {
   private final NameLifecycle names;
   private final SessionTable sessions;
   private final Outbox outbox;
+  private final TicketIssuer<Long> tickets;
 
-  ProducerAdmin(ShardRuntime runtime, SessionTable sessions, NameLifecycle names, Outbox outbox) {
+  ProducerAdmin(
+      ShardRuntime runtime,
+      SessionTable sessions,
+      NameLifecycle names,
+      Outbox outbox,
+      TicketIssuer<Long> tickets) {
     this.runtime = runtime;
     this.sessions = sessions;
     this.outbox = outbox;
+    this.tickets = tickets;
     this.names = names;
   }
 
@@ -77,6 +85,7 @@ public final class ProducerAdmin {
           }
           sessions.deleteRow(session);
           names.recordDeletion(row);
+          tickets.recordWrite(call.getRouteKey());
           AuditLog.recordChange(call.principal, "delete_producer", request);
           call.respond();
         });

@@ -6,6 +6,7 @@ import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.ProducerNameMetrics;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.TicketIssuer;
 
 /** The parts of a shard that deal with producer sessions, over one session cache. */
 public final class Producers {
@@ -26,9 +27,10 @@ public final class Producers {
     ProducerNameMetrics.Usage usage = runtime.metrics.producerNames.addShard(maxNameCount);
     runtime.addStopAction(() -> runtime.metrics.producerNames.removeShard(usage));
     NameLifecycle names = new NameLifecycle(metadata, maxNameCount, usage);
-    sessionHandler = new SessionHandler(runtime, metadata, sessions, names, outbox);
+    TicketIssuer<Long> tickets = new TicketIssuer<>(runtime.loop, runtime.random);
+    sessionHandler = new SessionHandler(runtime, metadata, sessions, names, outbox, tickets);
     sendHandler = new SendHandler(runtime, sessions, outbox, writer, admission);
-    admin = new ProducerAdmin(runtime, sessions, names, outbox);
+    admin = new ProducerAdmin(runtime, sessions, names, outbox, tickets);
     trimmer = new SessionTrimmer(runtime, metadata, sessions);
   }
 }

@@ -17,6 +17,7 @@ import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.AuditLog;
 import dev.tiller.shard.Call;
+import dev.tiller.shard.TicketIssuer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -32,18 +33,21 @@ public final class SessionHandler {
   private final SessionTable sessions;
   private final NameLifecycle names;
   private final Outbox outbox;
+  private final TicketIssuer<Long> tickets;
 
   SessionHandler(
       ShardRuntime runtime,
       ShardMetadata metadata,
       SessionTable sessions,
       NameLifecycle names,
-      Outbox outbox) {
+      Outbox outbox,
+      TicketIssuer<Long> tickets) {
     this.runtime = runtime;
     this.metadata = metadata;
     this.sessions = sessions;
     this.names = names;
     this.outbox = outbox;
+    this.tickets = tickets;
   }
 
   /** Handles an {@link OpenSession}. */
@@ -51,6 +55,9 @@ public final class SessionHandler {
     OpenSession open = call.getRequest().getOpenSession();
     SessionId id = open.getSession();
     Failure failure = checkRequest(open);
+    if (failure == null && !id.getName().isEmpty()) {
+      failure = tickets.checkTicket(call.getRequest().getTicket(), id.getRouteKey());
+    }
     if (failure != null) {
       call.fail(failure);
     } else if (id.getName().isEmpty() && runtime.store.isDiskReserveLow()) {
@@ -130,16 +137,21 @@ public final class SessionHandler {
     if (row != null && row.getOpenId() != 0 && row.getOpenId() == open.getOpenId()) {
       return writeOpenedSession(call, id, session, row.toBuilder());
     }
-    failure = names.checkOpen(open, row);
+    failure = tickets.checkTicket(call.getRequest().getTicket(), id.getRouteKey());
+    if (failure == null) {
+      failure = names.checkOpen(open, row);
+    }
     if (failure == null && row == null && runtime.store.isDiskReserveLow()) {
       failure = DISK_FULL;
     }
-    if (failure == null && open.getResetSequence() != 0) {
+    if (failure != null) {
+      return Response.newBuilder().setFailure(failure);
+    }
+    if (open.getResetSequence() != 0) {
       AuditLog.recordChange(call.getPrincipal(), "reset_producer", open);
     }
-    return failure != null
-        ? Response.newBuilder().setFailure(failure)
-        : writeOpenedSession(call, id, session, names.startEpoch(open, row));
+    tickets.recordWrite(id.getRouteKey());
+    return writeOpenedSession(call, id, session, names.startEpoch(open, row));
   }
 
   private Response.Builder writeOpenedSession(

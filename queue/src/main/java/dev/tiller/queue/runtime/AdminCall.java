@@ -8,6 +8,7 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.ShardAdminResponse;
+import dev.tiller.protocol.wire.Ticket;
 import dev.tiller.shard.AuditLog;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** A {@link ShardAdminRequest} whose cursor lies in this shard, and its response so far. */
 public final class AdminCall {
   public final AdminCursor cursor;
+  public final Ticket ticket;
   public final Principal principal;
   public final ShardAdminResponse.Builder response = ShardAdminResponse.newBuilder();
   private final ShardRuntime runtime;
@@ -27,6 +29,7 @@ public final class AdminCall {
     this.runtime = runtime;
     this.call = call;
     cursor = call.getRequest().getShardAdmin().getCursor();
+    ticket = call.getRequest().getTicket();
     principal = call.getPrincipal();
   }
 
@@ -69,6 +72,13 @@ public final class AdminCall {
         "%s queue=%s shard=%d"
             .formatted(action, queue == null ? getQueueId() : queue.getName(), runtime.shardId),
         parameters);
+  }
+
+  /** Logs a step that has moved or deleted {@code messageCount} messages, unless that is 0. */
+  public void logMessageCount(String action, long messageCount, Message parameters) {
+    if (messageCount > 0) {
+      logQueueChange(action + " count=" + messageCount, parameters);
+    }
   }
 
   /** Sends the response once the open batch has committed. */

@@ -23,7 +23,8 @@ public final class Tables {
   public static final int STATE = 5;
 
   /**
-   * By route key and the grant's first token. A token and one more byte name a redrive's receipt.
+   * By route key and the grant's first token. A token and one more byte name the receipt of a step
+   * of a purge or redrive. The token 0 and a redrive's ID name its first cursor in the shard.
    */
   public static final int REVOCATION = 6;
 

@@ -1,6 +1,7 @@
 package dev.tiller.simulator.network;
 
 import dev.tiller.protocol.packed.RequestBody;
+import dev.tiller.protocol.packed.RequestReader;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.SimulatedProcess;
 import dev.tiller.simulator.runtime.SimulatedThread;
@@ -13,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SimulatedNetwork implements Network {
   private record Binding(List<EventLoop> loops, Function<Connection, ConnectionHandler> acceptor) {}
+
+  /** A request in transit. Its {@code body} is on the heap. */
+  public record SentRequest(String sourceHost, String targetHost, int shardId, RequestBody body) {}
 
   /** One direction between two hosts. */
   static final class Path {
@@ -46,6 +51,7 @@ public final class SimulatedNetwork implements Network {
   private final Map<String, Integer> sendDelaysMs = new HashMap<>();
   private ToIntFunction<RequestBody> transferListener = request -> 0;
   private @Nullable FrameCounts frameCounts;
+  private @Nullable Consumer<SentRequest> requestListener;
   private int connectDelayMs;
   private double frameFaultProbability;
   private boolean decodingRequests = true;
@@ -106,6 +112,11 @@ public final class SimulatedNetwork implements Network {
     return transferListener.applyAsInt(request);
   }
 
+  /** Sets what sees every further request, or removes it. */
+  public void setRequestListener(@Nullable Consumer<SentRequest> listener) {
+    requestListener = listener;
+  }
+
   /** Adds every further frame to {@code counts}. */
   public void startCounting(FrameCounts counts) {
     frameCounts = counts;
@@ -142,6 +153,13 @@ public final class SimulatedNetwork implements Network {
   }
 
   void countFrame(Path path, SentFrame frame) {
+    if (requestListener != null) {
+      for (RequestReader reader = frame.readRequests(); reader.readHeader(); ) {
+        requestListener.accept(
+            new SentRequest(
+                path.sourceHost, path.targetHost, reader.getShardId(), reader.decodeBody()));
+      }
+    }
     if (frameCounts != null && !path.loopback) {
       frameCounts.countFrame(path.sourceHost, path.targetHost, frame);
     }

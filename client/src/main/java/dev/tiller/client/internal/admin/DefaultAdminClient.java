@@ -105,13 +105,18 @@ public final class DefaultAdminClient implements AdminClient {
   public CompletableFuture<Void> deleteQueue(String name) {
     return writeAfterRead(
         createGetQueue(name),
-        response ->
-            ControllerRequest.newBuilder()
-                .setDeleteQueue(
-                    DeleteQueue.newBuilder()
-                        .setName(name)
-                        .setQueueId(response.getQueue().getQueue().getQueueId())),
+        response -> createDeleteQueue(name, response.getQueue().getQueue().getQueueId()),
         () -> context.getQueues().invalidateName(name));
+  }
+
+  @Override
+  public CompletableFuture<Void> deleteQueue(String name, int queueId) {
+    return writeController(
+        createDeleteQueue(name, queueId),
+        response -> {
+          context.getQueues().invalidateName(name);
+          return null;
+        });
   }
 
   @Override
@@ -443,6 +448,11 @@ public final class DefaultAdminClient implements AdminClient {
       }
     }
     return ControllerRequest.newBuilder().setSplitShard(request);
+  }
+
+  private static ControllerRequest.Builder createDeleteQueue(String name, int queueId) {
+    return ControllerRequest.newBuilder()
+        .setDeleteQueue(DeleteQueue.newBuilder().setName(name).setQueueId(queueId));
   }
 
   private static ControllerRequest.Builder createGetQueue(String name) {

@@ -25,14 +25,13 @@ import dev.tiller.protocol.wire.KeyDescription;
 import dev.tiller.protocol.wire.ListKeys;
 import dev.tiller.protocol.wire.ListStates;
 import dev.tiller.protocol.wire.PeekMessages;
-import dev.tiller.protocol.wire.PurgeQueue;
 import dev.tiller.protocol.wire.ResolveKey;
 import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardAdminResponse;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -195,8 +194,16 @@ final class DefaultMessageAdmin implements MessageAdmin {
     return Operation.start(
         context,
         operation ->
-            operation.resolveQueue(
-                queue, queueId -> purgeShards(operation, queueId, progressListener)));
+            new Purge(operation, progressListener).deleteMessages(queue, OptionalInt.empty()));
+  }
+
+  @Override
+  public CompletableFuture<Long> purgeQueue(
+      String queue, int queueId, LongConsumer progressListener) {
+    return Operation.start(
+        context,
+        operation ->
+            new Purge(operation, progressListener).deleteMessages(queue, OptionalInt.of(queueId)));
   }
 
   @Override
@@ -209,21 +216,6 @@ final class DefaultMessageAdmin implements MessageAdmin {
                 .moveMessages(deadLetterQueue));
   }
 
-  private static void purgeShards(
-      Operation<Long> operation, int queueId, LongConsumer progressListener) {
-    AtomicLong purgedCount = new AtomicLong();
-    ShardAdminCalls.visitPages(
-        operation,
-        createQueueRequest(queueId, ByteString.EMPTY)
-            .setPurgeQueue(PurgeQueue.getDefaultInstance()),
-        operation::afterWrite,
-        page -> {
-          operation.reportProgress(progressListener, purgedCount.addAndGet(page.getPurgedCount()));
-          return true;
-        },
-        () -> operation.complete(purgedCount.get()));
-  }
-
   private CompletableFuture<Void> resolveHead(String headReference, ResolveKey.Builder resolve) {
     return Operation.catchRefusal(
         () -> {
@@ -231,7 +223,8 @@ final class DefaultMessageAdmin implements MessageAdmin {
           resolve
               .setKey(head.getKey())
               .setUnkeyed(head.getUnkeyed())
-              .setHeadNumber(head.getHeadNumber());
+              .setHeadNumber(head.getHeadNumber())
+              .setFailureNumber(head.getFailureNumber());
           ShardAdminRequest.Builder request =
               ShardAdminCalls.createRequest(head.getRouteKey()).setResolveKey(resolve);
           return Operation.start(

@@ -147,9 +147,12 @@ final class Redrive {
     }
   }
 
-  private static AdminCursor decodeCursor(@Nullable String text, int queueId) {
+  private AdminCursor decodeCursor(@Nullable String text, int queueId) {
     if (text == null) {
-      return AdminCursor.newBuilder().setRouteKey(RouteKeys.getQueueStart(queueId)).build();
+      return AdminCursor.newBuilder()
+          .setRouteKey(RouteKeys.getQueueStart(queueId))
+          .setRedriveId(context.getRandom().nextLong())
+          .build();
     }
     AdminCursor cursor;
     try {

@@ -42,7 +42,6 @@ final class ShardAdminCalls {
     visitPages(
         operation,
         request,
-        operation::afterRead,
         page -> {
           items.addAll(itemGetter.apply(page));
           return maxCount == Integer.MAX_VALUE
@@ -53,10 +52,9 @@ final class ShardAdminCalls {
   }
 
   /** Repeats a request with each next cursor while {@code visitor} returns true. */
-  static void visitPages(
+  private static void visitPages(
       Operation<?> operation,
       ShardAdminRequest.Builder request,
-      Function<Consumer<Response>, RetryingRequest.Callback> callbackFactory,
       Predicate<ShardAdminResponse> visitor,
       Runnable nextStep) {
     Consumer<Response> pageHandler =
@@ -64,17 +62,12 @@ final class ShardAdminCalls {
           ShardAdminResponse page = response.getShardAdmin();
           if (visitor.test(page) && page.hasNextCursor()) {
             operation.restartTimeout();
-            visitPages(
-                operation,
-                request.setCursor(page.getNextCursor()),
-                callbackFactory,
-                visitor,
-                nextStep);
+            visitPages(operation, request.setCursor(page.getNextCursor()), visitor, nextStep);
           } else {
             nextStep.run();
           }
         };
-    callShard(operation, request, callbackFactory.apply(pageHandler));
+    callShard(operation, request, operation.afterRead(pageHandler));
   }
 
   private static void callShard(

@@ -90,6 +90,7 @@ final class ShardConversions {
             .setKey(key.getKey())
             .setUnkeyed(key.getUnkeyed())
             .setHeadNumber(key.getHeadArrivalNumber())
+            .setFailureNumber(key.getFailureNumber())
             .build();
     return new KeyInfo(
         key.getUnkeyed() ? null : key.getKey().toStringUtf8(),

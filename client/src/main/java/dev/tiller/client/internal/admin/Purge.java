@@ -1,0 +1,106 @@
+package dev.tiller.client.internal.admin;
+
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.internal.Errors;
+import dev.tiller.client.internal.Operation;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.routing.RetryingRequest;
+import dev.tiller.protocol.wire.AdminCursor;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.PurgeQueue;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.ShardAdminRequest;
+import dev.tiller.protocol.wire.ShardAdminResponse;
+import dev.tiller.protocol.wire.Ticket;
+import java.util.OptionalInt;
+import java.util.function.LongConsumer;
+
+/** Has the shards of a queue delete its messages, step by step. Owned by the loop. */
+final class Purge {
+  private final Operation<Long> operation;
+  private final LongConsumer progressListener;
+  private long purgedCount;
+  private boolean started;
+
+  Purge(Operation<Long> operation, LongConsumer progressListener) {
+    this.operation = operation;
+    this.progressListener = progressListener;
+  }
+
+  void deleteMessages(String queue, OptionalInt expectedQueueId) {
+    operation.resolveQueue(
+        queue,
+        queueId -> {
+          if (expectedQueueId.orElse(queueId) == queueId) {
+            startStep(
+                AdminCursor.newBuilder().setRouteKey(RouteKeys.getQueueStart(queueId)).build(),
+                Ticket.getDefaultInstance());
+          } else if (!operation.tryVerifyNames()) {
+            operation.fail(
+                new TillerException(
+                    ErrorCode.CONFLICT,
+                    "queue \"%s\" has the ID %d, not %d"
+                        .formatted(queue, queueId, expectedQueueId.getAsInt())));
+          }
+        });
+  }
+
+  private void startStep(AdminCursor cursor, Ticket ticket) {
+    ShardAdminRequest.Builder step =
+        ShardAdminRequest.newBuilder()
+            .setCursor(cursor)
+            .setPurgeQueue(PurgeQueue.getDefaultInstance());
+    RetryingRequest.Callback onSuccess =
+        operation.afterWrite(response -> onStepCompleted(response.getShardAdmin()));
+    operation.callKey(
+        cursor.getRouteKey(),
+        Request.newBuilder().setShardAdmin(step).setTicket(ticket),
+        (response, earlierOutcomeUnknown) -> {
+          if (response.hasFailure()) {
+            onStepFailed(cursor, response.getFailure(), earlierOutcomeUnknown);
+          } else {
+            onSuccess.onOutcome(response, earlierOutcomeUnknown);
+          }
+        });
+  }
+
+  private void onStepCompleted(ShardAdminResponse response) {
+    started = true;
+    purgedCount += response.getPurgedCount();
+    operation.reportProgress(progressListener, purgedCount);
+    if (!response.hasNextCursor()) {
+      operation.complete(purgedCount);
+    } else if (operation.isOverdue()) {
+      // The process was paused, so whoever asked for the purge may have given up on it.
+      failPurge(new TillerException(ErrorCode.UNAVAILABLE, "a step's response was late"));
+    } else {
+      operation.restartTimeout();
+      operation.runUnlessFinished(
+          () -> startStep(response.getNextCursor(), response.getNextTicket()));
+    }
+  }
+
+  private void onStepFailed(AdminCursor cursor, Failure cause, boolean earlierOutcomeUnknown) {
+    if (cause.getCode() == FailureCode.QUEUE_NOT_FOUND && !started && operation.tryVerifyNames()) {
+      return;
+    }
+    // A step without a token deletes nothing.
+    failPurge(
+        cursor.getPurgeToken() == 0
+            ? Errors.toReadException(cause)
+            : Errors.toException(cause, earlierOutcomeUnknown));
+  }
+
+  /** A refusal would say that the purge had no effect. */
+  private void failPurge(TillerException cause) {
+    operation.fail(
+        purgedCount == 0
+            ? cause
+            : new TillerException(
+                ErrorCode.OUTCOME_UNKNOWN,
+                "the purge deleted %d messages, and its next step failed with %s"
+                    .formatted(purgedCount, cause.getMessage())));
+  }
+}

@@ -1,0 +1,95 @@
+package dev.tiller.controller.service;
+
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import dev.tiller.controller.RefusalException;
+import dev.tiller.controller.RequestChecks;
+import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.wire.BrokerRecord;
+import dev.tiller.protocol.wire.ControllerRequest;
+import dev.tiller.protocol.wire.PutQueue;
+import dev.tiller.protocol.wire.Ticket;
+import dev.tiller.shard.TicketIssuer;
+import java.util.List;
+
+/**
+ * Names the objects that each controller request writes, and requires a ticket of the requests that
+ * have no other guard against late copies. Owned by the shard's loop.
+ */
+final class WriteGuard {
+  private final ClusterMetadata metadata;
+  private final TicketIssuer<String> tickets;
+
+  WriteGuard(ClusterMetadata metadata, TicketIssuer<String> tickets) {
+    this.metadata = metadata;
+    this.tickets = tickets;
+  }
+
+  /** Runs {@code write}, which executes a request for the cluster, unless it is a late copy. */
+  void runClusterRequest(ControllerRequest request, Ticket ticket, Runnable write) {
+    switch (request.getBodyCase()) {
+      case DRAIN_BROKER ->
+          runWrite(ticket, getBrokerObject(request.getDrainBroker().getBrokerId()), write);
+      case CONFIGURE_CLUSTER -> runWrite(ticket, "cluster", write);
+      case MOVE_REPLICA ->
+          runWrite(ticket, "shard " + request.getMoveReplica().getShardId(), write);
+      case TRANSFER_LEADER ->
+          runWrite(ticket, "shard " + request.getTransferLeader().getShardId(), write);
+      case REMOVE_BROKER -> {
+        String object = getBrokerObject(request.getRemoveBroker().getBrokerId());
+        write.run();
+        tickets.recordWrite(object);
+      }
+      default -> write.run();
+    }
+  }
+
+  /** Runs {@code write}, which adds the broker at {@code address}, unless it is a late copy. */
+  void runJoin(String address, Ticket ticket, Runnable write) {
+    RequestChecks.checkAddress(address);
+    runWrite(ticket, "broker at " + address, write);
+  }
+
+  /**
+   * Throws unless {@code ticket} is valid for a request that is about to create or change a queue.
+   * A request that changes nothing needs none, so any number of clients can declare one queue.
+   */
+  void checkQueueChange(PutQueue request, Ticket ticket) {
+    requireTicket(ticket, getQueueObject(request.getName()));
+    listSettingObjects(request).forEach(object -> requireTicket(ticket, object));
+  }
+
+  /** Each setting is an object, so a stream of declarations cannot starve an update of another. */
+  void recordSettings(PutQueue request) {
+    listSettingObjects(request).forEach(tickets::recordWrite);
+  }
+
+  void recordCreationOrDeletion(String queueName) {
+    tickets.recordWrite(getQueueObject(queueName));
+  }
+
+  private void runWrite(Ticket ticket, String object, Runnable write) {
+    requireTicket(ticket, object);
+    write.run();
+    tickets.recordWrite(object);
+  }
+
+  private void requireTicket(Ticket ticket, String object) {
+    RefusalException.throwIfPresent(tickets.checkTicket(ticket, object));
+  }
+
+  private String getBrokerObject(int brokerId) {
+    BrokerRecord broker = metadata.findBroker(brokerId);
+    return broker == null ? "unknown broker" : "broker at " + broker.getAddress();
+  }
+
+  private static String getQueueObject(String name) {
+    return "queue " + name;
+  }
+
+  private static List<String> listSettingObjects(PutQueue request) {
+    return request.getChanges().getAllFields().keySet().stream()
+        .map(FieldDescriptor::getName)
+        .map(setting -> setting + " of " + getQueueObject(request.getName()))
+        .toList();
+  }
+}

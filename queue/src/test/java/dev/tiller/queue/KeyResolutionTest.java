@@ -1,0 +1,90 @@
+package dev.tiller.queue;
+
+import static dev.tiller.queue.TestCatalog.LEASE_MS;
+import static dev.tiller.queue.TestCluster.DISPATCH;
+import static dev.tiller.queue.TestCluster.getRouteKey;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.protocol.wire.DescribeKey;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.KeyDescription;
+import dev.tiller.protocol.wire.KeyStatus;
+import dev.tiller.protocol.wire.Nack;
+import dev.tiller.protocol.wire.ResolveKey;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.ShardAdminRequest;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class KeyResolutionTest {
+  private final TestCluster cluster = new TestCluster();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void referenceIsStaleOnceTheSameMessageIsParkedAgain(boolean discard) {
+    cluster.sendMessages(DISPATCH, "k", "poison");
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 2);
+    worker.nack(worker.takeOnlyGrant(), Nack.newBuilder().setAction(Nack.Action.PARK));
+    KeyDescription staleKey = describeKey();
+    assertThat(resolveKey(staleKey, /* discard= */ false).hasFailure()).isFalse();
+    worker.nack(worker.takeOnlyGrant(), Nack.newBuilder().setAction(Nack.Action.PARK));
+    KeyDescription currentKey = describeKey();
+    cluster.failOver(DISPATCH);
+
+    assertThat(resolveKey(staleKey, discard).getFailure().getCode())
+        .isEqualTo(FailureCode.CONFLICT);
+    assertThat(describeKey().getStatus()).isEqualTo(KeyStatus.KEY_STATUS_PARKED);
+    assertThat(resolveKey(currentKey, discard).hasFailure()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"poison", "poison,next"})
+  void failingKeyWithoutABackoffCanBeDiscarded(String text) {
+    List<String> bodies = Arrays.asList(text.split(",", -1));
+    cluster.sendMessages(DISPATCH, "k", bodies.toArray(String[]::new));
+    cluster.subscribeWorker(DISPATCH, 1);
+    cluster.loop.advanceMs(2 * LEASE_MS);
+    KeyDescription key = describeKey();
+    assertThat(key.getStatus()).isEqualTo(KeyStatus.KEY_STATUS_READY);
+
+    assertThat(resolveKey(key, /* discard= */ true).hasFailure()).isFalse();
+    assertThat(cluster.subscribeWorker(DISPATCH, 1).drainMessages())
+        .isEqualTo(bodies.subList(1, bodies.size()));
+  }
+
+  @Test
+  void keyThatHasNotFailedOrIsLeasedAgainIsRefused() {
+    cluster.sendMessages(DISPATCH, "k", "poison");
+    assertThat(resolveKey(describeKey(), /* discard= */ true).getFailure().getDetail())
+        .contains("no failed attempt");
+    cluster.subscribeWorker(DISPATCH, 2);
+    cluster.loop.advanceMs(LEASE_MS * 3 / 2);
+
+    assertThat(resolveKey(describeKey(), /* discard= */ true).getFailure().getDetail())
+        .contains("is leased");
+  }
+
+  private KeyDescription describeKey() {
+    DescribeKey.Builder describe = DescribeKey.newBuilder().setKey(ByteString.copyFromUtf8("k"));
+    return cluster
+        .callAdmin(
+            getRouteKey(DISPATCH, "k"), ShardAdminRequest.newBuilder().setDescribeKey(describe))
+        .getShardAdmin()
+        .getKeys(0);
+  }
+
+  private Response resolveKey(KeyDescription key, boolean discard) {
+    ResolveKey.Builder resolve =
+        ResolveKey.newBuilder()
+            .setKey(key.getKey())
+            .setHeadNumber(key.getHeadArrivalNumber())
+            .setFailureNumber(key.getFailureNumber())
+            .setDiscard(discard);
+    return cluster.callAdmin(
+        key.getRouteKey(), ShardAdminRequest.newBuilder().setResolveKey(resolve));
+  }
+}
