@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Decides how a producer name is created, reopened and reset, and counts a shard's names.
  *
  * <p>A new name starts above every epoch that the shard has deleted. An epoch below a row's first
- * one therefore belongs to forgotten sequences, although a deleted name leaves no row.
+ * one therefore belongs to forgotten sequences, although a deleted name leaves no row. A row of
+ * data format 1 lacks its first epoch, and gets the highest that is possible.
  */
 final class NameLifecycle {
   private final ShardRow.Builder shardRow;
@@ -33,12 +34,16 @@ final class NameLifecycle {
     String name = open.getSession().getName();
     long previousEpoch = open.getPreviousEpoch();
     if (previousEpoch != 0
-        && (row == null || previousEpoch < row.getFirstEpoch() || previousEpoch > row.getEpoch())) {
+        && (row == null || previousEpoch < getFirstEpoch(row) || previousEpoch > row.getEpoch())) {
+      String cause =
+          row != null && previousEpoch < row.getEpoch() && isFirstEpochEstimated(row)
+              ? "the name was deleted since, or release 0.1.0 did not record that it was not"
+              : "the name was deleted or reset since";
       return Failures.create(
           FailureCode.SESSION_EXPIRED,
-          ("producer \"%s\" has no record of previous_epoch %d: the name was deleted or reset since."
+          ("producer \"%s\" has no record of previous_epoch %d: %s."
                   + " Find the first sequence that was not stored, and reset the producer to it")
-              .formatted(name, previousEpoch));
+              .formatted(name, previousEpoch, cause));
     }
     if (row == null) {
       return shardRow.getNamedProducerCount() < maxNameCount
@@ -65,12 +70,27 @@ final class NameLifecycle {
       return createRow(open, shardRow.getMaxDeletedEpoch() + 1);
     }
     long epoch = row.getEpoch() + 1;
-    return changesSequence(open, row) ? createRow(open, epoch) : row.toBuilder().setEpoch(epoch);
+    return changesSequence(open, row)
+        ? createRow(open, epoch)
+        : row.toBuilder()
+            .setEpoch(epoch)
+            .setFirstEpoch(getFirstEpoch(row))
+            .setFirstEpochEstimated(isFirstEpochEstimated(row));
   }
 
   void recordDeletion(SessionRow row) {
     shardRow.setMaxDeletedEpoch(Math.max(shardRow.getMaxDeletedEpoch(), row.getEpoch()));
     addNames(-1);
+  }
+
+  private long getFirstEpoch(SessionRow row) {
+    return row.getFirstEpoch() != 0
+        ? row.getFirstEpoch()
+        : Math.min(row.getEpoch(), shardRow.getMaxDeletedEpoch() + 1);
+  }
+
+  private static boolean isFirstEpochEstimated(SessionRow row) {
+    return row.getFirstEpoch() == 0 || row.getFirstEpochEstimated();
   }
 
   private void addNames(int delta) {
