@@ -3,6 +3,7 @@ package dev.tiller.queue;
 import static dev.tiller.queue.TestCluster.AUDIT;
 import static dev.tiller.queue.TestCluster.BILLING;
 import static dev.tiller.queue.TestCluster.DISPATCH;
+import static dev.tiller.queue.TestCluster.TRACKING;
 import static dev.tiller.queue.TestCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,12 +27,16 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RedriveTest {
   private static final int DEAD = BILLING;
 
   private final TestCluster cluster = new TestCluster(TestCluster.TINY_SIZES, 16 << 20);
   private Principal principal = TestPrincipal.ADMIN;
+  private int targetQueueId;
 
   @BeforeEach
   void configureDeadLettering() {
@@ -119,6 +124,66 @@ class RedriveTest {
     assertThat(DeadLetterMessages.getSourceName(row.build(), AUDIT, cluster.catalog)).isEmpty();
   }
 
+  @ExpectedToFail(
+      value = "a forged row of data format 1 has the same bytes as a dead letter",
+      withExceptions = AssertionError.class)
+  @Test
+  void forgedSourceHeaderOfFormat1SelectsNoDestination() {
+    MessageRow.Builder sentRow = MessageRow.newBuilder();
+    sentRow.addHeadersBuilder().setName("tiller-source-queue").setValue("dispatch");
+
+    assertThat(DeadLetterMessages.getSourceName(sentRow.build(), DEAD, cluster.catalog)).isEmpty();
+  }
+
+  @Test
+  void repeatedCursorMovesNothingTwiceInLaterShards() {
+    List<String> keys = List.of("a", "b", "c", "d", "e", "f", "g", "h");
+    keys.forEach(key -> cluster.sendMessages(DISPATCH, key, key));
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 1000);
+    nackMessages(worker);
+    assertThat(cluster.splitShard(RouteKeys.ofHash(DEAD, Integer.MIN_VALUE))).isTrue();
+    AdminCursor cursor =
+        AdminCursor.newBuilder().setRouteKey(RouteKeys.getQueueStart(DEAD)).setRedriveId(7).build();
+
+    assertThat(runRedrive(cursor)).isEqualTo(keys.size());
+    assertThat(nackMessages(worker)).hasSameSizeAs(keys);
+    cluster.shards.forEach(TestShard::failOver);
+    assertThat(runRedrive(cursor)).isEqualTo(keys.size());
+    assertThat(countMessages(DISPATCH)).isZero();
+
+    cluster.loop.advanceMs(3 * TestCluster.TIMING.revocationRetentionMs());
+    assertThat(cluster.shards).allMatch(shard -> shard.countRows(Tables.REVOCATION) == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void heldOutputMovesOnlyIfItsCommitIsComplete(boolean complete) {
+    cluster.sendMessages(DISPATCH, "k", "input");
+    cluster.getShard(TRACKING).setReachable(complete);
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
+    worker.commit(
+        worker.takeOnlyGrant(), createMessage(DEAD, "d", "x"), createMessage(TRACKING, "t", "y"));
+    cluster.loop.advanceMs(500);
+    targetQueueId = AUDIT;
+
+    RecordingCall call = submitStep(openCursor());
+    cluster.loop.advanceMs(5500);
+
+    RedriveProgress progress = call.getFinalResponse().getShardAdmin().getRedriveProgress();
+    assertThat(progress.getMovedCount()).isEqualTo(complete ? 1 : 0);
+    assertThat(progress.hasRefusal()).isEqualTo(!complete);
+  }
+
+  private int runRedrive(AdminCursor cursor) {
+    int movedCount = 0;
+    ShardAdminResponse response = ShardAdminResponse.newBuilder().setNextCursor(cursor).build();
+    while (response.hasNextCursor()) {
+      response = runStep(response.getNextCursor());
+      movedCount += response.getRedriveProgress().getMovedCount();
+    }
+    return movedCount;
+  }
+
   private void deadLetterMessages(int queueId, String key, String... bodies) {
     cluster.sendMessages(queueId, key, bodies);
     nackMessages(cluster.subscribeWorker(queueId, bodies.length));
@@ -156,7 +221,7 @@ class RedriveTest {
     ShardAdminRequest.Builder request =
         ShardAdminRequest.newBuilder()
             .setCursor(cursor)
-            .setRedriveMessages(RedriveMessages.getDefaultInstance());
+            .setRedriveMessages(RedriveMessages.newBuilder().setTargetQueueId(targetQueueId));
     return cluster.submitRequest(
         cursor.getRouteKey(), Request.newBuilder().setShardAdmin(request), principal);
   }

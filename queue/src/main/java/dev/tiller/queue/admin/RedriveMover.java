@@ -5,6 +5,7 @@ import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Hold;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.RedriveMessages;
@@ -19,6 +20,7 @@ import dev.tiller.queue.ordering.MessageReader;
 import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
+import dev.tiller.queue.rows.MessageRow;
 import dev.tiller.queue.runtime.AdminCall;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -133,7 +135,23 @@ public final class RedriveMover {
               reads.resolveDependency();
             });
       }
-      reads.start(this::refreshCatalogIfNeeded);
+      reads.start(this::awaitHolds);
+    }
+
+    /** A shard learns that a commit is complete only by asking its source. */
+    private void awaitHolds() {
+      List<Hold> pendingHolds =
+          moves.stream()
+              .flatMap(move -> move.messages.stream())
+              .filter(message -> message.getArrivalNumber() < call.cursor.getRedriveCutoff())
+              .map(StoredMessage::attributes)
+              .filter(holds::isHeld)
+              .map(MessageRow::getHold)
+              .toList();
+      outbox
+          .getWaitingReplies()
+          .runWhenFinishedOrOverdue(
+              holds.requestReleases(pendingHolds), this::refreshCatalogIfNeeded);
     }
 
     /** A source that the catalog lacks may have been created a moment ago. */
@@ -173,7 +191,10 @@ public final class RedriveMover {
         }
         OptionalInt queueId =
             holds.isHeld(message.attributes())
-                ? OptionalInt.empty()
+                ? recordRefusal(
+                    message,
+                    FailureCode.UNAVAILABLE,
+                    "the commit that sent it waits for another shard")
                 : findDestination(move, message);
         if (queueId.isEmpty()) {
           move.blocked = true;

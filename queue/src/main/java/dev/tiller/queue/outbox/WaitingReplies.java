@@ -62,6 +62,11 @@ public final class WaitingReplies {
         });
   }
 
+  /** Runs {@code action} once all {@code events} have occurred, or else after the timeout. */
+  public void runWhenFinishedOrOverdue(List<WaiterList> events, Runnable action) {
+    startWait(events, action, action);
+  }
+
   /** Runs {@code action} at {@code event} of {@code group}, or after the timeout. */
   void limitWait(OutputGroup group, WaiterList event, Runnable action) {
     startWait(
