@@ -33,7 +33,7 @@ export async function callApi(method, path, query = {}, body = undefined) {
 
 /** Does `callApi` for a write whose late copy must have no effect. */
 export async function callApiWithTicket(method, path, query) {
-  for (let ticket = ""; ; ) {
+  for (let ticket = ""; ;) {
     try {
       return await callApi(method, path, { ...query, ticket });
     } catch (error) {

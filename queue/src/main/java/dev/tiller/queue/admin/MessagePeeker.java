@@ -102,7 +102,7 @@ public final class MessagePeeker {
     List<PeekedMessage> result = new ArrayList<>();
     ByteString key = entry.isUnkeyed() ? ByteString.EMPTY : entry.wrapKey();
     operation.addDependency();
-    reader.readMessages(
+    reader.readRemainingMessages(
         entry,
         firstIndex,
         count,
