@@ -174,6 +174,9 @@ final class Election {
 
   /** Returns the voters that do not count, unless the reachable ones form a quorum. */
   List<AwaitedVoter> listAwaitedVoters() {
+    if (log.getMetadata().isIncomplete()) {
+      return List.of(new AwaitedVoter(local.getId(), WaitReason.INCOMPLETE));
+    }
     Quorum quorum = new Quorum(log.getMembership());
     List<AwaitedVoter> awaitedVoters = new ArrayList<>();
     for (int voterId : log.getMembership().getVotersList()) {
@@ -293,6 +296,7 @@ final class Election {
   private boolean canCampaign() {
     return log.getMembership().getVotersCount() > 0
         && !log.isBehindTombstone()
+        && !log.getMetadata().isIncomplete()
         && !log.isDiskStalled();
   }
 

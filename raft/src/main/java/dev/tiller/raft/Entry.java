@@ -9,6 +9,9 @@ import dev.tiller.transport.buffer.SharedBuffer;
  *     truncations and installed snapshots without any other record in the WAL
  * @param payload empty unless the kind is {@code PAYLOAD}
  * @param membership the default instance unless the kind is {@code MEMBERSHIP}
+ * @param barrier the default instance unless the kind is {@code BARRIER}
+ * @param requiredIndex if non-zero, the payload omits writes that the committed entries up to this
+ *     index replace, so a log that ends before it is incomplete
  */
 public record Entry(
     long index,
@@ -16,29 +19,61 @@ public record Entry(
     long previousTerm,
     Kind kind,
     SharedBuffer payload,
-    Membership membership) {
+    Membership membership,
+    Barrier barrier,
+    long requiredIndex) {
   private static final int TYPICAL_HEADER_BYTES = 12;
+  private static final Membership NO_MEMBERSHIP = Membership.getDefaultInstance();
+  private static final Barrier NO_BARRIER = Barrier.getDefaultInstance();
 
-  /** What an entry holds. Only the core appends no-ops and memberships. */
+  /** What an entry holds. Only the core appends other kinds than payloads. */
   public enum Kind {
     NO_OP,
     PAYLOAD,
-    MEMBERSHIP
+    MEMBERSHIP,
+    BARRIER
   }
 
   /** Creates a no-op. */
   public Entry(long index, long term, long previousTerm) {
-    this(
-        index, term, previousTerm, Kind.NO_OP, SharedBuffer.EMPTY, Membership.getDefaultInstance());
+    this(index, term, previousTerm, Kind.NO_OP, SharedBuffer.EMPTY, NO_MEMBERSHIP, NO_BARRIER, 0);
   }
 
   public Entry withPayload(SharedBuffer newPayload) {
+    return withPayload(newPayload, requiredIndex);
+  }
+
+  public Entry withPayload(SharedBuffer newPayload, long newRequiredIndex) {
     return new Entry(
-        index, term, previousTerm, Kind.PAYLOAD, newPayload, Membership.getDefaultInstance());
+        index,
+        term,
+        previousTerm,
+        Kind.PAYLOAD,
+        newPayload,
+        NO_MEMBERSHIP,
+        NO_BARRIER,
+        newRequiredIndex);
   }
 
   public Entry withMembership(Membership newMembership) {
-    return new Entry(index, term, previousTerm, Kind.MEMBERSHIP, SharedBuffer.EMPTY, newMembership);
+    return new Entry(
+        index,
+        term,
+        previousTerm,
+        Kind.MEMBERSHIP,
+        SharedBuffer.EMPTY,
+        newMembership,
+        NO_BARRIER,
+        0);
+  }
+
+  public Entry withBarrier(Barrier newBarrier) {
+    return new Entry(
+        index, term, previousTerm, Kind.BARRIER, SharedBuffer.EMPTY, NO_MEMBERSHIP, newBarrier, 0);
+  }
+
+  public boolean hasBarrier() {
+    return kind == Kind.BARRIER;
   }
 
   public boolean hasPayload() {

@@ -2,6 +2,7 @@ package dev.tiller.raft;
 
 import dev.tiller.raft.RaftMessage.AppendRequest;
 import dev.tiller.raft.RaftMessage.AppendResponse;
+import dev.tiller.raft.RaftMessage.HistoryConflict;
 
 /** Accepts the current leader's entries and acknowledges them once they are flushed. */
 final class Follower {
@@ -29,8 +30,13 @@ final class Follower {
   /** Handles a request of the current term. */
   void onAppendRequest(int senderId, AppendRequest request) {
     leaderId = senderId;
+    SnapshotMetadata leaderState = request.committedState();
+    if (leaderState != null && log.getMetadata().conflictsWith(leaderState, log.getCommitIndex())) {
+      local.sendMessage(senderId, new HistoryConflict());
+      return;
+    }
     if (request.verifiedIncarnation() == local.getIncarnation()) {
-      local.markVerified(request.verifiedIndex());
+      local.onBarrierCommitted(request.verifiedIndex());
     }
     if (!matchesLog(request.previousIndex(), request.previousTerm())) {
       rejectRequest(senderId, request);
@@ -44,12 +50,11 @@ final class Follower {
       }
       if (entry.index() <= log.getCommitIndex()) {
         // A snapshot can hold entries that were committed in a term later than this replica's, so a
-        // deposed leader can contradict it, but never with an entry that it has committed.
-        Invariants.checkOrder(
-            "leader's first uncommitted index",
-            request.commitIndex() + 1,
-            "conflicting committed index",
-            entry.index());
+        // deposed leader can contradict it, but with an entry that it has committed only after a
+        // loss.
+        if (entry.index() <= request.commitIndex()) {
+          local.sendMessage(senderId, new HistoryConflict());
+        }
         return;
       }
       log.appendEntry(entry);

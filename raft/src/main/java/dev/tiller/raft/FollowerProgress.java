@@ -7,8 +7,8 @@ import dev.tiller.raft.RaftMessage.AppendResponse;
  *
  * <p>Incarnations are not ordered, so a delayed response can reinstate an earlier one until the
  * next response arrives. That is safe, because nothing learned about one incarnation is ever
- * attributed to another: the effect is as if the earlier response had arrived before the restart
- * was known.
+ * attributed to another, or kept for its return: the effect is as if the earlier response had
+ * arrived before the restart was known.
  */
 final class FollowerProgress {
   private static final long UNKNOWN_INCARNATION = 0;
@@ -19,6 +19,8 @@ final class FollowerProgress {
   private long idleTicks;
   private long incarnation = UNKNOWN_INCARNATION;
   private Verification verification = Verification.UNVERIFIED;
+  private long processId;
+  private boolean isVouched;
   private boolean needsVerificationNotice;
 
   /** Index of the first entry that the leader appended after it learned of the incarnation. */
@@ -75,6 +77,18 @@ final class FollowerProgress {
     return barrierIndex;
   }
 
+  /** Returns whether the incarnation is unverified, or verified only by an operator. */
+  boolean needsBarrier() {
+    return !isVerified() || isVouched;
+  }
+
+  /** Returns whether another process than the sender of {@code response} is responding. */
+  boolean isActiveInOtherProcess(RaftMessage response) {
+    return incarnation != UNKNOWN_INCARNATION
+        && processId != response.claim().processId()
+        && isActive();
+  }
+
   boolean isRestartReportedBy(RaftMessage response) {
     return incarnation != UNKNOWN_INCARNATION && incarnation != response.incarnation();
   }
@@ -94,6 +108,7 @@ final class FollowerProgress {
     idleTicks = 0;
     if (response.incarnation() != incarnation) {
       incarnation = response.incarnation();
+      processId = response.claim().processId();
       barrierIndex = lastIndex + 1;
       acceptedIndex = 0;
       matchIndex = 0;
@@ -101,6 +116,7 @@ final class FollowerProgress {
       return;
     }
     verification = response.verification();
+    isVouched = response.claim().isVouched();
     needsVerificationNotice = false;
   }
 
@@ -111,10 +127,11 @@ final class FollowerProgress {
 
   /** Verifies the follower if it holds its committed barrier entry; returns whether it just did. */
   boolean verifyIfCaughtUp(long commitIndex) {
-    if (isVerified() || Math.min(matchIndex, commitIndex) < barrierIndex) {
+    if (!needsBarrier() || Math.min(matchIndex, commitIndex) < barrierIndex) {
       return false;
     }
     verification = Verification.VERIFIED;
+    isVouched = false;
     needsVerificationNotice = true;
     return true;
   }

@@ -2,8 +2,13 @@ package dev.tiller.raft;
 
 import dev.tiller.raft.RaftMessage.AppendResponse;
 import dev.tiller.raft.RaftMessage.TimeoutNow;
+import dev.tiller.raft.RaftStatus.AwaitedVoter;
+import dev.tiller.raft.RaftStatus.WaitReason;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +20,10 @@ final class Leader {
   private final LocalReplica local;
   private final RaftLog log;
   private final long firstIndex;
+
+  /** The tick of the last {@link RaftMessage.HistoryConflict} from each member that sent one. */
+  private final Map<Integer, Long> conflictTicks = new TreeMap<>();
+
   private Replicator[] replicators = new Replicator[0];
   private boolean isVoter;
   private long currentTick;
@@ -63,8 +72,15 @@ final class Leader {
     }
   }
 
-  /** Returns whether no quorum responds, or the local disk is stalled while others flush. */
+  /**
+   * Returns whether no quorum responds, or the local disk is stalled while others flush. After a
+   * conflict it leads, to report it, until that member has been silent or consistent for a timeout.
+   */
   boolean shouldStepDown() {
+    if (hasHistoryConflict()) {
+      return currentTick - Collections.max(conflictTicks.values())
+          > local.getSettings().electionTicks();
+    }
     return (currentTick >= local.getSettings().electionTicks()
             && !hasActiveQuorum(log.getMembership()))
         || (log.isDiskStalled() && log.getCommitIndex() > log.getDurableIndex());
@@ -75,23 +91,47 @@ final class Leader {
     return hasQuorum(log.getMembership(), Replicator::isReplicating);
   }
 
+  /** Returns whether a member has committed entries that this log lacks. */
+  boolean hasHistoryConflict() {
+    return !conflictTicks.isEmpty();
+  }
+
+  List<AwaitedVoter> listConflictingMembers() {
+    return conflictTicks.keySet().stream()
+        .map(memberId -> new AwaitedVoter(memberId, WaitReason.DIVERGED))
+        .toList();
+  }
+
+  void onHistoryConflict(int memberId) {
+    if (findReplicator(memberId) != null) {
+      conflictTicks.put(memberId, currentTick);
+    }
+  }
+
   void onAppendResponse(RaftMessage message, AppendResponse response) {
     Replicator replicator = findReplicator(message.senderId());
     if (replicator == null) {
       return;
     }
     FollowerProgress progress = replicator.getProgress();
+    boolean isSuperseded = log.isSuperseded(message);
+    if (isSuperseded && progress.isActiveInOtherProcess(message)) {
+      // A barrier entry for the replaced process would end the verification of its replacement.
+      return;
+    }
     if (progress.isRestartReportedBy(message)) {
       replicator.stopPipelining();
     }
-    progress.recordSender(message, log.getLastIndex());
+    progress.recordSender(
+        isSuperseded ? message.withVerification(Verification.UNVERIFIED) : message,
+        log.getLastIndex());
     long previousMatchIndex = progress.getMatchIndex();
     replicator.onResponse(response);
     if (progress == transferTarget && progress.getMatchIndex() > previousMatchIndex) {
       transferProgressTick = currentTick;
     }
-    if (!progress.isVerified() && progress.getBarrierIndex() > log.getLastIndex()) {
-      appendEntry(log.createNextEntry());
+    if (progress.needsBarrier() && progress.getBarrierIndex() > log.getLastIndex()) {
+      appendEntry(log.createBarrierEntry(progress.getId(), message.claim().processId()));
     }
     advanceCommitIndex();
     replicator.sendEntries();
@@ -133,7 +173,7 @@ final class Leader {
       commitIfAcknowledged(replicator.getProgress().getMatchIndex());
     }
     if (Math.min(log.getCommitIndex(), log.getDurableIndex()) >= firstIndex) {
-      local.markVerified(firstIndex);
+      local.onBarrierCommitted(firstIndex);
     }
     for (Replicator replicator : replicators) {
       if (replicator.getProgress().verifyIfCaughtUp(log.getCommitIndex())) {

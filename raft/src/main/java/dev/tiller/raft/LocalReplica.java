@@ -9,8 +9,12 @@ final class LocalReplica {
   private final RaftSettings settings;
   private final RaftHost host;
   private final RaftLog log;
-  private final Verification initialVerification;
   private Verification verification;
+  private ProcessClaim claim;
+
+  /** The verification of the groups that the entries up to {@link #verifiedIndex} create. */
+  private Verification earlierVerification = Verification.UNVERIFIED;
+
   private long verifiedIndex;
 
   LocalReplica(
@@ -19,7 +23,8 @@ final class LocalReplica {
       RaftHost host,
       RandomGenerator random,
       RaftLog log,
-      Verification verification) {
+      Verification verification,
+      ProcessClaim claim) {
     Invariants.checkOrder("minimum replica ID", 1, "replicaId", id);
     this.id = id;
     // A counter could repeat after a rollback. The low bit keeps 0 free to mean "unknown".
@@ -28,7 +33,7 @@ final class LocalReplica {
     this.host = host;
     this.log = log;
     this.verification = verification;
-    initialVerification = verification;
+    this.claim = claim;
   }
 
   int getId() {
@@ -51,32 +56,67 @@ final class LocalReplica {
     return Memberships.isVoter(log.getMembership(), id);
   }
 
+  ProcessClaim getClaim() {
+    return claim;
+  }
+
   Verification getVerification() {
-    return verification;
+    return verification == Verification.VERIFIED
+            && claim.isSupersededBy(log.getMetadata().getLastBarrier(id))
+        ? Verification.UNVERIFIED
+        : verification;
   }
 
   boolean isVerified() {
-    return verification == Verification.VERIFIED;
+    return getVerification() == Verification.VERIFIED;
+  }
+
+  boolean needsBarrier() {
+    return !isVerified() || claim.isVouched();
   }
 
   Verification getVerificationAt(long index) {
-    return index <= verifiedIndex ? initialVerification : verification;
+    return index <= verifiedIndex ? earlierVerification : getVerification();
   }
 
   /** Records that no earlier incarnation can have seen an entry after {@code index}. */
-  void markVerified(long index) {
+  void onBarrierCommitted(long index) {
+    if (needsBarrier()) {
+      markVerified(index, index);
+    }
+  }
+
+  /** Verifies the replica without a barrier entry, as if that had been at {@code barrierIndex}. */
+  void trustDisk(long barrierIndex) {
     if (!isVerified()) {
-      verification = Verification.VERIFIED;
-      verifiedIndex = index;
+      markVerified(0, barrierIndex);
+    }
+  }
+
+  /** Ends the verification if {@code snapshot}, which replaces the log, supersedes it. */
+  void onSnapshotAccepted(SnapshotMetadata snapshot) {
+    if (verification == Verification.VERIFIED
+        && claim.isSupersededBy(Barriers.findBarrier(snapshot, id))) {
+      verification = Verification.UNVERIFIED;
     }
   }
 
   void sendMessage(int receiverId, RaftMessage.Body body) {
     host.sendMessage(
-        receiverId, new RaftMessage(id, log.getCurrentTerm(), incarnation, verification, body));
+        receiverId,
+        new RaftMessage(id, log.getCurrentTerm(), incarnation, getVerification(), claim, body));
   }
 
   void sendSnapshot(int receiverId) {
     host.sendSnapshot(receiverId);
+  }
+
+  private void markVerified(long index, long barrierIndex) {
+    if (!isVerified()) {
+      earlierVerification = getVerification();
+      verifiedIndex = Math.max(verifiedIndex, index);
+    }
+    verification = Verification.VERIFIED;
+    claim = claim.withBarrierIndex(barrierIndex);
   }
 }

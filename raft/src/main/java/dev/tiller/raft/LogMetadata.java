@@ -4,18 +4,20 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The terms and memberships of a log, without payloads. Its size grows with the number of terms and
- * membership changes, not of entries. The base is the entry before the first readable one.
+ * The terms, memberships and barrier entries of a log, without payloads. Its size does not grow
+ * with the number of other entries. The base is the entry before the first readable one.
  */
 final class LogMetadata {
   private record TermStart(long index, long term) {}
 
   private final List<TermStart> termStarts = new ArrayList<>();
   private final List<Membership> membershipChanges = new ArrayList<>();
+  private final Barriers barriers = new Barriers();
   private Membership baseMembership = Membership.getDefaultInstance();
   private long baseIndex;
   private long baseTerm;
   private long lastIndex;
+  private long requiredIndex;
 
   long getBaseIndex() {
     return baseIndex;
@@ -68,11 +70,39 @@ final class LogMetadata {
     return baseMembership;
   }
 
+  /** Returns the last barrier entry of a replica ID, or the default instance. */
+  Barrier getLastBarrier(int replicaId) {
+    return barriers.getLastBarrier(replicaId);
+  }
+
+  /** Returns whether the log lacks entries that replace writes which it omits. */
+  boolean isIncomplete() {
+    return lastIndex < requiredIndex;
+  }
+
+  /**
+   * Returns whether {@code other}, a committed state, is provably not of the log whose entries up
+   * to {@code commitIndex} are committed here. Terms alone do not show that, since rolled-back
+   * replicas can repeat them.
+   */
+  boolean conflictsWith(SnapshotMetadata other, long commitIndex) {
+    SnapshotMetadata own = describeSnapshot(commitIndex);
+    long index = other.getIndex();
+    if (index >= baseIndex && index <= commitIndex && getTerm(index) != other.getTerm()) {
+      return true;
+    }
+    SnapshotMetadata earlier = index < commitIndex ? other : own;
+    SnapshotMetadata later = index < commitIndex ? own : other;
+    return earlier.getTerm() > later.getTerm() || Barriers.areConflicting(earlier, later);
+  }
+
   SnapshotMetadata describeSnapshot(long index) {
     return SnapshotMetadata.newBuilder()
         .setIndex(index)
         .setTerm(getTerm(index))
         .setMembership(getMembership(index))
+        .addAllBarriers(barriers.listBarriers(index))
+        .setRequiredIndex(requiredIndex)
         .build();
   }
 
@@ -90,19 +120,24 @@ final class LogMetadata {
     }
     if (entry.hasMembership()) {
       membershipChanges.add(entry.membership());
+    } else if (entry.hasBarrier()) {
+      barriers.addBarrier(entry.barrier());
     }
+    requiredIndex = Math.max(requiredIndex, entry.requiredIndex());
   }
 
   void truncateAfter(long index) {
     if (index < lastIndex) {
       termStarts.removeIf(start -> start.index() > index);
       membershipChanges.removeIf(membership -> membership.getIndex() > index);
+      barriers.truncateAfter(index);
       lastIndex = index;
     }
   }
 
   void compactTo(long index) {
     setBaseMembership(index, getMembership(index));
+    barriers.setBase(index, barriers.listBarriers(index));
     baseTerm = getTerm(index);
     baseIndex = index;
     termStarts.removeIf(start -> start.index() <= index);
@@ -112,6 +147,7 @@ final class LogMetadata {
   void reset(long index, long term) {
     termStarts.clear();
     membershipChanges.clear();
+    barriers.truncateAfter(0);
     baseIndex = index;
     baseTerm = term;
     lastIndex = index;
@@ -131,6 +167,8 @@ final class LogMetadata {
       reset(snapshot.getIndex(), snapshot.getTerm());
     }
     setBaseMembership(snapshot.getIndex(), snapshot.getMembership());
+    barriers.setBase(snapshot.getIndex(), snapshot.getBarriersList());
+    requiredIndex = Math.max(requiredIndex, snapshot.getRequiredIndex());
   }
 
   private void setBaseMembership(long index, Membership membership) {

@@ -116,6 +116,28 @@ final class RaftLog {
     return new Entry(getLastIndex() + 1, currentTerm, metadata.getLastTerm());
   }
 
+  /** Returns a barrier entry for a process, which is a no-op if the last one names it too. */
+  Entry createBarrierEntry(int replicaId, long processId) {
+    Entry entry = createNextEntry();
+    Barrier last = metadata.getLastBarrier(replicaId);
+    if (last.getIndex() > 0 && last.getProcessId() == processId) {
+      return entry;
+    }
+    return entry.withBarrier(
+        Barrier.newBuilder()
+            .setReplicaId(replicaId)
+            .setProcessId(processId)
+            .setIndex(entry.index())
+            .setPreviousIndex(last.getIndex())
+            .build());
+  }
+
+  /** Returns whether the sender claims a verification that a barrier entry has superseded. */
+  boolean isSuperseded(RaftMessage message) {
+    return message.verification() == Verification.VERIFIED
+        && message.claim().isSupersededBy(metadata.getLastBarrier(message.senderId()));
+  }
+
   /** Appends {@code entry}, replacing any uncommitted entries at and after its index. */
   void appendEntry(Entry entry) {
     long previousIndex = entry.index() - 1;

@@ -1,6 +1,7 @@
 package dev.tiller.raft;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message between two replicas of one group. It may be lost, delayed, reordered or duplicated.
@@ -8,7 +9,12 @@ import java.util.List;
  * @param incarnation the random, non-zero identity of the sender's current run
  */
 public record RaftMessage(
-    int senderId, long term, long incarnation, Verification verification, Body body) {
+    int senderId,
+    long term,
+    long incarnation,
+    Verification verification,
+    ProcessClaim claim,
+    Body body) {
   /** The part of a message that depends on its type. */
   public sealed interface Body {}
 
@@ -17,6 +23,7 @@ public record RaftMessage(
    *
    * @param verifiedIncarnation if non-zero, this incarnation of the receiver was verified by the
    *     entry at {@code verifiedIndex}
+   * @param committedState the leader's, until the receiver has reported that it is verified
    */
   public record AppendRequest(
       long previousIndex,
@@ -24,11 +31,18 @@ public record RaftMessage(
       List<Entry> entries,
       long commitIndex,
       long verifiedIncarnation,
-      long verifiedIndex)
+      long verifiedIndex,
+      @Nullable SnapshotMetadata committedState)
       implements Body {
     public AppendRequest withEntries(List<Entry> newEntries) {
       return new AppendRequest(
-          previousIndex, previousTerm, newEntries, commitIndex, verifiedIncarnation, verifiedIndex);
+          previousIndex,
+          previousTerm,
+          newEntries,
+          commitIndex,
+          verifiedIncarnation,
+          verifiedIndex,
+          committedState);
     }
 
     /** Returns the total size of the entries. */
@@ -53,6 +67,9 @@ public record RaftMessage(
       long acceptedIndex, long durableIndex, long rejectedIndex, long hintIndex, long hintTerm)
       implements Body {}
 
+  /** Refuses an append request: the sender and the leader have committed different entries. */
+  public record HistoryConflict() implements Body {}
+
   /** A pre-vote carries the sender's current term and changes no term. */
   public record VoteRequest(boolean preVote, long lastIndex, long lastTerm) implements Body {}
 
@@ -65,11 +82,11 @@ public record RaftMessage(
   public record TimeoutNow() implements Body {}
 
   public RaftMessage withBody(Body newBody) {
-    return new RaftMessage(senderId, term, incarnation, verification, newBody);
+    return new RaftMessage(senderId, term, incarnation, verification, claim, newBody);
   }
 
   public RaftMessage withVerification(Verification newVerification) {
-    return new RaftMessage(senderId, term, incarnation, newVerification, body);
+    return new RaftMessage(senderId, term, incarnation, newVerification, claim, body);
   }
 
   public boolean isPreVoteRequest() {

@@ -2,6 +2,7 @@ package dev.tiller.raft;
 
 import dev.tiller.raft.RaftMessage.AppendRequest;
 import dev.tiller.raft.RaftMessage.AppendResponse;
+import dev.tiller.raft.RaftMessage.HistoryConflict;
 import dev.tiller.raft.RaftMessage.TimeoutNow;
 import dev.tiller.raft.RaftMessage.VoteRequest;
 import dev.tiller.raft.RaftMessage.VoteResponse;
@@ -43,6 +44,8 @@ public final class RaftNode {
    *     before (bootstrap); {@link #getVerificationAt} for the child of a split; {@code EMPTY} if
    *     state may have existed and was absent at any time since the last verification; otherwise
    *     {@code UNVERIFIED}
+   * @param claim the {@link #getClaim} of this process's previous replica of the group, if it had
+   *     one, and otherwise a random process ID with the barrier index 0
    */
   public RaftNode(
       int replicaId,
@@ -51,15 +54,16 @@ public final class RaftNode {
       RandomGenerator random,
       SnapshotMetadata checkpoint,
       RecoveredState recovered,
-      Verification verification) {
+      Verification verification,
+      ProcessClaim claim) {
     log = new RaftLog(settings, host, checkpoint, recovered);
-    local = new LocalReplica(replicaId, settings, host, random, log, verification);
+    local = new LocalReplica(replicaId, settings, host, random, log, verification, claim);
     applyCursor = new ApplyCursor(log);
     follower = new Follower(local);
     election = new Election(local, random);
     // A log behind its tombstone may predate the entries that added other voters.
     if (getMembership().getVotersList().equals(List.of(replicaId)) && !log.isBehindTombstone()) {
-      local.markVerified(0);
+      local.trustDisk(log.getMetadata().getLastBarrier(replicaId).getIndex());
     }
   }
 
@@ -111,7 +115,11 @@ public final class RaftNode {
     } else if (body instanceof VoteRequest request) {
       election.onVoteRequest(message, request, hasActiveLeader());
     } else if (body instanceof VoteResponse response) {
-      election.onVoteResponse(message, response);
+      election.onVoteResponse(
+          log.isSuperseded(message) ? message.withVerification(Verification.UNVERIFIED) : message,
+          response);
+    } else if (body instanceof HistoryConflict && isCurrentTerm && leader != null) {
+      leader.onHistoryConflict(message.senderId());
     } else if (body instanceof TimeoutNow && isCurrentTerm) {
       election.startVote();
     }
@@ -256,6 +264,11 @@ public final class RaftNode {
         && !log.getMetadata().containsEntry(snapshot.getIndex(), snapshot.getTerm());
   }
 
+  /** Reports, before the host reads a verification, that {@code snapshot} will replace the log. */
+  public void onSnapshotAccepted(SnapshotMetadata snapshot) {
+    local.onSnapshotAccepted(snapshot);
+  }
+
   /** Describes the state after the last polled entry; the host stores it with each checkpoint. */
   public SnapshotMetadata getAppliedMetadata() {
     return log.getMetadata().describeSnapshot(getAppliedIndex());
@@ -285,7 +298,7 @@ public final class RaftNode {
     if (local.getVerification() == Verification.EMPTY || getMembership().getVotersCount() == 0) {
       return false;
     }
-    local.markVerified(0);
+    local.trustDisk(ProcessClaim.VOUCHED);
     if (leader != null) {
       leader.advanceCommitIndex();
     }
@@ -304,12 +317,23 @@ public final class RaftNode {
 
   /**
    * Returns the current term if this replica is a verified leader that has applied all entries of
-   * earlier terms, and 0 otherwise.
+   * earlier terms and knows of no {@link #hasHistoryConflict conflict}, and 0 otherwise.
    */
   public long getServingTerm() {
-    return leader != null && isVerified() && getAppliedIndex() >= leader.getFirstIndex()
+    return leader != null
+            && !leader.hasHistoryConflict()
+            && isVerified()
+            && getAppliedIndex() >= leader.getFirstIndex()
         ? getTerm()
         : 0;
+  }
+
+  /**
+   * Returns whether this leader has a member that committed other entries than it did. That proves
+   * a loss, which takes two rolled-back disks or a false {@link #vouchForDisk}.
+   */
+  public boolean hasHistoryConflict() {
+    return leader != null && leader.hasHistoryConflict();
   }
 
   /** Returns whether the group can commit entries, as far as this replica knows. */
@@ -320,6 +344,10 @@ public final class RaftNode {
 
   public boolean isVerified() {
     return local.isVerified();
+  }
+
+  public ProcessClaim getClaim() {
+    return local.getClaim();
   }
 
   public Verification getVerification() {
@@ -395,7 +423,14 @@ public final class RaftNode {
         getLastIndex(),
         getMembership(),
         leader == null ? List.of() : leader.describeFollowers(),
-        getLeaderId() == NO_REPLICA ? election.listAwaitedVoters() : List.of());
+        listAwaitedVoters());
+  }
+
+  private List<RaftStatus.AwaitedVoter> listAwaitedVoters() {
+    if (leader != null) {
+      return leader.listConflictingMembers();
+    }
+    return follower.getLeaderId() == NO_REPLICA ? election.listAwaitedVoters() : List.of();
   }
 
   private void onAppendRequest(RaftMessage message, AppendRequest request) {
@@ -440,7 +475,10 @@ public final class RaftNode {
     if (election.isWon()) {
       election.onLeaderContact();
       leader = new Leader(local);
-      leader.appendEntry(log.createNextEntry());
+      leader.appendEntry(
+          local.needsBarrier()
+              ? log.createBarrierEntry(local.getId(), local.getClaim().processId())
+              : log.createNextEntry());
     }
   }
 

@@ -8,7 +8,7 @@ import java.util.List;
  * @param leaderId the leader's broker ID, or {@link RaftNode#NO_REPLICA}
  * @param followers the progress of every other member; empty unless this replica is the leader
  * @param awaitedVoters the voters that keep the group from forming a quorum; empty if this replica
- *     knows a leader or is in contact with a quorum
+ *     follows a leader or is in contact with a quorum. A leader lists its diverged members.
  */
 public record RaftStatus(
     Role role,
@@ -38,6 +38,10 @@ public record RaftStatus(
     /** It restarted, and its disk may have been rolled back. */
     UNVERIFIED,
     /** It restarted without any state, or with a known loss. */
-    EMPTY
+    EMPTY,
+    /** Its log omits writes, and lacks the entries that replace them, so it cannot lead. */
+    INCOMPLETE,
+    /** It has committed entries that the leader lacks, so the leader does not serve. */
+    DIVERGED
   }
 }

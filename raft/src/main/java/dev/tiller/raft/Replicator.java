@@ -158,7 +158,10 @@ final class Replicator {
             entries,
             log.getCommitIndex(),
             progress.getIncarnationToNotify(),
-            progress.getBarrierIndex());
+            progress.getBarrierIndex(),
+            progress.hasConfirmedVerification()
+                ? null
+                : log.getMetadata().describeSnapshot(log.getCommitIndex()));
     if (!entries.isEmpty()) {
       nextIndex += entries.size();
       int sizeBytes = request.getSizeBytes();

@@ -23,13 +23,16 @@ final class RaftSimulation {
   private final SplittableRandom random;
   private final TestCluster cluster;
   private final boolean hasDiskFaults;
+  private final boolean replacesProcess;
   private final List<Runnable> actions = new ArrayList<>();
   private final Map<Integer, List<TestDisk>> backupsByReplica = new TreeMap<>();
   private final List<Envelope> recordedMessages = new ArrayList<>();
   private int damagedReplicaId = RaftNode.NO_REPLICA;
   private int proposalCount;
 
-  RaftSimulation(long seed) {
+  /** With {@code replacesProcess}, the process of the first damaged disk keeps running too. */
+  RaftSimulation(long seed, boolean replacesProcess) {
+    this.replacesProcess = replacesProcess;
     random = new SplittableRandom(seed);
     int voterCount = VOTER_COUNTS[random.nextInt(VOTER_COUNTS.length)];
     hasDiskFaults = voterCount >= MIN_VOTERS_FOR_DISK_FAULTS && random.nextInt(5) > 0;
@@ -178,6 +181,12 @@ final class RaftSimulation {
 
   /** Keeps to the fault assumption: no second disk is damaged until the first one is verified. */
   private void damageDisk() {
+    if (cluster.replacedProcess != null) {
+      // A replaced process is a damaged replica for as long as it runs.
+      long bits = random.nextLong();
+      cluster.reachesReplacedProcess = senderId -> (bits >> senderId & 1) != 0;
+      return;
+    }
     if (damagedReplicaId == RaftNode.NO_REPLICA || isVerified(damagedReplicaId)) {
       damagedReplicaId = pickElement(cluster.checker.getCommittedMembership().getVotersList());
     }
@@ -187,7 +196,12 @@ final class RaftSimulation {
       disk = random.nextBoolean() ? backups.get(backups.size() - 1) : pickElement(backups);
     }
     cluster.countEvent(disk.hasCheckpoint() ? "rolled-back disk" : "empty disk");
-    cluster.getReplica(damagedReplicaId).restartWithDisk(disk.copy());
+    if (replacesProcess) {
+      cluster.countEvent("replaced process");
+      cluster.replaceProcess(damagedReplicaId, disk.copy());
+    } else {
+      cluster.getReplica(damagedReplicaId).restartWithDisk(disk.copy());
+    }
     if (random.nextBoolean()) {
       // The damaged replica is most dangerous when it alone reaches both sides of a partition.
       int id = damagedReplicaId;
@@ -198,6 +212,7 @@ final class RaftSimulation {
   }
 
   private void endFaults() {
+    cluster.stopReplacedProcess();
     cluster.healNetwork();
     cluster.releaseMessages(envelope -> true);
     cluster.networkDelayMs = () -> 1;

@@ -6,20 +6,23 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The system properties {@code raft.firstSeed} and {@code raft.seedCount} select other seeds. */
 class RaftSimulationTest {
   private static final int DEFAULT_SEED_COUNT = 1000;
 
-  @Test
-  void groupIsSafeUnderFaultsAndConvergesAfterThem() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void groupIsSafeUnderFaultsAndConvergesAfterThem(boolean replacesProcess) {
     long firstSeed = Long.getLong("raft.firstSeed", 1);
     long seedCount = Long.getLong("raft.seedCount", DEFAULT_SEED_COUNT);
     Map<String, Long> eventCounts = new ConcurrentSkipListMap<>();
 
     LongStream.range(firstSeed, firstSeed + seedCount)
         .parallel()
-        .mapToObj(RaftSimulationTest::runSeed)
+        .mapToObj(seed -> runSeed(seed, replacesProcess))
         .forEach(
             counts -> counts.forEach((name, count) -> eventCounts.merge(name, count, Long::sum)));
 
@@ -46,12 +49,12 @@ class RaftSimulationTest {
 
   @Test
   void seedReproducesItsRun() {
-    assertThat(runSeed(7)).isEqualTo(runSeed(7));
+    assertThat(runSeed(7, false)).isEqualTo(runSeed(7, false));
   }
 
-  private static Map<String, Long> runSeed(long seed) {
+  private static Map<String, Long> runSeed(long seed, boolean replacesProcess) {
     try {
-      return new RaftSimulation(seed).run();
+      return new RaftSimulation(seed, replacesProcess).run();
     } catch (RuntimeException | AssertionError failure) {
       throw new AssertionError("seed " + seed + " failed: " + failure.getMessage(), failure);
     }

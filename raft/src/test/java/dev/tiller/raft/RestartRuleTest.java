@@ -177,7 +177,9 @@ class RestartRuleTest {
     for (int candidateId = 1; candidateId <= 2; candidateId++) {
       cluster
           .getReplica(3)
-          .onMessage(new RaftMessage(candidateId, 9, 0, Verification.UNVERIFIED, request));
+          .onMessage(
+              new RaftMessage(
+                  candidateId, 9, 0, Verification.UNVERIFIED, new ProcessClaim(-3, 0), request));
       cluster.advanceTime(10);
       cluster.getReplica(3).restart();
     }
@@ -200,7 +202,14 @@ class RestartRuleTest {
     cluster.healNetwork();
     cluster
         .getReplica(2)
-        .onMessage(new RaftMessage(1, backup.term, 0, Verification.UNVERIFIED, new TimeoutNow()));
+        .onMessage(
+            new RaftMessage(
+                1,
+                backup.term,
+                0,
+                Verification.UNVERIFIED,
+                new ProcessClaim(-3, 0),
+                new TimeoutNow()));
 
     assertThat(cluster.getNode(2).getTerm()).isEqualTo(forgottenTerm);
     assertThat(cluster.waitForLeader().node.getTerm()).isGreaterThan(forgottenTerm);

@@ -2,6 +2,7 @@ package dev.tiller.raft;
 
 import dev.tiller.raft.RaftMessage.AppendRequest;
 import dev.tiller.raft.RaftMessage.AppendResponse;
+import dev.tiller.raft.RaftMessage.HistoryConflict;
 import dev.tiller.raft.RaftMessage.VoteResponse;
 import java.util.HashMap;
 import java.util.Map;
@@ -50,6 +51,8 @@ final class SafetyChecker {
 
   void onMessageSent(TestDisk disk, RaftMessage message) {
     long durableTerm = Math.max(disk.term, disk.checkpoint.getTerm());
+    checkProperty(
+        !(message.body() instanceof HistoryConflict), "the committed histories agree", message);
     if (message.body() instanceof AppendRequest) {
       long incarnation =
           leaderIncarnationByTerm.computeIfAbsent(message.term(), term -> message.incarnation());

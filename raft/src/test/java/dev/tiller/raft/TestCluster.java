@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -37,6 +38,12 @@ final class TestCluster {
   Predicate<Envelope> delayFilter = envelope -> false;
 
   Predicate<Envelope> dropFilter = envelope -> false;
+
+  /** Selects the senders whose messages go to the process that {@link #replaceProcess} replaced. */
+  IntPredicate reachesReplacedProcess = senderId -> false;
+
+  /** Null unless two processes have one ID. */
+  TestReplica replacedProcess;
 
   private final List<TestReplica> replicas = new ArrayList<>();
   private final List<Envelope> delayedMessages = new ArrayList<>();
@@ -87,6 +94,32 @@ final class TestCluster {
 
   TestReplica getReplica(int id) {
     return replicas.get(id - 1);
+  }
+
+  /** Returns the process that a message from {@code senderId} reaches. */
+  TestReplica resolveReceiver(int senderId, int receiverId) {
+    return replacedProcess != null
+            && replacedProcess.id == receiverId
+            && reachesReplacedProcess.test(senderId)
+        ? replacedProcess
+        : getReplica(receiverId);
+  }
+
+  /** Starts a second process with {@code id}. The first one keeps running. */
+  void replaceProcess(int id, TestDisk disk) {
+    TestReplica replacement = new TestReplica(this, id);
+    replacedProcess = replicas.set(id - 1, replacement);
+    replicas.add(replacedProcess);
+    replacement.restartWithDisk(disk);
+    scheduleTick(replacement, TICK_MS);
+  }
+
+  void stopReplacedProcess() {
+    if (replacedProcess != null) {
+      replicas.remove(replacedProcess);
+      replacedProcess.crash();
+      replacedProcess = null;
+    }
   }
 
   RaftNode getNode(int id) {
@@ -159,7 +192,10 @@ final class TestCluster {
 
   boolean isConnected(int senderId, int receiverId) {
     return !dropFilter.test(
-        new Envelope(receiverId, new RaftMessage(senderId, 0, 0, Verification.UNVERIFIED, null)));
+        new Envelope(
+            receiverId,
+            new RaftMessage(
+                senderId, 0, 0, Verification.UNVERIFIED, new ProcessClaim(-3, 0), null)));
   }
 
   /** Returns a list to which every message sent from now on is added. */
@@ -181,7 +217,9 @@ final class TestCluster {
   void deliverMessage(Envelope envelope) {
     scheduleTask(
         networkDelayMs.getAsLong(),
-        () -> getReplica(envelope.receiverId()).onMessage(envelope.message()));
+        () ->
+            resolveReceiver(envelope.getSenderId(), envelope.receiverId())
+                .onMessage(envelope.message()));
   }
 
   void releaseMessages(Predicate<Envelope> filter) {

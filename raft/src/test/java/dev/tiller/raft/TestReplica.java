@@ -22,6 +22,7 @@ final class TestReplica implements RaftHost {
   private final TestCluster cluster;
   private final ArrayDeque<Write> unflushedWrites = new ArrayDeque<>();
   private final List<Runnable> deferredInputs = new ArrayList<>();
+  private long processId;
   private boolean isRunning;
   private boolean isPaused;
   private boolean isDiskStalled;
@@ -69,6 +70,7 @@ final class TestReplica implements RaftHost {
   void restartWithDisk(TestDisk newDisk) {
     crash();
     disk = newDisk;
+    processId = cluster.random.nextLong();
     isRunning = true;
     if (disk.hasCheckpoint()) {
       createNode(disk.isMarkedEmpty ? Verification.EMPTY : Verification.UNVERIFIED);
@@ -168,7 +170,10 @@ final class TestReplica implements RaftHost {
     if (!wasVerified && node.isVerified()) {
       cluster.countEvent("verification");
       disk.isMarkedEmpty = false;
-      cluster.checker.onReplicaVerified(id, disk);
+      // The checker cannot tell which of two processes with one ID flushed an entry.
+      if (cluster.replacedProcess == null || cluster.replacedProcess.id != id) {
+        cluster.checker.onReplicaVerified(id, disk);
+      }
     }
     if (!wasLeader && node.getRole() == Role.LEADER) {
       cluster.countEvent(wasVerified ? "verified leader" : "unverified leader");
@@ -214,7 +219,7 @@ final class TestReplica implements RaftHost {
   @Override
   public void sendSnapshot(int receiverId) {
     SnapshotMetadata snapshot = node.getAppliedMetadata();
-    TestReplica receiver = cluster.getReplica(receiverId);
+    TestReplica receiver = cluster.resolveReceiver(id, receiverId);
     long offerMs = cluster.networkDelayMs.getAsLong();
     long transferMs = cluster.networkDelayMs.getAsLong() + cluster.diskDelayMs.getAsLong();
     if (cluster.isConnected(id, receiverId)) {
@@ -234,6 +239,7 @@ final class TestReplica implements RaftHost {
         || !node.needsSnapshot(snapshot)) {
       return;
     }
+    node.onSnapshotAccepted(snapshot);
     discardState(snapshot);
     Verification verification = node.getVerificationAt(snapshot.getIndex() + 1);
     disk.isMarkedEmpty = verification == Verification.EMPTY;
@@ -291,7 +297,8 @@ final class TestReplica implements RaftHost {
             cluster.random,
             disk.checkpoint,
             disk.recoverState(),
-            verification);
+            verification,
+            node == null ? new ProcessClaim(processId, 0) : node.getClaim());
   }
 
   /** A paused broker can replace its node between two deferred inputs. */

@@ -156,6 +156,6 @@ final class DeferredAppends {
       return entry;
     }
     host.metrics.omittedBytes.increment(entry.payload().getLength() - payload.getLength());
-    return entry.withPayload(payload);
+    return entry.withPayload(payload, node.getAppliedIndex());
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.protobuf.ByteString;
 import dev.tiller.raft.Membership;
 import dev.tiller.raft.Memberships;
+import dev.tiller.raft.ProcessClaim;
 import dev.tiller.raft.RaftMessage;
 import dev.tiller.raft.RaftMessage.VoteRequest;
 import dev.tiller.raft.RaftNode;
@@ -41,6 +42,9 @@ final class LocalShard {
   private final SnapshotReceiver snapshotReceiver;
   private @Nullable Replica replica;
 
+  /** That of the last replica that was stopped, which its successor continues. */
+  private ProcessClaim claim;
+
   /** Without rows: includes the range that the shard had when they were skipped or discarded. */
   private KeyRange skippedRange = new KeyRange(0, 0);
 
@@ -52,6 +56,7 @@ final class LocalShard {
     this.shardId = shardId;
     this.log = log;
     host = loop.host;
+    claim = new ProcessClaim(loop.random.nextLong(), 0);
     snapshotReceiver = new SnapshotReceiver(this);
   }
 
@@ -194,8 +199,7 @@ final class LocalShard {
    */
   private void discardReplica(
       Replica current, SnapshotMetadata minSnapshot, CheckpointBatch batch) {
-    current.close();
-    replica = null;
+    stopReplica(current);
     log.discardEntries(current.node.createTombstone(), Records.toCommittedEntry(minSnapshot));
     log.addHardState(batch);
     KeyRange range = current.rows.getRange();
@@ -245,8 +249,7 @@ final class LocalShard {
       discardReplica(current, current.node.getAppliedMetadata(), batch);
       host.directory.releaseRange(current.rows.getRange());
     } else {
-      current.close();
-      replica = null;
+      stopReplica(current);
       log.addHardState(batch);
       host.storage.getWriter().writeBatch(batch);
     }
@@ -325,14 +328,21 @@ final class LocalShard {
     return (replica == null || !replica.rows.isPresent()) && host.directory.isBeingCreated(shardId);
   }
 
+  private void stopReplica(Replica current) {
+    current.close();
+    claim = current.node.getClaim();
+    replica = null;
+  }
+
   private Replica startReplica(Replica.InitialState state, Verification verification) {
     if (replica != null) {
-      replica.close();
+      stopReplica(replica);
     }
     state.raftState().replayTerm(log.getHardState().getTerm());
     state.raftState().replayTombstone(log.getHardState().getTombstone());
     boolean hasLostData = log.hasLoss() && verification != Verification.VERIFIED;
-    Replica started = new Replica(this, state, hasLostData ? Verification.EMPTY : verification);
+    Replica started =
+        new Replica(this, state, hasLostData ? Verification.EMPTY : verification, claim);
     replica = started;
     started.start(state.checkpoint().getLeaderId() == loop.getBrokerId());
     return started;

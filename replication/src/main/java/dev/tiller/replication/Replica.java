@@ -3,9 +3,11 @@ package dev.tiller.replication;
 import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.raft.Entry;
 import dev.tiller.raft.Membership;
+import dev.tiller.raft.ProcessClaim;
 import dev.tiller.raft.RaftHost;
 import dev.tiller.raft.RaftMessage;
 import dev.tiller.raft.RaftMessage.AppendRequest;
+import dev.tiller.raft.RaftMessage.HistoryConflict;
 import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.RecoveredState;
 import dev.tiller.raft.Role;
@@ -69,7 +71,7 @@ final class Replica {
   private long pastOperationCount;
   private boolean isClosed;
 
-  Replica(LocalShard shard, InitialState state, Verification verification) {
+  Replica(LocalShard shard, InitialState state, Verification verification, ProcessClaim claim) {
     this.shard = shard;
     loop = shard.loop;
     host = loop.host;
@@ -81,7 +83,8 @@ final class Replica {
             loop.random,
             state.applied(),
             state.raftState(),
-            verification);
+            verification,
+            claim);
     positions = shard.log.getPositions();
     positions.truncateAfter(node.getLastIndex());
     rows = new ReplicaRows(shard, node, state.checkpoint(), state.buffers());
@@ -183,6 +186,12 @@ final class Replica {
     }
     if (message.body() instanceof AppendRequest request && !catchUpLimiter.admitRequest(request)) {
       return;
+    }
+    if (message.body() instanceof HistoryConflict && !node.hasHistoryConflict()) {
+      LOG.error(
+          "Broker {} has committed other entries of shard {} than this broker; the shard waits",
+          message.senderId(),
+          shard.shardId);
     }
     node.onMessage(message);
     advance();

@@ -20,7 +20,7 @@ final class ReplicaStatuses {
         switch (status.role()) {
           case FOLLOWER -> Role.FOLLOWER;
           case PRE_CANDIDATE, CANDIDATE -> Role.CANDIDATE;
-          case LEADER -> Role.LEADER;
+          case LEADER -> replica.node.hasHistoryConflict() ? Role.CANDIDATE : Role.LEADER;
         };
     LeaderSession session = replica.getSession();
     return new ReplicaStatus(
@@ -49,6 +49,8 @@ final class ReplicaStatuses {
           case UNREACHABLE -> WaitReason.UNREACHABLE;
           case UNVERIFIED -> WaitReason.UNVERIFIED;
           case EMPTY -> WaitReason.EMPTY;
+          case INCOMPLETE -> WaitReason.INCOMPLETE;
+          case DIVERGED -> WaitReason.DIVERGED;
         };
     return new AwaitedBroker(voter.replicaId(), reason);
   }

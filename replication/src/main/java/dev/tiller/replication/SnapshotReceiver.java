@@ -167,6 +167,7 @@ final class SnapshotReceiver {
     ShardCheckpoint offered = started.offer.getCheckpoint();
     CheckpointBatch batch = new CheckpointBatch();
     batch.put(getPartialSnapshotKey(), offered.getRange().toByteString());
+    replica.node.onSnapshotAccepted(offered.getApplied());
     recordSkippedSplits(offered, replica.node, batch);
     shard.replaceByTombstone(replica, offered.getApplied(), range, batch);
     if (replica.rows.isPresent() && range.end() < oldRange.end()) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
+import dev.tiller.shard.replica.ReplicaStatus.AwaitedBroker;
+import dev.tiller.shard.replica.ReplicaStatus.WaitReason;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -17,6 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DeferredAppendsTest {
   private final TestCluster cluster = new TestCluster(1, 3, 3);
   private final TestBroker leader = cluster.getBroker(1);
+  private final List<TestBroker.Disk> backups =
+      cluster.listBrokers().stream().map(broker -> broker.disk.copyDurableState()).toList();
 
   @BeforeEach
   void writeUntilValuesAreOmitted() {
@@ -107,6 +111,33 @@ class DeferredAppendsTest {
 
     cluster.advanceMs(5000);
     assertThat(cluster.findLeader(SHARD_ID)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deferredVoterDoesNotLeadTwoRolledBackReplicasWithoutTheOmittedRows(boolean isCheckpointed) {
+    deliverPartOfATickAndCrash();
+    TestBroker deferred = cluster.getBroker(3);
+    deferred.start();
+    if (isCheckpointed) {
+      cluster.awaitCheckpoints();
+      deferred.restart();
+    }
+    TestBroker.Disk intactDisk = leader.disk;
+    for (int brokerId : List.of(1, 2)) {
+      cluster.getBroker(brokerId).disk = backups.get(brokerId - 1);
+      cluster.getBroker(brokerId).start();
+    }
+
+    cluster.advanceMs(5000);
+
+    assertThat(cluster.findLeader(SHARD_ID)).isNull();
+    assertThat(deferred.listReplicas().get(0).awaitedBrokers())
+        .containsExactly(new AwaitedBroker(3, WaitReason.INCOMPLETE));
+    leader.crash();
+    leader.disk = intactDisk;
+    leader.start();
+    cluster.assertStoresConverge();
   }
 
   /** The deferred voter gets only the first of the requests that the leader releases together. */

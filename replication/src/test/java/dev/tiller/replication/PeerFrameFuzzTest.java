@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.raft.Memberships;
+import dev.tiller.raft.ProcessClaim;
 import dev.tiller.raft.RaftMessage;
 import dev.tiller.raft.RaftMessage.AppendRequest;
 import dev.tiller.raft.Verification;
@@ -78,7 +79,12 @@ class PeerFrameFuzzTest {
   private static List<ByteString> createFrames() {
     RaftMessage heartbeat =
         new RaftMessage(
-            SENDER_ID, 2, 1, Verification.UNVERIFIED, new AppendRequest(1, 1, List.of(), 0, 0, 0));
+            SENDER_ID,
+            2,
+            1,
+            Verification.UNVERIFIED,
+            new ProcessClaim(-3, 0),
+            new AppendRequest(1, 1, List.of(), 0, 0, 0, null));
     SnapshotOffer.Builder offer =
         SnapshotOffer.newBuilder().setTerm(2).setBaseIndex(1).setCheckpoint(CHECKPOINT);
     List<ByteString> frames = new ArrayList<>();

@@ -6,6 +6,7 @@ import static dev.tiller.replication.fixture.TestCluster.SHARD_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.raft.ProcessClaim;
 import dev.tiller.raft.RaftMessage;
 import dev.tiller.raft.RaftMessage.VoteRequest;
 import dev.tiller.raft.Verification;
@@ -182,7 +183,13 @@ class SplitAndMoveTest {
         .setChildShardId(CHILD_ID);
     // The child's messages wait for its loop while the parent's offer is handled inline.
     RaftMessage preVote =
-        new RaftMessage(leader.id, 0, 0, Verification.UNVERIFIED, new VoteRequest(true, 0, 0));
+        new RaftMessage(
+            leader.id,
+            0,
+            0,
+            Verification.UNVERIFIED,
+            new ProcessClaim(-3, 0),
+            new VoteRequest(true, 0, 0));
     ByteString offers =
         TestBroker.encodeFrame(
             new ShardMessage.Raft(CHILD_ID, preVote),

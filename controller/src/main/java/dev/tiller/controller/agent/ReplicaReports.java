@@ -60,6 +60,8 @@ final class ReplicaReports {
           case UNREACHABLE -> "is unreachable";
           case UNVERIFIED -> "restarted and its disk is unverified";
           case EMPTY -> "restarted with lost data";
+          case INCOMPLETE -> "lacks the last entries, without which its rows are incomplete";
+          case DIVERGED -> "has committed other entries than the leader, so saved data was lost";
         };
     return "broker " + awaited.brokerId() + " " + condition;
   }

@@ -15,8 +15,8 @@ import java.nio.ByteBuffer;
 
 /** Converts between entries and WAL records. */
 public final class EntryRecords {
-  /** Six numbers and two lengths, each with a tag. */
-  private static final int MAX_HEADER_BYTES = 8 * 11;
+  /** Seven numbers and two lengths, each with a tag. */
+  private static final int MAX_HEADER_BYTES = 9 * 11;
 
   private EntryRecords() {}
 
@@ -26,8 +26,10 @@ public final class EntryRecords {
         record.hasRelocatedEntry() ? record.getRelocatedEntry() : record.getEntry();
     Entry entry = new Entry(stored.getIndex(), stored.getTerm(), stored.getPreviousTerm());
     return switch (stored.getBodyCase()) {
-      case PAYLOAD -> entry.withPayload(SharedBuffer.copyOf(stored.getPayload()));
+      case PAYLOAD ->
+          entry.withPayload(SharedBuffer.copyOf(stored.getPayload()), stored.getRequiredIndex());
       case MEMBERSHIP -> entry.withMembership(stored.getMembership());
+      case BARRIER -> entry.withBarrier(stored.getBarrier());
       case BODY_NOT_SET -> entry;
     };
   }
@@ -44,18 +46,26 @@ public final class EntryRecords {
       int entryField,
       Entry entry) {
     ByteBuffer body =
-        entry.hasMembership()
-            ? ByteBuffer.wrap(entry.membership().toByteArray())
-            : entry.payload().asByteBuffer(0, entry.payload().getLength());
+        switch (entry.kind()) {
+          case NO_OP, PAYLOAD -> entry.payload().asByteBuffer(0, entry.payload().getLength());
+          case MEMBERSHIP -> ByteBuffer.wrap(entry.membership().toByteArray());
+          case BARRIER -> ByteBuffer.wrap(entry.barrier().toByteArray());
+        };
     int bodyField =
-        entry.hasMembership()
-            ? StoredEntry.MEMBERSHIP_FIELD_NUMBER
-            : StoredEntry.PAYLOAD_FIELD_NUMBER;
+        switch (entry.kind()) {
+          case NO_OP, PAYLOAD -> StoredEntry.PAYLOAD_FIELD_NUMBER;
+          case MEMBERSHIP -> StoredEntry.MEMBERSHIP_FIELD_NUMBER;
+          case BARRIER -> StoredEntry.BARRIER_FIELD_NUMBER;
+        };
+    boolean hasRequiredIndex = entry.requiredIndex() > 0;
     boolean hasBody = entry.kind() != Entry.Kind.NO_OP;
     int entryBytes =
         computeInt64Size(StoredEntry.INDEX_FIELD_NUMBER, entry.index())
             + computeInt64Size(StoredEntry.TERM_FIELD_NUMBER, entry.term())
             + computeInt64Size(StoredEntry.PREVIOUS_TERM_FIELD_NUMBER, entry.previousTerm())
+            + (hasRequiredIndex
+                ? computeInt64Size(StoredEntry.REQUIRED_INDEX_FIELD_NUMBER, entry.requiredIndex())
+                : 0)
             + (hasBody ? computeInt64Size(bodyField, body.remaining()) + body.remaining() : 0);
     byte[] header = new byte[MAX_HEADER_BYTES];
     CodedOutputStream output = CodedOutputStream.newInstance(header);
@@ -68,6 +78,9 @@ public final class EntryRecords {
       output.writeInt64(StoredEntry.INDEX_FIELD_NUMBER, entry.index());
       output.writeInt64(StoredEntry.TERM_FIELD_NUMBER, entry.term());
       output.writeInt64(StoredEntry.PREVIOUS_TERM_FIELD_NUMBER, entry.previousTerm());
+      if (hasRequiredIndex) {
+        output.writeInt64(StoredEntry.REQUIRED_INDEX_FIELD_NUMBER, entry.requiredIndex());
+      }
       if (hasBody) {
         output.writeTag(bodyField, WireFormat.WIRETYPE_LENGTH_DELIMITED);
         output.writeUInt32NoTag(body.remaining());

@@ -1,13 +1,18 @@
 package dev.tiller.replication.peer;
 
+import com.google.protobuf.MessageLite;
+import dev.tiller.raft.Barrier;
 import dev.tiller.raft.Entry;
 import dev.tiller.raft.Membership;
+import dev.tiller.raft.ProcessClaim;
 import dev.tiller.raft.RaftMessage;
 import dev.tiller.raft.RaftMessage.AppendRequest;
 import dev.tiller.raft.RaftMessage.AppendResponse;
+import dev.tiller.raft.RaftMessage.HistoryConflict;
 import dev.tiller.raft.RaftMessage.TimeoutNow;
 import dev.tiller.raft.RaftMessage.VoteRequest;
 import dev.tiller.raft.RaftMessage.VoteResponse;
+import dev.tiller.raft.SnapshotMetadata;
 import dev.tiller.raft.Verification;
 import dev.tiller.transport.buffer.BufferReader;
 import dev.tiller.transport.buffer.BufferWriter;
@@ -18,8 +23,8 @@ import java.util.List;
 
 /**
  * Encodes a {@link RaftMessage} as its fields in order, with a type before the body. Incarnations
- * take 8 bytes, flags and enums one, and other numbers are varints. An entry omits the index and
- * previous term that its position implies.
+ * and process IDs take 8 bytes, flags and enums one, and other numbers are varints. An entry omits
+ * the index and previous term that its position implies.
  */
 final class RaftCodec {
   private static final int APPEND_REQUEST = 0;
@@ -27,6 +32,7 @@ final class RaftCodec {
   private static final int VOTE_REQUEST = 2;
   private static final int VOTE_RESPONSE = 3;
   private static final int TIMEOUT_NOW = 4;
+  private static final int HISTORY_CONFLICT = 5;
 
   private static final List<Boolean> FLAGS = List.of(false, true);
   private static final List<Entry.Kind> ENTRY_KINDS = List.of(Entry.Kind.values());
@@ -41,6 +47,8 @@ final class RaftCodec {
     writer.writeVarlong(message.term());
     writer.writeLong(message.incarnation());
     writer.writeByte(message.verification().getNumber());
+    writer.writeLong(message.claim().processId());
+    writer.writeVarlong(message.claim().barrierIndex());
     RaftMessage.Body body = message.body();
     if (body instanceof AppendRequest request) {
       writer.writeByte(APPEND_REQUEST);
@@ -65,6 +73,8 @@ final class RaftCodec {
       writer.writeLong(response.candidateIncarnation());
     } else if (body instanceof TimeoutNow) {
       writer.writeByte(TIMEOUT_NOW);
+    } else if (body instanceof HistoryConflict) {
+      writer.writeByte(HISTORY_CONFLICT);
     } else {
       throw new IllegalArgumentException("body has no encoding: " + body);
     }
@@ -76,6 +86,7 @@ final class RaftCodec {
         reader.readVarlong(),
         reader.readLong(),
         reader.readElement(VERIFICATIONS),
+        new ProcessClaim(reader.readLong(), reader.readVarlong()),
         readBody(reader));
   }
 
@@ -99,6 +110,7 @@ final class RaftCodec {
               reader.readVarlong(),
               reader.readLong());
       case TIMEOUT_NOW -> new TimeoutNow();
+      case HISTORY_CONFLICT -> new HistoryConflict();
       default -> throw new MalformedBufferException("unknown Raft message type " + type);
     };
   }
@@ -115,14 +127,26 @@ final class RaftCodec {
       if (entry.hasPayload()) {
         writer.writeVarint(entry.payload().getLength());
         frame.appendBuffer(entry.payload());
+        writer.writeVarlong(entry.requiredIndex());
       } else if (entry.hasMembership()) {
-        writer.writeVarint(entry.membership().getSerializedSize());
-        writer.writeMessage(entry.membership());
+        writeDelimited(writer, entry.membership());
+      } else if (entry.hasBarrier()) {
+        writeDelimited(writer, entry.barrier());
       }
     }
     writer.writeVarlong(request.commitIndex());
     writer.writeLong(request.verifiedIncarnation());
     writer.writeVarlong(request.verifiedIndex());
+    SnapshotMetadata committedState = request.committedState();
+    writer.writeByte(committedState == null ? 0 : 1);
+    if (committedState != null) {
+      writeDelimited(writer, committedState);
+    }
+  }
+
+  private static void writeDelimited(BufferWriter writer, MessageLite message) {
+    writer.writeVarint(message.getSerializedSize());
+    writer.writeMessage(message);
   }
 
   private static AppendRequest readAppendRequest(BufferReader reader) {
@@ -137,9 +161,12 @@ final class RaftCodec {
       entries.add(
           switch (reader.readElement(ENTRY_KINDS)) {
             case NO_OP -> entry;
-            case PAYLOAD -> entry.withPayload(reader.readSlice(reader.readVarint()));
+            case PAYLOAD ->
+                entry.withPayload(reader.readSlice(reader.readVarint()), reader.readVarlong());
             case MEMBERSHIP ->
                 entry.withMembership(reader.readMessage(Membership.parser(), reader.readVarint()));
+            case BARRIER ->
+                entry.withBarrier(reader.readMessage(Barrier.parser(), reader.readVarint()));
           });
     }
     return new AppendRequest(
@@ -148,6 +175,9 @@ final class RaftCodec {
         entries,
         reader.readVarlong(),
         reader.readLong(),
-        reader.readVarlong());
+        reader.readVarlong(),
+        reader.readElement(FLAGS)
+            ? reader.readMessage(SnapshotMetadata.parser(), reader.readVarint())
+            : null);
   }
 }

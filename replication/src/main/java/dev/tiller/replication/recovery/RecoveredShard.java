@@ -1,5 +1,6 @@
 package dev.tiller.replication.recovery;
 
+import dev.tiller.raft.Barriers;
 import dev.tiller.raft.Entry;
 import dev.tiller.raft.RecoveredState;
 import dev.tiller.raft.SnapshotMetadata;
@@ -242,6 +243,8 @@ public final class RecoveredShard {
         heldEntries.releaseEntries(position - MAX_HELD_BYTES, MAX_HELD_BYTES, index -> {});
       } else if (entry.hasMembership()) {
         applied.setMembership(entry.membership());
+      } else if (entry.hasBarrier()) {
+        Barriers.applyBarrier(applied, entry.barrier());
       }
       applied.setIndex(entry.index()).setTerm(entry.term());
     }

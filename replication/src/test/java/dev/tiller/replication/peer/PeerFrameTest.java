@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.raft.Barrier;
 import dev.tiller.raft.Entry;
 import dev.tiller.raft.Memberships;
+import dev.tiller.raft.ProcessClaim;
 import dev.tiller.raft.RaftMessage;
 import dev.tiller.raft.RaftMessage.AppendRequest;
 import dev.tiller.raft.RaftMessage.AppendResponse;
+import dev.tiller.raft.RaftMessage.HistoryConflict;
 import dev.tiller.raft.RaftMessage.TimeoutNow;
 import dev.tiller.raft.RaftMessage.VoteRequest;
 import dev.tiller.raft.RaftMessage.VoteResponse;
+import dev.tiller.raft.SnapshotMetadata;
 import dev.tiller.raft.Verification;
 import dev.tiller.replication.fixture.Mutator;
 import dev.tiller.replication.format.PeerMessage;
@@ -39,7 +43,7 @@ class PeerFrameTest {
     SharedBuffer payload = SharedBuffer.allocate(Long.BYTES);
     payload.putLong(0, 42);
     List<Entry> entries = List.of(new Entry(2, 1, 1).withPayload(payload));
-    writer.addMessage(createMessage(new AppendRequest(1, 1, entries, 1, 0, 0)));
+    writer.addMessage(createMessage(new AppendRequest(1, 1, entries, 1, 0, 0, null)));
     payload.release();
 
     ShardMessage.Raft decoded = (ShardMessage.Raft) decodeWrittenFrame().messages().get(0);
@@ -65,7 +69,7 @@ class PeerFrameTest {
   ByteString encodeEveryType() {
     createMessages().forEach(writer::addMessage);
     Entry entry = new Entry(2, 1, 1).withPayload(SharedBuffer.wrap(new byte[8]));
-    writer.addMessage(createMessage(new AppendRequest(1, 1, List.of(entry), 1, 0, 0)));
+    writer.addMessage(createMessage(new AppendRequest(1, 1, List.of(entry), 1, 0, 0, null)));
     return takeWrittenFrame();
   }
 
@@ -85,12 +89,17 @@ class PeerFrameTest {
   }
 
   private static List<ShardMessage> createMessages() {
+    Barrier barrier = Barrier.newBuilder().setReplicaId(3).setProcessId(-9).setIndex(203).build();
+    SnapshotMetadata state =
+        SnapshotMetadata.newBuilder().setIndex(199).addBarriers(barrier).build();
     List<Entry> entries =
         List.of(
             new Entry(201, 4, 3),
-            new Entry(202, 5, 4).withMembership(Memberships.ofVoters(List.of(1, 2))));
+            new Entry(202, 5, 4).withMembership(Memberships.ofVoters(List.of(1, 2))),
+            new Entry(203, 5, 5).withBarrier(barrier));
     return List.of(
-        createMessage(new AppendRequest(200, 3, entries, 199, -7, 150)),
+        createMessage(new AppendRequest(200, 3, entries, 199, -7, 150, state)),
+        createMessage(new HistoryConflict()),
         createMessage(new AppendResponse(1, 2, 3, 4, 5)),
         new ShardMessage.Control(PeerMessage.newBuilder().setShardId(9).build()),
         createMessage(new VoteRequest(true, 1L << 40, 6)),
@@ -99,7 +108,9 @@ class PeerFrameTest {
   }
 
   private static ShardMessage createMessage(RaftMessage.Body body) {
-    return new ShardMessage.Raft(300, new RaftMessage(2, 8, -1, Verification.EMPTY, body));
+    return new ShardMessage.Raft(
+        300,
+        new RaftMessage(2, 8, -1, Verification.EMPTY, new ProcessClaim(-3, Long.MAX_VALUE), body));
   }
 
   private PeerFrame decodeWrittenFrame() {

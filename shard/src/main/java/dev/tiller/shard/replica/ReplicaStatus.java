@@ -57,6 +57,10 @@ public record ReplicaStatus(
     /** It restarted, and its disk may have been rolled back. */
     UNVERIFIED,
     /** It restarted without any state, or with a known loss. */
-    EMPTY
+    EMPTY,
+    /** Its log omits writes, and lacks the entries that replace them, so it cannot lead. */
+    INCOMPLETE,
+    /** It has committed entries that the leader lacks, so the leader does not serve. */
+    DIVERGED
   }
 }

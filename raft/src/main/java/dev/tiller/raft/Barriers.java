@@ -1,0 +1,93 @@
+package dev.tiller.raft;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The barrier entries of one log. Of those in its compacted part, it keeps the last for each
+ * replica ID, also for former members, whose processes can be added again.
+ */
+public final class Barriers {
+  private final Map<Integer, Barrier> baseBarriers = new TreeMap<>();
+  private final List<Barrier> loggedBarriers = new ArrayList<>();
+  private Map<Integer, Barrier> lastBarriers = new TreeMap<>();
+
+  Barriers() {}
+
+  /** Updates {@code state} with an applied barrier entry. */
+  public static void applyBarrier(SnapshotMetadata.Builder state, Barrier barrier) {
+    Map<Integer, Barrier> barriers = mapByReplica(state.getBarriersList());
+    barriers.put(barrier.getReplicaId(), barrier);
+    state.clearBarriers().addAllBarriers(barriers.values());
+  }
+
+  /** Returns the last barrier entry of a replica ID in {@code state}, or the default instance. */
+  static Barrier findBarrier(SnapshotMetadata state, int replicaId) {
+    return mapByReplica(state.getBarriersList())
+        .getOrDefault(replicaId, Barrier.getDefaultInstance());
+  }
+
+  /** Returns the last index up to {@code barrier} that names another process, or 0. */
+  static long findLastIndexOfOtherProcess(Barrier barrier, long processId) {
+    return barrier.getProcessId() == processId ? barrier.getPreviousIndex() : barrier.getIndex();
+  }
+
+  /** Returns whether the barrier entries show that two states belong to different logs. */
+  static boolean areConflicting(SnapshotMetadata earlier, SnapshotMetadata later) {
+    Map<Integer, Barrier> expected = mapByReplica(earlier.getBarriersList());
+    for (Barrier barrier : later.getBarriersList()) {
+      if (barrier.getIndex() > earlier.getIndex()) {
+        expected.put(barrier.getReplicaId(), barrier);
+      }
+    }
+    return !expected.equals(mapByReplica(later.getBarriersList()));
+  }
+
+  /** Returns the last barrier entry of a replica ID, committed or not, or the default instance. */
+  Barrier getLastBarrier(int replicaId) {
+    return lastBarriers.getOrDefault(replicaId, Barrier.getDefaultInstance());
+  }
+
+  /** Returns the last barrier entry up to {@code index} of each replica ID. */
+  Collection<Barrier> listBarriers(long index) {
+    return mapBarriers(index).values();
+  }
+
+  void addBarrier(Barrier barrier) {
+    loggedBarriers.add(barrier);
+    lastBarriers.put(barrier.getReplicaId(), barrier);
+  }
+
+  void truncateAfter(long index) {
+    if (loggedBarriers.removeIf(barrier -> barrier.getIndex() > index)) {
+      lastBarriers = mapBarriers(index);
+    }
+  }
+
+  /** Replaces the entries up to {@code index} by {@code barriers}. */
+  void setBase(long index, Collection<Barrier> barriers) {
+    baseBarriers.clear();
+    baseBarriers.putAll(mapByReplica(barriers));
+    loggedBarriers.removeIf(barrier -> barrier.getIndex() <= index);
+    lastBarriers = mapBarriers(Long.MAX_VALUE);
+  }
+
+  private Map<Integer, Barrier> mapBarriers(long index) {
+    Map<Integer, Barrier> barriers = new TreeMap<>(baseBarriers);
+    for (Barrier barrier : loggedBarriers) {
+      if (barrier.getIndex() <= index) {
+        barriers.put(barrier.getReplicaId(), barrier);
+      }
+    }
+    return barriers;
+  }
+
+  private static Map<Integer, Barrier> mapByReplica(Collection<Barrier> barriers) {
+    Map<Integer, Barrier> barriersByReplica = new TreeMap<>();
+    barriers.forEach(barrier -> barriersByReplica.put(barrier.getReplicaId(), barrier));
+    return barriersByReplica;
+  }
+}

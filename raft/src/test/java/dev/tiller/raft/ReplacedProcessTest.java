@@ -1,0 +1,109 @@
+package dev.tiller.raft;
+
+import static dev.tiller.raft.TestCluster.CONVERGENCE_MS;
+import static dev.tiller.raft.TestCluster.TICK_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Broker 3 is paused and replaced under its ID, and its first process then resumes. */
+class ReplacedProcessTest {
+  private final TestCluster cluster = TestCluster.startWithLeader(3);
+  private final TestReplica replaced = cluster.getReplica(3);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedProcessFormsNoMajority(boolean isBarrierCompacted) {
+    replaceProcess();
+    if (isBarrierCompacted) {
+      cluster.getReplica(2).writeCheckpoint(0);
+      cluster.getReplica(2).restart();
+      cluster.waitUntil(() -> cluster.getNode(2).isVerified());
+    }
+
+    cluster.reachesReplacedProcess = senderId -> senderId == 2;
+    cluster.dropFilter = envelope -> envelope.involves(1) && envelope.involves(2);
+    replaced.setPaused(false);
+    cluster.advanceTime(CONVERGENCE_MS);
+    cluster.commitEntry("y");
+
+    assertThat(cluster.waitForLeader().id).isEqualTo(1);
+    assertThat(cluster.getNode(2).getStatus().awaitedVoters())
+        .contains(new RaftStatus.AwaitedVoter(3, RaftStatus.WaitReason.UNVERIFIED));
+  }
+
+  @Test
+  void uncommittedBarrierEntryDoesNotRestoreTheVerificationOfTheReplacedProcess() {
+    replaceProcess();
+    cluster.transferLeadership(2);
+    cluster.reachesReplacedProcess = senderId -> senderId == 2;
+    cluster.advanceTime((cluster.settings.electionTicks() + 1L) * TICK_MS);
+    long lastIndex = cluster.getNode(2).getLastIndex();
+    cluster.dropFilter = Envelope::hasEntries;
+    replaced.setPaused(false);
+    cluster.waitUntil(() -> cluster.getNode(2).getLastIndex() > lastIndex);
+
+    cluster.dropFilter =
+        envelope -> envelope.involves(2) && (envelope.involves(1) || envelope.hasEntries());
+    cluster.advanceTime(CONVERGENCE_MS);
+    cluster.commitEntry("y");
+
+    assertThat(cluster.getNode(2).getRole()).isNotEqualTo(Role.LEADER);
+    assertThat(cluster.getNode(2).getLastIndex()).isEqualTo(lastIndex + 1);
+  }
+
+  @Test
+  void replacedProcessIsVerifiedAgainOnceItsReplacementHasStopped() {
+    replaceProcess();
+    cluster.getReplica(3).crash();
+
+    cluster.reachesReplacedProcess = senderId -> true;
+    replaced.setPaused(false);
+    cluster.advanceTime(CONVERGENCE_MS);
+    cluster.getReplica(1).crash();
+    cluster.commitEntry("y");
+
+    assertThat(replaced.getAppliedPayloads()).containsExactly("x", "y");
+  }
+
+  @Test
+  void delayedResponseOfTheReplacedProcessDoesNotEndTheVerificationOfItsReplacement() {
+    List<Envelope> messages = cluster.recordMessages();
+    cluster.advanceTime(TICK_MS);
+    Envelope response =
+        messages.stream().filter(envelope -> envelope.isOnLink(3, 1)).findFirst().orElseThrow();
+    replaceProcess();
+    cluster.getReplica(2).crash();
+
+    cluster.deliverMessage(response);
+    cluster.advanceTime(TICK_MS);
+
+    cluster.commitEntry("y");
+    assertThat(cluster.getReplica(3).getAppliedPayloads()).containsExactly("x", "y");
+  }
+
+  @Test
+  void vouchedProcessIsSupersededLikeAnyOther() {
+    cluster.getReplica(1).crash();
+    replaced.restart();
+    replaced.node.vouchForDisk();
+    cluster.commitEntry("w");
+    cluster.getReplica(1).restart();
+    cluster.waitUntil(() -> cluster.getNode(1).isVerified());
+    if (cluster.waitForLeader().id != 1) {
+      cluster.transferLeadership(1);
+    }
+
+    replacedProcessFormsNoMajority(false);
+  }
+
+  private void replaceProcess() {
+    replaced.setPaused(true);
+    cluster.replaceProcess(3, new TestDisk());
+    cluster.waitUntil(() -> cluster.getNode(3) != null && cluster.getNode(3).isVerified());
+    cluster.commitEntry("x");
+  }
+}

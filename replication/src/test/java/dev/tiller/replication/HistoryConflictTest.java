@@ -1,0 +1,91 @@
+package dev.tiller.replication;
+
+import static dev.tiller.replication.fixture.TestCluster.SHARD_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.replication.fixture.TestBroker;
+import dev.tiller.replication.fixture.TestBroker.Disk;
+import dev.tiller.replication.fixture.TestCluster;
+import dev.tiller.shard.Row;
+import dev.tiller.shard.replica.ReplicaStatus;
+import dev.tiller.shard.replica.ReplicaStatus.AwaitedBroker;
+import dev.tiller.shard.replica.ReplicaStatus.WaitReason;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two brokers are restored from backups and vouched for, and then the intact third returns. */
+class HistoryConflictTest {
+  /** Many election timeouts. */
+  private static final int OBSERVATION_MS = 10_000;
+
+  private final TestCluster cluster = new TestCluster(1, 3, 3);
+  private final List<TestBroker> restored = cluster.listBrokers().subList(0, 2);
+  private final TestBroker intact = cluster.getBroker(3);
+  private final List<Disk> backups =
+      restored.stream().map(broker -> broker.disk.copyDurableState()).toList();
+
+  /** With 200 writes, the new log is longer than the lost one, and has the same terms. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void shardWaitsAndTheIntactReplicaCanStillRestoreIt(int newWriteCount) {
+    loseCommittedEntries(newWriteCount);
+    List<Row> intactRows = intact.disk.store().listRows();
+
+    intact.start();
+    cluster.advanceMs(OBSERVATION_MS);
+
+    assertThat(cluster.findLeader(SHARD_ID)).isNull();
+    List<ReplicaStatus> statuses =
+        cluster.listBrokers().stream().flatMap(broker -> broker.listReplicas().stream()).toList();
+    assertThat(statuses).noneMatch(status -> status.role() == ReplicaStatus.Role.LEADER);
+    assertThat(statuses)
+        .flatExtracting(ReplicaStatus::awaitedBrokers)
+        .contains(new AwaitedBroker(3, WaitReason.DIVERGED));
+    assertThat(intact.disk.store().listRows()).isEqualTo(intactRows);
+
+    restoreBackups();
+    cluster.assertStoresConverge();
+  }
+
+  @Test
+  void shardResumesOnceTheIntactReplicaIsErased() {
+    loseCommittedEntries(0);
+    intact.start();
+    cluster.waitUntil(() -> cluster.findLeader(SHARD_ID) == null);
+
+    intact.crash();
+    intact.disk = Disk.createEmpty();
+    intact.start();
+
+    cluster.awaitLeader(SHARD_ID);
+    cluster.waitUntil(() -> intact.listReplicas().get(0).verified());
+  }
+
+  private void loseCommittedEntries(int newWriteCount) {
+    cluster.listBrokers().forEach(TestBroker::restart);
+    cluster.assertStoresConverge();
+    intact.crash();
+    restoreBackups();
+    for (TestBroker broker : restored) {
+      assertThat(cluster.await(broker.getManager().vouchForReplica(SHARD_ID))).isTrue();
+    }
+    cluster.awaitLeader(SHARD_ID);
+    for (int index = 0; index < newWriteCount; index++) {
+      CompletableFuture<Integer> count = new CompletableFuture<>();
+      cluster.awaitService(SHARD_ID).incrementCounter(0, count::complete);
+      cluster.await(count);
+    }
+    cluster.awaitCheckpoints();
+  }
+
+  private void restoreBackups() {
+    restored.forEach(TestBroker::crash);
+    for (TestBroker broker : restored) {
+      broker.disk = backups.get(broker.id - 1).copyDurableState();
+      broker.start();
+    }
+  }
+}
