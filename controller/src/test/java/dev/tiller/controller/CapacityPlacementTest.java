@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CapacityPlacementTest {
   private static final int OPERATIONS_PER_BROKER = 12_000;
@@ -148,7 +149,20 @@ class CapacityPlacementTest {
 
   @Test
   void slowMachinesLeadLessAndThePlacementSettles() {
+    verifyPlacementSettles(0.1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "leaderships keep moving at this noise",
+      withExceptions = AssertionError.class)
+  void placementSettlesUnderStrongNoise() {
+    verifyPlacementSettles(0.15);
+  }
+
+  private static void verifyPlacementSettles(double noiseFraction) {
     FakeCluster cluster = startLoadedCluster(15);
+    cluster.brokers.forEach(broker -> broker.machine.noiseFraction = noiseFraction);
     cluster.brokers.forEach(
         broker ->
             broker.machine.maxOperationsPerS =
@@ -158,7 +172,7 @@ class CapacityPlacementTest {
 
     cluster.loop.advanceMs(60_000);
 
-    assertThat(cluster.computeMaxUtilization()).isLessThan(1);
+    assertThat(cluster.computeMaxUtilization()).isLessThan(0.95);
     assertThat(countActionsDuring(cluster, 120_000)).isLessThan(5);
   }
 

@@ -14,6 +14,9 @@ final class FakeMachine {
   private static final double BACKLOG_UTILIZATION = 0.9;
   private static final double MAX_UTILIZATION = 0.99;
 
+  /** By how much a sample of the utilization differs from its mean, at most. */
+  double noiseFraction = 0.1;
+
   /** The load that occupies the machine fully. */
   double maxOperationsPerS = Double.POSITIVE_INFINITY;
 
@@ -32,7 +35,11 @@ final class FakeMachine {
   List<LoopTimes> advanceLoopTimes(long nowMs, double operationsPerS, RandomGenerator random) {
     utilization = operationsPerS / maxOperationsPerS;
     double noisyUtilization =
-        utilization == 0 ? 0 : Math.min(MAX_UTILIZATION, utilization * random.nextDouble(0.9, 1.1));
+        utilization == 0
+            ? 0
+            : Math.min(
+                MAX_UTILIZATION,
+                utilization * random.nextDouble(1 - noiseFraction, 1 + noiseFraction));
     List<LoopTimes> totals = new ArrayList<>();
     for (int index = 0; index < LOOP_COUNT; index++) {
       double sample = index == saturatedLoopIndex ? MAX_UTILIZATION : noisyUtilization;

@@ -61,7 +61,8 @@ class BacklogOrderTest {
     runSteps(4 * BACKLOG_STEPS);
 
     // A cycle after a jump loads keys in key order, so a key can wait for two cycles.
-    drainAndCheckWaits(BACKLOG_MS * 5 / 2);
+    boolean jumpsBackBeyondMemory = maxReadyKeys == 100 && firstJumpMs < 0;
+    drainAndCheckWaits(jumpsBackBeyondMemory ? BACKLOG_MS * 5 / 2 : BACKLOG_MS * 2);
   }
 
   @Test
