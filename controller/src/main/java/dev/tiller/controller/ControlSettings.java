@@ -10,6 +10,8 @@ package dev.tiller.controller;
  * @param metadataPageSize the most metadata records in one response
  * @param maxTombstoneCount a broker that missed more deletions than this fetches all metadata again
  * @param maxQueueCount further queues are refused
+ * @param maxMetadataBytes queues and tokens that would need more heap on the controller's leader
+ *     are refused
  */
 public record ControlSettings(
     int heartbeatIntervalMs,
@@ -18,10 +20,19 @@ public record ControlSettings(
     int metadataPageSize,
     int maxTombstoneCount,
     int maxQueueCount,
+    long maxMetadataBytes,
     PlannerSettings planner) {
   /** The production settings. */
   public static final ControlSettings DEFAULT =
-      new ControlSettings(500, 3000, 5000, 4096, 10_000, 250_000, PlannerSettings.DEFAULT);
+      new ControlSettings(
+          500,
+          3000,
+          5000,
+          4096,
+          10_000,
+          250_000,
+          Math.max(128L << 20, Runtime.getRuntime().maxMemory() / 8),
+          PlannerSettings.DEFAULT);
 
   /** Checks the relationships between the settings. */
   public ControlSettings {

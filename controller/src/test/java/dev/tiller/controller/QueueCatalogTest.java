@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 
 class QueueCatalogTest {
   private static final ControlSettings SMALL_BOUNDS =
-      new ControlSettings(500, 3000, 5000, 2, 2, 20, PlannerSettings.DEFAULT);
+      new ControlSettings(500, 3000, 5000, 2, 2, 20, Long.MAX_VALUE, PlannerSettings.DEFAULT);
   private static final Principal BILLING_ADMIN =
       new TestPrincipal("billing", false, (right, queue) -> queue.startsWith("billing"));
 

@@ -42,6 +42,11 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterMetadata implements Catalog {
   private static final int DEFAULT_CONTROLLER_REPLICA_COUNT = 5;
 
+  /** The objects and index entries of one parsed record, without its text. */
+  private static final int RECORD_OBJECT_BYTES = 560;
+
+  private static final int GRANT_OBJECT_BYTES = 100;
+
   private final NavigableMap<Long, MetadataRecord> recordsByVersion = new TreeMap<>();
   private final Map<RowKey, MetadataRecord> recordsByKey = new HashMap<>();
   private final NavigableMap<Long, MetadataRecord> tombstones = new TreeMap<>();
@@ -59,6 +64,7 @@ public final class ClusterMetadata implements Catalog {
   private volatile ClusterRecord cluster = ClusterRecord.getDefaultInstance();
   private volatile long version;
   private volatile long minFencingToken;
+  private long heapBytes;
 
   /** Creates a copy from all records of another, in order of version. */
   public static ClusterMetadata fromRecords(List<MetadataRecord> records) {
@@ -119,6 +125,23 @@ public final class ClusterMetadata implements Catalog {
   /** Returns all records in order of version. */
   public List<MetadataRecord> listRecords() {
     return List.copyOf(recordsByVersion.values());
+  }
+
+  /** Returns the sum of {@link #estimateHeapBytes} over all records. */
+  public long getHeapBytes() {
+    return heapBytes;
+  }
+
+  /**
+   * Returns the heap that a record takes on the controller's leader, which has two parsed copies
+   * and, while it saves its cache, two encoded ones. Tombstones have a limit of their own.
+   */
+  public static long estimateHeapBytes(MetadataRecord record) {
+    int grantCount = record.getToken().getEntry().getGrantsCount();
+    return record.getDeleted()
+        ? 0
+        : 2L * (RECORD_OBJECT_BYTES + GRANT_OBJECT_BYTES * grantCount)
+            + 4L * record.getSerializedSize();
   }
 
   /** Returns the highest version of any record, or 0 for an empty copy. */
@@ -282,7 +305,9 @@ public final class ClusterMetadata implements Catalog {
     MetadataRecord previous = recordsByKey.put(RecordKeys.getKey(record), record);
     if (previous != null) {
       recordsByVersion.remove(previous.getVersion());
+      heapBytes -= estimateHeapBytes(previous);
     }
+    heapBytes += estimateHeapBytes(record);
     recordsByVersion.put(record.getVersion(), record);
     if (!record.getDeleted()) {
       addToIndexes(record);
@@ -295,7 +320,9 @@ public final class ClusterMetadata implements Catalog {
   }
 
   private void removeRecord(MetadataRecord record) {
-    recordsByKey.remove(RecordKeys.getKey(record), record);
+    if (recordsByKey.remove(RecordKeys.getKey(record), record)) {
+      heapBytes -= estimateHeapBytes(record);
+    }
     recordsByVersion.remove(record.getVersion());
     removeFromIndexes(record);
   }

@@ -2,6 +2,7 @@ package dev.tiller.controller.service;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.controller.ControlSettings;
+import dev.tiller.controller.RefusalException;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.metadata.MetadataUpdate;
 import dev.tiller.controller.metadata.RecordKeys;
@@ -12,6 +13,7 @@ import dev.tiller.controller.wire.QueueRecord;
 import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.controller.wire.TokenRecord;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
@@ -69,11 +71,11 @@ final class MetadataStore {
   }
 
   void putQueue(QueueRecord queue) {
-    writeRecord(MetadataRecord.newBuilder().setQueue(queue));
+    writeWithinLimit(MetadataRecord.newBuilder().setQueue(queue));
   }
 
   void putToken(TokenRecord token) {
-    writeRecord(MetadataRecord.newBuilder().setToken(token));
+    writeWithinLimit(MetadataRecord.newBuilder().setToken(token));
   }
 
   /** Replaces a record by a tombstone, and discards the oldest tombstone beyond the bound. */
@@ -84,6 +86,19 @@ final class MetadataStore {
       rows.delete(RecordKeys.getKey(oldest));
       putCluster(metadata.getCluster().toBuilder().setTombstoneHorizon(oldest.getVersion()));
     }
+  }
+
+  /** Refuses only a new record, so that a cluster above the limit can still be administered. */
+  private void writeWithinLimit(MetadataRecord.Builder builder) {
+    MetadataRecord record = builder.build();
+    long newBytes = metadata.getHeapBytes() + ClusterMetadata.estimateHeapBytes(record);
+    if (newBytes > settings.maxMetadataBytes() && !metadata.containsKeyOf(record)) {
+      throw new RefusalException(
+          FailureCode.QUOTA_EXCEEDED,
+          "the cluster's metadata would need %d bytes of heap but control.max-metadata-bytes is %d; delete queues or tokens, or give every broker more heap"
+              .formatted(newBytes, settings.maxMetadataBytes()));
+    }
+    writeRecord(builder);
   }
 
   private void writeRecord(MetadataRecord.Builder builder) {
