@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.tiller.controller.agent.AgentConfiguration;
 import dev.tiller.controller.agent.AgentEnvironment;
 import dev.tiller.controller.agent.ControlAgent;
+import dev.tiller.controller.wire.InternalRequest;
 import dev.tiller.protocol.routing.RouterSettings;
 import dev.tiller.protocol.wire.AgentRequest;
 import dev.tiller.protocol.wire.BrokerReport;
@@ -17,6 +18,7 @@ import dev.tiller.protocol.wire.InitCluster;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.ShardReport;
+import dev.tiller.shard.Call;
 import dev.tiller.testsupport.TestPrincipal;
 import java.util.ArrayList;
 import java.util.List;
@@ -132,6 +134,31 @@ class BootstrapTest {
     Request.Builder request =
         Request.newBuilder().setAgent(FakeCluster.createInitRequest(cluster.brokers, 3));
     cluster.brokers.forEach(broker -> cluster.startCall(broker, request, TestPrincipal.ADMIN));
+    cluster.loop.advanceMs(1000);
+
+    String clusterId = getClusterId(cluster.initialize(cluster.brokers, 3));
+    assertThat(cluster.brokers).allMatch(broker -> broker.agent.getClusterId().equals(clusterId));
+  }
+
+  @Test
+  void concurrentInitsWithDifferentOrdersFormOneCluster() {
+    cluster.addBrokers(3);
+    FakeBroker second = cluster.brokers.get(1);
+    List<FakeBroker> swapped = List.of(second, cluster.brokers.get(0), cluster.brokers.get(2));
+    List<Call> delayedCalls = new ArrayList<>();
+    cluster.interceptor =
+        call ->
+            delayedCalls.isEmpty()
+                && parseInternalRequest(call).hasPrepareBootstrap()
+                && delayedCalls.add(call);
+    cluster.startCall(
+        second,
+        Request.newBuilder().setAgent(FakeCluster.createInitRequest(swapped, 3)),
+        TestPrincipal.ADMIN);
+    cluster.loop.runUntilIdle();
+    interceptOrders(1);
+
+    second.onCall(delayedCalls.get(0));
     cluster.loop.advanceMs(1000);
 
     String clusterId = getClusterId(cluster.initialize(cluster.brokers, 3));
@@ -256,13 +283,10 @@ class BootstrapTest {
   private List<Request> interceptOrders(int deliveredCount) {
     List<Request> orders = new ArrayList<>();
     cluster.interceptor =
-        call -> {
-          ByteString internal = call.getRequest().getAgent().getInternal();
-          return RequestChecks.parseInternalRequest(TestPrincipal.BROKER, internal)
-                  .hasBootstrapOrder()
-              && orders.add(call.getRequest())
-              && orders.size() > deliveredCount;
-        };
+        call ->
+            parseInternalRequest(call).hasBootstrapOrder()
+                && orders.add(call.getRequest())
+                && orders.size() > deliveredCount;
     cluster.startCall(
         cluster.brokers.get(0),
         Request.newBuilder().setAgent(FakeCluster.createInitRequest(cluster.brokers, 3)),
@@ -270,6 +294,11 @@ class BootstrapTest {
     cluster.loop.runUntilIdle();
     cluster.interceptor = call -> false;
     return orders.subList(deliveredCount, orders.size());
+  }
+
+  private static InternalRequest parseInternalRequest(Call call) {
+    ByteString internal = call.getRequest().getAgent().getInternal();
+    return RequestChecks.parseInternalRequest(TestPrincipal.BROKER, internal);
   }
 
   private FakeBroker restartEmpty(int brokerId) {

@@ -157,12 +157,16 @@ final class ClusterInitialization {
     }
   }
 
-  /** The first broker accepts only one of several concurrent attempts, so it is asked alone. */
+  /**
+   * A broker accepts only one of several concurrent attempts, so the one with the lowest address,
+   * which does not depend on the order of the list, is asked alone first.
+   */
   private void sendOrders(ClusterMetadata metadata) {
-    List<String> otherAddresses = addresses.subList(1, addresses.size());
+    List<String> sortedAddresses = addresses.stream().sorted().toList();
+    List<String> otherAddresses = sortedAddresses.subList(1, addresses.size());
     sendOrder(
         metadata,
-        addresses.get(0),
+        sortedAddresses.get(0),
         () -> otherAddresses.forEach(address -> sendOrder(metadata, address, () -> {})));
   }
 
