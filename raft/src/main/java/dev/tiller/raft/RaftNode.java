@@ -291,11 +291,11 @@ public final class RaftNode {
 
   /**
    * Marks this replica verified because an operator states that its disk lost nothing. A false
-   * statement can lose committed entries. Returns false, and changes nothing, if the replica has no
-   * state or is known to have lost some.
+   * statement can lose committed entries. Returns false, and changes nothing, if the replica is
+   * {@code EMPTY}. One that waits for a snapshot honours its votes and acknowledgements.
    */
   public boolean vouchForDisk() {
-    if (local.getVerification() == Verification.EMPTY || getMembership().getVotersCount() == 0) {
+    if (local.getVerification() == Verification.EMPTY) {
       return false;
     }
     local.trustDisk(ProcessClaim.VOUCHED);

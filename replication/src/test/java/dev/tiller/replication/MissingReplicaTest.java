@@ -176,6 +176,23 @@ class MissingReplicaTest {
     assertThat(third.listReplicas()).extracting(ReplicaStatus::shardId).containsExactly(CHILD_ID);
   }
 
+  @Test
+  void vouchResumesAShardWhoseRestartedReplicaWasReceivingASnapshot() {
+    cluster.assertStoresConverge();
+    third.crash();
+    cluster.incrementCounters(4);
+    cluster.awaitCheckpoints();
+    third.start();
+    cluster.waitUntil(() -> third.host.listRoutes().size() == 1);
+    cluster.waitUntil(() -> third.host.listRoutes().isEmpty());
+    first.crash();
+    assertShardWaits(SHARD_ID);
+
+    assertThat(cluster.await(third.getManager().vouchForReplica(SHARD_ID))).isTrue();
+
+    cluster.assertStoresConverge();
+  }
+
   private void assertFormerMembersElectNoLeader(int shardId) {
     cluster.getBroker(4).crash();
     cluster.getBroker(5).crash();

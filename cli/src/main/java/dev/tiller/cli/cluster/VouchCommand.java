@@ -47,11 +47,7 @@ public final class VouchCommand extends DestructiveCommand {
   @Override
   protected void runCommand(TillerClient client) {
     AdminClient admin = client.getAdminClient();
-    BrokerDescription description = admin.describeBroker(resolveAddress(admin)).join();
-    // A vote request makes an emptied broker create a stateless replica, which has no membership.
-    if (description.replicas().stream().allMatch(replica -> replica.replicaIds().isEmpty())) {
-      throw new IllegalStateException("broker " + broker + " holds no replica to vouch for");
-    }
+    BrokerDescription description = describeRequestedBroker(admin);
     List<Integer> unverifiedIds =
         description.replicas().stream()
             .filter(replica -> !replica.verified())
@@ -64,6 +60,11 @@ public final class VouchCommand extends DestructiveCommand {
           "If the disk of broker %d has lost writes, shards %s can lose saved messages."
               .formatted(description.brokerId(), unverifiedIds));
       vouchedIds = admin.vouchForDisk(description, unverifiedIds).join();
+    }
+    // A vote request makes an emptied broker create a stateless replica, which has no membership.
+    if (vouchedIds.isEmpty()
+        && description.replicas().stream().allMatch(replica -> replica.replicaIds().isEmpty())) {
+      throw new IllegalStateException("broker " + broker + " holds no replica to vouch for");
     }
     String outcome =
         vouchedIds.isEmpty()
@@ -103,10 +104,10 @@ public final class VouchCommand extends DestructiveCommand {
     return shardIds.isEmpty() || shardIds.contains(replica.shardId());
   }
 
-  private String resolveAddress(AdminClient admin) {
+  BrokerDescription describeRequestedBroker(AdminClient admin) {
     if (!broker.matches("[0-9]{1,9}")) {
       Addresses.parse(broker);
-      return broker;
+      return admin.describeBroker(broker).join();
     }
     Map<Integer, String> addresses = admin.getBrokerAddresses().join();
     String address = addresses.get(Integer.parseInt(broker));
@@ -114,6 +115,12 @@ public final class VouchCommand extends DestructiveCommand {
       throw new TillerException(
           ErrorCode.NOT_FOUND, "broker " + broker + " is not among " + addresses.keySet());
     }
-    return address;
+    BrokerDescription description = admin.describeBroker(address).join();
+    if (description.brokerId() != Integer.parseInt(broker)) {
+      throw new IllegalStateException(
+          "the address %s of broker %s leads to broker %d"
+              .formatted(address, broker, description.brokerId()));
+    }
+    return description;
   }
 }
