@@ -42,7 +42,7 @@ final class TestCluster {
   /** Selects the senders whose messages go to the process that {@link #replaceProcess} replaced. */
   IntPredicate reachesReplacedProcess = senderId -> false;
 
-  /** Null unless two processes have one ID. */
+  /** The process that {@link #replaceProcess} replaced, or null. */
   TestReplica replacedProcess;
 
   private final List<TestReplica> replicas = new ArrayList<>();
@@ -118,7 +118,7 @@ final class TestCluster {
     if (replacedProcess != null) {
       replicas.remove(replacedProcess);
       replacedProcess.crash();
-      replacedProcess = null;
+      reachesReplacedProcess = senderId -> false;
     }
   }
 
