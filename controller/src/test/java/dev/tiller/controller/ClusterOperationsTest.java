@@ -22,10 +22,13 @@ import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.protocol.wire.SplitShard;
 import dev.tiller.protocol.wire.TransferLeader;
 import dev.tiller.protocol.wire.VouchForDisk;
+import dev.tiller.shard.replica.ReplicaStatus.AwaitedBroker;
+import dev.tiller.shard.replica.ReplicaStatus.WaitReason;
 import dev.tiller.shard.replica.SplitPoint;
 import dev.tiller.testsupport.TestPrincipal;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -272,6 +275,31 @@ class ClusterOperationsTest {
   }
 
   @Test
+  void targetOfAMoveIsUnsafeToStopWhileAVoterIsDown() {
+    disableBalancing();
+    cluster.movesPaused = true;
+    cluster.executeRequest(createMoveRequest(10, 4, 1));
+    cluster.loop.advanceMs(2000);
+    assertThat(checkSafeToStop(1)).isEmpty();
+
+    cluster.getBroker(4).killProcess();
+    cluster.loop.advanceMs(5000);
+
+    assertThat(checkSafeToStop(1).orElseThrow()).contains("shard 10", "broker 4 is unreachable");
+  }
+
+  @Test
+  void statusSaysThatARestartedReplicaIsIncomplete() {
+    cluster.getBroker(4).killProcess();
+    cluster.getBroker(5).killProcess();
+    cluster.getBroker(6).unverifiedShardIds.add(10);
+    cluster.shards.get(10).awaitedBrokers = List.of(new AwaitedBroker(6, WaitReason.INCOMPLETE));
+    cluster.loop.advanceMs(5000);
+
+    assertThat(getShard(10).getReason()).contains("broker 6 lacks the last entries");
+  }
+
+  @Test
   void vouchingAppliesToOneIncarnationOnly() {
     FakeBroker broker = cluster.getBroker(6);
     AgentRequest.Builder staleRequest = createVouchRequest(broker);
@@ -300,6 +328,14 @@ class ClusterOperationsTest {
 
     cluster.loop.advanceMs(20_000);
     assertThat(cluster.shards.values()).noneMatch(shard -> shard.leaderId == 1);
+  }
+
+  private Optional<String> checkSafeToStop(int brokerId) {
+    CompletableFuture<Optional<String>> result =
+        cluster.getBroker(brokerId).agent.getProbes().checkSafeToStop();
+    cluster.loop.advanceMs(cluster.settings.brokerTimeoutMs());
+    assertThat(result).isDone();
+    return result.join();
   }
 
   private AgentRequest.Builder createVouchRequest(FakeBroker broker) {

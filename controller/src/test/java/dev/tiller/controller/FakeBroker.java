@@ -177,7 +177,7 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
         leading
             ? shard.voterIds.stream().filter(id -> !cluster.isUsable(shard, id)).toList()
             : List.of(),
-        List.of(),
+        shard.awaitedBrokers,
         leading ? shard.countOperations(cluster.loop.getMonotonicMs(), cluster.random) : 0,
         shard.waitingSendCount,
         shard.storedBytes);

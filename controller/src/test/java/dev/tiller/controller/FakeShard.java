@@ -3,6 +3,7 @@ package dev.tiller.controller;
 import com.google.protobuf.ByteString;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.replica.ReplicaStatus.AwaitedBroker;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -27,6 +28,7 @@ final class FakeShard {
   double burstFactor = 1;
 
   boolean movedUrgently;
+  List<AwaitedBroker> awaitedBrokers = List.of();
   long waitingSendCount;
   long storedBytes;
   private double operationCount;

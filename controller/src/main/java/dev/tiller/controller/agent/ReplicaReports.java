@@ -36,6 +36,13 @@ final class ReplicaReports {
                 .filter(awaited -> awaited.reason() == ReplicaStatus.WaitReason.EMPTY)
                 .map(ReplicaStatus.AwaitedBroker::brokerId)
                 .toList())
+        .setDataMissing(
+            status.awaitedBrokers().stream()
+                .map(ReplicaStatus.AwaitedBroker::reason)
+                .anyMatch(
+                    reason ->
+                        reason == ReplicaStatus.WaitReason.INCOMPLETE
+                            || reason == ReplicaStatus.WaitReason.DIVERGED))
         .setOperationCount(status.operationCount())
         .setWaitingSendCount(status.waitingSendCount())
         .setStoredBytes(status.approximateBytes())

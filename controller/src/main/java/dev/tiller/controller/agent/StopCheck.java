@@ -1,5 +1,6 @@
 package dev.tiller.controller.agent;
 
+import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.wire.BrokerRecord;
 import dev.tiller.controller.wire.InternalRequest;
 import dev.tiller.controller.wire.ListReplicas;
@@ -32,6 +33,9 @@ final class StopCheck {
 
   private List<ShardRoute> routes = List.of();
 
+  /** The shards that this broker is joining, with the voters that its promotion gives them. */
+  private List<ShardRoute> joinedRoutes = List.of();
+
   /** {@code callback} receives the reason that a shard would be unavailable, if there is one. */
   StopCheck(AgentContext context, Consumer<Optional<String>> callback) {
     this.context = context;
@@ -47,10 +51,22 @@ final class StopCheck {
                 context.metadata().getShards().stream().map(ShardRecord::getRoute))
             .filter(route -> route.getReplicaIdsList().contains(brokerId))
             .toList();
-    routes.forEach(route -> pendingPeerIds.addAll(route.getReplicaIdsList()));
+    // A leader can promote a learner that has just stopped.
+    joinedRoutes =
+        context.metadata().getShards().stream()
+            .filter(shard -> ClusterMetadata.listMembers(shard).contains(brokerId))
+            .map(ShardRecord::getRoute)
+            .filter(route -> !route.getReplicaIdsList().contains(brokerId))
+            .map(route -> route.toBuilder().addReplicaIds(brokerId).build())
+            .toList();
+    streamAllRoutes().forEach(route -> pendingPeerIds.addAll(route.getReplicaIdsList()));
     pendingPeerIds.add(brokerId);
     onReports(brokerId, localReports);
     List.copyOf(pendingPeerIds).forEach(this::requestReports);
+  }
+
+  private Stream<ShardRoute> streamAllRoutes() {
+    return Stream.concat(routes.stream(), joinedRoutes.stream());
   }
 
   private void requestReports(int peerId) {
@@ -80,7 +96,7 @@ final class StopCheck {
     if (pendingPeerIds.isEmpty()) {
       callback.accept(
           Stream.concat(
-                  routes.stream().map(this::checkQuorum),
+                  streamAllRoutes().map(this::checkQuorum),
                   routes.stream().map(this::checkOwnReplica))
               .flatMap(Optional::stream)
               .findFirst());

@@ -152,7 +152,9 @@ final class ClusterReporter {
     for (int brokerId : route.getReplicaIdsList()) {
       describeFault(brokerId, route.getShardId()).ifPresent(faults::add);
       ReplicaReport report = observer.findReport(brokerId, route.getShardId());
-      if (report != null && report.getVerified() && !report.getWaitReason().isEmpty()) {
+      if (report != null
+          && (report.getVerified() || report.getDataMissing())
+          && !report.getWaitReason().isEmpty()) {
         // This shows a partition between replicas that can all reach the controller.
         waitReasons.add("broker %d reports that %s".formatted(brokerId, report.getWaitReason()));
       }
