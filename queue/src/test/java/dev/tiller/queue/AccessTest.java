@@ -34,6 +34,21 @@ class AccessTest {
       new TestPrincipal("admin", false, (right, queue) -> rights.contains(right));
 
   @Test
+  void refusedSubscriptionListsEveryDeniedQueue() {
+    Principal principal =
+        new TestPrincipal("partial", false, (right, queue) -> queue.equals("dispatch"));
+    Subscribe.Builder request =
+        Subscribe.newBuilder()
+            .addAllQueueIds(List.of(TestCluster.AUDIT, DISPATCH, TestCluster.BILLING));
+
+    RecordingCall call = new TestWorker(cluster, request, principal).getSubscription();
+
+    assertDenied(call);
+    assertThat(call.getFinalResponse().getFailure().getDeniedQueueIdsList())
+        .containsExactly(TestCluster.AUDIT, TestCluster.BILLING);
+  }
+
+  @Test
   void sendNeedsTheSendRightAndItsOwnSession() {
     TestProducer producer = cluster.openProducer("relay");
     SessionId id = producer.getOpened().getSession();

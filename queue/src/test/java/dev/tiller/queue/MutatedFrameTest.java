@@ -89,7 +89,7 @@ class MutatedFrameTest {
         writer -> {
           FrameItems.writeRequest(writer, 1, 1, PackedForms.packSend(send));
           FrameItems.writeRequest(writer, 2, 1, PackedForms.packCommit(commit));
-          FrameItems.writeRequest(writer, 0, 1, new SubscriptionUpdate(1, 1, 1, 1, false));
+          FrameItems.writeRequest(writer, 0, 1, new SubscriptionUpdate(1, 0, 1, 1, 1, false));
           FrameItems.writeRequest(writer, 3, 1, cluster.readState(AUDIT, key).getRecordedBody());
         });
   }

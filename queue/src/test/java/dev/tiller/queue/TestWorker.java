@@ -69,7 +69,7 @@ final class TestWorker {
 
   void updateSubscription(UpdateSubscription.Builder update) {
     for (TestShard shard : cluster.shards) {
-      update.setWorkerId(request.getWorkerId());
+      update.setWorkerId(request.getWorkerId()).setSequence(request.getSequence());
       cluster.submitRequest(shard.range.start(), PackedForms.packUpdate(update), principal);
     }
   }

@@ -4,10 +4,12 @@ import static dev.tiller.queue.TestCluster.AUDIT;
 import static dev.tiller.queue.TestCluster.DISPATCH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.protocol.packed.SubscriptionUpdate;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.shard.Principal;
 import dev.tiller.testsupport.TestPrincipal;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +50,18 @@ class WorkerIdentityTest {
 
     assertThat(worker.drainMessages()).containsExactly("dispatched");
     assertThat(foreignWorker.drainMessages()).containsExactly("audited");
+  }
+
+  @Test
+  void updateOfAnEarlierSubscriptionChangesNothing() {
+    worker.reconnect();
+    for (boolean cancel : List.of(false, true)) {
+      cluster.submitRequest(0, new SubscriptionUpdate(1, 0, 5, 0, 0, cancel), TestPrincipal.ADMIN);
+    }
+
+    cluster.sendToKeys(DISPATCH, "k", 3, 0);
+
+    assertThat(worker.takeGrants()).hasSize(1);
   }
 
   private TestWorker subscribeWithSameId() {

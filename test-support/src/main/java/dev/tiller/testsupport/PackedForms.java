@@ -54,6 +54,7 @@ public final class PackedForms {
   public static SubscriptionUpdate packUpdate(UpdateSubscriptionOrBuilder update) {
     return new SubscriptionUpdate(
         update.getWorkerId(),
+        update.getSequence(),
         update.getAddedCredit(),
         update.getRecalledCredit(),
         update.getMaxRunLength(),
@@ -94,6 +95,7 @@ public final class PackedForms {
     SubscriptionUpdate update = (SubscriptionUpdate) call.getBody();
     return UpdateSubscription.newBuilder()
         .setWorkerId(update.workerId())
+        .setSequence(update.sequence())
         .setAddedCredit(update.addedCredit())
         .setRecalledCredit(update.recalledCredit())
         .setMaxRunLength(update.maxRunLength())

@@ -195,7 +195,7 @@ public final class LeaderWarmup {
     SharedBuffer key = grant.lease().key();
     List<MessageView> outputs =
         queueId == FIRST_QUEUE_ID ? createMessages(LAST_QUEUE_ID, key) : List.of();
-    sendRequest(queueId, new SubscriptionUpdate(1, 1, 0, 0, false), response -> {});
+    sendRequest(queueId, new SubscriptionUpdate(1, 0, 1, 0, 0, false), response -> {});
     sendRequest(
         queueId,
         new CommitView(outputs, grant.lease(), 0, 1, false, false, key),

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class RequestIdsTest {
   @Test
   void refusedFrameYieldsEveryIdAndKeepsItsCreditUpdates() {
-    RequestBody update = new SubscriptionUpdate(1, 5, 0, 0, false);
+    RequestBody update = new SubscriptionUpdate(1, 0, 5, 0, 0, false);
     RequestBody send =
         PackedForms.packSend(Send.newBuilder().addMessages(OutgoingMessage.getDefaultInstance()));
     ByteString frame =

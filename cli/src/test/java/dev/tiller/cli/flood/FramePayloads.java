@@ -209,7 +209,7 @@ final class FramePayloads {
     Request.Builder watch = createRequest(routeKey);
     watch.getWatchLeaderBuilder().setLeaderId(Leaders.awaitLedShard(client, routeKey).leaderId());
     addFrame(watch, REQUESTS_PER_FRAME);
-    SubscriptionUpdate update = new SubscriptionUpdate(0, 0, 0, 0, false);
+    SubscriptionUpdate update = new SubscriptionUpdate(0, 0, 0, 0, 0, false);
     addPackedFrame(routeKey, update, REQUESTS_PER_FRAME);
     addPackedFrame(routeKey, new ForwardedRequest(1, update), REQUESTS_PER_FRAME);
   }

@@ -6,6 +6,7 @@ import dev.tiller.transport.buffer.BufferWriter;
 /**
  * Changes a subscription. It has no response of its own.
  *
+ * @param sequence that of the subscription. A delayed update must not change a later one.
  * @param recalledCredit asks for up to this much unused credit back, which {@link
  *     SubscriptionStatus#returnedCredit} answers
  * @param maxRunLength 0 leaves it unchanged
@@ -13,11 +14,17 @@ import dev.tiller.transport.buffer.BufferWriter;
  *     valid.
  */
 public record SubscriptionUpdate(
-    long workerId, int addedCredit, int recalledCredit, int maxRunLength, boolean cancel)
+    long workerId,
+    int sequence,
+    int addedCredit,
+    int recalledCredit,
+    int maxRunLength,
+    boolean cancel)
     implements RequestBody {
   static SubscriptionUpdate readFrom(BufferReader reader) {
     return new SubscriptionUpdate(
         reader.readLong(),
+        reader.readInt(),
         reader.readInt(),
         reader.readInt(),
         reader.readInt(),
@@ -31,12 +38,13 @@ public record SubscriptionUpdate(
 
   @Override
   public long getSizeBytes() {
-    return Long.BYTES + 3 * Integer.BYTES + 1;
+    return Long.BYTES + 4 * Integer.BYTES + 1;
   }
 
   @Override
   public void writeTo(BufferWriter writer) {
     writer.writeLong(workerId);
+    writer.writeInt(sequence);
     writer.writeInt(addedCredit);
     writer.writeInt(recalledCredit);
     writer.writeInt(maxRunLength);

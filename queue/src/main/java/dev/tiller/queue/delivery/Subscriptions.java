@@ -6,6 +6,7 @@ import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.packed.SubscriptionUpdate;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.protocol.wire.WorkerGroup;
@@ -22,6 +23,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,11 +96,14 @@ public final class Subscriptions {
         });
   }
 
-  /** Handles a {@link SubscriptionUpdate}. One for an unknown subscription changes nothing. */
+  /**
+   * Handles a {@link SubscriptionUpdate}. One for an unknown or earlier subscription changes
+   * nothing.
+   */
   public void onUpdateSubscription(Call call) {
     SubscriptionUpdate update = (SubscriptionUpdate) call.getBody();
     Subscription subscription = findSubscription(call.getPrincipal(), update.workerId());
-    if (subscription != null) {
+    if (subscription != null && subscription.sequence == update.sequence()) {
       updateSubscription(subscription, update);
     }
     call.respond(Response.newBuilder());
@@ -197,7 +202,18 @@ public final class Subscriptions {
     for (int index = 0; failure == null && index < queueCount; index++) {
       failure = runtime.checkAccess(principal, Principal.Right.CONSUME, request.getQueueIds(index));
     }
-    return failure;
+    return failure != null && failure.getCode() == FailureCode.PERMISSION_DENIED
+        ? failure.toBuilder().addAllDeniedQueueIds(listDeniedQueueIds(principal, request)).build()
+        : failure;
+  }
+
+  private List<Integer> listDeniedQueueIds(Principal principal, Subscribe request) {
+    return request.getQueueIdsList().stream()
+        .map(runtime.catalog::findQueue)
+        .filter(Objects::nonNull)
+        .filter(queue -> !principal.hasRight(Principal.Right.CONSUME, queue.getName()))
+        .map(QueueDescriptor::getQueueId)
+        .toList();
   }
 
   private void attachQueue(Subscription subscription, int queueId) {

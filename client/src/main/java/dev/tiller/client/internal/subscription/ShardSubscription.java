@@ -13,6 +13,7 @@ import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Subscribe;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps one consumer subscribed to one shard through failures. Owned by the loop. */
@@ -39,6 +40,7 @@ final class ShardSubscription implements ResponseHandler {
   /** The end of the range at the last subscribe request, or the minimum before the first. */
   private long subscribedEndKey = Long.MIN_VALUE;
 
+  private int sequence;
   private int failureCount;
   private boolean answered;
   private boolean backlogReported;
@@ -83,7 +85,8 @@ final class ShardSubscription implements ResponseHandler {
       state = State.CANCELLING;
       answered = false;
       allocator.deactivateAccount(account);
-      sendUpdate(new SubscriptionUpdate(owner.getWorkerId(), 0, 0, 0, /* cancel= */ true));
+      sendUpdate(
+          new SubscriptionUpdate(owner.getWorkerId(), sequence, 0, 0, 0, /* cancel= */ true));
     }
   }
 
@@ -112,6 +115,7 @@ final class ShardSubscription implements ResponseHandler {
             .addAllQueueIds(queueIds)
             .addAllHeldTokens(heldTokens)
             .setCredit(allocator.activateAccount(account, owner.getShardCount()));
+    sequence = request.getSequence();
     address =
         context.getRouter().sendToShard(shard, Request.newBuilder().setSubscribe(request), this);
   }
@@ -120,6 +124,7 @@ final class ShardSubscription implements ResponseHandler {
     sendUpdate(
         new SubscriptionUpdate(
             owner.getWorkerId(),
+            sequence,
             addedCredit,
             recalledCredit,
             owner.getRunLength(),
@@ -180,8 +185,11 @@ final class ShardSubscription implements ResponseHandler {
     }
     state = State.BACKING_OFF;
     long delayMs = context.getRouter().getSettings().getRetryDelayMs(++failureCount);
-    if (response.hasFailure()) {
-      Failure failure = response.getFailure();
+    Failure failure = response.getFailure();
+    int deniedCount = failure.getDeniedQueueIdsCount();
+    if (deniedCount > 0 && !Set.copyOf(failure.getDeniedQueueIdsList()).containsAll(queueIds)) {
+      owner.suspendQueues(failure.getDeniedQueueIdsList());
+    } else if (response.hasFailure()) {
       FailureCode code = failure.getCode();
       if (!Failures.isRetriable(code) && code != FailureCode.QUEUE_NOT_FOUND) {
         delayMs = context.getTuning().errorRetryMs();

@@ -239,6 +239,28 @@ public final class SubscriptionSet {
     }
   }
 
+  /**
+   * Leaves out queues that a shard has denied until their next retry, so that the others deliver.
+   */
+  void suspendQueues(List<Integer> deniedQueueIds) {
+    for (int queueId : deniedQueueIds) {
+      String name = getQueueName(queueId);
+      if (queueIdsByName.remove(name, queueId)) {
+        Failure failure =
+            Failures.create(
+                FailureCode.PERMISSION_DENIED,
+                "the token lacks the CONSUME right on queue \"" + name + "\"");
+        retryQueueLater(name, Errors.toReadException(failure));
+      }
+    }
+    assignQueuesToShards();
+  }
+
+  private void retryQueueLater(String name, TillerException failure) {
+    context.getLoop().schedule(context.getTuning().errorRetryMs(), () -> resolveQueue(name, false));
+    listener.onError(failure.withSubject(name, null, null));
+  }
+
   private String getQueueName(int queueId) {
     return Objects.requireNonNull(queueNamesById.get(queueId), "queue was never subscribed");
   }
@@ -271,10 +293,7 @@ public final class SubscriptionSet {
       if (failure.getCode() == ErrorCode.QUEUE_NOT_FOUND) {
         queueIdsByName.remove(name);
       }
-      context
-          .getLoop()
-          .schedule(context.getTuning().errorRetryMs(), () -> resolveQueue(name, false));
-      listener.onError(failure.withSubject(name, null, null));
+      retryQueueLater(name, failure);
     }
     if (resolvingNames.isEmpty()) {
       assignQueuesToShards();
