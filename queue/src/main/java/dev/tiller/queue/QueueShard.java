@@ -278,9 +278,6 @@ final class QueueShard implements KeyListener {
 
   private void onTick() {
     metadata.advanceTickClock();
-    if (keys.hasDeadlines()) {
-      metadata.writeRow();
-    }
     leases.onTick();
     runtime.flows.onTick();
     producers.trimmer.onTick();

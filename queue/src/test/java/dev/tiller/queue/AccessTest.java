@@ -8,6 +8,7 @@ import static dev.tiller.queue.TestWorker.createCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.PositionIssuer;
 import dev.tiller.protocol.packed.TransferHeader;
 import dev.tiller.protocol.packed.TransferView;
 import dev.tiller.protocol.wire.Commit;
@@ -115,7 +116,9 @@ class AccessTest {
     assertDenied(
         cluster.submitRequest(
             0, request.setTransfer(TransferRequest.newBuilder().setCheckQueueId(DISPATCH))));
-    TransferView transfer = new TransferView(new TransferHeader(0, 1, 0, 0, 0, false), List.of());
+    TransferView transfer =
+        new TransferView(
+            new TransferHeader(0, 1, 0, 0, 0, false, PositionIssuer.UNKNOWN), List.of());
     assertDenied(cluster.submitRequest(0, transfer, TestPrincipal.ADMIN));
   }
 

@@ -174,7 +174,13 @@ class PrepareRecoveryTest extends PreparedCommitFixture {
 
     TransferHeader header =
         new TransferHeader(
-            source.range.start(), getHeader(transfer).sourceEpoch(), routeKey + 1, 0, 0, false);
+            source.range.start(),
+            getHeader(transfer).sourceEpoch(),
+            routeKey + 1,
+            0,
+            0,
+            false,
+            getHeader(transfer).issuer());
     TransferView request = new TransferView(header, ((TransferView) transfer.getBody()).records());
 
     assertThat(getFailureCode(cluster.submitRequest(routeKey, request, TestPrincipal.BROKER)))

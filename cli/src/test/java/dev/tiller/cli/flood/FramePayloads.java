@@ -14,6 +14,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.ForwardedRequest;
 import dev.tiller.protocol.packed.FrameItems;
 import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.PositionIssuer;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RecordView;
 import dev.tiller.protocol.packed.RequestBody;
@@ -182,7 +183,7 @@ final class FramePayloads {
     RecordView record = new RecordView(1, 0, MessageView.copyOf(message), null);
     TransferView transfer =
         new TransferView(
-            new TransferHeader(0, 1, 0, 0, 0, false),
+            new TransferHeader(0, 1, 0, 0, 0, false, PositionIssuer.UNKNOWN),
             Collections.nCopies(Limits.MAX_MESSAGES_PER_SEND, record));
     addPackedFrame(message.getRouteKey(), transfer, 1);
   }

@@ -19,8 +19,9 @@ public record TransferHeader(
     long endKey,
     long afterPosition,
     long completedBelow,
-    boolean hasSends) {
-  static final int SIZE_BYTES = 5 * Long.BYTES + 1;
+    boolean hasSends,
+    PositionIssuer issuer) {
+  static final int SIZE_BYTES = 5 * Long.BYTES + 1 + PositionIssuer.SIZE_BYTES;
 
   static TransferHeader readFrom(BufferReader reader) {
     return new TransferHeader(
@@ -29,7 +30,8 @@ public record TransferHeader(
         reader.readLong(),
         reader.readLong(),
         reader.readLong(),
-        Fields.readBoolean(reader));
+        Fields.readBoolean(reader),
+        PositionIssuer.readFrom(reader));
   }
 
   void writeTo(BufferWriter writer) {
@@ -39,5 +41,6 @@ public record TransferHeader(
     writer.writeLong(afterPosition);
     writer.writeLong(completedBelow);
     Fields.writeBoolean(writer, hasSends);
+    issuer.writeTo(writer);
   }
 }

@@ -12,7 +12,8 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class TransferViewTest {
-  private static final TransferHeader HEADER = new TransferHeader(1, 2, 3, 4, 5, true);
+  private static final TransferHeader HEADER =
+      new TransferHeader(1, 2, 3, 4, 5, true, new PositionIssuer(6, 7, 8));
   private static final TransferRecord RECORD = createRecord();
 
   @Test

@@ -107,9 +107,7 @@ public final class TransferReceiver {
     } else {
       sources.fenceEarlierEpochs(source, query.getSourceEpoch());
       runtime.respondAfterCommit(
-          call,
-          Response.newBuilder()
-              .setTransfer(TransferResponse.newBuilder().setWatermark(source.getWatermark())));
+          call, Response.newBuilder().setTransfer(source.describeWatermark()));
     }
   }
 
@@ -153,15 +151,20 @@ public final class TransferReceiver {
 
   private void executeTransfer(
       Call call, TransferHeader header, List<RecordView> records, TransferSources.Source source) {
+    long watermark = source.getWatermark(header.issuer());
     if (source.isFenced(header.sourceEpoch())) {
       // Even a duplicate is refused: its position may be a dropped one below the watermark.
       refuseEpoch(call, header.sourceEpoch());
-    } else if (header.afterPosition() > source.getWatermark()) {
+    } else if (source.isOverlapping(header.issuer())) {
+      runtime.respondAfterCommit(
+          call,
+          Response.newBuilder().setTransfer(source.describeWatermark().setBelowWatermark(true)));
+    } else if (header.afterPosition() > watermark) {
       call.fail(
           FailureCode.SEQUENCE_GAP,
           "afterPosition %d is above the watermark %d"
-              .formatted(header.afterPosition(), source.getWatermark()));
-    } else if (growth.shouldDeferTransfer(records, source.getWatermark())) {
+              .formatted(header.afterPosition(), watermark));
+    } else if (growth.shouldDeferTransfer(records, watermark)) {
       TransferResponse.Builder response = TransferResponse.newBuilder().setDeferred(true);
       records.forEach(record -> reportIfOutOfSpace(record.message().routeKey(), response));
       call.respond(Response.newBuilder().setTransfer(response));
@@ -203,7 +206,10 @@ public final class TransferReceiver {
   private Response.Builder storeRecords(
       TransferHeader header, List<RecordView> records, TransferSources.Source source) {
     TransferResponse.Builder response = TransferResponse.newBuilder();
-    long watermark = source.getWatermark();
+    long watermark = source.getWatermark(header.issuer());
+    if (watermark < source.getWatermark()) {
+      holds.forgetReleases(header.sourceStartKey());
+    }
     for (int index = 0; index < records.size(); index++) {
       RecordView record = records.get(index);
       MessageView message = record.message();
@@ -218,7 +224,7 @@ public final class TransferReceiver {
       }
     }
     writer.forwardMessages(null);
-    sources.advanceWatermark(source, watermark);
+    sources.advanceWatermark(source, header, watermark);
     return Response.newBuilder().setTransfer(response);
   }
 

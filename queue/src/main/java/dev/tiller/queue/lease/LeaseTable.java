@@ -101,7 +101,8 @@ public final class LeaseTable {
     editor.startLease(entry, lease, messages);
     growth.recordGrant(entry, lease, messages, state);
     indexLease(entry);
-    return signer.signLease(entry.routeKey, entry.key, entry.isUnkeyed(), lease);
+    return signer.signLease(
+        entry.routeKey, entry.key, entry.isUnkeyed(), lease, findTag(lease.firstToken));
   }
 
   /** Adds the lease of a key to the index. */
@@ -189,16 +190,31 @@ public final class LeaseTable {
     return revocations;
   }
 
-  /** Returns the refusal of a handle that this shard did not issue to the caller, or null. */
+  /**
+   * Returns the refusal of a handle that this shard did not issue to the caller, or null. It is
+   * true only once the open batch has committed.
+   */
   @Nullable Failure checkHandle(Principal principal, LeaseView handle) {
     if (!runtime.range.contains(handle.routeKey())) {
       return runtime.createWrongShard();
     }
-    if (handle.key().getLength() > Limits.MAX_KEY_BYTES
-        || !signer.hasValidSignature(handle, principal.getName())) {
+    int tag =
+        handle.key().getLength() > Limits.MAX_KEY_BYTES
+            ? LeaseSigner.INVALID_TAG
+            : signer.verifySignature(handle, principal.getName());
+    if (tag == LeaseSigner.INVALID_TAG) {
       return Failures.create(
           FailureCode.INVALID_REQUEST, "the lease was altered or belongs to another principal");
     }
+    int expectedTag = findTag(handle.firstToken());
+    if (expectedTag != 0 && tag != expectedTag) {
+      metadata.getIssuers().skipLostValues(handle.firstToken());
+      return Failures.create(
+          FailureCode.LEASE_EXPIRED,
+          "shard %d was restored from a copy that precedes the lease with fencing token %d"
+              .formatted(runtime.shardId, handle.firstToken()));
+    }
+
     int queueId = RouteKeys.getQueueId(handle.routeKey());
     Failure failure = runtime.checkAccess(principal, Principal.Right.CONSUME, queueId);
     // A retry of a commit that preceded the queue's deletion still gets its original answer.
@@ -273,6 +289,10 @@ public final class LeaseTable {
       editor.setLeaseDeadline(entry, deadlineMs);
     }
     return (int) Math.max(0, lease.getDeadlineMs() - nowMs);
+  }
+
+  private int findTag(long token) {
+    return LeaseSigner.toTag(metadata.getIssuers().findTokenIssuerId(token));
   }
 
   private QueueSettings getSettings(KeyEntry entry) {

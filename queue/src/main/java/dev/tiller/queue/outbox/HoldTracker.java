@@ -96,6 +96,8 @@ public final class HoldTracker {
       call.fail(runtime.createWrongShard());
     } else if (position >= outbox.getNextPosition()) {
       call.fail(FailureCode.NOT_LEADER, "a later leader assigned position " + position);
+      // If this leader can still commit, there is no later one, and the retry succeeds.
+      runtime.store.afterCommit(() -> outbox.skipLostPosition(position));
     } else if (position >= outbox.getCompletedBelow() && outbox.isComplete(position)) {
       // Only the current leader may answer. Otherwise: (1) a deposed leader gives positions 1 and 2
       // to one group; (2) its successor starts a group at 2; (3) the deposed leader has no such
@@ -107,6 +109,11 @@ public final class HoldTracker {
           .getWaitingReplies()
           .addReply(call, requestReleases(List.of(hold)), () -> reportCompletion(call));
     }
+  }
+
+  /** Forgets the releases of a source that assigns its positions again. */
+  public void forgetReleases(long sourceStartKey) {
+    releasedHolds.removeIf(hold -> hold.sourceStartKey() == sourceStartKey);
   }
 
   private void reportCompletion(Call call) {

@@ -2,16 +2,20 @@ package dev.tiller.queue.outbox;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.RecordView;
 import dev.tiller.protocol.routing.ShardLocation;
 import dev.tiller.protocol.waits.WaitSampler;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Hold;
 import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.protocol.wire.Wait;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.runtime.CoalescingTimer;
+import dev.tiller.queue.runtime.IssuerHistory;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
@@ -43,6 +47,7 @@ public final class Outbox {
 
   private final ShardRuntime runtime;
   private final ShardRow.Builder shardRow;
+  private final IssuerHistory issuers;
   private final OutboxRows rows;
   private final TransferSender sender;
   private final PreparedOutputs prepares;
@@ -60,6 +65,7 @@ public final class Outbox {
   private final OutboxMemory memory;
   private List<OutboxRecord> openRecords = new ArrayList<>();
   private long recordCount;
+  private long epoch;
 
   /** When the oldest incomplete group became the oldest. */
   private long lastProgressMs;
@@ -71,7 +77,9 @@ public final class Outbox {
   public Outbox(ShardRuntime runtime, ShardMetadata metadata) {
     this.runtime = runtime;
     shardRow = metadata.getRow();
-    shardRow.setEpoch(shardRow.getEpoch() + 1);
+    issuers = metadata.getIssuers();
+    epoch = shardRow.getEpoch() + 1;
+    shardRow.setEpoch(epoch);
     rows = new OutboxRows(runtime.store, runtime.range.start());
     sender = new TransferSender(runtime, this);
     memory = new OutboxMemory(runtime, sender);
@@ -263,7 +271,31 @@ public final class Outbox {
 
   /** Returns the number that distinguishes this leader from the shard's earlier ones. */
   long getEpoch() {
-    return shardRow.getEpoch();
+    return epoch;
+  }
+
+  /**
+   * Handles the failure of a request with {@code requestEpoch}. A leader that is fenced but can
+   * still commit has no successor, so the fence is from before a restore. The destination's epoch
+   * is unknown, so this one doubles until it is accepted.
+   */
+  void raiseEpochIfFenced(Failure failure, long requestEpoch) {
+    if (failure.getCode() == FailureCode.FENCED_EPOCH && requestEpoch == shardRow.getEpoch()) {
+      long newEpoch = LongMath.saturatedMultiply(2, requestEpoch);
+      shardRow.setEpoch(newEpoch);
+      issuers.reportRestore("another shard knows an epoch above " + requestEpoch);
+      runtime.store.afterCommit(() -> epoch = newEpoch);
+    }
+  }
+
+  IssuerHistory getIssuers() {
+    return issuers;
+  }
+
+  /** Makes {@code position}, which a leader from before a restore assigned, a completed one. */
+  void skipLostPosition(long position) {
+    shardRow.setNextOutboxPosition(Math.max(getNextPosition(), position + 1));
+    issuers.reportRestore("another shard waits for the outbox position " + position);
   }
 
   /** Returns the first of {@code count} consecutive new positions. */

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.tiller.protocol.routing.ShardLocation;
 import dev.tiller.protocol.wire.QueryWatermark;
 import dev.tiller.protocol.wire.TransferRequest;
+import dev.tiller.protocol.wire.TransferResponse;
+import dev.tiller.queue.runtime.IssuerHistory;
 import dev.tiller.queue.runtime.ShardRuntime;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -64,13 +66,22 @@ final class PrepareRecovery {
         TransferRequest.newBuilder().setQueryWatermark(query),
         response -> {
           if (response.hasFailure()) {
+            outbox.raiseEpochIfFenced(response.getFailure(), query.getSourceEpoch());
             long delayMs = runtime.router.getSettings().getRetryDelayMs(failureCount + 1);
             runtime.scheduleTask(delayMs, () -> queryDestinations(groups, failureCount + 1));
           } else {
-            long watermark = response.getTransfer().getWatermark();
-            groups.forEach(group -> decideGroup(group, group.position <= watermark));
+            groups.forEach(group -> decideGroup(group, isStored(group, response.getTransfer())));
           }
         });
+  }
+
+  /** A watermark from before a restore covers only the positions of its own issuer. */
+  private boolean isStored(PreparedGroup group, TransferResponse response) {
+    IssuerHistory issuers = outbox.getIssuers();
+    long issuerId = response.getWatermarkIssuerId();
+    return group.position <= response.getWatermark()
+        && (issuers.findPositionIssuer(response.getWatermark()).getId() == issuerId
+            || issuers.findPositionIssuer(group.position).getId() == issuerId);
   }
 
   private void decideGroup(PreparedGroup group, boolean committed) {

@@ -1,5 +1,8 @@
 package dev.tiller.queue.outbox;
 
+import dev.tiller.protocol.packed.PositionIssuer;
+import dev.tiller.protocol.packed.TransferHeader;
+import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.rows.WatermarkRow;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.RowCodec;
@@ -20,6 +23,7 @@ public final class TransferSources {
   public static final class Source {
     private final long startKey;
     private long watermark;
+    private long issuerId;
     private long completedBelow;
     private long minEpoch;
     private @Nullable Operation lastOperation;
@@ -31,6 +35,26 @@ public final class TransferSources {
     /** Returns the position up to which the source's records for this shard are stored. */
     public long getWatermark() {
       return watermark;
+    }
+
+    /** Returns the watermark for the records of {@code issuer}, if they do not overlap it. */
+    public long getWatermark(PositionIssuer issuer) {
+      return issuer.id() == issuerId
+          ? watermark
+          : Math.max(0, Math.min(watermark, issuer.firstPosition() - 1));
+    }
+
+    /**
+     * Returns whether only the source can tell if the records of {@code issuer} are stored: either
+     * the watermark's issuer came later, or it belongs to a history that a restore has lost.
+     */
+    public boolean isOverlapping(PositionIssuer issuer) {
+      return issuer.replacedId() != issuerId && getWatermark(issuer) < watermark;
+    }
+
+    /** Returns a response with the watermark and its issuer. */
+    public TransferResponse.Builder describeWatermark() {
+      return TransferResponse.newBuilder().setWatermark(watermark).setWatermarkIssuerId(issuerId);
     }
 
     /** Returns whether a later leader of the source has queried the watermark. */
@@ -81,8 +105,13 @@ public final class TransferSources {
     return sources.computeIfAbsent(startKey, Source::new);
   }
 
-  /** Stores a higher watermark in the open batch. */
-  public void advanceWatermark(Source source, long position) {
+  /** Stores the watermark after the transfer with {@code header} in the open batch. */
+  public void advanceWatermark(Source source, TransferHeader header, long position) {
+    if (source.issuerId != header.issuer().id()) {
+      // What a lost history has completed says nothing about this issuer's commits.
+      source.completedBelow = header.completedBelow();
+      source.issuerId = header.issuer().id();
+    }
     source.watermark = position;
     writeRow(runtime.range.start(), source);
   }
@@ -106,6 +135,7 @@ public final class TransferSources {
     WatermarkRow watermark = RowCodec.parseRow(WatermarkRow.parser(), row.value());
     Source source = getSource(Tables.getLeadingNumber(row.key()));
     source.watermark = watermark.getPosition();
+    source.issuerId = watermark.getIssuerId();
     source.completedBelow = watermark.getCompletedBelow();
     source.minEpoch = watermark.getMinEpoch();
   }
@@ -114,6 +144,7 @@ public final class TransferSources {
     WatermarkRow row =
         WatermarkRow.newBuilder()
             .setPosition(source.watermark)
+            .setIssuerId(source.issuerId)
             .setCompletedBelow(source.completedBelow)
             .setMinEpoch(source.minEpoch)
             .build();

@@ -4,11 +4,13 @@ import static com.google.common.base.Preconditions.checkState;
 
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.EncodedTransfer;
+import dev.tiller.protocol.packed.PositionIssuer;
 import dev.tiller.protocol.packed.TransferHeader;
 import dev.tiller.protocol.routing.ShardLocation;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.protocol.wire.TransferResponse;
+import dev.tiller.queue.rows.Issuer;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.transport.buffer.SharedBuffer;
@@ -17,6 +19,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Sends the records for one destination range in order, with a window of unacknowledged transfers.
@@ -43,6 +46,12 @@ final class TransferStream {
   private long unsentBytes;
   private long sentBytes;
   private int failureCount;
+
+  /** Later records have another issuer than the sent ones, and wait until those are stored. */
+  private long issuerEndPosition;
+
+  /** The issuer of the destination's watermark, if a restore has removed it from this shard. */
+  private OptionalLong lostIssuerId = OptionalLong.empty();
 
   /** Distinguishes the reads, responses and retries that precede a failure or {@link #close}. */
   private int generation;
@@ -121,9 +130,10 @@ final class TransferStream {
   /** A recovered prepare is skipped here, so no {@code after_position} names it. */
   private boolean hasSendableRecord() {
     while (!unsentRecords.isEmpty()) {
-      OutputGroup.State state = unsentRecords.getFirst().group.state;
-      if (state != OutputGroup.State.FINISHED) {
-        return state != OutputGroup.State.BLOCKING;
+      OutboxRecord record = unsentRecords.getFirst();
+      if (record.group.state != OutputGroup.State.FINISHED) {
+        return record.group.state != OutputGroup.State.BLOCKING
+            && (sentRecords.isEmpty() || record.position < issuerEndPosition);
       }
       unsentBytes -= unsentRecords.remove().getRowBytes();
     }
@@ -137,6 +147,8 @@ final class TransferStream {
 
   private void startTransfer() {
     long afterPosition = sentRecords.isEmpty() ? 0 : sentRecords.getLast().position;
+    issuerEndPosition =
+        outbox.getIssuers().findIssuerEndPosition(unsentRecords.getFirst().position);
     List<OutboxRecord> records = takeUnsentRecords();
     Operation operation = new Operation();
     // A row is gone only if a stream that replaced this one has transferred it.
@@ -177,6 +189,7 @@ final class TransferStream {
     for (OutboxRecord record : records) {
       hasSends |= record.group.atomicCount == 0;
     }
+    Issuer issuer = outbox.getIssuers().findPositionIssuer(records.get(0).position);
     TransferHeader header =
         new TransferHeader(
             runtime.range.start(),
@@ -184,7 +197,9 @@ final class TransferStream {
             endKey,
             afterPosition,
             outbox.getCompletedBelow(),
-            hasSends);
+            hasSends,
+            new PositionIssuer(
+                issuer.getId(), issuer.getFirstValue(), lostIssuerId.orElse(issuer.getId())));
     EncodedTransfer transfer = new EncodedTransfer(header, contents);
     setPositions(records, transfer);
     int expectedGeneration = generation;
@@ -197,7 +212,10 @@ final class TransferStream {
             return;
           }
           if (response.hasFailure()) {
+            outbox.raiseEpochIfFenced(response.getFailure(), header.sourceEpoch());
             onTransferFailed();
+          } else if (hasLostWatermark(response.getTransfer())) {
+            onWatermarkLost(response.getTransfer());
           } else if (response.getTransfer().getDeferred()) {
             isDeferred = true;
             blockingQueueId =
@@ -228,8 +246,28 @@ final class TransferStream {
     }
   }
 
+  /** If a later leader of this history assigned the watermark, the records are duplicates. */
+  private boolean hasLostWatermark(TransferResponse response) {
+    return response.getBelowWatermark()
+        && outbox.getIssuers().findPositionIssuer(response.getWatermark()).getId()
+            != response.getWatermarkIssuerId();
+  }
+
+  /** A deposed leader does not know its successors either, but it cannot commit. */
+  private void onWatermarkLost(TransferResponse response) {
+    outbox
+        .getIssuers()
+        .reportRestore(
+            "shard %d has stored its outbox position %d"
+                .formatted(destination.getShardId(), response.getWatermark()));
+    runtime.store.afterCommit(
+        () -> lostIssuerId = OptionalLong.of(response.getWatermarkIssuerId()));
+    onTransferFailed();
+  }
+
   private void onTransferStored(long storedPosition, TransferResponse response) {
     failureCount = 0;
+    lostIssuerId = OptionalLong.empty();
     List<OutboxRecord> records = new ArrayList<>();
     while (!sentRecords.isEmpty() && sentRecords.getFirst().position <= storedPosition) {
       OutboxRecord record = sentRecords.remove();

@@ -69,7 +69,15 @@ final class NameLifecycle {
       addNames(1);
       return createRow(open, shardRow.getMaxDeletedEpoch() + 1);
     }
-    long epoch = row.getEpoch() + 1;
+    long epoch = LostEpochs.getHighestEpoch(row) + 1;
+    if (row.getLostEpoch() > row.getEpoch() && !changesSequence(open, row)) {
+      // The sequences of the lost epochs are forgotten.
+      return row.toBuilder()
+          .setEpoch(epoch)
+          .setFirstEpoch(epoch)
+          .clearFirstEpochEstimated()
+          .clearFenced();
+    }
     return changesSequence(open, row)
         ? createRow(open, epoch)
         : row.toBuilder()
@@ -79,7 +87,8 @@ final class NameLifecycle {
   }
 
   void recordDeletion(SessionRow row) {
-    shardRow.setMaxDeletedEpoch(Math.max(shardRow.getMaxDeletedEpoch(), row.getEpoch()));
+    shardRow.setMaxDeletedEpoch(
+        Math.max(shardRow.getMaxDeletedEpoch(), LostEpochs.getHighestEpoch(row)));
     addNames(-1);
   }
 

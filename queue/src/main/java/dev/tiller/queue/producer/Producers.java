@@ -28,8 +28,10 @@ public final class Producers {
     runtime.addStopAction(() -> runtime.metrics.producerNames.removeShard(usage));
     NameLifecycle names = new NameLifecycle(metadata, maxNameCount, usage);
     TicketIssuer<Long> tickets = new TicketIssuer<>(runtime.loop, runtime.random);
-    sessionHandler = new SessionHandler(runtime, metadata, sessions, names, outbox, tickets);
-    sendHandler = new SendHandler(runtime, sessions, outbox, writer, admission);
+    LostEpochs lostEpochs = new LostEpochs(metadata, sessions);
+    sessionHandler =
+        new SessionHandler(runtime, metadata, sessions, lostEpochs, names, outbox, tickets);
+    sendHandler = new SendHandler(runtime, sessions, lostEpochs, outbox, writer, admission);
     admin = new ProducerAdmin(runtime, sessions, names, outbox, tickets);
     trimmer = new SessionTrimmer(runtime, metadata, sessions);
   }

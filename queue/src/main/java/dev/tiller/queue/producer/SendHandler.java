@@ -33,6 +33,7 @@ public final class SendHandler {
 
   private final ShardRuntime runtime;
   private final SessionTable sessions;
+  private final LostEpochs lostEpochs;
   private final Outbox outbox;
   private final MessageWriter writer;
   private final SendAdmission admission;
@@ -40,11 +41,13 @@ public final class SendHandler {
   SendHandler(
       ShardRuntime runtime,
       SessionTable sessions,
+      LostEpochs lostEpochs,
       Outbox outbox,
       MessageWriter writer,
       SendAdmission admission) {
     this.runtime = runtime;
     this.sessions = sessions;
+    this.lostEpochs = lostEpochs;
     this.outbox = outbox;
     this.writer = writer;
     this.admission = admission;
@@ -110,6 +113,10 @@ public final class SendHandler {
   private Response executeSend(Call call, Session session, boolean throttled) {
     SendView send = call.getSend();
     SessionRow row = session.row;
+    if (row == null
+        || (send.epoch() > row.getEpoch() && SessionHandler.checkOwner(call, row) == null)) {
+      lostEpochs.recordEpoch(session, send.epoch(), /* fences= */ true);
+    }
     if (row == null) {
       return Failures.createResponse(FailureCode.SESSION_EXPIRED, UNKNOWN_SESSION_DETAIL).build();
     }
@@ -149,6 +156,11 @@ public final class SendHandler {
       return Failures.create(
           FailureCode.FENCED_EPOCH,
           "epoch is " + send.epoch() + " but the producer's current epoch is " + row.getEpoch());
+    }
+    if (row.getFenced()) {
+      return Failures.create(
+          FailureCode.FENCED_EPOCH,
+          "epoch is " + send.epoch() + " but a producer has used epoch " + row.getLostEpoch());
     }
     long nextSequence = row.getLastSequence() + 1;
     return send.firstSequence() > nextSequence

@@ -31,6 +31,7 @@ public final class SessionHandler {
   private final ShardRuntime runtime;
   private final ShardMetadata metadata;
   private final SessionTable sessions;
+  private final LostEpochs lostEpochs;
   private final NameLifecycle names;
   private final Outbox outbox;
   private final TicketIssuer<Long> tickets;
@@ -39,12 +40,14 @@ public final class SessionHandler {
       ShardRuntime runtime,
       ShardMetadata metadata,
       SessionTable sessions,
+      LostEpochs lostEpochs,
       NameLifecycle names,
       Outbox outbox,
       TicketIssuer<Long> tickets) {
     this.runtime = runtime;
     this.metadata = metadata;
     this.sessions = sessions;
+    this.lostEpochs = lostEpochs;
     this.names = names;
     this.outbox = outbox;
     this.tickets = tickets;
@@ -139,6 +142,7 @@ public final class SessionHandler {
     }
     failure = tickets.checkTicket(call.getRequest().getTicket(), id.getRouteKey());
     if (failure == null) {
+      lostEpochs.recordEpoch(session, open.getPreviousEpoch(), /* fences= */ false);
       failure = names.checkOpen(open, row);
     }
     if (failure == null && row == null && runtime.store.isDiskReserveLow()) {

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShardMetadata {
   private final ShardRuntime runtime;
   private final ShardRow.Builder row;
+  private final IssuerHistory issuers;
   private final ShardClock clock;
 
   /** Continues from the stored row, or starts a new shard if {@code value} is null. */
@@ -20,6 +21,7 @@ public final class ShardMetadata {
         value == null
             ? createFirstRow(runtime.random)
             : RowCodec.parseRow(ShardRow.parser(), value).toBuilder();
+    issuers = new IssuerHistory(runtime, row);
     clock = new ShardClock(runtime, row);
     runtime.metrics.currentParkedKeys.add(row.getParkedKeyCount());
     runtime.addStopAction(() -> runtime.metrics.currentParkedKeys.add(-row.getParkedKeyCount()));
@@ -33,6 +35,10 @@ public final class ShardMetadata {
   /** Returns the mutable row. A change is stored with the next batch. */
   public ShardRow.Builder getRow() {
     return row;
+  }
+
+  public IssuerHistory getIssuers() {
+    return issuers;
   }
 
   /** Counts keys that were parked or, if {@code delta} is negative, released. */
@@ -84,6 +90,7 @@ public final class ShardMetadata {
 
   /** Writes the row to the open batch. */
   public void writeRow() {
+    issuers.trimIssuers();
     clock.logClock();
     runtime.store.put(getRowKey(runtime.range.start()), row.build().toByteString());
   }

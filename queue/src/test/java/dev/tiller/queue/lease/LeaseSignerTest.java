@@ -21,9 +21,10 @@ class LeaseSignerTest {
         input.putInt(key.length()).put((byte) 1).put((key + name).getBytes(UTF_8));
 
         LeaseView handle =
-            signer.signLease(3, key.getBytes(UTF_8), true, new Lease(4, 5, 0, 0, name, 0, 1));
+            signer.signLease(3, key.getBytes(UTF_8), true, new Lease(4, 5, 0, 0, name, 0, 1), 0);
 
         assertThat(handle.key().copyToByteString().toStringUtf8()).isEqualTo(key);
+        assertThat(signer.verifySignature(handle, name)).isZero();
         assertThat(handle.signature())
             .isEqualTo(Hashing.sipHash24(1, 2).hashBytes(input.flip()).asLong());
       }

@@ -37,7 +37,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Delivers copies of every type of request that has an effect after a later conflicting one. */
 class LateRequestScenarioTest {
@@ -67,11 +66,8 @@ class LateRequestScenarioTest {
   private static final Set<String> BOOTSTRAP_STEPS =
       parseNames("prepare_bootstrap bootstrap_order");
 
-  private static final String UNGUARDED_TYPE = "update_subscription";
-
   static Stream<LateRequestCases.Case> listCases() {
-    return LateRequestCases.listCases().stream()
-        .filter(lateCase -> !lateCase.type().equals(UNGUARDED_TYPE));
+    return LateRequestCases.listCases().stream();
   }
 
   @Test
@@ -106,16 +102,6 @@ class LateRequestScenarioTest {
     pipeline.runForMs(2000);
 
     assertThat(readClusterState(pipeline)).isEqualTo(expectedState);
-  }
-
-  @ExpectedToFail(
-      value = "an update does not name its subscription",
-      withExceptions = AssertionError.class)
-  @Test
-  void lateSubscriptionUpdateChangesNothing() {
-    LateRequestCases.listCases().stream()
-        .filter(lateCase -> lateCase.type().equals(UNGUARDED_TYPE))
-        .forEach(this::lateCopyChangesNothing);
   }
 
   private static Runnable recordRequests(

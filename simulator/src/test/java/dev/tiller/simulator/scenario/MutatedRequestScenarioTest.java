@@ -9,6 +9,7 @@ import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.packed.EncodedRequest;
 import dev.tiller.protocol.packed.ForwardedRequest;
 import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.PositionIssuer;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RecordView;
 import dev.tiller.protocol.packed.RequestBody;
@@ -84,7 +85,7 @@ class MutatedRequestScenarioTest {
     extras.getMessageBuilder().getOriginBuilder().setSourceQueue(INPUT);
     MessageView message = MessageView.copyOf(OutgoingMessage.getDefaultInstance());
     return new TransferView(
-        new TransferHeader(0, 1, -2, 0, 0, false),
+        new TransferHeader(0, 1, -2, 0, 0, false, PositionIssuer.UNKNOWN),
         List.of(new RecordView(1, 0, message, extras.build())));
   }
 

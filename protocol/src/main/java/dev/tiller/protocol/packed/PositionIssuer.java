@@ -1,0 +1,29 @@
+package dev.tiller.protocol.packed;
+
+import dev.tiller.transport.buffer.BufferReader;
+import dev.tiller.transport.buffer.BufferWriter;
+
+/**
+ * The source's leader that assigned the positions of a transfer. A source that is restored from a
+ * copy assigns positions again, but under another random ID.
+ *
+ * @param firstPosition the first position that this leader assigned, for any destination
+ * @param replacedId the issuer of a watermark that the source knows to be obsolete, or else {@code
+ *     id}
+ */
+public record PositionIssuer(long id, long firstPosition, long replacedId) {
+  /** Stands for the leaders that recorded no ID. */
+  public static final PositionIssuer UNKNOWN = new PositionIssuer(0, 0, 0);
+
+  static final int SIZE_BYTES = 3 * Long.BYTES;
+
+  static PositionIssuer readFrom(BufferReader reader) {
+    return new PositionIssuer(reader.readLong(), reader.readLong(), reader.readLong());
+  }
+
+  void writeTo(BufferWriter writer) {
+    writer.writeLong(id);
+    writer.writeLong(firstPosition);
+    writer.writeLong(replacedId);
+  }
+}

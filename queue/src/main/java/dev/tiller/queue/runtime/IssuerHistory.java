@@ -1,0 +1,111 @@
+package dev.tiller.queue.runtime;
+
+import dev.tiller.queue.rows.Issuer;
+import dev.tiller.queue.rows.ShardRow;
+import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records which leader issued each outbox position and fencing token that is still in use. A shard
+ * that is restored from a copy issues the same values again, but its new leader has another random
+ * ID. So a watermark or a lease handle from the lost part of its history can be recognized.
+ */
+public final class IssuerHistory {
+  private static final Logger LOG = LoggerFactory.getLogger(IssuerHistory.class);
+
+  /** Bounds the shard row. The handles of earlier leaders are accepted without this check. */
+  private static final int MAX_TOKEN_ISSUERS = 16;
+
+  /** Exceeds the tokens and numbers that a shard issues in an hour at a million messages/s. */
+  private static final long SKIPPED_COUNT = 1L << 32;
+
+  private final ShardRuntime runtime;
+  private final ShardRow.Builder row;
+
+  /** Adds the new leader to {@code row}. */
+  IssuerHistory(ShardRuntime runtime, ShardRow.Builder row) {
+    this.runtime = runtime;
+    this.row = row;
+    long id = runtime.random.nextLong() | 1;
+    List<Issuer> positionIssuers =
+        appendIssuer(row.getPositionIssuersList(), id, row.getNextOutboxPosition());
+    List<Issuer> tokenIssuers = appendIssuer(row.getTokenIssuersList(), id, row.getNextToken());
+    row.clearPositionIssuers().addAllPositionIssuers(positionIssuers);
+    row.clearTokenIssuers().addAllTokenIssuers(tokenIssuers);
+  }
+
+  /** Returns the leader that assigned, or will assign, a position. */
+  public Issuer findPositionIssuer(long position) {
+    return findIssuer(row.getPositionIssuersList(), position);
+  }
+
+  /** Returns the first position above {@code position} that another leader assigned. */
+  public long findIssuerEndPosition(long position) {
+    for (Issuer issuer : row.getPositionIssuersList()) {
+      if (issuer.getFirstValue() > position) {
+        return issuer.getFirstValue();
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns the ID of the leader that issued, or will issue, a token, or 0 if it is not known. */
+  public long findTokenIssuerId(long token) {
+    return findIssuer(row.getTokenIssuersList(), token).getId();
+  }
+
+  /**
+   * Moves the counters far beyond the lost history to which a genuine handle with {@code token}
+   * belongs. On a deposed leader, which also lacks later handles, the batch never commits.
+   */
+  public void skipLostValues(long token) {
+    if (token >= row.getFirstTokenAfterRestore()) {
+      row.setNextToken(Math.max(row.getNextToken(), token) + SKIPPED_COUNT)
+          .setFirstTokenAfterRestore(row.getNextToken())
+          .setNextNumber(row.getNextNumber() + SKIPPED_COUNT);
+      reportRestore("a worker has the fencing token " + token);
+    }
+  }
+
+  /** Logs {@code evidence} of lost data once the open batch has proven the leadership. */
+  public void reportRestore(String evidence) {
+    runtime.store.afterCommit(
+        () ->
+            LOG.error(
+                "Shard {} was restored from an older copy and has lost data: {}, which this copy did not issue",
+                runtime.shardId,
+                evidence));
+  }
+
+  /** Forgets the leaders whose values are no longer in use. */
+  void trimIssuers() {
+    while (row.getPositionIssuersCount() > 1
+        && row.getPositionIssuers(1).getFirstValue() <= row.getMinOutboxPosition()) {
+      row.removePositionIssuers(0);
+    }
+    while (row.getTokenIssuersCount() > MAX_TOKEN_ISSUERS
+        || (row.getTokenIssuersCount() > 1
+            && row.getTokenIssuers(1).getFirstValue() <= row.getTokenHorizon())) {
+      row.removeTokenIssuers(0);
+    }
+  }
+
+  /** Replaces a last issuer that has issued nothing. */
+  private static List<Issuer> appendIssuer(List<Issuer> issuers, long id, long firstValue) {
+    return Stream.concat(
+            issuers.stream().filter(issuer -> issuer.getFirstValue() < firstValue),
+            Stream.of(Issuer.newBuilder().setId(id).setFirstValue(firstValue).build()))
+        .toList();
+  }
+
+  private static Issuer findIssuer(List<Issuer> issuers, long value) {
+    for (int index = issuers.size() - 1; index >= 0; index--) {
+      if (issuers.get(index).getFirstValue() <= value) {
+        return issuers.get(index);
+      }
+    }
+    return Issuer.getDefaultInstance();
+  }
+}

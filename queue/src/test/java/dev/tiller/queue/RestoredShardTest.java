@@ -1,0 +1,217 @@
+package dev.tiller.queue;
+
+import static dev.tiller.queue.TestCluster.BILLING;
+import static dev.tiller.queue.TestCluster.DISPATCH;
+import static dev.tiller.queue.TestCluster.TRACKING;
+import static dev.tiller.queue.TestCluster.createMessage;
+import static dev.tiller.queue.TestCluster.getFailureCode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.Commit;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.ShardQueueStats;
+import dev.tiller.shard.RowKey;
+import dev.tiller.testsupport.RecordingCall;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One shard returns to an earlier copy of its rows, while other shards and clients go on. */
+class RestoredShardTest extends PreparedCommitFixture {
+  private final Map<RowKey, ByteString> copy = new TreeMap<>();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newOutputsArriveOnceAlthoughTheirPositionsWereUsed(boolean prepared) {
+    String suffix = prepared ? BODY : "";
+    saveCopy(source);
+    commitOutputs("lost", 5, "");
+    cluster.failOver(DISPATCH);
+    worker.reconnect();
+    commitOutputs("lost too", 5, "");
+    assertThat(drainOutputs()).hasSize(10);
+    restoreCopy(source);
+
+    List<String> expectedBodies = commitOutputs("new", 12, suffix);
+
+    assertThat(drainOutputs()).isEqualTo(expectedBodies);
+  }
+
+  @Test
+  void outputsThatSeveralLeadersWroteBeforeTheFirstTransferArrive() {
+    saveCopy(source);
+    commitOutputs("lost", 2, "");
+    drainOutputs();
+    restoreCopy(source);
+    destination.setReachable(false);
+    for (int index = 0; index < 4; index++) {
+      worker.commit(leaseMessage("k" + index, createMessage(BILLING, "b", "new" + index)));
+      cluster.failOver(DISPATCH);
+      worker.reconnect();
+    }
+
+    restoreDestination();
+    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+
+    assertThat(drainOutputs()).containsExactly("new0", "new1", "new2", "new3");
+  }
+
+  @Test
+  void forwardedSendsArrive() {
+    TestProducer producer = cluster.openProducer(DISPATCH);
+    saveCopy(source);
+    producer.send(1, createMessage(BILLING, "b", "lost"));
+    drainOutputs();
+    restoreCopy(source);
+
+    RecordingCall send = cluster.openProducer(DISPATCH).send(1, createMessage(BILLING, "b", "new"));
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+
+    assertThat(send.getFinalResponse().hasSend()).isTrue();
+    assertThat(drainOutputs()).containsExactly("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 9})
+  void recoveredPrepareIsDroppedDespiteALostWatermarkAndLostEpochs(int lostRecoveryCount) {
+    saveCopy(source);
+    commitOutputs("lost", 3, "");
+    for (int index = 0; index < lostRecoveryCount; index++) {
+      prepareAndFailOver(leaseMessage("lost prepare" + index, OUTPUT));
+    }
+    drainOutputs();
+    restoreCopy(source);
+    Commit.Builder commit = leaseMessage("k", OUTPUT);
+
+    RecordingCall retry = prepareAndFailOver(commit);
+
+    assertThat(retry.getFinalResponse().hasCommit()).isTrue();
+    assertThat(drainOutputs()).containsExactly(BODY);
+  }
+
+  @Test
+  void newOutputIsHeldAlthoughItsPositionWasReportedComplete() {
+    saveCopy(source);
+    commitOutputs("lost", 5, "");
+    drainOutputs();
+    restoreCopy(source);
+    cluster.getShard(TRACKING).setReachable(false);
+
+    worker.commit(
+        leaseMessage("k", createMessage(BILLING, "b", "held"), createMessage(TRACKING, "t", "")));
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+
+    assertThat(cluster.sumStatistic(BILLING, ShardQueueStats::getReadyCount)).isEqualTo(1);
+    assertThat(drainOutputs()).isEmpty();
+  }
+
+  @Test
+  void outputThatALostCommitHoldsIsReleased() {
+    saveCopy(source);
+    worker.commit(
+        leaseMessage("k", createMessage(BILLING, "b", "held"), createMessage(TRACKING, "t", "")));
+    restoreCopy(source);
+
+    TestWorker billingWorker = cluster.subscribeWorker(BILLING, 1);
+    cluster.loop.advanceMs(2 * RETRY_TIME_MS);
+
+    assertThat(billingWorker.drainMessages()).containsExactly("held");
+  }
+
+  @Test
+  void lostLeaseCommitsNothingAndEndsTheReuseOfIdentifiers() {
+    saveCopy(source);
+    cluster.sendMessages(DISPATCH, "k", "lost 1", "lost 2");
+    Grant firstLostGrant = worker.takeOnlyGrant();
+    worker.commit(firstLostGrant);
+    Grant lastLostGrant = worker.takeOnlyGrant();
+    restoreCopy(source);
+    cluster.sendMessages(DISPATCH, "k", "new");
+    Grant newGrant = worker.takeOnlyGrant();
+    assertThat(newGrant.getLease().getFirstToken())
+        .isEqualTo(firstLostGrant.getLease().getFirstToken());
+
+    assertThat(getFailureCode(worker.commit(firstLostGrant))).isEqualTo(FailureCode.LEASE_EXPIRED);
+    assertThat(getFailureCode(worker.commit(lastLostGrant))).isEqualTo(FailureCode.LEASE_EXPIRED);
+
+    assertThat(worker.commit(newGrant).getFinalResponse().getCommit().getDuplicate()).isFalse();
+    cluster.sendMessages(DISPATCH, "k", "later");
+    Grant laterGrant = worker.takeOnlyGrant();
+    assertThat(laterGrant.getLease().getFirstToken())
+        .isGreaterThan(lastLostGrant.getLease().getFirstToken());
+    assertThat(laterGrant.getMessages(0).getNumber())
+        .isGreaterThan(lastLostGrant.getMessages(0).getNumber() + 1000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostEpochStaysFencedAndFencesEarlierOnes(boolean nameInCopy) {
+    TestShard home = cluster.findShard(RouteKeys.ofProducerName("relay"));
+    saveCopy(home);
+    TestProducer first = cluster.openProducer("relay");
+    if (nameInCopy) {
+      saveCopy(home);
+    }
+    TestProducer lost = cluster.openProducer("relay");
+    restoreCopy(home);
+
+    assertThat(lost.send(1, OUTPUT).getFinalResponse().hasFailure()).isTrue();
+    assertThat(first.send(1, OUTPUT).getFinalResponse().hasFailure()).isTrue();
+
+    assertThat(cluster.openProducer("relay").getOpened().getEpoch())
+        .isGreaterThan(lost.getOpened().getEpoch());
+    assertThat(getFailureCode(lost.send(1, OUTPUT))).isEqualTo(FailureCode.FENCED_EPOCH);
+  }
+
+  private List<String> commitOutputs(String prefix, int count, String suffix) {
+    List<String> bodies =
+        IntStream.range(0, count).mapToObj(index -> prefix + index + suffix).toList();
+    for (String body : bodies) {
+      worker.addCredit(1);
+      RecordingCall commit = worker.commit(leaseMessage("k", createMessage(BILLING, "b", body)));
+      cluster.loop.advanceMs(RETRY_TIME_MS);
+      assertThat(commit.getFinalResponse().hasCommit()).isTrue();
+    }
+    return bodies;
+  }
+
+  /** Loses the transfer of a prepared commit with its leader, and returns the commit's retry. */
+  private RecordingCall prepareAndFailOver(Commit.Builder commit) {
+    captureTransfers();
+    worker.commit(commit);
+    destination.setReachable(true);
+    cluster.failOver(DISPATCH);
+    RecordingCall retry = worker.commit(commit);
+    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+    worker.reconnect();
+    return retry;
+  }
+
+  /** Ends its subscription, so that it takes no later output. */
+  @Override
+  List<String> drainOutputs() {
+    TestWorker billingWorker = cluster.subscribeWorker(BILLING, 1);
+    List<String> bodies = billingWorker.drainMessages();
+    billingWorker.getSubscription().disconnect();
+    return bodies;
+  }
+
+  private void saveCopy(TestShard shard) {
+    copy.putAll(shard.rows);
+  }
+
+  private void restoreCopy(TestShard shard) {
+    shard.stopLeader();
+    shard.rows.clear();
+    shard.rows.putAll(copy);
+    shard.startLeader();
+    worker.reconnect();
+  }
+}
