@@ -191,6 +191,37 @@ class LowLevelClientTest {
   }
 
   @Test
+  void closeWaitsForTheReturnOfACancelledReceivesGrants() {
+    var received =
+        operations.receive("a", ReceiveOptions.DEFAULT.withWaitTime(Duration.ofMinutes(1)));
+    Call subscription = cluster.takeCall(SUBSCRIBE);
+    received.cancel(false);
+    var closed = cluster.client.closeAsync(Duration.ofSeconds(30));
+    cluster.deliverGrants(subscription, 0, GRANT);
+    cluster.acceptCall(subscription);
+
+    assertThat(closed).isNotDone();
+    cluster.acceptCall(cluster.takeCall(NACK));
+    assertThat(closed).isDone();
+  }
+
+  @Test
+  void nackWaitsForTheResultOfItsMessagesEarlierCommit() {
+    String lease = receiveLease();
+    cluster.manualLookups = true;
+    operations.commit(lease, StateChange.KEEP, List.of(Message.of("b", "k", new byte[0])));
+    operations.nack(lease, null, "");
+
+    cluster.refuseCall(cluster.takeCall(LOOKUP_QUEUE), FailureCode.QUEUE_NOT_FOUND);
+    cluster.refuseCall(cluster.takeCall(COMMIT), FailureCode.OVERLOADED);
+    cluster.skipBackoff();
+    assertThat(cluster.takeCalls(NACK)).isEmpty();
+    cluster.acceptCall(cluster.takeCall(COMMIT));
+
+    assertThat(cluster.takeCalls(NACK)).hasSize(1);
+  }
+
+  @Test
   void commitAndNackDoNotOvertakeACommitOfTheirRunThatLooksUpItsOutputQueue() {
     List<String> leases = receiveLeases(createGrant(QUEUE_A, 5, "x", "y", "z"));
     cluster.manualLookups = true;

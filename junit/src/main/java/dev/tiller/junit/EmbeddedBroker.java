@@ -81,6 +81,10 @@ public final class EmbeddedBroker implements AutoCloseable {
     return client;
   }
 
+  Path getDataDirectory() {
+    return dataDirectory;
+  }
+
   /**
    * Stops the broker and deletes its data.
    *
@@ -88,9 +92,17 @@ public final class EmbeddedBroker implements AutoCloseable {
    */
   @Override
   public void close() {
-    client.close(Duration.ZERO);
-    server.close();
-    deleteDataDirectory();
+    // A test may end with its interrupt status set, which would abort the broker's shutdown.
+    boolean interrupted = Thread.interrupted();
+    try {
+      client.close(Duration.ZERO);
+      server.close();
+    } finally {
+      deleteDataDirectory();
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
     if (fatalError.isDone()) {
       throw new IllegalStateException("the embedded broker failed", fatalError.join());
     }

@@ -28,6 +28,8 @@ final class CallbackThread implements CallbackExecutor {
 
   CallbackThread(EventLoop loop) {
     this.loop = loop;
+    // A start that failed later, at the process's thread limit, would strand a batch.
+    executor.prestartCoreThread();
   }
 
   @Override
@@ -61,8 +63,8 @@ final class CallbackThread implements CallbackExecutor {
   private static void runCallback(Runnable callback) {
     try {
       callback.run();
-    } catch (RuntimeException | Error error) {
-      LOGGER.error("Callback failed", error);
+    } catch (Throwable error) {
+      Throwables.logSafely(LOGGER, "Callback failed", error);
     }
   }
 

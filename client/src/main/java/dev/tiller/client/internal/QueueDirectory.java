@@ -146,6 +146,13 @@ public final class QueueDirectory {
         .orElse(null);
   }
 
+  /** Returns whether the failure of a lookup may be gone at the next one. */
+  public static boolean isTransient(@Nullable TillerException failure) {
+    return failure != null
+        && (failure.getCode() == ErrorCode.UNAVAILABLE
+            || failure.getCode() == ErrorCode.OVERLOADED);
+  }
+
   /** Drops a cached ID, because its queue was or may have been deleted. */
   public void invalidateName(String name) {
     resolvedLookups.remove(name);

@@ -1,10 +1,14 @@
 package dev.tiller.client.internal;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -15,6 +19,35 @@ class HandlerPoolTest {
   @AfterEach
   void shutDownPool() {
     pool.shutDown();
+  }
+
+  @Test
+  void refusesTasksOnlyWhileThreadsCannotStart() {
+    AtomicBoolean limited = new AtomicBoolean(true);
+    HandlerPool limitedPool =
+        new HandlerPool(
+            task ->
+                new Thread(task) {
+                  @Override
+                  public synchronized void start() {
+                    if (limited.get()) {
+                      throw new OutOfMemoryError("unable to create native thread");
+                    }
+                    super.start();
+                  }
+                });
+    AtomicInteger refusedRunCount = new AtomicInteger();
+    for (int count = 0; count < 10; count++) {
+      assertThatThrownBy(() -> limitedPool.execute(refusedRunCount::incrementAndGet))
+          .isInstanceOf(RejectedExecutionException.class);
+    }
+
+    limited.set(false);
+
+    assertThat(CompletableFuture.runAsync(() -> {}, limitedPool))
+        .succeedsWithin(Duration.ofMinutes(1));
+    assertThat(refusedRunCount).hasValue(0);
+    limitedPool.shutDown();
   }
 
   @Test

@@ -223,7 +223,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
               context,
               operation -> {
                 RunSequencer.Sender sender =
-                    sequencer.appendOperation(reference.handle(), operation);
+                    sequencer.appendOperation(reference.handle(), reference.index(), operation);
                 routeMessages(
                     operation,
                     staged,
@@ -282,7 +282,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
         context,
         operation ->
             sequencer
-                .appendOperation(nack.getLease(), operation)
+                .appendOperation(nack.getLease(), nack.getIndex(), operation)
                 .sendRequest(
                     ProtobufRequest.of(Request.newBuilder().setNack(nack)),
                     () -> operation.afterWrite(response -> operation.complete(null))));

@@ -7,6 +7,7 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.Operation;
+import dev.tiller.client.internal.Resource;
 import dev.tiller.client.internal.lease.GrantedMessage;
 import dev.tiller.client.internal.lease.LeaseReference;
 import dev.tiller.client.internal.subscription.CreditAccount;
@@ -30,9 +31,10 @@ import java.util.stream.Stream;
 
 /**
  * One receive: subscribes to all shards of a queue, collects what they have ready, and
- * unsubscribes. Owned by the loop.
+ * unsubscribes. It delays the client's close until it has returned the grants that the caller did
+ * not get. Owned by the loop.
  */
-final class ReceiveOperation implements SubscriptionListener {
+final class ReceiveOperation implements SubscriptionListener, Resource {
   private enum Phase {
     COLLECTING,
     /** Waiting for the grants that the shards made before they saw the cancellation. */
@@ -68,6 +70,9 @@ final class ReceiveOperation implements SubscriptionListener {
   private int reservedShardCount;
   private int pendingReturnCount;
 
+  /** The caller has the result, or the return of its grants has started. */
+  private boolean resultHandled;
+
   ReceiveOperation(
       ClientContext context,
       Operation<List<Delivery>> operation,
@@ -88,6 +93,8 @@ final class ReceiveOperation implements SubscriptionListener {
   }
 
   void startCollecting(String proxiedHost) {
+    // The operation has just been registered, so the client is not closing.
+    context.getResources().tryRegister(this);
     subscriptions.markPolling(proxiedHost);
     operation.setClosingListener(this::stopCollecting);
     startTimer(waitMs, this::onWaitElapsed);
@@ -144,7 +151,20 @@ final class ReceiveOperation implements SubscriptionListener {
       if (pendingReturnCount == 0) {
         deliverGrants();
       }
+      if (pendingReturnCount == 0 && resultHandled) {
+        context.getResources().unregister(this);
+      }
     }
+  }
+
+  @Override
+  public void startClosing() {
+    stopCollecting();
+  }
+
+  @Override
+  public void abortWork() {
+    context.getResources().unregister(this);
   }
 
   @Override
@@ -224,6 +244,13 @@ final class ReceiveOperation implements SubscriptionListener {
       }
     }
     operation.complete(List.copyOf(deliveries), () -> grants.values().forEach(this::returnGrant));
+    // This takes the same path as the operation's completion, and so runs after it.
+    context.executeCallback(() -> context.tryExecute(this::onResultHandled));
+  }
+
+  private void onResultHandled() {
+    resultHandled = true;
+    onSubscriptionResponse();
   }
 
   /** If a grant must be processed alone, returns all others to their shards. */

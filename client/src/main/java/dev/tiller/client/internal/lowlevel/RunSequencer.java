@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the commits and nacks of one run take effect in the order of their calls, although one may
- * wait for a queue lookup or a retry. They are still pipelined. Owned by the loop.
+ * wait for a queue lookup or a retry. One for a later message is still pipelined, since the shard
+ * refuses it while an earlier message is uncommitted. Owned by the loop.
  */
 final class RunSequencer {
   private final Map<LeaseHandle, Step> lastSteps = new HashMap<>();
@@ -23,15 +24,12 @@ final class RunSequencer {
     void sendRequest(RequestBody request, Supplier<RetryingRequest.Callback> callbackFactory);
   }
 
-  /** Orders {@code operation} after the unfinished operations on the same run. */
+  /**
+   * Orders {@code operation} on message {@code index} after the unfinished ones on the same run.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // A step's futures never fail.
-  Sender appendOperation(LeaseHandle handle, Operation<?> operation) {
-    long routeKey = handle.getRouteKey();
-    if (handle.getTokenCount() == 1) {
-      return (request, callbackFactory) ->
-          operation.callKey(routeKey, request, callbackFactory.get());
-    }
-    Step step = new Step(operation, routeKey, lastSteps.get(handle));
+  Sender appendOperation(LeaseHandle handle, int index, Operation<?> operation) {
+    Step step = new Step(operation, handle.getRouteKey(), index, lastSteps.get(handle));
     lastSteps.put(handle, step);
     step.finished.thenRun(() -> lastSteps.remove(handle, step));
     return step;
@@ -43,6 +41,7 @@ final class RunSequencer {
 
     private final Operation<?> operation;
     private final long routeKey;
+    private final int index;
     private final CompletableFuture<?> predecessorsFinished;
     private final CompletableFuture<Runnable> sendAction = new CompletableFuture<>();
 
@@ -51,16 +50,20 @@ final class RunSequencer {
 
     private final CompletableFuture<?> finished;
 
-    Step(Operation<?> operation, long routeKey, @Nullable Step predecessor) {
+    Step(Operation<?> operation, long routeKey, int index, @Nullable Step predecessor) {
       this.operation = operation;
       this.routeKey = routeKey;
+      this.index = index;
       CompletableFuture<?> operationEnded = operation.observeEnd();
       operationEnded.thenRun(() -> sendAction.complete(() -> {}));
       predecessorsFinished = predecessor == null ? COMPLETED : predecessor.finished;
       finished = CompletableFuture.allOf(predecessorsFinished, operationEnded);
       sent =
           sendAction.thenAcceptBoth(
-              predecessor == null ? COMPLETED : predecessor.sent, (action, unused) -> action.run());
+              predecessor != null && predecessor.index < index
+                  ? predecessor.sent
+                  : predecessorsFinished,
+              (action, unused) -> action.run());
     }
 
     @Override

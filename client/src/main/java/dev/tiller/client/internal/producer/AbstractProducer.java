@@ -14,6 +14,8 @@ import dev.tiller.client.internal.Throwables;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -21,17 +23,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes sends from application threads and, on the loop, resolves their queues and passes them to
- * sessions in the order of the calls.
+ * sessions. The sends of one routing group keep the order of their calls.
  */
 public abstract class AbstractProducer extends ClosingResource implements Producer {
   final SendTracker tracker;
   private final SendBuffer buffer;
   private final Semaphore reserveQuota;
 
-  /** The first one waits for its queue's ID or its shard's location, and the others behind it. */
-  private final Deque<PendingSend> unroutedSends = new ArrayDeque<>(2);
+  /**
+   * The sends that wait to be routed, by {@link #getRoutingGroup}. The first of a group waits for
+   * its queue's ID or its shard's location, and the others behind it.
+   */
+  private final Map<String, Deque<PendingSend>> unroutedSends = new LinkedHashMap<>(2);
 
-  private boolean routingSuspended;
+  private long routedCount;
   private int routingFailureCount;
   private boolean closing;
 
@@ -46,6 +51,9 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
   abstract @Nullable SendSession selectSession(PendingSend send);
 
   abstract Collection<SendSession> getSessions();
+
+  /** Returns a name that is equal for sends that must not overtake each other. */
+  abstract String getRoutingGroup(PendingSend send);
 
   /** Makes the client close this producer. Call it once, on the loop. */
   public final void register() {
@@ -117,7 +125,7 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
     }
     closing = true;
     tracker.failAll("the producer was closed before the send had a result");
-    unroutedSends.forEach(tracker::releaseSend);
+    unroutedSends.values().forEach(sends -> sends.forEach(tracker::releaseSend));
     unroutedSends.clear();
     getSessions().forEach(SendSession::close);
     markClosed();
@@ -144,21 +152,21 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
     }
     tracker.trackSend(send);
     send.lookup = context.getQueues().resolveName(send.staged.queue());
-    unroutedSends.add(send);
-    if (!routingSuspended) {
-      routeSends();
+    String group = getRoutingGroup(send);
+    if (unroutedSends.containsKey(group) || !tryRoute(send)) {
+      unroutedSends.computeIfAbsent(group, unused -> new ArrayDeque<>(2)).add(send);
     }
   }
 
-  private void routeSends() {
-    routingSuspended = false;
-    while (!unroutedSends.isEmpty()) {
-      if (!tryRoute(unroutedSends.getFirst())) {
-        routingSuspended = true;
+  private void routeSends(String group) {
+    Deque<PendingSend> sends = unroutedSends.get(group);
+    while (sends != null && !sends.isEmpty()) {
+      if (!tryRoute(sends.getFirst())) {
         return;
       }
-      unroutedSends.removeFirst();
+      sends.removeFirst();
     }
+    unroutedSends.remove(group);
   }
 
   /** Passes on or fails a send. Otherwise, arranges to resume routing and returns false. */
@@ -166,13 +174,14 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
     if (tracker.tryDropSend(send)) {
       return true;
     }
+    String group = getRoutingGroup(send);
     QueueDirectory.Lookup lookup = Objects.requireNonNull(send.lookup);
-    if (isTransient(lookup.getFailure())) {
+    if (QueueDirectory.isTransient(lookup.getFailure())) {
       lookup = context.getQueues().resolveName(send.staged.queue());
       send.lookup = lookup;
     }
     if (!lookup.isFinished()) {
-      lookup.whenFinished(finished -> routeSends());
+      lookup.whenFinished(finished -> routeSends(group));
       return false;
     }
     TillerException failure = lookup.getFailure();
@@ -186,23 +195,20 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
     if (session == null) {
       context.getRouter().refreshRouting();
       long delayMs = context.getRouter().getSettings().getRetryDelayMs(++routingFailureCount);
-      context.getLoop().schedule(delayMs, this::routeSends);
+      context.getLoop().schedule(delayMs, () -> routeSends(group));
       return false;
     }
     routingFailureCount = 0;
+    send.routingOrdinal = routedCount++;
     session.enqueueSend(send);
     return true;
   }
 
-  private static boolean isTransient(@Nullable TillerException failure) {
-    return failure != null
-        && (failure.getCode() == ErrorCode.UNAVAILABLE
-            || failure.getCode() == ErrorCode.OVERLOADED);
-  }
-
   private void dropExpiredSends() {
-    while (!unroutedSends.isEmpty() && tracker.tryDropSend(unroutedSends.getFirst())) {
-      unroutedSends.removeFirst();
+    for (Deque<PendingSend> sends : unroutedSends.values()) {
+      while (!sends.isEmpty() && tracker.tryDropSend(sends.getFirst())) {
+        sends.removeFirst();
+      }
     }
     getSessions().forEach(SendSession::scheduleTransmit);
   }

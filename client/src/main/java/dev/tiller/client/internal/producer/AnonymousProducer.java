@@ -51,6 +51,11 @@ public final class AnonymousProducer extends AbstractProducer {
     return assignmentsByShardId.values().stream().map(Assignment::session).toList();
   }
 
+  @Override
+  String getRoutingGroup(PendingSend send) {
+    return send.staged.queue();
+  }
+
   /**
    * Returns false while the queue has unresolved sends with another ID, which a send through
    * another session could overtake.
@@ -103,7 +108,7 @@ public final class AnonymousProducer extends AbstractProducer {
       takenSends.addAll(predecessor.takeWaitingSends(isInRange));
       session.addBarrier(predecessor, isInRange);
     }
-    takenSends.sort(Comparator.comparingLong(send -> send.ordinal));
+    takenSends.sort(Comparator.comparingLong(send -> send.routingOrdinal));
     takenSends.forEach(session::enqueueSend);
     return session;
   }

@@ -81,6 +81,11 @@ public final class DefaultNamedProducer extends AbstractProducer implements Name
     return List.of(session);
   }
 
+  @Override
+  String getRoutingGroup(PendingSend send) {
+    return getName();
+  }
+
   /** Mixing the two could give one sequence to two messages, and drop one as a duplicate. */
   private void checkSequenceSource(SequenceSource source) {
     SequenceSource previous = sequenceSource.compareAndExchange(SequenceSource.UNDECIDED, source);

@@ -29,6 +29,9 @@ final class PendingSend extends IntrusiveList.Node<PendingSend> {
   /** The position among the producer's sends. One that is not tracked follows all the others. */
   long ordinal = Long.MAX_VALUE;
 
+  /** The position among the sends that reached a session, whose order it gives. */
+  long routingOrdinal;
+
   long deadlineMs;
   boolean reported;
   @Nullable TillerException reportedFailure;

@@ -58,6 +58,21 @@ final class SendBatch {
     return sends.stream().allMatch(send -> hasSameQueue(sends.get(0), send));
   }
 
+  /** Returns the runs of one queue as batches that keep their sequences and their last result. */
+  List<SendBatch> splitByQueue() {
+    List<SendBatch> parts = new ArrayList<>();
+    for (int index = 0; index < sends.size(); index++) {
+      if (index == 0 || !hasSameQueue(sends.get(index - 1), sends.get(index))) {
+        SendBatch part = new SendBatch(firstSequence + index);
+        part.mayBeStored = mayBeStored;
+        part.failure = failure;
+        parts.add(part);
+      }
+      parts.get(parts.size() - 1).sends.add(sends.get(index));
+    }
+    return parts;
+  }
+
   SendView createRequest(SessionOpened identity, int waitingCount) {
     List<MessageView> messages = new ArrayList<>(sends.size());
     sends.forEach(send -> messages.add(send.message));

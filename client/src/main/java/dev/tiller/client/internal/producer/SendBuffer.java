@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the memory of the unresolved sends of all producers of a client. Thread-safe.
  *
- * <p>A quarter of it is a reserve of which each producer may hold only a little, so that producers
- * whose queues are full or unavailable cannot block the others.
+ * <p>A quarter of it is a reserve of which each producer may hold only a little, or one message, so
+ * that producers whose queues are full or unavailable cannot block the others.
  */
 public final class SendBuffer {
   /** An estimate of the objects that track one send. */
@@ -22,8 +22,11 @@ public final class SendBuffer {
   /** It takes this many blocked producers to exhaust the reserve. */
   private static final int RESERVE_SHARE_COUNT = 64;
 
+  private static final long MAX_WAIT_SLICE_MS = 1000;
+
   private final ClientContext context;
   private final int sharedCapacityBytes;
+  private final int reserveCapacityBytes;
   private final int maxReserveBytesPerProducer;
   private final Semaphore freeReserveBytes;
 
@@ -31,11 +34,11 @@ public final class SendBuffer {
   private final Semaphore freeSharedBytes;
 
   /** The space of one send. {@code quota} is null unless it comes from the reserve. */
-  record Allocation(int byteCount, Semaphore source, @Nullable Semaphore quota) {
+  record Allocation(int byteCount, Semaphore source, @Nullable Semaphore quota, int quotaBytes) {
     void releaseBytes() {
       source.release(byteCount);
       if (quota != null) {
-        quota.release(byteCount);
+        quota.release(quotaBytes);
       }
     }
   }
@@ -43,10 +46,10 @@ public final class SendBuffer {
   /** Creates an empty buffer of the configured size. */
   public SendBuffer(ClientContext context) {
     this.context = context;
-    int reserveBytes = context.getSettings().sendBufferBytes() / RESERVE_DIVISOR;
-    sharedCapacityBytes = context.getSettings().sendBufferBytes() - reserveBytes;
-    maxReserveBytesPerProducer = reserveBytes / RESERVE_SHARE_COUNT;
-    freeReserveBytes = new Semaphore(reserveBytes);
+    reserveCapacityBytes = context.getSettings().sendBufferBytes() / RESERVE_DIVISOR;
+    sharedCapacityBytes = context.getSettings().sendBufferBytes() - reserveCapacityBytes;
+    maxReserveBytesPerProducer = reserveCapacityBytes / RESERVE_SHARE_COUNT;
+    freeReserveBytes = new Semaphore(reserveCapacityBytes);
     freeSharedBytes = new Semaphore(sharedCapacityBytes, true);
   }
 
@@ -63,16 +66,30 @@ public final class SendBuffer {
    */
   Allocation allocateBytes(int messageBytes, Semaphore reserveQuota) {
     int byteCount = Math.min(messageBytes + BOOKKEEPING_BYTES, sharedCapacityBytes);
-    if (reserveQuota.tryAcquire(byteCount)) {
-      if (freeReserveBytes.tryAcquire(byteCount)) {
-        return new Allocation(byteCount, freeReserveBytes, reserveQuota);
-      }
-      reserveQuota.release(byteCount);
+    Allocation allocation =
+        byteCount <= maxReserveBytesPerProducer
+            ? tryAllocateReserve(byteCount, reserveQuota)
+            : null;
+    if (allocation != null) {
+      return allocation;
     }
     long blockMs = context.mayBlock() ? context.getSettings().maxSendBlockMs() : 0;
     try {
-      if (freeSharedBytes.tryAcquire(byteCount, blockMs, TimeUnit.MILLISECONDS)) {
-        return new Allocation(byteCount, freeSharedBytes, null);
+      // The wait is divided, because the producer's own sends may free its reserve meanwhile.
+      long remainingMs = blockMs;
+      for (long sliceMs = 0; ; sliceMs = Math.min(2 * sliceMs + 1, MAX_WAIT_SLICE_MS)) {
+        if (freeSharedBytes.tryAcquire(
+            byteCount, Math.min(sliceMs, remainingMs), TimeUnit.MILLISECONDS)) {
+          return new Allocation(byteCount, freeSharedBytes, null, 0);
+        }
+        allocation = tryAllocateReserve(byteCount, reserveQuota);
+        if (allocation != null) {
+          return allocation;
+        }
+        remainingMs -= sliceMs;
+        if (remainingMs <= 0) {
+          break;
+        }
       }
     } catch (InterruptedException exception) {
       Thread.currentThread().interrupt();
@@ -82,5 +99,20 @@ public final class SendBuffer {
         ErrorCode.OVERLOADED,
         "the send buffer of %d bytes stayed full for %d ms"
             .formatted(context.getSettings().sendBufferBytes(), blockMs));
+  }
+
+  /** A message above the quota takes all of it, and leaves half the reserve to smaller ones. */
+  private @Nullable Allocation tryAllocateReserve(int byteCount, Semaphore quota) {
+    int quotaBytes = Math.min(byteCount, maxReserveBytesPerProducer);
+    boolean fits =
+        byteCount == quotaBytes
+            || freeReserveBytes.availablePermits() - byteCount >= reserveCapacityBytes / 2;
+    if (fits && quota.tryAcquire(quotaBytes)) {
+      if (freeReserveBytes.tryAcquire(byteCount)) {
+        return new Allocation(byteCount, freeReserveBytes, quota, quotaBytes);
+      }
+      quota.release(quotaBytes);
+    }
+    return null;
   }
 }

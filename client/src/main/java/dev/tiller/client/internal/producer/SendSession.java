@@ -5,6 +5,7 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.WorkCost;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RequestBody;
@@ -110,7 +111,7 @@ final class SendSession {
         predecessor
             .streamSends()
             .filter(filter)
-            .mapToLong(send -> send.ordinal + 1)
+            .mapToLong(send -> send.routingOrdinal + 1)
             .max()
             .orElse(0);
     if (predecessor.hasSendBelow(ordinal)) {
@@ -259,7 +260,7 @@ final class SendSession {
 
   private boolean hasSendBelow(long ordinal) {
     PendingSend oldest = batches.isEmpty() ? peekWaitingSend() : batches.getFirst().sends.get(0);
-    return retiredId != null || (oldest != null && oldest.ordinal < ordinal);
+    return retiredId != null || (oldest != null && oldest.routingOrdinal < ordinal);
   }
 
   private void attemptBatch(SessionOpened current, SendBatch batch) {
@@ -360,14 +361,42 @@ final class SendSession {
 
   private void refuseOldestBatch(Failure failure) {
     SendBatch oldest = batches.getFirst();
-    if (oldest.hasSuppliedSequences() || oldest.hasSingleQueue()) {
+    if (oldest.hasSingleQueue()) {
       batches.removeFirst();
       dissolveRefusedBatches();
       nextSequence = oldest.firstSequence;
       failBatch(oldest, failure);
+      if (!named) {
+        failIsolatedSends(oldest.sends.get(0).getQueueId(), failure);
+      }
     } else {
       oldest.sends.forEach(send -> send.isolated = true);
+      // A batch with supplied sequences is not dissolved if it or a later one may be stored.
+      List<SendBatch> parts = batches.removeFirst().splitByQueue();
+      for (int index = parts.size() - 1; index >= 0; index--) {
+        batches.addFirst(parts.get(index));
+      }
       dissolveRefusedBatches();
+    }
+  }
+
+  /**
+   * Fails the other sends to a refused queue that were isolated before its request, and lets the
+   * rest share batches again. Otherwise sends that alternate with them would take one request each.
+   */
+  private void failIsolatedSends(int queueId, Failure failure) {
+    boolean forbidden = failure.getCode() == FailureCode.PERMISSION_DENIED;
+    boolean missing = failure.getCode() == FailureCode.QUEUE_NOT_FOUND;
+    List<PendingSend> refusedSends =
+        takeWaitingSends(
+            send ->
+                send.isolated
+                    && send.getQueueId() == queueId
+                    && (forbidden || (missing && send.queueVerified)));
+    if (!refusedSends.isEmpty()) {
+      TillerException exception = Errors.toException(failure);
+      refusedSends.forEach(send -> tracker.resolveFailed(send, exception));
+      waitingSends.forEach(send -> send.isolated = send.getQueueId() == RouteKeys.MISSING_QUEUE_ID);
     }
   }
 

@@ -47,7 +47,22 @@ public final class CreditAccount {
   /** Until then the shard keeps its credit, because it has reported a backlog. */
   long protectedUntilMs = Long.MIN_VALUE;
 
+  private long answeredRequestMs = Long.MIN_VALUE;
+
   CreditAccount(Sender sender) {
     this.sender = sender;
+  }
+
+  /**
+   * Returns when the latest request that the shard has answered was sent. Its responses arrive in
+   * order, so a grant that arrives from now on was made after that time.
+   */
+  public long getAnsweredRequestMs() {
+    return answeredRequestMs;
+  }
+
+  /** Records that the shard has answered a request that was sent at or after {@code requestMs}. */
+  public void recordAnsweredRequest(long requestMs) {
+    answeredRequestMs = Math.max(answeredRequestMs, requestMs);
   }
 }

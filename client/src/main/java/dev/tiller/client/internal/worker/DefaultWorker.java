@@ -28,6 +28,9 @@ import java.util.stream.Stream;
 final class DefaultWorker extends ClosingResource implements Worker, SubscriptionListener {
   private static final int RELEASED_SLOTS_PER_RUN = 3;
 
+  /** Keeps the worker from leasing and returning a message in a loop while its executor refuses. */
+  private static final int REJECTION_DELAY_MS = 100;
+
   private final WorkerSettings settings;
   private final WorkerListeners listeners;
   private final SubscriptionSet subscriptions;
@@ -44,6 +47,8 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   private final Queue<CreditAccount> withheldSlots = new ArrayDeque<>(1);
 
   private final List<CompletableFuture<Void>> pendingPauses = new ArrayList<>(0);
+  private long startMs;
+  private volatile boolean startRefused;
   private int pendingCommitCount;
   private boolean paused;
   private boolean closing;
@@ -75,7 +80,19 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
     return commitWindow;
   }
 
+  /** Returns a time before all the worker's grants. */
+  long getStartMs() {
+    return startMs;
+  }
+
+  /** Closes a worker whose client has stopped. Call it instead of {@link #startSubscriptions}. */
+  void refuseStart() {
+    startRefused = true;
+    listeners.reportStartFailure(Errors.createClosed("client"));
+  }
+
   void startSubscriptions() {
+    startMs = context.getMonotonicMs();
     if (context.getResources().tryRegister(this)) {
       subscriptions.subscribeQueues(settings.queues());
     } else {
@@ -185,9 +202,13 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
     }
     int excessCommitCount = Math.max(0, pendingCommitCount - settings.maxPendingCommits());
     for (int count = 0; count < maxCount && withheldSlots.size() > excessCommitCount; count++) {
-      subscriptions.releaseSlot(withheldSlots.remove());
-      subscriptions.scheduleAllocation();
+      releaseSlot(withheldSlots.remove());
     }
+  }
+
+  private void releaseSlot(CreditAccount origin) {
+    subscriptions.releaseSlot(origin);
+    subscriptions.scheduleAllocation();
   }
 
   /** Submits commits and returns their credit in one task, so that both share a frame. */
@@ -198,6 +219,9 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
       runLengthEstimator.recordRun(execution.getSucceededCount(), execution.getElapsedNanos());
       if (++pendingCommitCount > settings.maxPendingCommits() || isBackPressured()) {
         withheldSlots.add(run.getOrigin());
+      } else if (execution.getRejection() != null) {
+        CreditAccount origin = run.getOrigin();
+        context.getLoop().schedule(REJECTION_DELAY_MS, () -> releaseSlot(origin));
       } else {
         subscriptions.releaseSlot(run.getOrigin());
       }
@@ -212,7 +236,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   }
 
   private WorkerStatus createStatus() {
-    return isClosed()
+    return isClosed() || startRefused
         ? listeners.createStatus(WorkerStatus.State.CLOSED, 0, 0)
         : listeners.createStatus(
             getOpenState(), runs.size() - pendingCommitCount, pendingCommitCount);

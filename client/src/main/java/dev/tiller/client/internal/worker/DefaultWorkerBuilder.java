@@ -11,6 +11,7 @@ import dev.tiller.client.Worker;
 import dev.tiller.client.WorkerBuilder;
 import dev.tiller.client.internal.Arguments;
 import dev.tiller.client.internal.ClientContext;
+import dev.tiller.client.internal.Throwables;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.Validation;
 import java.time.Duration;
@@ -134,10 +135,13 @@ public final class DefaultWorkerBuilder implements WorkerBuilder {
                 maxPendingCommits,
                 interceptHandler(handler),
                 context.getInterceptor(),
-                executor != null ? executor : defaultExecutor,
+                executor != null ? context.getHandlerExecutor() : defaultExecutor,
+                executor,
                 commitListener,
                 failureListener));
-    context.tryExecute(worker::startSubscriptions);
+    if (!context.tryExecute(worker::startSubscriptions)) {
+      worker.refuseStart();
+    }
     return worker;
   }
 
@@ -156,7 +160,7 @@ public final class DefaultWorkerBuilder implements WorkerBuilder {
         || (error instanceof TillerException failure && failure.getMessageId() != null)) {
       LOGGER.warn("Worker operation failed: {}", error.getMessage());
     } else {
-      LOGGER.warn("Handler failed for {}", message, error);
+      Throwables.logSafely(LOGGER, "Handler failed for " + message, error);
     }
   }
 }

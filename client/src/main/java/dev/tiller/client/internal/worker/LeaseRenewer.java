@@ -7,11 +7,15 @@ import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.transport.EventLoop;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Renews one lease until it is stopped or refused. Owned by the loop. */
 final class LeaseRenewer {
+  interface Listener {
+    /** Receives the result of the renewal sent at {@code requestMs}; 0 ms if it was refused. */
+    void onRenewalResult(long requestMs, int remainingMs);
+  }
+
   /** Renewing after a third of the lease leaves two thirds for a failover and retries. */
   private static final int RENEWALS_PER_LEASE = 3;
 
@@ -24,22 +28,21 @@ final class LeaseRenewer {
   private final LeaseView lease;
   private final int requestedLeaseMs;
   private final long intervalMs;
-  private final LongConsumer deadlineListener;
+  private final Listener listener;
   private EventLoop.@Nullable Timer timer;
   private int failureCount;
   private boolean stopped;
 
-  /** Creates a renewer that passes each new deadline to {@code deadlineListener}. */
   LeaseRenewer(
       ClientContext context,
       LeaseView lease,
       int requestedLeaseMs,
       int grantedLeaseMs,
-      LongConsumer deadlineListener) {
+      Listener listener) {
     this.context = context;
     this.lease = lease;
     this.requestedLeaseMs = requestedLeaseMs;
-    this.deadlineListener = deadlineListener;
+    this.listener = listener;
     intervalMs = Math.max(TICKS_PER_INTERVAL, grantedLeaseMs / RENEWALS_PER_LEASE);
   }
 
@@ -60,24 +63,28 @@ final class LeaseRenewer {
   private void sendRenewal() {
     Renew.Builder renew =
         Renew.newBuilder().setLease(lease.toHandle()).setLeaseMs(requestedLeaseMs);
+    long requestMs = context.getMonotonicMs();
     context
         .getRouter()
-        .sendToKey(lease.routeKey(), Request.newBuilder().setRenew(renew), this::onResponse);
+        .sendToKey(
+            lease.routeKey(),
+            Request.newBuilder().setRenew(renew),
+            response -> onResponse(requestMs, response));
   }
 
-  private void onResponse(Response response) {
+  private void onResponse(long requestMs, Response response) {
     if (stopped) {
       return;
     }
     if (!response.hasFailure()) {
       failureCount = 0;
-      deadlineListener.accept(context.getMonotonicMs() + response.getRenew().getRemainingMs());
+      listener.onRenewalResult(requestMs, response.getRenew().getRemainingMs());
       scheduleRenewal();
     } else if (Failures.isRetriable(response.getFailure().getCode())) {
       long delayMs = context.getRouter().getSettings().getRetryDelayMs(++failureCount);
       timer = context.getLoop().schedule(delayMs, this::sendRenewal);
     } else {
-      deadlineListener.accept(Long.MIN_VALUE);
+      listener.onRenewalResult(requestMs, 0);
     }
   }
 }

@@ -31,6 +31,7 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
   private final RunCommitter committer;
   private @Nullable LeaseRenewer renewer;
   private EventLoop.@Nullable Timer overrunTimer;
+  private EventLoop.@Nullable Timer executorTimer;
   private long leaseDeadlineMs = Long.MAX_VALUE;
   private boolean handlersStarted;
   private boolean handlersStopped;
@@ -50,7 +51,8 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
     execution =
         new RunExecution(
             worker.getSettings(), context.getLoop(), queue, grant, () -> worker.enqueueEnded(this));
-    committer = new RunCommitter(context, worker, grant.lease(), execution, this::advanceRun);
+    committer =
+        new RunCommitter(context, worker, grant.lease(), origin, execution, this::advanceRun);
   }
 
   LeaseView getLease() {
@@ -79,16 +81,29 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
 
   /** Starts the handlers as soon as {@link HandlerIsolation} allows. */
   void requestStart() {
-    if (!isIsolated()) {
-      trackLease(grant.leaseMs());
+    if (isIsolated()) {
+      context.getHandlerIsolation().addRun(this);
+      return;
     }
-    context.getHandlerIsolation().addRun(this);
+    // The grant may have waited in the socket, as during a pause of this process.
+    long minGrantMs = Math.max(worker.getStartMs(), origin.getAnsweredRequestMs());
+    if (context.getMonotonicMs() - minGrantMs < grant.leaseMs() / 2) {
+      trackLease(minGrantMs, grant.leaseMs());
+      context.getHandlerIsolation().addRun(this);
+    } else {
+      confirmLease(() -> context.getHandlerIsolation().addRun(this));
+    }
   }
 
   /** Tells the shard that the isolated attempt counts from now, and then starts it. */
   void confirmIsolation() {
+    confirmLease(() -> context.getHandlerIsolation().startRun(this));
+  }
+
+  private void confirmLease(Runnable onConfirmed) {
     Renew.Builder renew =
         Renew.newBuilder().setLease(getLease().toHandle()).setLeaseMs(grant.leaseMs());
+    long requestMs = context.getMonotonicMs();
     context
         .getRouter()
         .callKey(
@@ -99,8 +114,8 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
               if (response.hasFailure()) {
                 stopHandlers();
               } else if (!handlersStopped) {
-                trackLease(response.getRenew().getRemainingMs());
-                context.getHandlerIsolation().startRun(this);
+                trackLease(requestMs, response.getRenew().getRemainingMs());
+                onConfirmed.run();
               }
             });
   }
@@ -112,6 +127,9 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
           Math.min(OVERRUN_FACTOR * context.getTuning().targetRunMs(), grant.leaseMs() / 2);
       overrunTimer = context.getLoop().schedule(overrunMs, this::onOverrun);
     }
+    if (worker.getSettings().applicationExecutor() != null) {
+      scheduleExecutorCheck();
+    }
     execution.submitToExecutor();
   }
 
@@ -122,7 +140,7 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
       worker.enqueueEnded(this);
     }
     handlersStopped = true;
-    execution.setStartDeadlineMs(Long.MIN_VALUE);
+    execution.stopHandlers();
   }
 
   void onExecutionEnded() {
@@ -132,6 +150,9 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
     }
     if (overrunTimer != null) {
       overrunTimer.cancel();
+    }
+    if (executorTimer != null) {
+      executorTimer.cancel();
     }
     StagedTransaction unsuccessful = execution.getUnsuccessfulTransaction();
     Throwable error = unsuccessful != null ? unsuccessful.getError() : execution.getRejection();
@@ -152,22 +173,37 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
     context.getHandlerIsolation().onRunEnded(this);
   }
 
-  private void trackLease(int remainingMs) {
-    setLeaseDeadline(context.getMonotonicMs() + remainingMs);
+  private void trackLease(long minStartMs, int remainingMs) {
+    onLeaseExtended(minStartMs, remainingMs);
     WorkerSettings settings = worker.getSettings();
     if (settings.autoRenew()) {
       renewer =
           new LeaseRenewer(
-              context, getLease(), settings.leaseMs(), grant.leaseMs(), this::setLeaseDeadline);
+              context, getLease(), settings.leaseMs(), grant.leaseMs(), this::onLeaseExtended);
       renewer.scheduleRenewal();
     }
   }
 
-  private void setLeaseDeadline(long deadlineMs) {
-    leaseDeadlineMs = deadlineMs;
+  /** The lease has {@code remainingMs} from some time between {@code minStartMs} and now. */
+  private void onLeaseExtended(long minStartMs, int remainingMs) {
+    origin.recordAnsweredRequest(minStartMs);
+    leaseDeadlineMs = context.getMonotonicMs() + remainingMs;
     if (!handlersStopped) {
-      execution.setStartDeadlineMs(deadlineMs);
+      execution.setStartDeadlineMs(minStartMs + remainingMs);
     }
+  }
+
+  /** Returns a message that waits for a lease duration, since the executor may have dropped it. */
+  private void scheduleExecutorCheck() {
+    Runnable check =
+        () -> {
+          if (execution.isQueuedInExecutor()) {
+            stopHandlers();
+          } else if (!ending) {
+            scheduleExecutorCheck();
+          }
+        };
+    executorTimer = context.getLoop().schedule(grant.leaseMs(), check);
   }
 
   private void onOverrun() {
@@ -194,14 +230,20 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
     if (nack == null) {
       worker.onRunEnded(this);
     } else {
-      // If the nack fails, the lease expires, which has the same effect later.
+      // If the nack is lost, the lease expires, which counts an attempt and ignores its action.
+      long requestMs = context.getMonotonicMs();
       context
           .getRouter()
           .callKey(
               getLease().routeKey(),
               Request.newBuilder().setNack(nack),
-              context.getSettings().requestTimeoutMs(),
-              (response, earlierOutcomeUnknown) -> worker.onRunEnded(this));
+              context.getSettings().sendTimeoutMs(),
+              (response, earlierOutcomeUnknown) -> {
+                if (!response.hasFailure()) {
+                  origin.recordAnsweredRequest(requestMs);
+                }
+                worker.onRunEnded(this);
+              });
     }
   }
 
@@ -233,7 +275,7 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
       case DEAD_LETTER ->
           lease.createNack(unsuccessful.getReason()).setAction(Nack.Action.DEAD_LETTER);
       case PARK -> lease.createNack(unsuccessful.getReason()).setAction(Nack.Action.PARK);
-      case FAIL -> lease.createNack(String.valueOf(unsuccessful.getError()));
+      case FAIL -> lease.createNack(unsuccessful.getReason());
       case ABANDON -> null;
       case COMMIT -> throw new IllegalStateException("a transaction that commits was unsuccessful");
     };

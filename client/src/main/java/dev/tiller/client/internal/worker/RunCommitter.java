@@ -6,6 +6,7 @@ import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.QueueDirectory;
 import dev.tiller.client.internal.StagedMessage;
+import dev.tiller.client.internal.subscription.CreditAccount;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.WorkCost;
@@ -31,6 +32,7 @@ final class RunCommitter {
   private final WorkerListeners listeners;
   private final CommitWindow window;
   private final LeaseView lease;
+  private final CreditAccount origin;
   private final RunExecution execution;
   private final Runnable idleListener;
   private int committedCount;
@@ -40,6 +42,9 @@ final class RunCommitter {
   private int inFlightEndIndex;
 
   private boolean resolvingQueue;
+
+  /** When the lookups of the next commit give up, or the maximum if it has needed none. */
+  private long lookupDeadlineMs = Long.MAX_VALUE;
 
   /** The exclusive end of the transactions whose output queues the controller has resolved. */
   private int verifiedEndIndex;
@@ -54,12 +59,14 @@ final class RunCommitter {
       ClientContext context,
       DefaultWorker worker,
       LeaseView lease,
+      CreditAccount origin,
       RunExecution execution,
       Runnable idleListener) {
     this.context = context;
     listeners = worker.getListeners();
     window = worker.getCommitWindow();
     this.lease = lease;
+    this.origin = origin;
     this.execution = execution;
     this.idleListener = idleListener;
   }
@@ -137,7 +144,7 @@ final class RunCommitter {
       }
     }
     if (unresolved != null) {
-      resolvingQueue = true;
+      startResolving();
       unresolved.whenFinished(
           lookup ->
               context.getLoop().execute(() -> onQueuesResolved(lookup.getFailure(), endIndex)));
@@ -163,6 +170,7 @@ final class RunCommitter {
 
   private void sendCommit(CommitView commit, long startMs, Runnable onResult) {
     context.getRouter().recordWait(Wait.Stage.COMMIT_WINDOW, lease.routeKey(), startMs);
+    long requestMs = context.getMonotonicMs();
     context
         .getRouter()
         .callKey(
@@ -170,15 +178,27 @@ final class RunCommitter {
             commit,
             context.getSettings().sendTimeoutMs(),
             (response, earlierOutcomeUnknown) -> {
+              if (!response.hasFailure()) {
+                origin.recordAnsweredRequest(requestMs);
+              }
               onResult.run();
               onCommitOutcome(response, earlierOutcomeUnknown);
             });
   }
 
+  private void startResolving() {
+    resolvingQueue = true;
+    lookupDeadlineMs =
+        Math.min(
+            lookupDeadlineMs, context.getMonotonicMs() + context.getSettings().sendTimeoutMs());
+  }
+
   private void onQueuesResolved(@Nullable TillerException lookupFailure, int endIndex) {
     if (resolvingQueue) {
       resolvingQueue = false;
-      if (lookupFailure != null) {
+      boolean retries =
+          QueueDirectory.isTransient(lookupFailure) && context.getMonotonicMs() < lookupDeadlineMs;
+      if (lookupFailure != null && !retries) {
         onFailure(endIndex, lookupFailure);
       }
       idleListener.run();
@@ -199,6 +219,7 @@ final class RunCommitter {
       onFailure(endIndex, Errors.toLeaseException(response.getFailure(), earlierOutcomeUnknown));
     } else {
       committedCount = endIndex;
+      lookupDeadlineMs = Long.MAX_VALUE;
       reportOutcomes(endIndex, null);
     }
     idleListener.run();
@@ -210,7 +231,7 @@ final class RunCommitter {
       execution.getTransaction(index).getOutputs().forEach(output -> names.add(output.queue()));
     }
     verifiedEndIndex = endIndex;
-    resolvingQueue = true;
+    startResolving();
     context
         .getQueues()
         .verifyNames(

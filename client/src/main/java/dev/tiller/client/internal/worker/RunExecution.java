@@ -6,8 +6,9 @@ import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,50 @@ import org.jspecify.annotations.Nullable;
  * not commit. One handler thread at a time runs it. The loop may read the finished transactions and
  * set the deadline.
  */
-final class RunExecution implements Runnable {
+final class RunExecution {
+  /**
+   * The task that an executor holds. Whoever first takes its execution runs or ends it, so a task
+   * that was withdrawn does nothing and retains no message.
+   */
+  private static final class Submission implements Runnable {
+    private final AtomicReference<@Nullable RunExecution> execution;
+
+    /** The application's executor has returned from {@code execute}. */
+    volatile boolean accepted;
+
+    Submission(RunExecution execution) {
+      this.execution = new AtomicReference<>(execution);
+    }
+
+    @Override
+    public void run() {
+      RunExecution taken = execution.getAndSet(null);
+      if (taken != null) {
+        taken.callHandlers();
+      }
+    }
+
+    boolean isWaiting() {
+      return execution.get() != null;
+    }
+
+    void withdrawTask(@Nullable Throwable rejection) {
+      RunExecution taken = execution.getAndSet(null);
+      if (taken != null) {
+        taken.rejection = rejection;
+        taken.endExecution();
+      }
+    }
+
+    void submitTask(Executor executor, Runnable task) {
+      try {
+        executor.execute(task);
+      } catch (Throwable failure) {
+        withdrawTask(failure);
+      }
+    }
+  }
+
   private final WorkerSettings settings;
   private final EventLoop loop;
   private final String queue;
@@ -31,7 +75,8 @@ final class RunExecution implements Runnable {
 
   private @Nullable SharedBuffer state;
   private @Nullable StagedTransaction unsuccessfulTransaction;
-  private @Nullable RejectedExecutionException rejection;
+  private @Nullable Submission submission;
+  private @Nullable Throwable rejection;
   private long startedAtNanos;
   private long elapsedNanos;
 
@@ -51,13 +96,34 @@ final class RunExecution implements Runnable {
     state = grant.state();
   }
 
-  /** Passes the remaining messages to the handler executor. */
+  /** Passes the remaining messages to the handler executor. Call it on the loop. */
   void submitToExecutor() {
-    try {
-      settings.executor().execute(this);
-    } catch (RejectedExecutionException exception) {
-      rejection = exception;
-      endListener.run();
+    Submission task = new Submission(this);
+    submission = task;
+    Executor applicationExecutor = settings.applicationExecutor();
+    if (applicationExecutor == null) {
+      task.submitTask(settings.executor(), task);
+    } else {
+      // Its execute may block or run the task, neither of which the loop can afford.
+      task.submitTask(
+          settings.executor(),
+          () -> {
+            task.submitTask(applicationExecutor, task);
+            task.accepted = true;
+          });
+    }
+  }
+
+  /** Returns whether the application's executor has accepted the task and not started it. */
+  boolean isQueuedInExecutor() {
+    return submission != null && submission.accepted && submission.isWaiting();
+  }
+
+  /** Starts no other handler. It ends at once if it waits for an executor. Call it on the loop. */
+  void stopHandlers() {
+    startDeadlineMs = Long.MIN_VALUE;
+    if (submission != null) {
+      submission.withdrawTask(null);
     }
   }
 
@@ -80,7 +146,7 @@ final class RunExecution implements Runnable {
   }
 
   /** After the end, returns the executor's refusal to run a handler, if any. */
-  @Nullable RejectedExecutionException getRejection() {
+  @Nullable Throwable getRejection() {
     return rejection;
   }
 
@@ -89,8 +155,7 @@ final class RunExecution implements Runnable {
     return elapsedNanos;
   }
 
-  @Override
-  public void run() {
+  private void callHandlers() {
     if (succeededCount == 0) {
       startedAtNanos = loop.getMonotonicNanos();
     }
@@ -131,14 +196,18 @@ final class RunExecution implements Runnable {
     // Whichever of this thread and the completion comes second continues, so that a run of stages
     // that are already complete loops instead of recursing.
     AtomicBoolean otherHasArrived = new AtomicBoolean();
-
-    stage.whenComplete(
-        (result, error) -> {
-          recordResult(transaction, error);
-          if (otherHasArrived.getAndSet(true)) {
-            resumeExecution();
-          }
-        });
+    try {
+      stage.whenComplete(
+          (result, error) -> {
+            recordResult(transaction, error);
+            if (otherHasArrived.getAndSet(true)) {
+              resumeExecution();
+            }
+          });
+    } catch (Throwable error) {
+      recordResult(transaction, error);
+      return true;
+    }
     return otherHasArrived.getAndSet(true);
   }
 

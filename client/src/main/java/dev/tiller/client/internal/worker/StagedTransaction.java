@@ -9,6 +9,7 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.Transaction;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.StagedMessage;
+import dev.tiller.client.internal.Throwables;
 import dev.tiller.protocol.Limits;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.time.Duration;
@@ -136,6 +137,7 @@ final class StagedTransaction implements Transaction {
         error = refusal.withSubject(message.queue(), message.key(), message.messageId());
         error.setStackTrace(refusal.getStackTrace());
       }
+      reason = Throwables.formatSafely(error);
       decision = Decision.FAIL;
     }
   }

@@ -6,6 +6,7 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.Worker;
 import dev.tiller.client.WorkerStatus;
 import dev.tiller.client.internal.ClientContext;
+import dev.tiller.client.internal.Throwables;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,6 +60,13 @@ final class WorkerListeners {
     callListener(() -> settings.failureListener().onFailure(message, error));
   }
 
+  /** Calls the listener on this thread, for a worker that never reached the loop. */
+  void reportStartFailure(Throwable error) {
+    errorCount++;
+    lastError = error;
+    runListener(() -> settings.failureListener().onFailure(null, error));
+  }
+
   private void callCommitListener(
       @Nullable CommitListener listener,
       ReceivedMessage message,
@@ -75,15 +83,20 @@ final class WorkerListeners {
     waitingCallCount.incrementAndGet();
     context.executeCallback(
         () -> {
-          try {
-            call.run();
-          } catch (Throwable listenerError) {
-            LOGGER.warn("A listener of the worker of {} failed", settings.queues(), listenerError);
-          }
+          runListener(call);
           if (waitingCallCount.decrementAndGet() == MAX_WAITING_CALLS) {
             context.tryExecute(backlogEndListener);
           }
         });
+  }
+
+  private void runListener(Runnable call) {
+    try {
+      call.run();
+    } catch (Throwable listenerError) {
+      Throwables.logSafely(
+          LOGGER, "A listener of the worker of " + settings.queues() + " failed", listenerError);
+    }
   }
 
   private static TillerException describeFailure(ReceivedMessage message, TillerException failure) {

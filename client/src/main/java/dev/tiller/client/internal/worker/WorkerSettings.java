@@ -8,7 +8,12 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** The values of a {@link dev.tiller.client.WorkerBuilder}. A {@code leaseMs} of 0 is unset. */
+/**
+ * The values of a {@link dev.tiller.client.WorkerBuilder}. A {@code leaseMs} of 0 is unset.
+ *
+ * @param executor one of the client's own, which the loop may call
+ * @param applicationExecutor if set, {@code executor} only passes the handlers on to it
+ */
 record WorkerSettings(
     List<String> queues,
     int concurrency,
@@ -19,5 +24,6 @@ record WorkerSettings(
     AsyncHandler handler,
     Interceptor interceptor,
     Executor executor,
+    @Nullable Executor applicationExecutor,
     @Nullable CommitListener commitListener,
     FailureListener failureListener) {}

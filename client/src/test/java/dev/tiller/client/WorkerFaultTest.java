@@ -1,0 +1,173 @@
+package dev.tiller.client;
+
+import static dev.tiller.client.ScriptedCluster.LEASE_MS;
+import static dev.tiller.client.ScriptedCluster.QUEUE_A;
+import static dev.tiller.client.ScriptedCluster.QUEUE_B;
+import static dev.tiller.client.ScriptedCluster.REQUEST_TIMEOUT_MS;
+import static dev.tiller.client.ScriptedCluster.createGrant;
+import static dev.tiller.protocol.packed.RequestType.COMMIT;
+import static dev.tiller.protocol.wire.Request.BodyCase.LOOKUP_QUEUE;
+import static dev.tiller.protocol.wire.Request.BodyCase.NACK;
+import static dev.tiller.protocol.wire.Request.BodyCase.RENEW;
+import static dev.tiller.protocol.wire.Request.BodyCase.SUBSCRIBE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Nack;
+import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.RenewResult;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.shard.Call;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A worker whose executor, handler, broker or own process misbehaves. */
+class WorkerFaultTest {
+  private static final class UnprintableException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public String getMessage() {
+      throw new IllegalStateException("not yet initialized");
+    }
+  }
+
+  private final ScriptedCluster cluster = new ScriptedCluster();
+  private final List<Throwable> errors = new ArrayList<>();
+  private final List<Runnable> queuedTasks = new ArrayList<>();
+  private final List<ReceivedMessage> handled = new ArrayList<>();
+  private final WorkerBuilder builder = cluster.client.newWorker("a").onError(errors::add);
+
+  @Test
+  void errorOfTheExecutorReturnsTheMessageAndIsReported() {
+    OutOfMemoryError error = new OutOfMemoryError("unable to create native thread");
+    startWorker(
+        builder.executor(
+            task -> {
+              throw error;
+            }));
+
+    deliverMessage();
+
+    assertThat(takeNack().getUnattempted()).isTrue();
+    assertThat(errors).containsExactly(error);
+  }
+
+  @Test
+  void messageThatTheExecutorDropsIsReturnedAfterALeaseDuration() {
+    startWorker(builder.executor(task -> {}));
+    deliverMessage();
+
+    cluster.loop.advanceMs(LEASE_MS);
+
+    assertThat(takeNack().getUnattempted()).isTrue();
+  }
+
+  @Test
+  void closeReturnsAMessageThatWaitsInTheExecutor() {
+    Worker worker = startWorker(builder.executor(queuedTasks::add));
+    deliverMessage();
+
+    worker.closeAsync(Duration.ofSeconds(1));
+
+    assertThat(takeNack().getUnattempted()).isTrue();
+    queuedTasks.forEach(Runnable::run);
+    assertThat(handled).isEmpty();
+    assertThat(cluster.takeCalls(NACK)).isEmpty();
+  }
+
+  @Test
+  void unprintableExceptionIsNacked() {
+    cluster
+        .client
+        .newWorker("a")
+        .start(
+            (message, transaction) -> {
+              throw new UnprintableException();
+            });
+
+    deliverMessage();
+
+    assertThat(takeNack().getError()).contains("UnprintableException");
+  }
+
+  @Test
+  void commitWaitsForTheLookupOfItsOutputQueueBeyondTheRequestTimeout() {
+    builder.start((message, transaction) -> transaction.send("b", "k", new byte[0]));
+    Call subscription = cluster.takeCall(SUBSCRIBE);
+    cluster.manualLookups = true;
+    cluster.deliverGrants(subscription, 0, createGrant(QUEUE_A, 1, "x"));
+    cluster.takeCall(LOOKUP_QUEUE);
+
+    cluster.loop.advanceMs(REQUEST_TIMEOUT_MS + 100);
+    cluster.answerCall(
+        cluster.takeCall(LOOKUP_QUEUE),
+        Response.newBuilder().setQueue(QueueDescriptor.newBuilder().setQueueId(QUEUE_B)));
+
+    assertThat(cluster.takeCalls(COMMIT)).hasSize(1);
+    assertThat(errors).isEmpty();
+  }
+
+  @Test
+  void grantThatMayHaveExpiredInTransitStartsOnlyAfterARenewal() {
+    startWorker(builder.concurrency(3));
+    Call subscription = cluster.takeCall(SUBSCRIBE);
+    cluster.loop.advanceMs(LEASE_MS);
+
+    cluster.deliverGrants(subscription, 0, createGrant(QUEUE_A, 1, "expired"));
+    assertThat(handled).isEmpty();
+    cluster.refuseCall(cluster.takeCall(RENEW), FailureCode.LEASE_EXPIRED);
+    cluster.deliverGrants(subscription, 0, createGrant(QUEUE_A, 2, "live"));
+    answerRenewal(cluster.takeCall(RENEW));
+    cluster.deliverGrants(subscription, 0, createGrant(QUEUE_A, 3, "after a round trip"));
+
+    assertThat(handled).map(ReceivedMessage::fencingToken).containsExactly(2L, 3L);
+    assertThat(cluster.takeCalls(RENEW)).isEmpty();
+  }
+
+  @Test
+  void renewalCountsFromItsRequest() {
+    startWorker(builder);
+    Call subscription = cluster.takeCall(SUBSCRIBE);
+    cluster.loop.advanceMs(LEASE_MS);
+    cluster.deliverGrants(subscription, 0, createGrant(QUEUE_A, 1, "x"));
+    assertThat(handled).isEmpty();
+    Call renewal = cluster.takeCall(RENEW);
+
+    cluster.loop.advanceMs(LEASE_MS);
+    answerRenewal(renewal);
+
+    assertThat(handled).isEmpty();
+    assertThat(takeNack().getUnattempted()).isTrue();
+  }
+
+  @Test
+  void workerOfAClosedClientIsClosedAndSaysWhy() {
+    cluster.client.closeAsync(Duration.ZERO);
+    cluster.loop.runUntilIdle();
+
+    Worker worker = startWorker(builder);
+
+    assertThat(worker.getStatus().state()).isEqualTo(WorkerStatus.State.CLOSED);
+    assertThat(errors).map(Throwable::getMessage).singleElement().asString().contains("closed");
+  }
+
+  private Worker startWorker(WorkerBuilder configured) {
+    return configured.start((message, transaction) -> handled.add(message));
+  }
+
+  private void deliverMessage() {
+    cluster.deliverGrants(cluster.takeCall(SUBSCRIBE), 0, createGrant(QUEUE_A, 1, "x"));
+  }
+
+  private void answerRenewal(Call call) {
+    cluster.answerCall(
+        call, Response.newBuilder().setRenew(RenewResult.newBuilder().setRemainingMs(LEASE_MS)));
+  }
+
+  private Nack takeNack() {
+    return cluster.takeCall(NACK).getRequest().getNack();
+  }
+}
