@@ -38,6 +38,11 @@ public interface Catalog {
     return targetId != 0 && !isDeleted(targetId);
   }
 
+  /** Returns whether the settings of any queue name {@code queueId} as its dead-letter queue. */
+  default boolean isDeadLetterQueue(int queueId) {
+    return false;
+  }
+
   /** Returns the IDs from {@code firstId} to {@code lastId} of the queues with a state TTL. */
   default Set<Integer> findQueuesWithStateTtl(int firstId, int lastId) {
     return Set.of();

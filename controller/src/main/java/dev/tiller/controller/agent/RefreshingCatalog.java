@@ -34,6 +34,11 @@ record RefreshingCatalog(Catalog cache, MetadataSynchronizer synchronizer) imple
   }
 
   @Override
+  public boolean isDeadLetterQueue(int queueId) {
+    return cache.isDeadLetterQueue(queueId);
+  }
+
+  @Override
   public boolean isDeleted(int queueId) {
     return cache.isDeleted(queueId);
   }

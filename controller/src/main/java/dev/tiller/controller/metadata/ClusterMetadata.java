@@ -247,6 +247,11 @@ public final class ClusterMetadata implements Catalog {
   }
 
   @Override
+  public boolean isDeadLetterQueue(int queueId) {
+    return queuesById.isDeadLetterQueue(queueId);
+  }
+
+  @Override
   public boolean isDeleted(int queueId) {
     int queueNumber = RouteKeys.toQueueNumber(queueId);
     return queueNumber <= cluster.getLastQueueNumber() && findQueue(queueId) == null;

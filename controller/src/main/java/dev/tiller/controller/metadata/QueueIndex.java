@@ -15,6 +15,9 @@ final class QueueIndex {
   /** Queue IDs differ only in their high bits, so they would collide in this map. */
   private final Map<Integer, QueueDescriptor> queuesByNumber = new ConcurrentHashMap<>();
 
+  /** For each dead-letter queue, how many queues name it. */
+  private final Map<Integer, Integer> sourceCountsByNumber = new ConcurrentHashMap<>();
+
   /**
    * Has one of the queues whose numbers end in each index, and spares its lookup the map's nodes.
    */
@@ -31,8 +34,13 @@ final class QueueIndex {
     return queueId < 0 ? null : queuesByNumber.get(RouteKeys.toQueueNumber(queueId));
   }
 
+  boolean isDeadLetterQueue(int queueId) {
+    return sourceCountsByNumber.containsKey(RouteKeys.toQueueNumber(queueId));
+  }
+
   void putQueue(QueueDescriptor queue) {
-    queuesByNumber.put(RouteKeys.toQueueNumber(queue.getQueueId()), queue);
+    countSource(queue, 1);
+    countSource(queuesByNumber.put(RouteKeys.toQueueNumber(queue.getQueueId()), queue), -1);
     slots.set(getSlotIndex(slots, queue.getQueueId()), queue);
     if (queuesByNumber.size() > slots.length()) {
       AtomicReferenceArray<@Nullable QueueDescriptor> newSlots =
@@ -47,6 +55,17 @@ final class QueueIndex {
   void removeQueue(int queueId) {
     QueueDescriptor queue = queuesByNumber.remove(RouteKeys.toQueueNumber(queueId));
     slots.compareAndSet(getSlotIndex(slots, queueId), queue, null);
+    countSource(queue, -1);
+  }
+
+  private void countSource(@Nullable QueueDescriptor source, int delta) {
+    int targetId = source == null ? 0 : source.getSettings().getDeadLetterQueueId();
+    if (targetId != 0) {
+      sourceCountsByNumber.merge(
+          RouteKeys.toQueueNumber(targetId),
+          delta,
+          (count, change) -> count + change == 0 ? null : count + change);
+    }
   }
 
   private static int getSlotIndex(AtomicReferenceArray<?> array, int queueId) {

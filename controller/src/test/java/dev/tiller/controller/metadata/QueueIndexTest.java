@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.QueueSettings;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
@@ -19,8 +20,16 @@ class QueueIndexTest {
       int queueId = RouteKeys.toQueueId(random.nextInt(1, 100));
       assertThat(index.findQueue(queueId)).isSameAs(expected.get(queueId));
       assertThat(index.findQueue(queueId | Integer.MIN_VALUE)).isNull();
+      assertThat(index.isDeadLetterQueue(queueId))
+          .isEqualTo(
+              expected.values().stream()
+                  .anyMatch(queue -> queue.getSettings().getDeadLetterQueueId() == queueId));
       if (random.nextInt(4) == 0) {
-        QueueDescriptor queue = QueueDescriptor.newBuilder().setQueueId(queueId).build();
+        QueueSettings.Builder settings =
+            QueueSettings.newBuilder()
+                .setDeadLetterQueueId(RouteKeys.toQueueId(random.nextInt(100)));
+        QueueDescriptor queue =
+            QueueDescriptor.newBuilder().setQueueId(queueId).setSettings(settings).build();
         index.putQueue(queue);
         expected.put(queueId, queue);
       } else {

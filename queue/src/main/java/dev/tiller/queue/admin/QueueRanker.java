@@ -14,6 +14,7 @@ import dev.tiller.queue.ordering.QueueTable;
 import dev.tiller.queue.runtime.AdminCall;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.Catalog;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -95,6 +96,7 @@ public final class QueueRanker {
                   .setName(queue.getName())
                   .setValue(value)
                   .setPartial(partial)
+                  .setWithoutDeadLetters(ranksDeadLetters() && !hasDeadLetters(summary))
                   .build());
         } else if (queue == null
             && summary.messageCount() != 0
@@ -112,7 +114,7 @@ public final class QueueRanker {
         case DEPTH, UNRECOGNIZED -> summary.readyCount();
         case PARKED -> summary.parkedKeyCount();
         case RATE -> summary.activity();
-        case DEAD_LETTERS -> summary.hasDeadLetters() ? summary.readyCount() : 0;
+        case DEAD_LETTERS -> partial || hasDeadLetters(summary) ? summary.readyCount() : 0;
         case AGE -> {
           if (partial) {
             yield Long.MAX_VALUE;
@@ -120,6 +122,17 @@ public final class QueueRanker {
           yield summary.messageCount() == 0 ? 0 : invertTime(summary.minStoredAtMs());
         }
       };
+    }
+
+    private boolean ranksDeadLetters() {
+      return request.getOrder() == RankQueues.Order.DEAD_LETTERS;
+    }
+
+    /** Rows of data format 1 have no flag, nor does a message whose queue was deleted set it. */
+    private boolean hasDeadLetters(Summary summary) {
+      return summary.hasDeadLetters()
+          || summary.queueId() == Catalog.SYSTEM_DEAD_LETTER_QUEUE_ID
+          || runtime.catalog.isDeadLetterQueue(summary.queueId());
     }
 
     /** Unlike an age, the result does not depend on when each shard is asked. */
@@ -144,7 +157,7 @@ public final class QueueRanker {
     private void addRank(QueueRank rank) {
       if (!rank.getPartial()) {
         topQueues.addRank(rank);
-      } else if (rank.getValue() != 0) {
+      } else if (rank.getValue() != 0 || (ranksDeadLetters() && !rank.getWithoutDeadLetters())) {
         call.response.addQueueRanks(rank);
       }
     }

@@ -76,11 +76,16 @@ final class RankingOperation {
     if (query.order() == QueueOrder.AGE) {
       return first.getValue() >= second.getValue() ? first : second;
     }
-    return first.toBuilder().setValue(first.getValue() + second.getValue()).build();
+    return first.toBuilder()
+        .setValue(first.getValue() + second.getValue())
+        .setWithoutDeadLetters(first.getWithoutDeadLetters() && second.getWithoutDeadLetters())
+        .build();
   }
 
   private List<QueueRank> mergeRanks() {
-    partialRanks.values().forEach(topQueues::addRank);
+    partialRanks.values().stream()
+        .filter(rank -> !rank.getWithoutDeadLetters())
+        .forEach(topQueues::addRank);
     return topQueues.listRanks();
   }
 
