@@ -21,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Messages whose handler ends the process, among others whose handlers take longer. */
 class CrashingHandlerScenarioTest {
@@ -96,6 +98,86 @@ class CrashingHandlerScenarioTest {
 
     assertThat(listDeadLetterKeys(pipeline)).containsExactly(POISON);
     assertThat(crashCount).isEqualTo(MAX_ATTEMPTS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An only attempt runs beside others, and no further one may follow",
+      withExceptions = AssertionError.class)
+  void crashSparesOtherMessagesWithOneAttempt() {
+    Pipeline pipeline = createPipelineWithHealthyMessage(1);
+    pipeline.saveMessage(Pipeline.createMessage(POISON, POISON));
+
+    restartUntilDrained(
+        pipeline,
+        application ->
+            application
+                .client()
+                .newWorker(INPUT)
+                .concurrency(CONCURRENCY)
+                .startAsync(
+                    (message, transaction) -> handleMessage(pipeline, application, message)));
+
+    assertThat(listDeadLetterKeys(pipeline)).containsExactly(POISON);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A last attempt after a nack is not isolated",
+      withExceptions = AssertionError.class)
+  void crashSparesALastAttemptAfterANack() {
+    Pipeline pipeline = createPipelineWithHealthyMessage(2);
+    pipeline.saveMessage(Pipeline.createMessage(POISON, POISON));
+
+    restartUntilDrained(
+        pipeline,
+        application ->
+            application
+                .client()
+                .newWorker(INPUT)
+                .concurrency(CONCURRENCY)
+                .startAsync(
+                    (message, transaction) -> {
+                      if (message.attempt() == 1 && !decodeBody(message).equals(POISON)) {
+                        transaction.nack(Duration.ZERO);
+                        return CompletableFuture.completedFuture(null);
+                      }
+                      return handleMessage(pipeline, application, message);
+                    }));
+
+    assertThat(listDeadLetterKeys(pipeline)).containsExactly(POISON);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A broker does not pause a caller's other receives during an isolated attempt",
+      withExceptions = AssertionError.class)
+  void crashSparesAnIsolatedAttemptOfAConcurrentReceive() {
+    Pipeline pipeline = createPipelineWithHealthyMessage(2);
+    // An earlier crash, which leaves the healthy message one attempt.
+    pipeline.awaitResult(
+        pipeline
+            .startApplication()
+            .getRequests()
+            .receive(INPUT, ReceiveOptions.DEFAULT.withWaitTime(Duration.ofHours(1))));
+    pipeline.runForMs(2 * Pipeline.LEASE_MS);
+    pipeline.saveMessage(Pipeline.createMessage(POISON, POISON));
+
+    restartUntilDrained(
+        pipeline,
+        application ->
+            IntStream.range(0, 2).forEach(index -> receiveInLoop(pipeline, application, INPUT)));
+
+    assertThat(listDeadLetterKeys(pipeline)).containsExactly(POISON);
+  }
+
+  private static Pipeline createPipelineWithHealthyMessage(int maxAttempts) {
+    Pipeline pipeline = Pipeline.createPipelines().findFirst().orElseThrow();
+    configureQueues(pipeline);
+    pipeline.awaitResult(
+        pipeline.getAdmin().updateQueue(INPUT, QueueOptions.DEFAULT.withMaxAttempts(maxAttempts)));
+    pipeline.saveMessage(Pipeline.createMessage("healthy", "healthy"));
+    return pipeline;
   }
 
   private static void configureQueues(Pipeline pipeline) {
