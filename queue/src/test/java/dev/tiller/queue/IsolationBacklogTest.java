@@ -5,13 +5,15 @@ import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.TINY_SIZES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.shard.DiskReserve;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Many leases expire together, so many last attempts wait for their turn. */
+/** Which last attempts are isolated, and how a backlog of them drains. */
 class IsolationBacklogTest {
   private static final int LONG_LEASE_MS = 600_000;
 
@@ -20,6 +22,31 @@ class IsolationBacklogTest {
   @BeforeEach
   void limitAttempts() {
     cluster.catalog.editSettings(DISPATCH, settings -> settings.setMaxAttempts(2));
+  }
+
+  @Test
+  void lastAttemptAfterAnExpiryIsIsolatedWithALowDiskReserve() {
+    cluster.sendMessages(DISPATCH, "k", "input");
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 2);
+    worker.takeOnlyGrant();
+    cluster.getShard(DISPATCH).store.setDiskReserve(DiskReserve.LOW);
+
+    cluster.loop.advanceMs(LEASE_MS + 1000);
+
+    assertThat(worker.takeOnlyGrant().getIsolated()).isTrue();
+  }
+
+  @Test
+  void nackWithTheTextOfAnExpiryIsNoExpiry() {
+    cluster.sendMessages(DISPATCH, "k", "input");
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
+    worker.nack(worker.takeOnlyGrant(), Nack.newBuilder().setError("lease expired"));
+
+    cluster.failOver(DISPATCH);
+    worker.reconnect();
+    cluster.loop.advanceMs(2000);
+
+    assertThat(worker.takeOnlyGrant().getIsolated()).isFalse();
   }
 
   @Test

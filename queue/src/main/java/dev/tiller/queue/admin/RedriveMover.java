@@ -202,7 +202,10 @@ public final class RedriveMover {
         }
         move.copies.add(
             DeadLetterMessages.createForRedrive(
-                message.toOutgoingMessage(move.entry), queueId.getAsInt()));
+                message.toOutgoingMessage(move.entry),
+                message.attributes(),
+                queueId.getAsInt(),
+                runtime.catalog));
       }
     }
 

@@ -8,6 +8,7 @@ import dev.tiller.queue.rows.MessageRow;
 import dev.tiller.shard.Catalog;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Builds the copies of a message that enter and leave a dead-letter queue. */
 public final class DeadLetterMessages {
@@ -17,11 +18,22 @@ public final class DeadLetterMessages {
   private static final Set<String> HEADER_NAMES =
       Set.of(SOURCE_HEADER, ATTEMPTS_HEADER, ERROR_HEADER);
 
+  /** Bounds a message that changes of settings send through ever more queues. */
+  private static final int MAX_EARLIER_SOURCES = 16;
+
   private DeadLetterMessages() {}
 
-  /** Returns the copy of a message that has failed too often in {@code source}. */
+  /**
+   * Returns the copy of a message that has failed too often in {@code source}.
+   *
+   * @param earlierSources the message's result of {@link #listSourceNames}
+   */
   public static OutgoingMessage createForFailure(
-      OutgoingMessage message, QueueDescriptor source, int attemptCount, String error) {
+      OutgoingMessage message,
+      List<String> earlierSources,
+      QueueDescriptor source,
+      int attemptCount,
+      String error) {
     OutgoingMessage.Builder copy =
         redirectMessage(
             message,
@@ -31,13 +43,45 @@ public final class DeadLetterMessages {
                 createHeader(SOURCE_HEADER, source.getName()),
                 createHeader(ATTEMPTS_HEADER, Integer.toString(attemptCount)),
                 createErrorHeader(error)));
-    copy.getOriginBuilder().setSourceQueue(source.getName());
+    copy.getOriginBuilder()
+        .setSourceQueue(source.getName())
+        .addAllEarlierSourceQueues(
+            earlierSources.subList(
+                Math.max(0, earlierSources.size() - MAX_EARLIER_SOURCES), earlierSources.size()));
     return copy.build();
   }
 
-  /** Returns the copy of a dead letter that the queue with {@code queueId} receives. */
-  public static OutgoingMessage createForRedrive(OutgoingMessage message, int queueId) {
-    return redirectMessage(message, queueId, HEADER_NAMES, List.of()).build();
+  /**
+   * Returns the copy of a dead letter that the queue with {@code queueId} receives. If it returns
+   * to the queue in which it failed, and was a dead letter there too, it gets that source back.
+   */
+  public static OutgoingMessage createForRedrive(
+      OutgoingMessage message, MessageRow attributes, int queueId, Catalog catalog) {
+    List<String> sources = attributes.getEarlierSourceQueuesList();
+    QueueDescriptor target = catalog.findQueue(queueId);
+    if (sources.isEmpty()
+        || target == null
+        || !target.getName().equals(attributes.getSourceQueue())) {
+      return redirectMessage(message, queueId, HEADER_NAMES, List.of()).build();
+    }
+    String source = sources.get(sources.size() - 1);
+    OutgoingMessage.Builder copy =
+        redirectMessage(
+            message, queueId, HEADER_NAMES, List.of(createHeader(SOURCE_HEADER, source)));
+    copy.getOriginBuilder()
+        .setSourceQueue(source)
+        .addAllEarlierSourceQueues(sources.subList(0, sources.size() - 1));
+    return copy.build();
+  }
+
+  /**
+   * Returns the queues through which a message came to {@code queueId} by failing, oldest first.
+   */
+  public static List<String> listSourceNames(MessageRow message, int queueId, Catalog catalog) {
+    String name = getSourceName(message, queueId, catalog);
+    return name.isEmpty()
+        ? List.of()
+        : Stream.concat(message.getEarlierSourceQueuesList().stream(), Stream.of(name)).toList();
   }
 
   /**

@@ -48,6 +48,10 @@ public final class SendAdmission {
   private boolean isAtMaxDepth(QueueState queue) {
     QueueDescriptor descriptor = runtime.catalog.findQueue(queue.queueId);
     long maxDepth = descriptor == null ? 0 : descriptor.getSettings().getMaxDepth();
-    return maxDepth > 0 && queue.getDepth() >= maxDepth * queue.getRangeShare();
+    if (maxDepth == 0) {
+      return false;
+    }
+    queues.recountIfEstimated(queue);
+    return queue.getDepth() >= maxDepth * queue.getRangeShare();
   }
 }

@@ -111,7 +111,12 @@ public final class DeadLetterMover {
     OutgoingMessage original = messages.get(0).toOutgoingMessage(entry);
     OutgoingMessage copy =
         DeadLetterMessages.createForFailure(
-            original, source, entry.getFailedAttempts(), entry.getLastError());
+            original,
+            DeadLetterMessages.listSourceNames(
+                messages.get(0).attributes(), source.getQueueId(), runtime.catalog),
+            source,
+            entry.getFailedAttempts(),
+            entry.getLastError());
     if (growth.isOutOfSpace(copy.getRouteKey())
         || outboxMemory.isRefusingRecord(entry.getRowKey(), copy.getRouteKey())) {
       runtime.scheduleTask(runtime.timing.tickMs(), () -> finishMove(entry));

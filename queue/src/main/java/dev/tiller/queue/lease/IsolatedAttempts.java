@@ -93,7 +93,9 @@ public final class IsolatedAttempts {
 
   /** Returns whether the key's first message has one attempt left after an expiry. */
   public boolean isIsolated(KeyEntry entry) {
-    if (entry.getFailedAttempts() == 0 || !entry.getLastError().equals(EXPIRY_ERROR)) {
+    if (entry.getFailedAttempts() == 0
+        || entry.isNacked()
+        || !entry.getLastError().equals(EXPIRY_ERROR)) {
       return false;
     }
     QueueDescriptor queue = catalog.findQueue(entry.queue.queueId);

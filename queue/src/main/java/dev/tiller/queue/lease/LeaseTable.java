@@ -156,7 +156,7 @@ public final class LeaseTable {
         revokeLease(entry);
       } else {
         // The lease's duration has already spaced the attempts, so there is no backoff.
-        failAttempt(entry, Nack.Action.RETRY, IsolatedAttempts.EXPIRY_ERROR, OptionalLong.of(0));
+        failAttempt(entry, Nack.Action.RETRY, null, OptionalLong.of(0));
       }
     }
   }
@@ -251,12 +251,21 @@ public final class LeaseTable {
     }
   }
 
-  /** Ends a lease, then parks the key or retries after {@code delayMs} or the queue's backoff. */
-  void failAttempt(KeyEntry entry, Nack.Action action, String error, OptionalLong delayMs) {
+  /**
+   * Ends a lease, then parks the key or retries after {@code delayMs} or the queue's backoff.
+   *
+   * @param error that of a nack, or null for an expiry
+   */
+  void failAttempt(
+      KeyEntry entry, Nack.Action action, @Nullable String error, OptionalLong delayMs) {
     revokeLease(entry);
-    // The errors of a backlog's keys can be much larger than its messages.
-    editor.recordFailure(
-        entry, runtime.store.isDiskReserveLow() ? "not recorded: the disk is full" : error);
+    if (error == null) {
+      editor.recordFailure(entry, IsolatedAttempts.EXPIRY_ERROR, /* nacked= */ false);
+    } else {
+      // The errors of a backlog's keys can be much larger than its messages.
+      String text = runtime.store.isDiskReserveLow() ? "not recorded: the disk is full" : error;
+      editor.recordFailure(entry, text, /* nacked= */ true);
+    }
     QueueSettings settings = getSettings(entry);
     int attemptCount = entry.getFailedAttempts();
     if (action == Nack.Action.DEAD_LETTER

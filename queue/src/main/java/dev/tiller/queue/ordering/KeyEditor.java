@@ -83,6 +83,7 @@ public final class KeyEditor {
                 + extras.getStagedBody().getSizeBytes();
     entry.maxMessageBytes = Math.max(entry.maxMessageBytes, sizeBytes);
     entry.messageCount++;
+    entry.queue.recordCountChange(entry, 1);
 
     QueueRow.Builder counts = editCounts(entry);
     if (nowMs < entry.queue.getMinStoredAtMs()) {
@@ -144,7 +145,8 @@ public final class KeyEditor {
   }
 
   /** Counts a failed attempt of the first message. */
-  public void recordFailure(KeyEntry entry, String error) {
+  public void recordFailure(KeyEntry entry, String error, boolean nacked) {
+    entry.nacked = nacked;
     entry.failedAttempts = Math.min(entry.failedAttempts + 1, Integer.MAX_VALUE - 1);
     entry.failureNumber = metadata.allocateNumber();
     entry.setLastError(error);
@@ -190,6 +192,7 @@ public final class KeyEditor {
     entry.parked = false;
     entry.awaitingOperator = false;
     entry.failedAttempts = 0;
+    entry.nacked = false;
     entry.failureNumber = 0;
     entry.retryAtMs = 0;
     entry.setLastError("");
@@ -262,7 +265,9 @@ public final class KeyEditor {
       shardId = origin.getShardId();
       number = origin.getNumber();
       if (!origin.getSourceQueue().isEmpty()) {
-        attributes.setSourceQueue(origin.getSourceQueue());
+        attributes
+            .setSourceQueue(origin.getSourceQueue())
+            .addAllEarlierSourceQueues(origin.getEarlierSourceQueuesList());
         editCounts(entry).setHasDeadLetters(true);
       }
     }
@@ -285,6 +290,7 @@ public final class KeyEditor {
     entry.headSequence += count;
     entry.headTimeExact = false;
     entry.messageCount -= count;
+    entry.queue.recordCountChange(entry, -count);
     QueueRow.Builder counts = editCounts(entry);
     counts.setMessageCount(counts.getMessageCount() - count);
     if (entry.failedAttempts > 0) {

@@ -44,6 +44,7 @@ public final class KeyEntry {
   int failedAttempts;
   long failureNumber;
   String lastError = "";
+  boolean nacked;
   long retryAtMs;
   boolean parked;
   boolean awaitingOperator;
@@ -143,6 +144,11 @@ public final class KeyEntry {
     return lastError;
   }
 
+  /** Returns whether {@link #getLastError} is known to come from a worker. */
+  public boolean isNacked() {
+    return nacked;
+  }
+
   /** Returns the shard clock time at which the backoff ends, or 0. */
   public long getRetryAtMs() {
     return retryAtMs;
@@ -240,6 +246,7 @@ public final class KeyEntry {
     failedAttempts = row.getFailedAttempts();
     failureNumber = row.getFailureNumber();
     setLastError(row.getLastError());
+    nacked = row.getNacked();
     retryAtMs = row.getRetryAtMs();
     parked = row.getParked();
     awaitingOperator = row.getAwaitingOperator();

@@ -44,8 +44,8 @@ public final class QueueState {
   /** Null while every key row is in memory. */
   @Nullable SpilledKeyTimes spilledKeyTimes;
 
-  /** The error that a split's estimate left in the message count, as far as it is known. */
-  long messageCountError;
+  /** Non-null while the error that a split left in the message count is being measured. */
+  @Nullable MessageRecount recount;
 
   /** Where the current scan cycle continues, or null between cycles. */
   @Nullable RowKey scanCursor;
@@ -80,7 +80,9 @@ public final class QueueState {
 
   /** Returns the number of messages in this shard, leased and delayed ones included. */
   public long getDepth() {
-    return counts.getMessageCount() - messageCountError + counts.getDelayIndexRowCount();
+    return counts.getMessageCount()
+        - counts.getMessageCountError()
+        + counts.getDelayIndexRowCount();
   }
 
   /** Returns the fraction of the queue's route keys that this shard has. */
@@ -161,10 +163,19 @@ public final class QueueState {
         : counts.getMinStoredAtMs();
   }
 
+  /** Reports that a key has gained {@code delta} messages. */
+  void recordCountChange(KeyEntry entry, long delta) {
+    if (recount != null) {
+      recount.recordChange(entry, delta);
+    }
+  }
+
   /** If the queue is known to be empty, learns its count's error and resets its time bound. */
   void calibrateDepth() {
     if (hasNoKeys()) {
-      messageCountError = counts.getMessageCount();
+      if (getRangeShare() < 1) {
+        counts.setMessageCountError(counts.getMessageCount());
+      }
       counts.setMinStoredAtMs(NEVER);
     }
   }

@@ -94,7 +94,19 @@ public final class QueueTable {
     }
     counts.setMessageCount(counts.getMessageCount() - child.getMessageCount());
     counts.setLeasedCount(counts.getLeasedCount() - child.getLeasedCount());
+    counts.clearMessageCountError();
     runtime.store.put(RowKey.of(Tables.QUEUE, splitKey), child.build().toByteString());
+  }
+
+  /** Starts to correct the depth of a queue if it is still a split's estimate. */
+  public void recountIfEstimated(QueueState queue) {
+    if (queue.isLoaded()
+        && queue.getRangeShare() < 1
+        && !queue.counts.hasMessageCountError()
+        && queue.recount == null) {
+      queue.recount = new MessageRecount(runtime, this, queue);
+      queue.recount.countNextPage();
+    }
   }
 
   /** Forgets the deleted queues that nothing refers to any more. */

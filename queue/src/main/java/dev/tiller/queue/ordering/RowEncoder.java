@@ -49,6 +49,7 @@ final class RowEncoder {
     writeText(KeyRow.LAST_ERROR_FIELD_NUMBER, entry.lastError);
     writeUnsigned(KeyRow.RETRY_AT_MS_FIELD_NUMBER, entry.retryAtMs);
     writeFlag(KeyRow.PARKED_FIELD_NUMBER, entry.parked);
+    writeFlag(KeyRow.NACKED_FIELD_NUMBER, entry.nacked);
     writeFlag(KeyRow.HAS_BODY_ROWS_FIELD_NUMBER, entry.hasBodyRows);
     writeFlag(KeyRow.HAS_STUCK_KEY_ROW_FIELD_NUMBER, entry.hasStuckKeyRow);
     writeFlag(KeyRow.AWAITING_OPERATOR_FIELD_NUMBER, entry.awaitingOperator);
@@ -77,6 +78,10 @@ final class RowEncoder {
     if (row.hasMaxStateBytes()) {
       writeTag(QueueRow.MAX_STATE_BYTES_FIELD_NUMBER, WireFormat.WIRETYPE_VARINT);
       writeVarint(row.getMaxStateBytes());
+    }
+    if (row.hasMessageCountError()) {
+      writeTag(QueueRow.MESSAGE_COUNT_ERROR_FIELD_NUMBER, WireFormat.WIRETYPE_VARINT);
+      writeVarint(CodedOutputStream.encodeZigZag64(row.getMessageCountError()));
     }
     if (row.hasDelayIndexBuild()) {
       writeBytes(QueueRow.DELAY_INDEX_BUILD_FIELD_NUMBER, row.getDelayIndexBuild().toByteArray());
