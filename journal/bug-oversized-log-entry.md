@@ -17,6 +17,11 @@ with the longest log, won every election. Key rows are written at the seal, so n
   size, because one legal send to 10,000 failed keys can write about 57 MB, and its retries would depose every leader.
 - A replication connection accepts every entry that a WAL can hold, so a shard that already has one recovers without truncation.
 
+**The first fix was incomplete.** The `check-broker` tester, a model, stopped a shard with 150 prepared commits of long runs with long keys.
+A prepared commit passes the gate with one small row, and deletes its messages at its decision, together with the others of its transfer.
+Each new leader then formed the same entry and stepped down. Now a commit is prepared only while the rows of all pending decisions stay
+within 8 MiB, and recovered prepares are decided through the gate.
+
 **Cost.** No change of a format or protocol. Speed was not measured.
 
 **Tests.** `BatchSizeTest`; `leaderStepsDownInsteadOfProposingAnOversizedEntry` and `reservedBytesFillABatchUntilItIsSealed` in

@@ -3,16 +3,19 @@ package dev.tiller.queue;
 import static dev.tiller.queue.TestCluster.AUDIT;
 import static dev.tiller.queue.TestCluster.BILLING;
 import static dev.tiller.queue.TestCluster.DISPATCH;
+import static dev.tiller.queue.TestCluster.PREPARES;
 import static dev.tiller.queue.TestCluster.createMessage;
 import static dev.tiller.queue.TestWorker.createCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.testsupport.RecordingCall;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -132,6 +135,57 @@ class BatchSizeTest {
 
     assertBatchesWereBounded(source);
     assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getLeasedCount)).isZero();
+  }
+
+  @Test
+  void decisionsOfPreparedCommitsBehindOneTransfer() {
+    List<RecordingCall> commits = prepareRuns(40, 100);
+
+    destination.resumeCommits();
+    cluster.loop.advanceMs(1000);
+
+    assertThat(commits).allMatch(call -> call.getFinalResponse().hasCommit());
+    assertThat(source.store.takeLargestBatchBytes()).isLessThan(PREPARES.maxBytes() + 200_000L);
+  }
+
+  @Test
+  void decisionsOfRecoveredPrepares() {
+    prepareRuns(REQUEST_COUNT, 5);
+    source.failOver();
+    source.store.setMaxBatchBytes(MAX_BATCH_BYTES);
+
+    destination.resumeCommits();
+    cluster.loop.advanceMs(1000);
+
+    assertThat(cluster.metrics.recoveredPrepares.count()).isEqualTo(REQUEST_COUNT);
+    assertBatchesWereBounded(source);
+  }
+
+  /** Commits runs of long keys, whose outputs the destination stores without committing. */
+  private List<RecordingCall> prepareRuns(int keyCount, int runLength) {
+    cluster.sendMessages(BILLING, "b", "loads the queue");
+    cluster.openProducer(DISPATCH).send(1, createMessage(BILLING, "b", "loads the routing table"));
+    for (int index = 0; index < keyCount; index++) {
+      cluster.sendMessages(
+          DISPATCH,
+          "k".repeat(1000) + index,
+          Collections.nCopies(runLength, "").toArray(String[]::new));
+      cluster.loop.advanceMs(100);
+    }
+    TestWorker worker =
+        cluster.subscribeWorker(
+            Subscribe.newBuilder()
+                .addQueueIds(DISPATCH)
+                .setCredit(keyCount)
+                .setMaxRunLength(runLength));
+    cluster.loop.advanceMs(1000);
+    destination.store.setCommitsPaused(true);
+    OutgoingMessage output = createMessage(BILLING, "b", "x".repeat(PREPARES.minSavedBytes()));
+    List<RecordingCall> commits =
+        worker.takeGrants().stream().map(grant -> worker.commit(grant, output)).toList();
+    assertThat(commits).hasSize(keyCount);
+    source.store.takeLargestBatchBytes();
+    return commits;
   }
 
   private static void assertBatchesWereBounded(TestShard shard) {

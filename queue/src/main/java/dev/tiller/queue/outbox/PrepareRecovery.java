@@ -7,6 +7,7 @@ import dev.tiller.protocol.wire.QueryWatermark;
 import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.runtime.IssuerHistory;
+import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -70,7 +71,11 @@ final class PrepareRecovery {
             long delayMs = runtime.router.getSettings().getRetryDelayMs(failureCount + 1);
             runtime.scheduleTask(delayMs, () -> queryDestinations(groups, failureCount + 1));
           } else {
-            groups.forEach(group -> decideGroup(group, isStored(group, response.getTransfer())));
+            for (PreparedGroup group : groups) {
+              boolean stored = isStored(group, response.getTransfer());
+              // Earlier versions did not limit the size of these decisions.
+              new Operation(runtime.batchGate).start(() -> decideGroup(group, stored));
+            }
           }
         });
   }

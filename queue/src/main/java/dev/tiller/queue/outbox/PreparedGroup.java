@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
  * the rest of the commit instead of the messages.
  */
 public final class PreparedGroup extends OutputGroup {
+  /** The key's row, its stuck key row, its state and its idle state row. */
+  private static final int OTHER_ROW_COUNT = 4;
+
+  private static final int ROW_OVERHEAD_BYTES = 32;
+
   /** Acts on the decision of a prepared commit. */
   public interface DecisionHandler {
     /**
@@ -57,6 +62,15 @@ public final class PreparedGroup extends OutputGroup {
 
   SharedBuffer getContent(OutboxRecord record) {
     return buffer.slice(record.bufferOffset, record.contentBytes);
+  }
+
+  /** Returns about what a decision writes beyond the outputs and the state: rows with the key. */
+  static long estimateDecisionBytes(int keyBytes, int messageCount, int outputCount) {
+    return (long) (messageCount + outputCount + OTHER_ROW_COUNT) * (keyBytes + ROW_OVERHEAD_BYTES);
+  }
+
+  long estimateDecisionBytes() {
+    return estimateDecisionBytes(getOwner().suffix().size(), commit.messageCount(), atomicCount);
   }
 
   int getOutputBytes() {

@@ -35,6 +35,9 @@ public final class PreparedOutputs {
   private final BufferWriter bufferWriter = new BufferWriter();
   private long bufferedBytes;
 
+  /** One task can decide all groups, and cannot wait for room in the batch. */
+  private long decisionBytes;
+
   PreparedOutputs(
       ShardRuntime runtime, Outbox outbox, TransferSender sender, WaitingReplies waitingReplies) {
     this.runtime = runtime;
@@ -58,6 +61,10 @@ public final class PreparedOutputs {
         && outputBytes - stateBytes >= runtime.prepares.minSavedBytes()
         && (outputs.size() == 1 || outputBytes <= runtime.sizes.maxTransferBytes())
         && newBufferedBytes <= runtime.prepares.maxBytes()
+        && decisionBytes
+                + PreparedGroup.estimateDecisionBytes(
+                    commit.lease().key().getLength(), commit.messageCount(), outputs.size())
+            <= runtime.prepares.maxBytes()
         && !runtime.pinnedMemory.isShareExhausted(newBufferedBytes)
         // A fallback cannot be refused for lack of space.
         && !runtime.store.isDiskFull()
@@ -174,6 +181,7 @@ public final class PreparedOutputs {
 
   private void decideGroup(PreparedGroup group) {
     undecidedGroups.remove(group.position);
+    decisionBytes -= group.estimateDecisionBytes();
     addBufferedBytes(-group.buffer.getLength());
     PreparedGroup.DecisionHandler handler = requireNonNull(group.handler);
     group.handler = null;
@@ -186,6 +194,7 @@ public final class PreparedOutputs {
     outbox.openGroup(group);
     checkState(group.dependencyCount == 0, "the key of a prepared commit has earlier outputs");
     undecidedGroups.put(group.position, group);
+    decisionBytes += group.estimateDecisionBytes();
     return group;
   }
 

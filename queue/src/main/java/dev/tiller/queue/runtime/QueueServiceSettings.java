@@ -58,7 +58,8 @@ public record QueueServiceSettings(
    * The limits of commits whose outputs are written only at their destination.
    *
    * @param minSavedBytes by how much a commit's outputs must exceed its state
-   * @param maxBytes the outputs and states of one shard's undecided commits
+   * @param maxBytes the outputs and states of one shard's undecided commits, and separately the
+   *     other rows that their decisions write
    * @param timeoutMs how long a commit waits for its destination before it writes to the outbox
    */
   public record Prepares(int minSavedBytes, int maxBytes, long timeoutMs) {}
