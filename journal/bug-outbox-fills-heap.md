@@ -9,13 +9,20 @@ ended the broker at about 12 million. Forwarded sends stopped deliveries too.
 all grants stop. A stored record was no longer charged, although its incomplete group kept it.
 
 **Fix.** `OutboxMemory` limits records to a quarter of that memory, and charges each until its group is complete. A share is a source queue
-or a session. As the budget fills, the largest share is refused first. A request counts as at least as large as its destination's stream,
-or many small sessions would fill the budget together. A queue that has used its share also gets no grants, so that its messages do not
-spend attempts on commits that would be refused. Dead-letter moves and redrives obey the same limit.
+or a session. A destination that does not answer may use only half of the budget. In the other half, the largest share is refused first.
+Dead-letter moves and redrives obey the same limit.
+
+**The first fix was incomplete.** The `check-broker` tester, a model, found three faults in it:
+
+| Fault | Correction |
+|---|---|
+| It ranked a request by its stream's length and ignored its own size. Large sends for a second stalled shard filled the budget, and requests between healthy shards were refused. | The request's size counts, and stalled destinations stop at half. |
+| A Python worker's refused commits lost their attempts when the leases expired. Pausing the grants of a queue with a large share had not covered a queue without records. | The lease records the refusal, and its expiry counts no attempt, for every client. The pause is gone. |
+| Held outputs filled the destination's memory for leases, so its other queues stopped. | Suspended keys count in their queue's share. |
 
 A new leader still loads all records, which that limit now bounds. An outbox that an earlier version filled beyond the heap needs a larger
 heap for one start.
 
-**Cost.** One update of a hash map per record and one per group. Speed was not measured.
+**Cost.** One new field in the lease row. One update of a hash map per record and one per group. Speed was not measured.
 
 **Test.** `OutboxMemoryTest`.

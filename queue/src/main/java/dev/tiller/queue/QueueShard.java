@@ -106,7 +106,7 @@ final class QueueShard implements KeyListener {
             runtime, sources, outbox, holds, writer, admission, growth, legacyDelays);
     producers = new Producers(runtime, metadata, outbox, writer, admission);
 
-    leases = new LeaseTable(runtime, metadata, keys, editor, growth, outbox.getMemory());
+    leases = new LeaseTable(runtime, metadata, keys, editor, growth);
     leaseHandler = new LeaseHandler(runtime, keys, leases, outbox.getPrepares());
     isolationLocks = new IsolationLocks(runtime, keys, leases.getIsolatedAttempts());
     KeyActivity activity = new KeyActivity(runtime);

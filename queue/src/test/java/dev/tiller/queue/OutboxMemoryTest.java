@@ -8,6 +8,8 @@ import static dev.tiller.queue.TestCluster.createMessage;
 import static dev.tiller.queue.TestCluster.getFailureCode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.OutgoingMessage;
@@ -36,8 +38,8 @@ class OutboxMemoryTest {
 
   @ParameterizedTest
   @ValueSource(ints = {BILLING, TRACKING})
-  void commitsAreRefusedAndGrantsPauseOnlyForTheQueueWhoseOutputsWait(int otherOutputQueueId) {
-    cluster.sendToKeys(DISPATCH, "k", REQUEST_COUNT + 1, 0);
+  void commitsAreRefusedWithoutLosingAnAttemptOnlyIfTheirOutputsWouldWait(int otherOutputQueueId) {
+    cluster.sendToKeys(DISPATCH, "k", REQUEST_COUNT, 0);
     TestWorker worker = cluster.subscribeWorker(DISPATCH, REQUEST_COUNT);
     OutgoingMessage[] outputs = createMessages(otherOutputQueueId);
     outputs[0] = createMessage(BILLING, "b", "");
@@ -45,19 +47,18 @@ class OutboxMemoryTest {
     List<Grant> grants = worker.takeGrants();
     List<RecordingCall> commits =
         grants.stream().map(grant -> worker.commit(grant, outputs)).toList();
-    worker.addCredit(1);
 
     assertThat(getFailureCode(commits.get(REQUEST_COUNT - 1))).isEqualTo(FailureCode.OVERLOADED);
     assertThat(commits.stream().filter(call -> !call.isEnded()).count() * outputs.length)
         .isLessThanOrEqualTo(MAX_RECORD_COUNT);
-    assertThat(worker.takeGrants()).isEmpty();
     assertOtherQueueCommitsToAnotherShard();
 
+    cluster.failOver(DISPATCH);
     destination.setReachable(true);
-    cluster.loop.advanceMs(1000);
-    assertThat(worker.takeGrants()).hasSize(1);
-    assertThat(worker.commit(grants.get(REQUEST_COUNT - 1), outputs).getFinalResponse().hasCommit())
-        .isTrue();
+    cluster.loop.advanceMs(2 * TestCatalog.LEASE_MS);
+    Grant redelivery = cluster.subscribeWorker(DISPATCH, 1).takeOnlyGrant();
+    assertThat(redelivery.getAttempt()).isEqualTo(1);
+    assertThat(worker.commit(redelivery, outputs).getFinalResponse().hasCommit()).isTrue();
   }
 
   @ParameterizedTest
@@ -96,6 +97,45 @@ class OutboxMemoryTest {
         .extracting(TestCluster::getFailureCode)
         .contains(FailureCode.OVERLOADED);
     assertOtherQueueCommitsToAnotherShard();
+  }
+
+  @Test
+  void largeSendsForSeveralUnavailableShardsLeaveRoomForOthers() {
+    assertThat(cluster.splitShard(RouteKeys.getQueueStart(BILLING + 1))).isTrue();
+    cluster.catalog.putQueue(BILLING + 1, "second");
+    for (int queueId : List.of(BILLING, BILLING + 1)) {
+      cluster.getShard(queueId).setReachable(false);
+      OutgoingMessage[] messages =
+          Collections.nCopies(400, createMessage(queueId, "b", "")).toArray(OutgoingMessage[]::new);
+      for (int index = 0; index < 6; index++) {
+        cluster.openProducer(DISPATCH).send(1, messages);
+        cluster.loop.advanceMs(500);
+      }
+    }
+
+    assertOtherQueueCommitsToAnotherShard();
+  }
+
+  @Test
+  void heldKeysOfOneQueueLeaveMemoryForTheLeasesOfOthers() {
+    cluster.sendToKeys(DISPATCH, "k", 30, 0);
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 30);
+    destination.setReachable(false);
+    cluster.catalog.putQueue(AUDIT + 1, "held");
+    cluster.subscribeWorker(AUDIT + 1, 10);
+    for (Grant grant : worker.takeGrants()) {
+      String prefix = grant.getLease().getKey().toStringUtf8().repeat(300);
+      Commit.Builder commit = TestWorker.createCommit(grant, createMessage(BILLING, "b", ""));
+      IntStream.range(0, 140)
+          .forEach(index -> commit.addOutputs(createMessage(AUDIT + 1, prefix + index, "")));
+      worker.commit(commit);
+    }
+    cluster.loop.advanceMs(3000);
+
+    cluster.sendToKeys(AUDIT, "a", 20, 0);
+
+    assertThat(cluster.metrics.heldKeys.count()).isPositive();
+    assertThat(cluster.subscribeWorker(AUDIT, 20).takeGrants()).hasSize(20);
   }
 
   private void assertOtherQueueCommitsToAnotherShard() {

@@ -254,7 +254,8 @@ public final class RedriveMover {
     private boolean isOutboxFull(long routeKey) {
       return outbox
           .getMemory()
-          .isRefusingRecord(RedriveHandler.createReceiptKey(call.cursor), routeKey);
+          .isRefusingRecord(
+              RedriveHandler.createReceiptKey(call.cursor), routeKey, runtime.sizes.pageRows());
     }
 
     /** A queue may have been deleted, or the token revoked, while the destinations were read. */

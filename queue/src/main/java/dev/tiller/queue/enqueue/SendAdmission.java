@@ -38,8 +38,8 @@ public final class SendAdmission {
   }
 
   /** Like {@link #findRefusalReason(long)}, for a send of {@code session} on its own shard. */
-  public @Nullable String findRefusalReason(RowKey session, long routeKey) {
-    return outbox.getMemory().isRefusingRecord(session, routeKey)
+  public @Nullable String findRefusalReason(RowKey session, long routeKey, int messageCount) {
+    return outbox.getMemory().isRefusingRecord(session, routeKey, messageCount)
         ? "too many earlier messages wait for another shard to store them"
         : findRefusalReason(routeKey);
   }

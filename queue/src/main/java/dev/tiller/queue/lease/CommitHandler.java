@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 /** Accepts or refuses commits. The reply to an accepted one waits until every output is stored. */
 public final class CommitHandler {
   private static final int LATENCY_SAMPLE_INTERVAL = 61;
-  private static final Failure OUTBOX_FULL =
-      Failures.create(
-          FailureCode.OVERLOADED, "too many earlier outputs wait for another shard to store them");
 
   private final ShardRuntime runtime;
   private final GrowthLimiter growth;
@@ -164,19 +161,23 @@ public final class CommitHandler {
       return;
     }
     if (growth.shouldRefuseCommit(entry, lease, commit)) {
-      runtime.failAfterCommit(
-          call,
-          Failures.create(FailureCode.OVERLOADED, describeFullDisk(call.getPrincipal(), commit)));
+      refuseOverload(call, entry, describeFullDisk(call.getPrincipal(), commit));
       return;
     }
     if (isOutboxFull(entry, commit)) {
-      runtime.failAfterCommit(call, OUTBOX_FULL);
+      refuseOverload(call, entry, "too many earlier outputs wait for another shard to store them");
       return;
     }
     growth.recordCommit(entry, lease, commit);
     commitWriter.writeCommit(entry, commit);
     runtime.flows.onOutputsStored(entry.queue.queueId, commit.outputs());
     outbox.answerWhenCommittedAndStored(entry, call, createReply(call));
+  }
+
+  private void refuseOverload(Call call, KeyEntry entry, String detail) {
+    leases.recordRefusedCommit(entry);
+    runtime.metrics.overloadedCommits.increment();
+    runtime.failAfterCommit(call, Failures.create(FailureCode.OVERLOADED, detail));
   }
 
   private String describeFullDisk(Principal principal, CommitView commit) {
@@ -194,7 +195,10 @@ public final class CommitHandler {
     OutboxMemory memory = outbox.getMemory();
     return memory.isNearlyFull()
         && commit.outputs().stream()
-            .anyMatch(output -> memory.isRefusingRecord(entry.getRowKey(), output.routeKey()));
+            .anyMatch(
+                output ->
+                    memory.isRefusingRecord(
+                        entry.getRowKey(), output.routeKey(), commit.outputs().size()));
   }
 
   /** A lease of data format 1 reports a change after any commit, even in a queue without states. */

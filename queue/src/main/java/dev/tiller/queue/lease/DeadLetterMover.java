@@ -1,5 +1,6 @@
 package dev.tiller.queue.lease;
 
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.QueueDescriptor;
@@ -18,6 +19,7 @@ import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -41,6 +43,9 @@ public final class DeadLetterMover {
   private final MessageReader reader;
   private final CoalescingTimer timer;
   private final ArrayDeque<KeyEntry> waitingKeys = new ArrayDeque<>();
+
+  /** They wait for the next tick without delaying the moves of other queues. */
+  private final List<KeyEntry> refusedKeys = new ArrayList<>();
 
   /**
    * Queues with parked keys. One may get a dead-letter queue, or a stale catalog may learn of it.
@@ -83,6 +88,11 @@ public final class DeadLetterMover {
 
   /** Takes over the parked keys of the queues that have got a dead-letter queue. */
   public void onTick() {
+    if (!refusedKeys.isEmpty()) {
+      waitingKeys.addAll(refusedKeys);
+      refusedKeys.clear();
+      timer.scheduleWithin(0);
+    }
     watchedQueues.removeIf(
         queue -> {
           boolean hasTarget = findSourceQueue(queue) != null;
@@ -96,10 +106,23 @@ public final class DeadLetterMover {
   private void startMoves() {
     while (moveCount < MAX_CONCURRENT_MOVES && !waitingKeys.isEmpty()) {
       KeyEntry entry = waitingKeys.remove();
+      if (isOutboxFull(entry)) {
+        refusedKeys.add(entry);
+        continue;
+      }
       moveCount++;
       int count = entry.isParked() ? 1 : 0;
       reader.readMessages(entry, 0, count, messages -> moveMessage(entry, messages));
     }
+  }
+
+  private boolean isOutboxFull(KeyEntry entry) {
+    QueueDescriptor source = outboxMemory.isNearlyFull() ? findSourceQueue(entry.queue) : null;
+    return source != null
+        && outboxMemory.isRefusingRecord(
+            entry.getRowKey(),
+            RouteKeys.ofHash(source.getSettings().getDeadLetterQueueId(), (int) entry.routeKey),
+            1);
   }
 
   private void moveMessage(KeyEntry entry, List<StoredMessage> messages) {
@@ -117,8 +140,7 @@ public final class DeadLetterMover {
             source,
             entry.getFailedAttempts(),
             entry.getLastError());
-    if (growth.isOutOfSpace(copy.getRouteKey())
-        || outboxMemory.isRefusingRecord(entry.getRowKey(), copy.getRouteKey())) {
+    if (growth.isOutOfSpace(copy.getRouteKey())) {
       runtime.scheduleTask(runtime.timing.tickMs(), () -> finishMove(entry));
       return;
     }

@@ -20,7 +20,6 @@ import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.ordering.WorkerLeaseIndex;
-import dev.tiller.queue.outbox.OutboxMemory;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Principal;
@@ -40,7 +39,6 @@ public final class LeaseTable {
   private final ShardRuntime runtime;
   private final GrowthLimiter growth;
   private final ShardMetadata metadata;
-  private final OutboxMemory outboxMemory;
   private final KeyTable keys;
   private final KeyEditor editor;
   private final RevocationLog revocations;
@@ -57,11 +55,9 @@ public final class LeaseTable {
       ShardMetadata metadata,
       KeyTable keys,
       KeyEditor editor,
-      GrowthLimiter growth,
-      OutboxMemory outboxMemory) {
+      GrowthLimiter growth) {
     this.runtime = runtime;
     this.growth = growth;
-    this.outboxMemory = outboxMemory;
     this.metadata = metadata;
     this.keys = keys;
     this.editor = editor;
@@ -152,7 +148,7 @@ public final class LeaseTable {
     Lease lease = entry.getLease();
     if (lease != null && !lease.prepared && lease.getDeadlineMs() <= metadata.getClockMs()) {
       runtime.metrics.expiredLeases.increment();
-      if (lease.isAwaitingStart()) {
+      if (lease.isAwaitingStart() || lease.isCommitRefused()) {
         revokeLease(entry);
       } else {
         // The lease's duration has already spaced the attempts, so there is no backoff.
@@ -161,12 +157,9 @@ public final class LeaseTable {
     }
   }
 
-  /**
-   * Returns whether a queue must leave the remaining memory for leases or outputs to other queues.
-   */
+  /** Returns whether a queue must leave the remaining memory for leases to other queues. */
   public boolean isShareExhausted(QueueState queue) {
-    return runtime.pinnedMemory.isShareExhausted(queue.leaseBytes)
-        || outboxMemory.isShareExhausted(queue.queueId);
+    return runtime.pinnedMemory.isShareExhausted(queue.leaseBytes + queue.suspendedBytes);
   }
 
   /** Deletes old revocations if that is due. */
@@ -241,6 +234,11 @@ public final class LeaseTable {
     return lease != null && lease.firstToken == handle.firstToken()
         ? lease.getDeadlineMs() - metadata.getClockMs()
         : 0;
+  }
+
+  /** The message's handler has succeeded, so an expiry after this refusal counts no attempt. */
+  void recordRefusedCommit(KeyEntry entry) {
+    editor.markCommitRefused(entry);
   }
 
   void commitMessages(KeyEntry entry, Lease lease, int count) {

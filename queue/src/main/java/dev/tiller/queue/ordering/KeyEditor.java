@@ -119,6 +119,15 @@ public final class KeyEditor {
     keys.markDirty(entry);
   }
 
+  /** Sets {@link Lease#isCommitRefused} of the key's lease. */
+  public void markCommitRefused(KeyEntry entry) {
+    Lease lease = requireNonNull(entry.lease);
+    if (!lease.commitRefused) {
+      lease.commitRefused = true;
+      keys.markDirty(entry);
+    }
+  }
+
   /** Acknowledges the first {@code count} leased messages. The lease ends with its last one. */
   public void commitMessages(KeyEntry entry, int count) {
     Lease lease = requireNonNull(entry.lease);
@@ -127,6 +136,7 @@ public final class KeyEditor {
       deleteBodyRow(entry, lease.bodyNumbers[lease.committedCount + index]);
     }
     lease.committedCount += count;
+    lease.commitRefused = false;
     if (lease.getUncommittedCount() == 0) {
       entry.lease = null;
     }

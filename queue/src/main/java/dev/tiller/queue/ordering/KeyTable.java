@@ -155,14 +155,21 @@ public final class KeyTable {
 
   /** Keeps a key that is not ready in memory and out of delivery until {@link #resumeKey}. */
   public void suspendKey(KeyEntry entry) {
-    entry.suspended = true;
+    setSuspended(entry, true);
     entry.chargeMemory(runtime.pinnedMemory);
   }
 
   /** Ends a suspension and acts on the changes made to the key. */
   public void resumeKey(KeyEntry entry) {
-    entry.suspended = false;
+    setSuspended(entry, false);
     reindexKey(entry);
+  }
+
+  private static void setSuspended(KeyEntry entry, boolean suspended) {
+    if (entry.suspended != suspended) {
+      entry.suspended = suspended;
+      entry.queue.suspendedBytes += suspended ? entry.getBaseBytes() : -entry.getBaseBytes();
+    }
   }
 
   /** Releases keys of one queue whose messages may have been deleted while they were ready. */

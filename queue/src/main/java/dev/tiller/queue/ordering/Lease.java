@@ -16,6 +16,7 @@ public final class Lease {
   long deadlineMs;
   boolean stateChanged;
   boolean awaitingStart;
+  boolean commitRefused;
   private int grantedDurationMs;
 
   // The neighbours in the worker's list, which {@link WorkerLeaseIndex} maintains.
@@ -68,6 +69,7 @@ public final class Lease {
     committedCount = row.getCommittedCount();
     stateChanged = committedCount > 0 && !row.getStateUnchanged();
     awaitingStart = row.getAwaitingStart();
+    commitRefused = row.getCommitRefused();
     if (row.getGrantedDurationMs() != 0) {
       grantedDurationMs = row.getGrantedDurationMs();
     }
@@ -94,6 +96,11 @@ public final class Lease {
   /** Returns whether a commit of the run may have replaced the state that the grant carried. */
   public boolean isStateChanged() {
     return stateChanged;
+  }
+
+  /** Returns whether the shard has refused the commit of the next message for lack of space. */
+  public boolean isCommitRefused() {
+    return commitRefused;
   }
 
   /** Returns whether the worker starts the handler only after a renewal, and has made none. */

@@ -29,6 +29,9 @@ public final class QueueState {
   /** The number of those leases. */
   public long leaseCount;
 
+  /** The heap of the keys that wait in memory, such as for a hold or their own outputs. */
+  public long suspendedBytes;
+
   final ReadyList readyKeys;
   final AgeCutoff ageCutoff = new AgeCutoff();
   final QueueRow.Builder counts = QueueRow.newBuilder();

@@ -108,6 +108,7 @@ final class RowEncoder {
       writeUnsigned(LeaseRow.GRANTED_DURATION_MS_FIELD_NUMBER, lease.getGrantedDurationMs());
     }
     writeFlag(LeaseRow.AWAITING_START_FIELD_NUMBER, lease.awaitingStart);
+    writeFlag(LeaseRow.COMMIT_REFUSED_FIELD_NUMBER, lease.commitRefused);
     writeUnsigned(
         LeaseRow.SUBSCRIPTION_SEQUENCE_FIELD_NUMBER,
         Integer.toUnsignedLong(lease.subscriptionSequence));

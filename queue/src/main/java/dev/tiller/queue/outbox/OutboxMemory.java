@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Limits the heap of outbox records. A record is charged to its group's share until that group is
  * complete: the source queue for a commit or a dead letter, and otherwise the session or redrive.
- * As the budget fills, the largest shares and the longest streams are refused first.
+ * The second half of the budget is kept for destinations that answer, and there the largest shares
+ * are refused first.
  */
 public final class OutboxMemory {
   private final ShardRuntime runtime;
@@ -23,29 +24,32 @@ public final class OutboxMemory {
     this.sender = sender;
   }
 
-  /** Returns whether a share may be exhausted. If not, the other checks can be skipped. */
+  /** Returns whether a request may be refused. If not, the other checks can be skipped. */
   public boolean isNearlyFull() {
-    return runtime.outboxMemory.isHalfExhausted();
+    return !runtime.outboxMemory.fitsInHalf(0)
+        || runtime.pinnedMemory.isShareExhausted(Long.MAX_VALUE);
   }
 
-  /** Returns whether the commits of a queue have used their share. */
-  public boolean isShareExhausted(int queueId) {
-    return isNearlyFull() && runtime.outboxMemory.isShareExhausted(bytesByShare.get(queueId));
-  }
-
-  /** Returns whether {@code owner} may not add a message for {@code routeKey} now. */
-  public boolean isRefusingRecord(RowKey owner, long routeKey) {
+  /**
+   * Returns whether {@code owner} may not add a message for {@code routeKey} now.
+   *
+   * @param requestCount the most records that the request adds
+   */
+  public boolean isRefusingRecord(RowKey owner, long routeKey, int requestCount) {
     if (!isNearlyFull() || runtime.range.contains(routeKey)) {
       return false;
     }
-    long streamBytes = (long) sender.countRecords(routeKey) * OutboxRecord.HEAP_BYTES;
-    long ownedBytes = Math.max(bytesByShare.get(getShareId(owner)), streamBytes);
-    return runtime.outboxMemory.isShareExhausted(ownedBytes + OutboxRecord.HEAP_BYTES);
+    long requestBytes = (long) requestCount * OutboxRecord.HEAP_BYTES;
+    return sender.isStalled(routeKey)
+        || (!runtime.outboxMemory.fitsInHalf(0)
+            && !runtime.outboxMemory.fitsInShare(
+                bytesByShare.get(getShareId(owner)), requestBytes));
   }
 
   void chargeRecord(OutputGroup group) {
-    group.heapBytes += OutboxRecord.HEAP_BYTES;
-    addBytes(group, OutboxRecord.HEAP_BYTES);
+    int keyBytes = group.heapBytes > 0 || group.owner == null ? 0 : group.owner.suffix().size();
+    group.heapBytes += OutboxRecord.HEAP_BYTES + keyBytes;
+    addBytes(group, OutboxRecord.HEAP_BYTES + keyBytes);
   }
 
   void releaseGroup(OutputGroup group) {

@@ -76,12 +76,10 @@ final class TransferSender {
     return stream != null && stream.isRefusingSends(RouteKeys.getQueueId(routeKey));
   }
 
-  /**
-   * Returns the number of committed records that the shard with {@code routeKey} has not stored.
-   */
-  int countRecords(long routeKey) {
+  /** Returns whether the last attempt to reach the shard with {@code routeKey} has failed. */
+  boolean isStalled(long routeKey) {
     TransferStream stream = findStream(routeKey);
-    return stream == null ? unroutedRecords.size() : stream.getRecordCount();
+    return stream == null ? !unroutedRecords.isEmpty() : stream.isStalled();
   }
 
   boolean isOutOfSpace(long routeKey) {

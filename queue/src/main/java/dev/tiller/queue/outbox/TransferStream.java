@@ -91,8 +91,11 @@ final class TransferStream {
         || (runtime.store.isDiskFull() && unsentBytes + sentBytes >= maxBytes);
   }
 
-  int getRecordCount() {
-    return unsentRecords.size() + sentRecords.size();
+  /** A recovered prepare blocks its stream until the destination has answered the query. */
+  boolean isStalled() {
+    return failureCount > 0
+        || (!unsentRecords.isEmpty()
+            && unsentRecords.getFirst().group.state == OutputGroup.State.BLOCKING);
   }
 
   /** Returns the queue for which the destination has deferred a transfer, or 0. */

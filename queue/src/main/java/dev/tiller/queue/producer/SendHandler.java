@@ -179,7 +179,8 @@ public final class SendHandler {
             "the queue of sequence " + (send.firstSequence() + index) + " does not exist");
       }
       String reason =
-          admission.findRefusalReason(session.rowKey, send.messages().get(index).routeKey());
+          admission.findRefusalReason(
+              session.rowKey, send.messages().get(index).routeKey(), send.messages().size());
       QueueDescriptor queue =
           reason == null ? null : runtime.catalog.findQueue(getQueueId(send, index));
       if (queue != null) {

@@ -51,9 +51,12 @@ public final class MemoryBudget {
      * doubling of its size lowers its limit by 1/128, and by an eighth at most.
      */
     public boolean isShareExhausted(long ownedBytes) {
-      return ownedBytes > 0
-          && getTotalBytes()
-              >= limitBytes - limitBytes / SLICE_COUNT * MemoryPool.getSizeClass(ownedBytes);
+      return ownedBytes > 0 && getTotalBytes() >= getShareLimit(ownedBytes);
+    }
+
+    /** Returns whether an owner of {@code ownedBytes} stays within its share if it adds more. */
+    public boolean fitsInShare(long ownedBytes, long addedBytes) {
+      return getTotalBytes() + addedBytes <= getShareLimit(ownedBytes + addedBytes);
     }
 
     /** Returns whether half the limit is reached. */
@@ -68,6 +71,10 @@ public final class MemoryBudget {
 
     void close() {
       releaseBytes(usedBytes);
+    }
+
+    private long getShareLimit(long ownedBytes) {
+      return limitBytes - limitBytes / SLICE_COUNT * MemoryPool.getSizeClass(ownedBytes);
     }
 
     private long getTotalBytes() {

@@ -19,6 +19,7 @@ public final class QueueMetrics {
   public final Counter rejectedCommits;
   public final Counter duplicateCommits;
   public final Counter overloadedSends;
+  public final Counter overloadedCommits;
   public final Counter throttledSends;
   public final Counter parkedKeys;
   public final Counter heldKeys;
@@ -49,6 +50,7 @@ public final class QueueMetrics {
     rejectedCommits = registry.counter("tiller.commits.rejected");
     duplicateCommits = registry.counter("tiller.commits.duplicate");
     overloadedSends = registry.counter("tiller.sends.overloaded");
+    overloadedCommits = registry.counter("tiller.commits.overloaded");
     throttledSends = registry.counter("tiller.sends.throttled");
     parkedKeys = registry.counter("tiller.keys.parked");
     heldKeys = registry.counter("tiller.keys.held");
