@@ -82,6 +82,7 @@ final class ShardTable {
         new ShardLog(
             shardId, loop.host.storage, loop.appender, loop.eventLoop, hardState, positions);
     LocalShard shard = new LocalShard(loop, shardId, log);
+    log.setDamageHandler(new LogRepair(shard)::onDamagedEntry);
     shards.put(shardId, shard);
     return shard;
   }

@@ -19,11 +19,13 @@ import dev.tiller.verifier.cluster.Directories;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -78,7 +80,7 @@ class DamagedDiskTest {
 
   /** The bits flip after the scrub's first pass, and nothing but a compaction reads them. */
   @Test
-  void flippedBitThatACompactionFindsStopsNoBroker() throws IOException {
+  void flippedBitThatACompactionFindsStopsNoBroker() {
     sendMessages(500);
     cluster.stopBrokers();
     cluster.startBrokers(Map.of("replication.checkpoints.interval-ms", "1000"));
@@ -86,7 +88,7 @@ class DamagedDiskTest {
     cluster.awaitReadiness();
     awaitMetric("scrub.passes");
 
-    flipBits(".sst", 40);
+    Map<Integer, Path> damagedFiles = new HashMap<>();
     try (TillerClient client = cluster.connect();
         Producer producer = client.openProducer()) {
       client.getAdminClient().createQueue("traffic", QueueOptions.DEFAULT).join();
@@ -96,8 +98,12 @@ class DamagedDiskTest {
           () -> {
             assertThat(cluster.getFatalErrors()).isEmpty();
             producer.send("traffic", "key", new byte[1]);
-            return BROKER_IDS.stream()
-                .allMatch(id -> readMetric(client, id, "stores.replaced") > 0);
+            List<Integer> remainingIds =
+                BROKER_IDS.stream()
+                    .filter(id -> readMetric(client, id, "stores.replaced") == 0)
+                    .toList();
+            remainingIds.forEach(id -> damagedFiles.compute(id, this::ensureDamagedTableFile));
+            return remainingIds.isEmpty();
           });
     }
 
@@ -171,13 +177,20 @@ class DamagedDiskTest {
 
   private void flipBitsAndRestart(String fileType, int messageIndex) throws IOException {
     cluster.stopBrokers();
-    flipBits(fileType, messageIndex);
+    for (int brokerId : BROKER_IDS) {
+      flipBit(cluster.getDataDirectory(brokerId), fileType, createLabel(brokerId, messageIndex));
+    }
     cluster.startBrokers(EARLY_CHECKPOINTS);
   }
 
-  private void flipBits(String fileType, int messageIndex) throws IOException {
-    for (int brokerId : BROKER_IDS) {
-      flipBit(cluster.getDataDirectory(brokerId), fileType, createLabel(brokerId, messageIndex));
+  /** A compaction that has already read the file can delete it, before or after the bit flips. */
+  private Path ensureDamagedTableFile(int brokerId, Path damagedFile) {
+    try {
+      return damagedFile != null && Files.exists(damagedFile)
+          ? damagedFile
+          : flipBit(cluster.getDataDirectory(brokerId), ".sst", createLabel(brokerId, 40));
+    } catch (IOException | UncheckedIOException concurrentDeletion) {
+      return null;
     }
   }
 
@@ -245,7 +258,7 @@ class DamagedDiskTest {
     return deliveries.stream().map(delivery -> new String(delivery.body(), UTF_8)).toList();
   }
 
-  private static void flipBit(Path directory, String fileType, String label) throws IOException {
+  private static Path flipBit(Path directory, String fileType, String label) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path file :
           paths.filter(path -> path.getFileName().toString().contains(fileType)).toList()) {
@@ -255,11 +268,11 @@ class DamagedDiskTest {
           content[offset] ^= 1;
           // A running broker must not see the file truncated.
           Files.write(file, content, StandardOpenOption.WRITE);
-          return;
+          return file;
         }
       }
     }
-    throw new AssertionError("no " + fileType + " file in " + directory + " contains " + label);
+    throw new IOException("no " + fileType + " file in " + directory + " contains " + label);
   }
 
   private static String createLabel(int queueNumber, int index) {

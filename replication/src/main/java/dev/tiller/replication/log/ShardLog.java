@@ -9,9 +9,11 @@ import dev.tiller.replication.format.WalRecord;
 import dev.tiller.replication.store.MetadataKind;
 import dev.tiller.replication.store.OpenStorage;
 import dev.tiller.replication.store.Records;
+import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.wal.WalAppender;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * broker. Owned by the shard's loop.
  */
 public final class ShardLog {
+  /** An entry whose WAL record is unreadable. */
+  public record DamagedEntry(long index, long position, CorruptionException cause) {}
+
   private final int shardId;
   private final OpenStorage storage;
   private final WalAppender appender;
@@ -30,6 +35,7 @@ public final class ShardLog {
   private HardState hardState;
   private HardState checkpointedHardState = HardState.getDefaultInstance();
   private @Nullable TailRelocation relocation;
+  private Consumer<DamagedEntry> damageHandler = entry -> {};
   private boolean isMarkedEmpty;
   private boolean hasStoredLoss;
 
@@ -71,11 +77,32 @@ public final class ShardLog {
     return position;
   }
 
-  /** Reads durable entries off the loop. {@code callback} gets none if they were released. */
+  /** Sets what runs whenever {@link #readEntries} cannot read its first entry. */
+  public void setDamageHandler(Consumer<DamagedEntry> handler) {
+    damageHandler = handler;
+  }
+
+  /** Returns whether the log still refers to the record of {@code entry}. */
+  public boolean containsRecord(DamagedEntry entry) {
+    return positions.containsEntry(entry.index())
+        && positions.getPositionAfter(entry.index() - 1) == entry.position();
+  }
+
+  /**
+   * Reads durable entries off the loop. {@code callback} gets none if they were released or the
+   * first is damaged.
+   */
   public void readEntries(
       long firstIndex, long lastIndex, int maxBytes, Consumer<List<Entry>> callback) {
     long[] selected = positions.listPositions(firstIndex, lastIndex, maxBytes);
-    storage.submitRead(() -> readRecords(selected), loop, callback);
+    storage.submitRead(
+        () -> readIntactRecords(selected),
+        loop,
+        callback,
+        damage -> {
+          damageHandler.accept(new DamagedEntry(firstIndex, selected[0], damage));
+          callback.accept(List.of());
+        });
   }
 
   /** Discards every entry. The caller stores the hard state together with the row deletions. */
@@ -110,6 +137,18 @@ public final class ShardLog {
   /** Returns whether {@link #hasLoss} could be true after a restart. */
   public boolean hasStoredLoss() {
     return hasStoredLoss;
+  }
+
+  /** Forgets every entry. The caller starts an empty replica from a durable checkpoint. */
+  public void recordLoss() {
+    cancelRelocation();
+    positions.truncateAfter(0);
+    hardState = hardState.toBuilder().setLostRecords(true).build();
+    hasStoredLoss = true;
+    CheckpointBatch batch = new CheckpointBatch();
+    addHardState(batch);
+    storage.getWriter().writeBatch(batch);
+    storage.getWriter().flushStore(() -> {});
   }
 
   /** Durably records that the replica holds again whatever it lost. */
@@ -165,6 +204,18 @@ public final class ShardLog {
   private long appendRecord(int entryField, Entry entry, long appliedIndex) {
     return EntryRecords.appendRecord(
         appender, shardId, hardState.getGeneration(), appliedIndex, entryField, entry);
+  }
+
+  /** Returns a prefix of the records that precede any damage, or throws if there is none. */
+  private List<Entry> readIntactRecords(long[] recordPositions) {
+    try {
+      return readRecords(recordPositions);
+    } catch (CorruptionException damage) {
+      if (recordPositions.length == 1) {
+        throw damage;
+      }
+      return readIntactRecords(Arrays.copyOf(recordPositions, recordPositions.length / 2));
+    }
   }
 
   private List<Entry> readRecords(long[] recordPositions) {

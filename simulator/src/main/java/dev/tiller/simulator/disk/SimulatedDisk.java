@@ -37,7 +37,6 @@ public final class SimulatedDisk {
   private long capacityBytes = Long.MAX_VALUE;
   private boolean syncFailing;
   private boolean bitFlipped;
-  private boolean shardDamaged;
   private @Nullable SimulatedStore replacementStore;
 
   public SimulatedDisk(Scheduler scheduler) {
@@ -97,13 +96,11 @@ public final class SimulatedDisk {
 
   /** Damages a row of {@code range} outside {@code usedTables}, and adds its table to those. */
   public void damageRow(KeyRange range, Set<Byte> usedTables) {
-    shardDamaged = true;
     store.damageRow(range, usedTables, scheduler.getRandom());
   }
 
   /** Flips a bit in a recent WAL record of a shard. The broker must be stopped. */
   public void damageWalRecord(int shardId, WalSettings settings) {
-    shardDamaged = true;
     new WalDamage(files, settings, new SimulatedDisk(scheduler))
         .flipBitInRecord(shardId, scheduler.getRandom());
   }
@@ -136,7 +133,7 @@ public final class SimulatedDisk {
         || (error instanceof IOException failure
             && OutOfSpaceException.isOutOfSpace(failure)
             && files.getSizeBytes() == 0)
-        || (error instanceof CorruptionException && (bitFlipped || shardDamaged))
+        || (error instanceof CorruptionException && bitFlipped)
         || (error.getCause() != null && explainsError(error.getCause()));
   }
 
