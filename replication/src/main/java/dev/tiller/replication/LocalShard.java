@@ -288,7 +288,7 @@ final class LocalShard {
       case CHECKPOINT_REQUEST -> receiver.rows.flushCheckpoint(() -> {});
       case DAMAGE_REPORT -> receiver.onDamageReported(senderId);
       case ROW_REQUEST -> receiver.repair.onRowRequest(senderId, message.getRowRequest());
-      case ROW_REPLY -> receiver.repair.onRowReply(message.getRowReply());
+      case ROW_REPLY -> receiver.repair.onRowReply(senderId, message.getRowReply());
       case DISCARD_PERMIT -> {
         if (receiver.repair.acceptPermit(message.getDiscardPermit())) {
           discardDamagedReplica(receiver);

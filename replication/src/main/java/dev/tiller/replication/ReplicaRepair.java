@@ -99,8 +99,8 @@ final class ReplicaRepair {
         request, reply -> sender.accept(senderId, PeerMessage.newBuilder().setRowReply(reply)));
   }
 
-  void onRowReply(RowReply reply) {
-    if (isDamaged && rowExchange.acceptReply(reply)) {
+  void onRowReply(int senderId, RowReply reply) {
+    if (isDamaged && rowExchange.acceptReply(senderId, reply)) {
       requestMissingRows();
     }
   }
@@ -113,7 +113,7 @@ final class ReplicaRepair {
   private void sendRowRequest(RowRequest request) {
     if (isDamaged) {
       sendToVoters(PeerMessage.newBuilder().setRowRequest(request));
-      rowExchange.onRequest(request, this::onRowReply);
+      rowExchange.onRequest(request, reply -> onRowReply(RaftNode.NO_REPLICA, reply));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.tiller.replication.format.RowReply;
 import dev.tiller.replication.format.RowRequest;
 import dev.tiller.replication.format.SnapshotRow;
 import dev.tiller.replication.store.OpenStorage;
+import dev.tiller.replication.store.RepairableStore;
 import dev.tiller.replication.store.StoreKey;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.mutation.RowKeys;
@@ -13,17 +14,25 @@ import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.checkpoint.KeyValue;
 import dev.tiller.storage.checkpoint.ScanResult;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Completes a damaged leader's rows from the other replicas when none of them is intact either.
  * Such a shard serves no client, so its replicas reach the same applied index, and then have the
  * same rows. The leader replaces its rows by those that it receives, in its store and so in that
- * store's copy. Owned by the shard's loop.
+ * store's copy.
+ *
+ * <p>Replicas with equal rows have about equal blocks, so bits that flip in different rows can make
+ * one range unreadable on all. Each then corrects its bit by the block's checksum, and the leader
+ * takes the rows on which two agree. Owned by the shard's loop.
  */
 final class RowExchange {
   private final RaftNode node;
@@ -32,6 +41,9 @@ final class RowExchange {
   private final Executor loop;
   private final int pageBytes;
   private @Nullable RowRequest unansweredRequest;
+
+  /** The corrected replies to {@link #unansweredRequest}, by sender ID. */
+  private final Map<Integer, RowReply> unconfirmedReplies = new HashMap<>();
 
   RowExchange(RaftNode node, ReplicaRows rows, OpenStorage storage, Executor loop, int pageBytes) {
     this.node = node;
@@ -60,7 +72,10 @@ final class RowExchange {
         });
   }
 
-  /** Replies with the requested rows that precede this replica's own damage, if there are any. */
+  /**
+   * Replies with the requested rows that precede this replica's own damage or, without any, with
+   * corrected ones.
+   */
   void onRequest(RowRequest request, Consumer<RowReply> sender) {
     if (!matchesAppliedState(request)) {
       return;
@@ -68,10 +83,16 @@ final class RowExchange {
     ByteString endKey = getEndKey(request);
     runOnAppliedState(
         () -> {
-          ScanResult page = readIntactRows(request.getStartKey(), endKey, pageBytes);
+          RepairableStore store = storage.getStore();
+          ByteString startKey = request.getStartKey();
+          RowReply.Builder reply = RowReply.newBuilder().setRequest(request);
+          ScanResult page = readPage(size -> store.scanOnce(startKey, endKey, size), pageBytes);
+          if (page == null) {
+            reply.setCorrected(true);
+            page = readPage(size -> store.scanWithCorrection(startKey, endKey, size), pageBytes);
+          }
           if (page != null) {
-            RowReply.Builder reply =
-                RowReply.newBuilder().setRequest(request).setLimitReached(page.limitReached());
+            reply.setLimitReached(page.limitReached());
             page.rows()
                 .forEach(
                     row ->
@@ -82,8 +103,8 @@ final class RowExchange {
         });
   }
 
-  /** Stores the first reply to the last request, and returns whether {@code reply} is that one. */
-  boolean acceptReply(RowReply reply) {
+  /** Stores the first reliable reply to the last request, and returns whether this is that one. */
+  boolean acceptReply(int senderId, RowReply reply) {
     RowRequest request = reply.getRequest();
     List<KeyValue> received =
         reply.getRowsList().stream()
@@ -99,7 +120,14 @@ final class RowExchange {
                         .contains(new StoreKey(row.key())))) {
       return false;
     }
+    if (reply.getCorrected()) {
+      unconfirmedReplies.put(senderId, reply);
+      if (Collections.frequency(unconfirmedReplies.values(), reply) < 2) {
+        return false;
+      }
+    }
     unansweredRequest = null;
+    unconfirmedReplies.clear();
     ScanResult page = new ScanResult(received, reply.getLimitReached());
     CheckpointBatch batch = new CheckpointBatch();
     batch.deleteRange(
@@ -113,6 +141,9 @@ final class RowExchange {
   }
 
   private void sendRequest(RowRequest request, Consumer<RowRequest> sender) {
+    if (!Objects.equals(request, unansweredRequest)) {
+      unconfirmedReplies.clear();
+    }
     unansweredRequest = request;
     sender.accept(request);
   }
@@ -133,12 +164,12 @@ final class RowExchange {
     storage.getWriter().submitTask(task);
   }
 
-  private @Nullable ScanResult readIntactRows(
-      ByteString startKey, ByteString endKey, int maxBytes) {
+  /** Halves {@code maxBytes} until {@code scan} succeeds, or returns null. */
+  private static @Nullable ScanResult readPage(IntFunction<ScanResult> scan, int maxBytes) {
     try {
-      return storage.getStore().scanOnce(startKey, endKey, maxBytes);
+      return scan.apply(maxBytes);
     } catch (CorruptionException e) {
-      return maxBytes == 1 ? null : readIntactRows(startKey, endKey, maxBytes / 2);
+      return maxBytes == 1 ? null : readPage(scan, maxBytes / 2);
     }
   }
 }

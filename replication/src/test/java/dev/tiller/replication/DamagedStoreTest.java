@@ -6,6 +6,7 @@ import static dev.tiller.replication.fixture.TestCluster.SHARD_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
 import dev.tiller.shard.KeyRange;
@@ -13,10 +14,13 @@ import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
+import dev.tiller.storage.checkpoint.KeyValue;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Broker 1 leads. The durations are simulated time. */
 class DamagedStoreTest {
@@ -109,6 +113,31 @@ class DamagedStoreTest {
     cluster.advanceMs(2 * SCRUB_MS);
 
     cluster.listBrokers().forEach(broker -> assertThat(listRows(broker.id)).isEqualTo(rows));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void rowsThatNoReplicaCanReadAreTakenFromTwoThatCorrectThemAlike(int miscorrectingId) {
+    for (TestBroker broker : cluster.listBrokers()) {
+      damageRow(broker.id, 5);
+      broker.disk.store().correction =
+          broker.id == miscorrectingId
+              ? row -> new KeyValue(row.key(), ByteString.copyFromUtf8("0"))
+              : row -> row;
+    }
+
+    awaitRepairs();
+  }
+
+  @Test
+  void rowsThatOnlyOneReplicaCorrectsAreNotTaken() {
+    cluster.listBrokers().forEach(broker -> damageRow(broker.id, 5));
+    cluster.getBroker(1).disk.store().correction = row -> row;
+
+    cluster.advanceMs(2 * SCRUB_MS);
+
+    assertThat(cluster.findLeader(SHARD_ID)).isNull();
+    assertThat(cluster.listBrokers()).noneMatch(broker -> isRepaired(broker.id));
   }
 
   @Test

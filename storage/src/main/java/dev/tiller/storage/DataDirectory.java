@@ -234,7 +234,8 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
-  static void deleteRecursively(Path directory) throws IOException {
+  /** Deletes {@code directory} and its content, if it exists. */
+  public static void deleteRecursively(Path directory) throws IOException {
     if (Files.exists(directory)) {
       try (Stream<Path> paths = Files.walk(directory)) {
         for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {

@@ -66,16 +66,28 @@ class DamagedDiskTest {
   @CsvSource({".sst, 500, 0", ".blob, 2000, 40"})
   void flippedBitInADifferentShardOfEachStoreCostsNoMessage(
       String fileType, int bodyBytes, int messageIndex) throws IOException {
-    sendMessages(bodyBytes);
-    cluster.stopBrokers();
-    cluster.startBrokers(EARLY_CHECKPOINTS);
-    awaitMetric("checkpoints");
+    checkpointMessages(bodyBytes);
 
     flipBitsAndRestart(fileType, messageIndex);
 
     assertEachMessageIsDeliveredOnce();
     awaitMetric("stores.replaced");
     cluster.awaitReadiness();
+  }
+
+  /** Agreement alone would accept the altered body, so this also needs the block's checksum. */
+  @Test
+  void sameFlippedBitInEachStoreCostsNoMessage() throws IOException {
+    checkpointMessages(500);
+    cluster.stopBrokers();
+    for (int brokerId : BROKER_IDS) {
+      flipBit(cluster.getDataDirectory(brokerId), ".sst", createLabel(1, 40));
+    }
+
+    cluster.startBrokers(EARLY_CHECKPOINTS);
+
+    assertEachMessageIsDeliveredOnce();
+    awaitMetric("stores.replaced");
   }
 
   /** The bits flip after the scrub's first pass, and nothing but a compaction reads them. */
@@ -148,6 +160,13 @@ class DamagedDiskTest {
           () -> !client.getAdminClient().describeBroker(address).join().replicas().isEmpty());
     }
     assertThat(runVouchCommand(1).text()).contains("holds no replica");
+  }
+
+  private void checkpointMessages(int bodyBytes) {
+    sendMessages(bodyBytes);
+    cluster.stopBrokers();
+    cluster.startBrokers(EARLY_CHECKPOINTS);
+    awaitMetric("checkpoints");
   }
 
   private void sendMessages(int bodyBytes) {

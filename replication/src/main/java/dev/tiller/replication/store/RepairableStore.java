@@ -132,6 +132,11 @@ public final class RepairableStore implements CheckpointStore {
   }
 
   @Override
+  public ScanResult scanWithCorrection(ByteString startKey, ByteString endKey, long maxBytes) {
+    return runQuery(() -> current.scanWithCorrection(startKey, endKey, maxBytes));
+  }
+
+  @Override
   public long estimateRangeBytes(ByteString startKey, ByteString endKey) {
     return runQuery(() -> current.estimateRangeBytes(startKey, endKey));
   }

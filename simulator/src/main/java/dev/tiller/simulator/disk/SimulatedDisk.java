@@ -1,5 +1,6 @@
 package dev.tiller.simulator.disk;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.Work;
@@ -94,9 +95,12 @@ public final class SimulatedDisk {
     }
   }
 
-  /** Damages a row of {@code range} outside {@code usedTables}, and adds its table to those. */
-  public void damageRow(KeyRange range, Set<Byte> usedTables) {
-    store.damageRow(range, usedTables, scheduler.getRandom());
+  /**
+   * Makes one checkpointed row of {@code range} unreadable, unless all are in {@code usedKeys}, and
+   * adds it there.
+   */
+  public void damageRow(KeyRange range, Set<ByteString> usedKeys) {
+    store.damageRow(range, usedKeys, scheduler.getRandom());
   }
 
   /** Flips a bit in a recent WAL record of a shard. The broker must be stopped. */

@@ -71,14 +71,14 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
     corrupt = true;
   }
 
-  void damageRow(KeyRange range, Set<Byte> usedTables, RandomGenerator random) {
+  void damageRow(KeyRange range, Set<ByteString> usedKeys, RandomGenerator random) {
     List<ByteString> keys =
         durableRows.keySet().stream()
-            .filter(key -> RowKeys.isInRange(key, range) && !usedTables.contains(key.byteAt(0)))
+            .filter(key -> RowKeys.isInRange(key, range) && !usedKeys.contains(key))
             .toList();
     if (!keys.isEmpty()) {
       damagedKeys.add(keys.get(random.nextInt(keys.size())));
-      damagedKeys.forEach(key -> usedTables.add(key.byteAt(0)));
+      usedKeys.addAll(damagedKeys);
     }
   }
 
@@ -101,6 +101,20 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
 
   @Override
   public ScanResult scan(ByteString startKey, ByteString endKey, int maxRows, long maxBytes) {
+    ScanResult page = readPage(startKey, endKey, maxRows, maxBytes);
+    ByteString readEndKey = page.limitReached() ? page.getResumeKey() : endKey;
+    verifyChecksums(!damagedKeys.subSet(startKey, readEndKey).isEmpty());
+    return page;
+  }
+
+  /** Each damaged key stands for one flipped bit. */
+  @Override
+  public ScanResult scanWithCorrection(ByteString startKey, ByteString endKey, long maxBytes) {
+    verifyChecksums(false);
+    return readPage(startKey, endKey, Integer.MAX_VALUE, maxBytes);
+  }
+
+  private ScanResult readPage(ByteString startKey, ByteString endKey, int maxRows, long maxBytes) {
     disk.chargeWork(Work.STORE_READ, 1);
     List<KeyValue> page = new ArrayList<>();
     long remainingBytes = maxBytes;
@@ -108,11 +122,9 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
       page.add(new KeyValue(row.getKey(), row.getValue()));
       remainingBytes -= row.getKey().size() + (long) row.getValue().size();
       if (page.size() == maxRows || remainingBytes <= 0) {
-        verifyChecksums(!damagedKeys.subSet(startKey, true, row.getKey(), true).isEmpty());
         return new ScanResult(page, true);
       }
     }
-    verifyChecksums(!damagedKeys.subSet(startKey, endKey).isEmpty());
     return new ScanResult(page, false);
   }
 

@@ -1,5 +1,6 @@
 package dev.tiller.simulator.fault;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.simulator.cluster.ReplicaInspector;
@@ -14,7 +15,7 @@ import java.util.Set;
 
 /**
  * Damages a row or a WAL record on as many brokers as possible, each in a different shard.
- * Sometimes it damages a different table of one shard on each broker instead.
+ * Sometimes it damages a different row of one shard on each broker instead.
  */
 record ScatteredDamage(SimulatedCluster cluster) {
   private record Target(SimulatedBroker broker, int shardId, KeyRange range) {}
@@ -22,18 +23,18 @@ record ScatteredDamage(SimulatedCluster cluster) {
   void damageShards(int maxDowntimeMs) {
     Scheduler scheduler = cluster.getScheduler();
     List<Target> targets = drawTargets();
-    Set<Byte> usedTables = new HashSet<>();
+    Set<ByteString> damagedKeys = new HashSet<>();
     if (!targets.isEmpty() && scheduler.drawChance(0.2)) {
       scheduler.writeTrace(() -> "damage all replicas of shard " + targets.get(0).shardId());
       cluster
           .listBrokers()
-          .forEach(broker -> broker.getDisk().damageRow(targets.get(0).range(), usedTables));
+          .forEach(broker -> broker.getDisk().damageRow(targets.get(0).range(), damagedKeys));
       return;
     }
     for (Target target : targets) {
       scheduler.writeTrace(() -> "damage " + target);
       if (scheduler.drawChance(0.5)) {
-        target.broker().getDisk().damageRow(target.range(), new HashSet<>());
+        target.broker().getDisk().damageRow(target.range(), damagedKeys);
       } else {
         target.broker().damageWalRecord(target.shardId());
         scheduler.scheduleAfterMs(

@@ -45,6 +45,13 @@ public interface CheckpointStore extends CheckpointReader, AutoCloseable {
   }
 
   /**
+   * Scans like {@link #scanOnce}, but also through blocks with one flipped bit, which is slow.
+   * Other damage passes for that in about one of 100,000 blocks, so the caller must confirm the
+   * rows.
+   */
+  ScanResult scanWithCorrection(ByteString startKey, ByteString endKey, long maxBytes);
+
+  /**
    * Returns whether this or an earlier process has found damage. The store then still reads its
    * intact rows and takes writes, but frees no space, so its owner must replace it.
    */

@@ -8,6 +8,7 @@ import static dev.tiller.storage.checkpoint.RocksDbReads.readValues;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
 import dev.tiller.storage.file.LocalFileSystem;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -28,6 +29,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
@@ -76,6 +78,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   private final AtomicBoolean isDamaged;
   private final RocksDbOptions options;
   private final UnflushedBatches unflushedBatches;
+  private final CorrectedFiles correctedFiles;
   private final MeterRegistry registry;
   private final List<Meter> meters;
   private final Set<RocksDbSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
@@ -89,7 +92,10 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   private RocksDB database;
   private BlobCollectionPolicy blobCollectionPolicy;
 
-  /** Its monitor orders the writes and flushes, and guards {@code unwrittenSampleUpdates}. */
+  /**
+   * Its monitor orders the writes and flushes, and guards {@code unwrittenSampleUpdates} and {@code
+   * correctedFiles}.
+   */
   private final WriteBatchEncoder encoder = new WriteBatchEncoder();
 
   /** Kept after a failed write, which has already changed the sample in memory. */
@@ -106,6 +112,7 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     this.isDamaged = new AtomicBoolean(options.getOptions().disableAutoCompactions());
     this.options = options;
     this.unflushedBatches = new UnflushedBatches(options.getOptions().writeBufferSize());
+    this.correctedFiles = new CorrectedFiles(directory, this::linkFiles);
     this.database = database;
     this.blobCollectionPolicy = new BlobCollectionPolicy(database);
     this.registry = registry;
@@ -312,6 +319,34 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
     return runQuery(
         "scan",
         () -> readRange(database, null, startKey, endKey, Integer.MAX_VALUE, maxBytes, false));
+  }
+
+  @Override
+  public ScanResult scanWithCorrection(ByteString startKey, ByteString endKey, long maxBytes) {
+    try {
+      return scanOnce(startKey, endKey, maxBytes);
+    } catch (CorruptionException damage) {
+      synchronized (encoder) {
+        try {
+          return correctedFiles.repeatQuery(
+              reader -> reader.scan(startKey, endKey, Integer.MAX_VALUE, maxBytes), damage);
+        } catch (IOException | OutOfSpaceException e) {
+          LOG.error("Cannot copy the damaged files of checkpoint store {}", directory, e);
+          throw damage;
+        }
+      }
+    }
+  }
+
+  private void linkFiles(Path outputDirectory) {
+    flush();
+    runUpdate(
+        "linking",
+        () -> {
+          try (Checkpoint checkpoint = Checkpoint.create(database)) {
+            checkpoint.createCheckpoint(outputDirectory.toString());
+          }
+        });
   }
 
   @Override

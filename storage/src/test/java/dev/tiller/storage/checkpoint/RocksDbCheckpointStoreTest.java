@@ -249,6 +249,42 @@ class RocksDbCheckpointStoreTest {
   }
 
   @Test
+  void scanCorrectsOneFlippedBitInEachBlockAndLeavesTheFile() throws IOException {
+    putRows(SMALL_VALUE);
+    store.flush();
+    store.close();
+    Path file = directory.toFile().listFiles((parent, name) -> name.endsWith(".sst"))[0].toPath();
+    byte[] content = Files.readAllBytes(file);
+    for (int offset = 0; offset < 13_000; offset += 4300) {
+      content[offset] ^= 0x10;
+    }
+    Files.write(file, content);
+    CheckpointBatch unflushed = new CheckpointBatch();
+    unflushed.delete(START_KEY);
+    openStore().write(unflushed);
+
+    assertThat(store.scanWithCorrection(START_KEY, END_KEY, Long.MAX_VALUE).rows())
+        .isEqualTo(
+            createKeys(ROW_COUNT).stream()
+                .skip(1)
+                .map(key -> new KeyValue(key, SMALL_VALUE))
+                .toList());
+    assertThat(file).hasBinaryContent(content);
+    assertThatThrownBy(() -> scanAll(store)).isInstanceOf(CorruptionException.class);
+  }
+
+  @Test
+  void scanCorrectsNoBlockWithTwoFlippedBits() throws IOException {
+    Path file = closeAndFindFile(".sst");
+    byte[] content = Files.readAllBytes(file);
+    content[100] ^= 3;
+    Files.write(file, content);
+
+    assertThatThrownBy(() -> openStore().scanWithCorrection(START_KEY, END_KEY, Long.MAX_VALUE))
+        .isInstanceOf(CorruptionException.class);
+  }
+
+  @Test
   void storeTakesWritesAfterAReadFoundDamage() throws IOException {
     damageDataBlock();
     assertThatThrownBy(() -> scanAll(store)).isInstanceOf(CorruptionException.class);
