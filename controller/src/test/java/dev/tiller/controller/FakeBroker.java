@@ -173,6 +173,7 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
         new ReplicaStatus.Members(
             shard.voterIds, shard.getLearnerIds(), shard.membershipIndex, true),
         !unverifiedShardIds.contains(shard.shardId),
+        false,
         0,
         leading
             ? shard.voterIds.stream().filter(id -> !cluster.isUsable(shard, id)).toList()

@@ -20,7 +20,10 @@ final class ReplicaStatuses {
         switch (status.role()) {
           case FOLLOWER -> Role.FOLLOWER;
           case PRE_CANDIDATE, CANDIDATE -> Role.CANDIDATE;
-          case LEADER -> replica.node.hasHistoryConflict() ? Role.CANDIDATE : Role.LEADER;
+          case LEADER ->
+              replica.node.hasHistoryConflict() || replica.repair.isDamaged()
+                  ? Role.CANDIDATE
+                  : Role.LEADER;
         };
     LeaderSession session = replica.getSession();
     return new ReplicaStatus(
@@ -35,6 +38,7 @@ final class ReplicaStatuses {
             membership.getIndex(),
             membership.getIndex() <= status.commitIndex()),
         replica.isVerified(),
+        replica.repair.isDamaged(),
         replica.node.getAppliedIndex(),
         replica.membershipDriver.listLaggingFollowers(),
         status.awaitedVoters().stream().map(ReplicaStatuses::describeAwaitedVoter).toList(),

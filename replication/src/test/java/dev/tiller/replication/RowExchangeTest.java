@@ -13,7 +13,6 @@ import dev.tiller.replication.store.MetadataKind;
 import dev.tiller.replication.store.Records;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
-import dev.tiller.shard.replica.ReplicaStatus.Role;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -55,7 +54,7 @@ class RowExchangeTest {
     cluster.advanceMs(1000);
     List<TestBroker> followers = cluster.listBrokers().subList(0, 2);
     followers.forEach(TestBroker::start);
-    cluster.waitUntil(() -> deferredVoter.listReplicas().get(0).role() == Role.LEADER);
+    cluster.waitUntil(() -> deferredVoter.listReplicas().get(0).leaderId() == deferredVoter.id);
     followers.forEach(follower -> follower.flushThread.pause());
     cluster.advanceMs(flushStallMs);
     followers.forEach(follower -> follower.flushThread.resume());

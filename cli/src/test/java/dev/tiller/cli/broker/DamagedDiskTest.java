@@ -13,6 +13,8 @@ import dev.tiller.client.Producer;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.StateChange;
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.BrokerDescription;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.verifier.Waiting;
 import dev.tiller.verifier.cluster.Directories;
@@ -88,6 +90,33 @@ class DamagedDiskTest {
 
     assertEachMessageIsDeliveredOnce();
     awaitMetric("stores.replaced");
+  }
+
+  @Test
+  void statusNamesTheDamageThatStopsAShard() throws IOException {
+    checkpointMessages(2000);
+    cluster.stopBrokers();
+    for (int brokerId : BROKER_IDS) {
+      flipBit(cluster.getDataDirectory(brokerId), ".blob", createLabel(1, 40));
+    }
+
+    cluster.startBrokers(EARLY_CHECKPOINTS);
+
+    List<String> reasons =
+        BROKER_IDS.stream().map(id -> "broker " + id + " has damaged rows").toList();
+    try (TillerClient client = cluster.connect()) {
+      AdminClient admin = client.getAdminClient();
+      Waiting.requireWithin(
+          "a shard without a leader and with the reasons " + reasons,
+          TIMEOUT,
+          () ->
+              admin.getClusterStatus(true).join().shards().stream()
+                  .filter(shard -> shard.reason().startsWith("no leader"))
+                  .anyMatch(shard -> reasons.stream().allMatch(shard.reason()::contains)));
+      assertThat(admin.describeBroker(cluster.getAddress(1)).join().replicas())
+          .extracting(BrokerDescription.Replica::waitReason)
+          .contains("the replica has damaged rows");
+    }
   }
 
   /** The bits flip after the scrub's first pass, and nothing but a compaction reads them. */

@@ -29,6 +29,7 @@ final class ReplicaReports {
         .setLeading(status.role() == ReplicaStatus.Role.LEADER)
         .setTerm(status.term())
         .setVerified(status.verified())
+        .setDamaged(status.damaged())
         .addAllLaggingFollowerIds(status.laggingFollowerIds())
         .setWaitReason(describeWait(status))
         .addAllEmptyVoterIds(
@@ -57,6 +58,9 @@ final class ReplicaReports {
     }
     if (status.range() == null) {
       return "the replica is empty and waits for a snapshot";
+    }
+    if (status.damaged()) {
+      return "the replica has damaged rows";
     }
     return status.verified() ? "" : "the replica restarted and its disk is unverified";
   }

@@ -154,6 +154,7 @@ final class ClusterReporter {
       ReplicaReport report = observer.findReport(brokerId, route.getShardId());
       if (report != null
           && (report.getVerified() || report.getDataMissing())
+          && !report.getDamaged()
           && !report.getWaitReason().isEmpty()) {
         // This shows a partition between replicas that can all reach the controller.
         waitReasons.add("broker %d reports that %s".formatted(brokerId, report.getWaitReason()));
@@ -180,6 +181,9 @@ final class ClusterReporter {
     }
     if (report.getEmptyVoterIdsList().contains(brokerId)) {
       return Optional.of(broker + " restarted with lost data");
+    }
+    if (report.getDamaged()) {
+      return Optional.of(broker + " has damaged rows");
     }
     return report.getVerified()
         ? Optional.empty()

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param range null for a replica without state, which waits for a snapshot
  * @param leaderId 0 if unknown
  * @param membership the newest one in the log, or the applied one if no leader is known
+ * @param damaged it cannot read all of its rows, and so does not serve
  * @param laggingFollowerIds on a leader: members that are silent, unverified or far behind
  * @param awaitedBrokers without a leader: the voters that keep the shard from forming a quorum
  * @param operationCount the sum over every service that this replica has run since it started
@@ -24,6 +25,7 @@ public record ReplicaStatus(
     int leaderId,
     Members membership,
     boolean verified,
+    boolean damaged,
     long appliedIndex,
     List<Integer> laggingFollowerIds,
     List<AwaitedBroker> awaitedBrokers,
