@@ -103,6 +103,8 @@ final class HttpPayloads {
             formatArray(1000, commit.formatted(formatMessages(1000, "'body':''"))))) {
       addRequest("POST /v1/commits", "{'commits':" + commits + "}");
     }
+    String renewal = "{'lease':'%s'}".formatted(parameters.get("lease"));
+    addRequest("POST /v1/renewals", "{'renewals':" + formatArray(1000, renewal) + "}");
     parameters.put("queue", "absent");
     addRequest("DELETE /v1/queues/{queue}", "");
   }
