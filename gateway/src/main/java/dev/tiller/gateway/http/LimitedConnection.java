@@ -11,17 +11,19 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.DecoderResult;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.util.ArrayDeque;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
@@ -41,6 +43,8 @@ public final class LimitedConnection extends ChannelDuplexHandler {
   /** The heap of a decoded request without its URI and headers. */
   private static final int REQUEST_OBJECT_BYTES = 1024;
 
+  private static final int CHUNK_OBJECT_BYTES = 256;
+
   /** Vert.x would hold back the output of an unwritable channel, where nothing counts it. */
   private static final WriteBufferWaterMark ALWAYS_WRITABLE =
       new WriteBufferWaterMark(Integer.MAX_VALUE, Integer.MAX_VALUE);
@@ -52,14 +56,16 @@ public final class LimitedConnection extends ChannelDuplexHandler {
   private final MemoryPool.Account pipelineAccount;
 
   /** What each unanswered request has reserved in {@link #pipelineAccount}, oldest first. */
-  private final Queue<Integer> unansweredRequestBytes = new ArrayDeque<>();
+  private final ArrayDeque<Integer> unansweredRequestBytes = new ArrayDeque<>();
+
+  private boolean busy;
 
   private LimitedConnection(Channel channel, MemoryPool outputPool, MemoryPool requestPool) {
     this.channel = channel;
     slot = channel.attr(SLOT_KEY).get();
     output = OutputLimiter.install(channel, outputPool);
     pipelineAccount = requestPool.openAccount();
-    channel.closeFuture().addListener(unused -> releaseRequests());
+    channel.closeFuture().addListener(unused -> releaseIfUnused());
     // Up to twice the limit, the request is decoded and gets a refusal.
     headerCounter =
         new HeaderCounter(
@@ -90,11 +96,14 @@ public final class LimitedConnection extends ChannelDuplexHandler {
 
   void recordActivity() {
     slot.recordActivity(getMonotonicMs());
+    busy = false;
+    releaseIfUnused();
   }
 
   /** Keeps the connection until the next {@link #recordActivity}. */
   void markBusy() {
     slot.markBusy();
+    busy = true;
   }
 
   @Override
@@ -102,6 +111,10 @@ public final class LimitedConnection extends ChannelDuplexHandler {
     headerCounter.onDecoded(message);
     if (message instanceof HttpRequest request && channel.isOpen()) {
       checkRequest(request);
+    }
+    // The first request is part of the connection's fixed cost, so a full pool can refuse it.
+    if (unansweredRequestBytes.size() > 1) {
+      reserveMemory(measureMessage(message));
     }
     if (channel.isOpen()) {
       context.fireChannelRead(message);
@@ -125,13 +138,7 @@ public final class LimitedConnection extends ChannelDuplexHandler {
       output.closeChannel("it has more than " + MAX_UNANSWERED_REQUESTS + " unanswered requests");
       return;
     }
-    // The first request is part of the connection's fixed cost, so a full pool can refuse it.
-    int heapBytes = unansweredRequestBytes.isEmpty() ? 0 : measureRequest(request);
-    if (!pipelineAccount.tryReserve(heapBytes)) {
-      output.closeChannel("the memory for its pipelined requests is full");
-      return;
-    }
-    unansweredRequestBytes.add(heapBytes);
+    unansweredRequestBytes.add(0);
     if (request.headers().entries().size() > MAX_HEADER_COUNT) {
       request.headers().clear();
       request.setDecoderResult(
@@ -140,17 +147,44 @@ public final class LimitedConnection extends ChannelDuplexHandler {
     }
   }
 
-  private static int measureRequest(HttpRequest request) {
-    int heapBytes = REQUEST_OBJECT_BYTES + request.uri().length();
-    for (Map.Entry<String, String> header : request.headers()) {
-      heapBytes += DecodedSize.HEADER_BYTES + header.getKey().length() + header.getValue().length();
+  /** Charges a part of the newest request, which waits behind another. */
+  private void reserveMemory(int byteCount) {
+    if (pipelineAccount.tryReserve(byteCount)) {
+      unansweredRequestBytes.add(unansweredRequestBytes.removeLast() + byteCount);
+    } else {
+      output.closeChannel("the memory for its pipelined requests is full");
     }
-    return heapBytes;
   }
 
-  private void releaseRequests() {
-    unansweredRequestBytes.clear();
-    pipelineAccount.releaseAll();
+  private static int measureMessage(Object message) {
+    int byteCount = 0;
+    if (message instanceof HttpRequest request) {
+      byteCount +=
+          REQUEST_OBJECT_BYTES + request.uri().length() + measureHeaders(request.headers());
+    }
+    if (message instanceof HttpContent content) {
+      byteCount += CHUNK_OBJECT_BYTES + content.content().readableBytes();
+    }
+    if (message instanceof LastHttpContent last) {
+      byteCount += measureHeaders(last.trailingHeaders());
+    }
+    return byteCount;
+  }
+
+  private static int measureHeaders(HttpHeaders headers) {
+    int byteCount = 0;
+    for (Map.Entry<String, String> header : headers) {
+      byteCount += DecodedSize.HEADER_BYTES + header.getKey().length() + header.getValue().length();
+    }
+    return byteCount;
+  }
+
+  /** A running operation keeps a closed connection reachable, and with it the waiting requests. */
+  private void releaseIfUnused() {
+    if (!busy && !channel.isOpen()) {
+      unansweredRequestBytes.clear();
+      pipelineAccount.releaseAll();
+    }
   }
 
   /** Gives an accepted socket a slot. Its eviction bypasses TLS, which would wait for the peer. */

@@ -1,11 +1,9 @@
-package dev.tiller.gateway;
+package dev.tiller.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.tiller.gateway.http.LimitedConnection;
-import dev.tiller.gateway.http.LimitedTransport;
 import dev.tiller.transport.MemoryPool;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -15,10 +13,13 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Requests that wait behind a slow one on their connection count against the request pool. */
 class PipelinedRequestTest {
@@ -31,6 +32,7 @@ class PipelinedRequestTest {
   private final Promise<Void> responsesAllowed = Promise.promise();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final Vertx vertx = Vertx.builder().withTransport(new LimitedTransport(1)).build();
+  private final CompletableFuture<LimitedConnection> accepted = new CompletableFuture<>();
   private Socket socket;
 
   @BeforeEach
@@ -43,6 +45,7 @@ class PipelinedRequestTest {
             .connectionHandler(
                 connection -> {
                   LimitedConnection.install(connection, new MemoryPool(POOL_BYTES), pool);
+                  accepted.complete(LimitedConnection.of(connection));
                   connection.closeHandler(closed::complete);
                 })
             .requestHandler(request -> allowed.onSuccess(unused -> request.response().end()))
@@ -70,8 +73,34 @@ class PipelinedRequestTest {
   }
 
   @Test
-  void fullPoolClosesTheConnectionAndReleasesItsMemory() throws IOException {
-    socket.getOutputStream().write(REQUEST.repeat(9).getBytes(UTF_8));
+  void closedConnectionStaysChargedUntilItsOperationEnds() throws Exception {
+    socket.getOutputStream().write(REQUEST.repeat(4).getBytes(UTF_8));
+    AWAIT.until(() -> pool.getChargedBytes() > 3 * 7000);
+    LimitedConnection connection = accepted.join();
+    connection.getLoop().submit(connection::markBusy).get();
+
+    socket.close();
+    AWAIT.until(closed::isDone);
+
+    assertThat(pool.getChargedBytes()).isGreaterThan(3 * 7000);
+    connection.getLoop().submit(connection::recordActivity).get();
+    assertThat(pool.getChargedBytes()).isZero();
+  }
+
+  static Stream<String> createLargeRequests() {
+    String post = "POST / HTTP/1.1\r\nHost: localhost\r\n";
+    String chunkedPost = post + "Transfer-Encoding: chunked\r\n\r\n";
+    return Stream.of(
+        REQUEST.repeat(8),
+        (post + "Content-Length: 7000\r\n\r\n" + "x".repeat(7000)).repeat(8),
+        chunkedPost + "1\r\nx\r\n".repeat(300),
+        (chunkedPost + "0\r\n" + "a:b\r\n".repeat(90) + "\r\n").repeat(6));
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("createLargeRequests")
+  void fullPoolClosesTheConnectionAndReleasesItsMemory(String requests) throws IOException {
+    socket.getOutputStream().write((REQUEST + requests).getBytes(UTF_8));
 
     AWAIT.until(closed::isDone);
     assertThat(pool.getChargedBytes()).isZero();
