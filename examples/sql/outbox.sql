@@ -12,12 +12,13 @@ CREATE TABLE outbox (
 );
 
 -- A dump's rows pass the trigger below, unless the restore creates it later or disables it.
--- Either changes this value. Until the trigger is back, the error stops the relay.
+-- Either changes this value, as does a copy from a template. Until the trigger is back, the error stops the relay.
 CREATE FUNCTION get_outbox_origin() RETURNS text LANGUAGE plpgsql STABLE SET search_path FROM CURRENT AS $$
 DECLARE
   origin text := (
-    SELECT concat(oid, '/', xmin) FROM pg_trigger
-    WHERE tgrelid = to_regclass('outbox') AND tgname = 'set_origin' AND tgenabled <> 'D');
+    SELECT concat_ws('/', pg_database.oid, pg_trigger.oid, pg_trigger.xmin) FROM pg_trigger, pg_database
+    WHERE datname = current_database()
+      AND tgrelid = to_regclass('outbox') AND tgname = 'set_origin' AND tgenabled <> 'D');
 BEGIN
   IF origin IS NULL THEN
     RAISE 'the trigger set_origin of the table outbox is missing or disabled';
@@ -48,6 +49,7 @@ CREATE TABLE outbox_counter (
   last_sequence bigint NOT NULL,
   producer_name text NOT NULL DEFAULT 'postgres-outbox-' || gen_random_uuid(),
   epoch bigint NOT NULL DEFAULT 0, -- Of the producer.
+  incarnation text, -- The origin and the server's start time when the epoch began.
   relay_id uuid, -- The holder of the lease.
   lease_expires_at timestamptz NOT NULL DEFAULT '-infinity'
 );

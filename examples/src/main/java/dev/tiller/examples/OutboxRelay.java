@@ -80,33 +80,64 @@ public final class OutboxRelay {
       "UPDATE outbox_counter SET lease_expires_at = now() WHERE xmin::text = ?";
 
   /**
-   * Holds the rows of a dump. A restore of the server's files looks like a restart, except that
-   * Tiller has a sequence or an epoch that the counter lacks. Then it holds the older rows too. A
-   * missing epoch may also be that of a copy of this database, which used the same sequences.
+   * After {@code pg_restore --disable-triggers}, a session in the replica role would skip the
+   * trigger.
+   */
+  private static final String REPAIR_TRIGGER =
+      """
+      DO $$ BEGIN
+        IF EXISTS (
+          SELECT FROM pg_trigger
+          WHERE tgrelid = 'outbox'::regclass AND tgname = 'set_origin' AND tgenabled IN ('O', 'R'))
+        THEN
+          ALTER TABLE outbox ENABLE ALWAYS TRIGGER set_origin;
+        END IF;
+      END $$
+      """;
+
+  /**
+   * Records the epoch, and holds the rows that may have been sent:
+   *
+   * <ol>
+   *   <li>Those of a dump.
+   *   <li>Those from before the server's start, if Tiller has a sequence or an epoch that the
+   *       counter lacks. Only that distinguishes a restore of the server's files from a restart.
+   *   <li>All, if Tiller has such a sequence and nothing shows when the restore took place.
+   *   <li>Those whose sequences an unknown epoch may have used, as a copy of the database would.
+   *   <li>All, if this is a copy that has been given a new producer name.
+   * </ol>
    */
   private static final String START_EPOCH =
       """
       WITH counter AS (
-        SELECT epoch, last_sequence FROM outbox_counter WHERE xmin::text = ? FOR UPDATE
+        SELECT * FROM outbox_counter WHERE xmin::text = ? FOR UPDATE
       ), producer AS (
         SELECT opened.*, greatest(saved_sequence - last_sequence, 0) AS missing_count,
-          opened.epoch > counter.epoch + 1 AS has_missing_epoch
-        FROM counter, (SELECT ? AS epoch, ? AS saved_sequence) opened
+          opened.epoch > counter.epoch + 1 AS has_missing_epoch,
+          opened.incarnation = counter.incarnation AS has_same_incarnation,
+          counter.epoch = 0 AND counter.incarnation IS NOT NULL AS is_renamed
+        FROM counter, (
+          SELECT ? AS epoch, ? AS saved_sequence,
+            get_outbox_origin() || '/' || extract(epoch FROM pg_postmaster_start_time()) AS incarnation
+        ) opened
       ), uncertain AS (
         DELETE FROM outbox USING producer
         WHERE origin <> (SELECT get_outbox_origin())
           OR (missing_count > 0 OR has_missing_epoch)
             AND server_started_at <> pg_postmaster_start_time()
+          OR missing_count > 0 AND has_same_incarnation
           OR has_missing_epoch AND sequence <= saved_sequence
+          OR is_renamed
         RETURNING id, queue, key, body, sequence
       ), held AS (
         INSERT INTO outbox_held
         SELECT id, queue, key, body, 'may have been sent' FROM uncertain
       )
-      UPDATE outbox_counter SET epoch = producer.epoch, last_sequence = greatest(saved_sequence, (
-        SELECT max(sequence) FROM (
-          SELECT sequence FROM outbox WHERE sequence IS NOT NULL
-          EXCEPT SELECT sequence FROM uncertain) remaining))
+      UPDATE outbox_counter SET epoch = producer.epoch, incarnation = producer.incarnation,
+        last_sequence = greatest(saved_sequence, (
+          SELECT max(sequence) FROM (
+            SELECT sequence FROM outbox WHERE sequence IS NOT NULL
+            EXCEPT SELECT sequence FROM uncertain) remaining))
       FROM producer RETURNING outbox_counter.xmin, missing_count, (SELECT count(*) FROM uncertain)
       """;
 
@@ -123,7 +154,7 @@ public final class OutboxRelay {
         SELECT id, origin, octet_length(body) AS byte_count FROM outbox
         WHERE sequence IS NULL AND NOT EXISTS (
           SELECT FROM outbox_held held WHERE held.queue = outbox.queue AND held.key = outbox.key)
-        ORDER BY id LIMIT 100
+        ORDER BY id LIMIT 100 FOR UPDATE
       ), batch AS (
         SELECT * FROM (
           SELECT id, row_number() OVER earlier AS position, sum(byte_count) OVER earlier AS end_offset
@@ -206,6 +237,7 @@ public final class OutboxRelay {
     executeSql("SET synchronous_commit = on");
     try {
       while (true) {
+        executeSql(REPAIR_TRIGGER);
         List<String> lease = updateCounter(ACQUIRE_LEASE, relayId, relayId);
         if (!lease.isEmpty()) {
           runEpoch(lease.get(0), Long.parseLong(lease.get(1)));
@@ -253,6 +285,7 @@ public final class OutboxRelay {
     long savedSequence = producer.getInitialSequence() - 1;
     executeSql(DELETE_SAVED_ROWS, savedSequence);
     while (renewLease()) {
+      executeSql(REPAIR_TRIGGER);
       List<PendingRow> rows = sendNumberedRows(producer);
       if (rows == null) {
         return;

@@ -13,6 +13,9 @@ import dev.tiller.verifier.cluster.ChildProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -215,6 +218,87 @@ class OutboxRelayTest {
     postgres.executeSql(Files.readString(Path.of("sql/release-held.sql")));
     awaitOutboxSize(0);
     assertStoredRows("unknown", 2);
+  }
+
+  @Test
+  void rowsOfARestoreThatLeavesNoTraceAreHeld() throws Exception {
+    startRelay();
+    postgres.awaitNumber("SELECT sign(epoch) FROM outbox_counter", 1);
+    stopRelays();
+    insertRows(QUEUE, 1, 5);
+    // This is what the lost time after a snapshot of the running machine leaves in Tiller.
+    broker.getClient().openProducer(PRODUCER, 0).send(QUEUE, "key", "1".getBytes(UTF_8)).join();
+
+    startRelay();
+
+    awaitOutboxSize(0);
+    assertStoredRows(QUEUE, 1);
+    assertThat(countHeldRows()).isEqualTo(5);
+  }
+
+  @Test
+  void copyFromATemplateHasAnotherOrigin() throws SQLException {
+    postgres.executeSql("CREATE DATABASE copy TEMPLATE postgres");
+
+    try (Connection copy =
+            DriverManager.getConnection(postgres.getJdbcUrl().replace("/postgres?", "/copy?"));
+        ResultSet origin =
+            copy.createStatement().executeQuery("SELECT hashtext(get_outbox_origin())")) {
+      assertThat(origin.next()).isTrue();
+      assertThat(origin.getLong(1))
+          .isNotEqualTo(postgres.queryNumber("SELECT hashtext(get_outbox_origin())"));
+    }
+  }
+
+  @Test
+  void restoreInTheReplicaRoleIsNoticedAfterTheTriggersWereReenabled() throws Exception {
+    postgres.executeSql("ALTER TABLE outbox ENABLE TRIGGER ALL");
+    insertRows(QUEUE, 1, 5);
+    postgres.executeSql("CREATE TABLE backup AS TABLE outbox");
+    startRelay();
+    awaitOutboxSize(0);
+    postgres.executeSql("DELETE FROM outbox_held");
+
+    postgres.executeSql(
+        "BEGIN; SET LOCAL session_replication_role = replica; INSERT INTO outbox TABLE backup; COMMIT");
+
+    awaitOutboxSize(0);
+    assertThat(admin.getMessageAdmin().getQueueStats(QUEUE).join().storedTotal())
+        .isLessThanOrEqualTo(5);
+    assertThat(countHeldRows()).isEqualTo(5);
+  }
+
+  @Test
+  void copyWithANewProducerNameHoldsTheCopiedRowsAndSendsNewOnes() throws Exception {
+    insertRows(QUEUE, 1, 5);
+    startRelay();
+    awaitOutboxSize(0);
+    stopRelays();
+    insertRows("copied", 6, 10);
+    postgres.executeSql("UPDATE outbox SET sequence = id WHERE id < 8");
+
+    postgres.executeSql("UPDATE outbox_counter SET producer_name = 'copy', epoch = 0");
+    startRelay();
+
+    postgres.awaitNumber("SELECT count(*) FROM outbox_held", 5);
+    insertRows(QUEUE, 6, 7);
+    awaitOutboxSize(0);
+    assertStoredRows(QUEUE, 7);
+  }
+
+  @Test
+  void rowThatIsDeletedWhileItIsNumberedLeavesNoGap() throws SQLException {
+    insertRows(QUEUE, 0, 5);
+    postgres.executeSql("BEGIN; DELETE FROM outbox WHERE id = 1");
+    try {
+      startRelay();
+      postgres.awaitNumber("SELECT count(*) FROM pg_locks WHERE NOT granted", 1);
+    } finally {
+      postgres.executeSql("COMMIT");
+    }
+
+    awaitOutboxSize(0);
+    assertStoredRows(QUEUE, 5);
   }
 
   @Test
