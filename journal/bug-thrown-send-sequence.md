@@ -16,6 +16,8 @@ documented recovery the queue held 1, 2, 4, 5 and 5.
 It stops for every `Throwable`, and for a send that is refused because it mixes the two kinds of numbering. A null header is refused with
 `INVALID_REQUEST`. Python and TypeScript already stopped, unless formatting the exception threw; they now format it safely.
 
+The `check-clients` tester, a model, found that the first fix missed `send(queue, key, body)`, which threw for a null body before it reached that code.
+
 ## Rejected
 
 Refusing the null in `Message.withHeaders` would throw before the producer sees the call, so an application that continues would still skip

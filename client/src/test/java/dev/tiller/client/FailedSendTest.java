@@ -35,6 +35,16 @@ class FailedSendTest {
     assertStopped(producer);
   }
 
+  @Test
+  void namedProducerStopsAfterANullBody() {
+    NamedProducer producer = openNamedProducer();
+
+    assertThatThrownBy(() -> producer.send("a", "k", null))
+        .isInstanceOf(NullPointerException.class);
+
+    assertStopped(producer);
+  }
+
   @ParameterizedTest
   @CsvSource({"name,", ",value", "name,truck \ud83d", "\ude9a\ude9a,value"})
   void headerThatCannotBeStoredIsRefusedAndStopsANamedProducer(String name, String value) {

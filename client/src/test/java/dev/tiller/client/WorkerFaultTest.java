@@ -4,6 +4,7 @@ import static dev.tiller.client.ScriptedCluster.LEASE_MS;
 import static dev.tiller.client.ScriptedCluster.QUEUE_A;
 import static dev.tiller.client.ScriptedCluster.QUEUE_B;
 import static dev.tiller.client.ScriptedCluster.REQUEST_TIMEOUT_MS;
+import static dev.tiller.client.ScriptedCluster.SEND_TIMEOUT_MS;
 import static dev.tiller.client.ScriptedCluster.createGrant;
 import static dev.tiller.protocol.packed.RequestType.COMMIT;
 import static dev.tiller.protocol.wire.Request.BodyCase.LOOKUP_QUEUE;
@@ -108,6 +109,20 @@ class WorkerFaultTest {
 
     assertThat(cluster.takeCalls(COMMIT)).hasSize(1);
     assertThat(errors).isEmpty();
+  }
+
+  @Test
+  void leaseThatCouldNotBeReturnedIsNotListedAsHeld() {
+    startWorker(builder);
+    deliverMessage();
+    cluster.stopBroker();
+    cluster.loop.advanceMs(3L * SEND_TIMEOUT_MS);
+
+    cluster.startBroker();
+    cluster.loop.advanceMs(SEND_TIMEOUT_MS);
+
+    assertThat(cluster.takeCall(SUBSCRIBE).getRequest().getSubscribe().getHeldTokensList())
+        .isEmpty();
   }
 
   @Test

@@ -67,6 +67,19 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
     return submitSend(message, PendingSend.NO_SEQUENCE);
   }
 
+  @Override
+  public final CompletableFuture<SendReceipt> send(
+      String queue, @Nullable String key, byte[] body) {
+    Message message;
+    try {
+      message = Message.of(queue, key, body);
+    } catch (NullPointerException failure) {
+      recordFailedCall(PendingSend.NO_SEQUENCE, failure);
+      throw failure;
+    }
+    return send(message);
+  }
+
   final CompletableFuture<SendReceipt> submitSend(Message message, long sequence) {
     PendingSend send;
     try {
@@ -82,9 +95,7 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
       return CompletableFuture.failedFuture(
           refusal.withSubject(message.queue(), message.key(), null));
     } catch (Throwable failure) {
-      recordFailedCall(
-          sequence,
-          new TillerException(ErrorCode.INVALID_REQUEST, Throwables.formatSafely(failure)));
+      recordFailedCall(sequence, failure);
       throw failure;
     }
     if (!context.tryExecute(() -> acceptSend(send))) {
@@ -96,8 +107,12 @@ public abstract class AbstractProducer extends ClosingResource implements Produc
   }
 
   /** Keeps a named producer from giving the sequence of a failed call to the next message. */
-  final void recordFailedCall(long sequence, TillerException cause) {
+  final void recordFailedCall(long sequence, Throwable failure) {
     if (sequence == PendingSend.NO_SEQUENCE) {
+      TillerException cause =
+          failure instanceof TillerException refusal
+              ? refusal
+              : new TillerException(ErrorCode.INVALID_REQUEST, Throwables.formatSafely(failure));
       context.tryExecute(() -> tracker.recordRefusedCall(cause));
     }
   }

@@ -72,6 +72,10 @@ final class ShardSubscription implements ResponseHandler {
         && routeKey < subscribedEndKey;
   }
 
+  void invalidateHeldTokens() {
+    heldTokens = null;
+  }
+
   /** Sets the queues to receive from. An empty list unsubscribes. */
   void setQueueIds(List<Integer> newQueueIds) {
     if (queueIds.equals(newQueueIds)) {

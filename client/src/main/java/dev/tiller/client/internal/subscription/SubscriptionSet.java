@@ -150,6 +150,11 @@ public final class SubscriptionSet {
     this.maxBytesPerShard = maxBytesPerShard;
   }
 
+  /** Makes the next attempt to subscribe list the held leases anew. */
+  public void invalidateHeldTokens() {
+    subscriptionsByShardId.values().forEach(ShardSubscription::invalidateHeldTokens);
+  }
+
   /** Frees the capacity of one grant. Call {@link #allocateCredit} afterwards. */
   public void releaseSlot(CreditAccount origin) {
     allocator.releaseSlot(origin);

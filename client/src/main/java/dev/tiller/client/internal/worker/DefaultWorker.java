@@ -186,6 +186,11 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
     }
   }
 
+  /** Lets the next subscription revoke a lease that could not be returned, without an attempt. */
+  void onLeaseDropped() {
+    subscriptions.invalidateHeldTokens();
+  }
+
   /** Forgets a run whose commits and nack have their results. */
   void onRunEnded(LeasedRun run) {
     runs.remove(run);

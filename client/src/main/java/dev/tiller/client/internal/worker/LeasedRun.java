@@ -239,7 +239,9 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
               Request.newBuilder().setNack(nack),
               context.getSettings().sendTimeoutMs(),
               (response, earlierOutcomeUnknown) -> {
-                if (!response.hasFailure()) {
+                if (response.hasFailure()) {
+                  worker.onLeaseDropped();
+                } else {
                   origin.recordAnsweredRequest(requestMs);
                 }
                 worker.onRunEnded(this);
