@@ -23,6 +23,9 @@ ask that an isolated attempt count only from its start.
   revokes it without an attempt.
 - A receive takes `confirms_isolation`. It still needs the cluster's turn, and the worker renews the lease just before the handler.
 
+The `check-broker` tester, a model, then found the same loss in Python and TypeScript after a commit that stayed `OVERLOADED`. They now release
+a lease whose commit they give up, as Java does, and retry releases and nacks for `send_timeout`. `ConformanceTest` has that case.
+
 ## Rejected
 
 Releasing the isolated lease and receiving again after the other handlers end was not built. A busy queue could return other messages each

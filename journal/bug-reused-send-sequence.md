@@ -23,6 +23,11 @@ JSON with status 200 as a success.
   stored.
 - A named send or a commit whose last answer from a broker is `UNAVAILABLE` ends as `OUTCOME_UNKNOWN`.
 
+The first version deleted the session, and succeeded for an unknown one so that it could be repeated. The `check-clients` tester, a model,
+showed that this reported a stored send as refused once its session had been trimmed. A conditional close now only fences the session, and
+answers `SESSION_EXPIRED` if it is gone. The same tester found that a worker, which bisects a run after a proxy's 4xx, reported the later
+messages as `LEASE_EXPIRED` although the first request had committed them. They are now unknown too.
+
 ## Rejected
 
 Neither was built.
@@ -32,7 +37,7 @@ Neither was built.
 
 ## Cost
 
-`CloseSession` has the new field `unstored_sequence`, as does the HTTP close. A failed batch costs a close and an open. A proxy that removes
+`CloseSession` has the new field `unstored_sequence`, as does the HTTP close. A failed batch costs two closes and an open. A proxy that removes
 the header no longer works. Speed was not measured.
 
 ## Test

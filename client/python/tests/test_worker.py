@@ -155,6 +155,19 @@ class WorkerTest(unittest.TestCase):
         wait_until(lambda: self.count_requests("commits", "healthy"))
         self.assertLess(time.monotonic() - start_time, 10, "it waited for the timeout of a retry")
 
+    def test_whole_run_is_unknown_if_its_commit_is_refused_after_a_lost_reply(self) -> None:
+        codes = iter(["OUTCOME_UNKNOWN"])
+        self.broker.routes["commits"] = lambda _: create_problem(next(codes, "PERMISSION_DENIED"))
+        outcomes: list[str] = []
+        self.broker.deliver_keys("key", "key", "key")
+        with mock.patch("tiller._run.MAX_COST", float("inf")):
+            self.client.start_worker(
+                "queue", self.handle_message, on_commit=lambda _, error: outcomes.append(error.code)
+            )
+            wait_until(lambda: len(outcomes) == 3)
+
+        self.assertEqual(outcomes, ["OUTCOME_UNKNOWN"] * 3)
+
     def test_commit_fails_over_from_a_broker_that_cannot_reach_its_shard(self) -> None:
         brokers = [self.broker, MockBroker()]
         self.addCleanup(brokers[1].close)

@@ -16,6 +16,9 @@ import { addTraceContext, type TraceHeaders } from "./tracing.js";
 
 const MAX_BATCH_COUNT = 5000;
 const MAX_BATCH_BYTES = 4 << 20;
+const MIN_REQUEST_BYTES = 256 << 10;
+/** A request is sized to take this long, since its upload must fit in the timeout of one attempt. */
+const TARGET_REQUEST_DURATION_MS = 2000;
 /** A batch is retried until its last deadline, so its deadlines must be close together. */
 const MAX_DEADLINE_SPREAD_MS = 1000;
 /** The memory of a send's promise and bookkeeping. */
@@ -49,6 +52,7 @@ export class Producer extends Closeable {
   private readonly condition = new Condition();
   private readonly aborter = new AbortController();
   private activeBatch?: Batch;
+  private maxRequestBytes = MIN_REQUEST_BYTES;
   private acceptedBytes = 0;
   private resolvedBytes = 0;
   protected refusal?: TillerError;
@@ -155,18 +159,28 @@ export class Producer extends Closeable {
 
   private async sendBatches(): Promise<void> {
     while ((this.activeBatch = this.waitingBatches.shift())) {
-      const { sends } = this.activeBatch;
-      const { deadline } = sends.at(-1)!;
-      if (performance.now() < deadline) {
-        await this.storeSends(sends, deadline);
-      } else {
-        this.failSends(
-          sends,
-          new TillerError("UNAVAILABLE", "sendTimeoutMs elapsed behind earlier sends"),
-        );
-      }
+      await this.storeBatch(this.activeBatch.sends);
       this.resolvedBytes += this.activeBatch.byteCount;
       this.condition.notifyAll();
+    }
+  }
+
+  private async storeBatch(sends: PendingSend[]): Promise<void> {
+    const { deadline } = sends.at(-1)!;
+    for (let start = 0, end = 0; start < sends.length; start = end) {
+      const startTime = performance.now();
+      if (startTime >= deadline) {
+        const detail = "sendTimeoutMs elapsed behind earlier sends";
+        this.failSends(sends.slice(start), new TillerError("UNAVAILABLE", detail));
+        return;
+      }
+      let byteCount = 0;
+      while (end < sends.length && byteCount < this.maxRequestBytes) {
+        byteCount += sends[end++]!.encoded.length;
+      }
+      await this.storeSends(sends.slice(start, end), deadline);
+      const bytesPerMs = byteCount / Math.max(1, performance.now() - startTime);
+      this.maxRequestBytes = Math.max(MIN_REQUEST_BYTES, bytesPerMs * TARGET_REQUEST_DURATION_MS);
     }
   }
 

@@ -1,6 +1,14 @@
 import { isGeneratorObject } from "node:util/types";
 import type { CommitBatcher } from "./commits.js";
-import { formatError, getFailure, getRefusal, isContentRefusal, TillerError } from "./errors.js";
+import {
+  formatError,
+  getFailure,
+  getRefusal,
+  isContentRefusal,
+  isRetriable,
+  TillerError,
+  UnconfirmedRefusalError,
+} from "./errors.js";
 import type { Reporter } from "./listeners.js";
 import { decodeMessage, decodeState, type Delivery, encodeContent } from "./messages.js";
 import type { Lease, LeaseRenewer } from "./renewer.js";
@@ -14,7 +22,7 @@ import {
   type Nack,
   Transaction,
 } from "./transaction.js";
-import { formatPath, REQUEST_TIMEOUT_MS, type Transport } from "./transport.js";
+import { formatPath, type Transport } from "./transport.js";
 
 // A run that reaches one of these targets has a cost of 1.
 const TARGET_DURATION_MS = 20;
@@ -41,6 +49,8 @@ export interface RunOptions {
 export class Run {
   private readonly handled: Effects[] = [];
   private nack: Nack | null = null;
+  /** A request without a broker's answer may have committed the messages below this index. */
+  private unknownEnd = 0;
 
   constructor(
     private readonly deliveries: Delivery[],
@@ -117,7 +127,14 @@ export class Run {
     const attempt = () =>
       (attemptCount++ === 0 ? batcher : retryBatcher).sendCommit(this.encodeCommit(start, end));
     const deadline = performance.now() + commitTimeoutMs;
-    const error = await getFailure(retryRequest(attempt, { deadline, signal: aborted }));
+    let error = await getFailure(retryRequest(attempt, { deadline, signal: aborted }));
+    if (error?.code === "OUTCOME_UNKNOWN") {
+      this.unknownEnd = Math.max(this.unknownEnd, end);
+    } else if (error?.code === "LEASE_EXPIRED") {
+      this.unknownEnd = 0;
+    } else if (error && start < this.unknownEnd) {
+      error = new UnconfirmedRefusalError(error, "an earlier request may have committed it");
+    }
     if (error && isContentRefusal(error)) {
       if (end - start > 1) {
         const middle = (start + end) >> 1;
@@ -129,7 +146,15 @@ export class Run {
     if (error) {
       reporter.reportError(error, this.handled[start]!.message);
       const skipped = new TillerError("LEASE_EXPIRED", "the commit of an earlier message failed");
-      this.handled.slice(end).forEach(({ message }) => reporter.reportCommit(message, skipped));
+      this.handled
+        .slice(end)
+        .forEach(({ message }, offset) =>
+          reporter.reportCommit(message, end + offset < this.unknownEnd ? error : skipped),
+        );
+      // An expiry would count an attempt. If the commit took effect, the release is refused.
+      if (isRetriable(error)) {
+        await this.returnMessage(start, "release", {});
+      }
     }
     return !error;
   }
@@ -146,11 +171,11 @@ export class Run {
   }
 
   private async returnMessage(index: number, action: string, body: Nack): Promise<void> {
-    const { queue, reporter, transport, aborted } = this.options;
+    const { queue, reporter, transport, commitTimeoutMs, aborted } = this.options;
     const delivery = this.deliveries[index]!;
     const path = formatPath("leases", delivery.lease, action);
     const attempt = () => transport.sendRequest("POST", path, JSON.stringify(body));
-    const retry = { deadline: performance.now() + REQUEST_TIMEOUT_MS, signal: aborted };
+    const retry = { deadline: performance.now() + commitTimeoutMs, signal: aborted };
     const error = await getFailure(retryRequest(attempt, retry));
     if (error && error.code !== "LEASE_EXPIRED") {
       reporter.reportError(error, decodeMessage(queue, delivery));

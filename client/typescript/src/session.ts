@@ -82,7 +82,7 @@ export class AnonymousSession implements Session {
 
   async storeMessages(messages: string[], options: RetryOptions, queue: string): Promise<void> {
     if (this.session && this.abandoned) {
-      // Otherwise its unanswered messages could be stored after these.
+      // Unless it was fenced, its unanswered messages could be stored after these.
       await this.callApi(getClosePath(this.session), {}, options);
       this.session = undefined;
       this.abandoned = false;
@@ -116,7 +116,7 @@ export class AnonymousSession implements Session {
     }
   }
 
-  /** Resolves if a copy of the send was stored. Otherwise ends `session` and rejects. */
+  /** Resolves if a copy of the send was stored. Otherwise fences `session` and rejects. */
   private async resolveFailedSend(
     session: EpochSession,
     error: TillerError,
@@ -126,14 +126,17 @@ export class AnonymousSession implements Session {
     const body = { unstored_sequence: session.nextSequence };
     const closeError = await getFailure(this.callApi(getClosePath(session), body, options));
     if (!closeError) {
-      this.session = undefined;
+      this.abandoned = true;
       throw hasCode(refusal, "OUTCOME_UNKNOWN")
         ? new TillerError("UNAVAILABLE", refusal.detail)
         : refusal;
     }
     if (closeError.code !== "CONFLICT") {
       this.abandoned = true;
-      if (closeError.code === "UNAUTHENTICATED" && error.code === "UNAUTHENTICATED") {
+      if (
+        hasCode(closeError, "UNAUTHENTICATED", "SESSION_EXPIRED") &&
+        error.code !== "OUTCOME_UNKNOWN"
+      ) {
         throw error;
       }
       const detail = `the send failed with ${refusal.message}; its close with ${closeError.message}`;

@@ -134,6 +134,20 @@ test("retried commits delay no new commit", async (context) => {
   ok(performance.now() - startTime < 10_000, "the commit waited for the timeout of a retry");
 });
 
+test("a whole run is unknown if its commit is refused after a lost reply", async (context) => {
+  const { client, broker } = await startMocks(context);
+  const codes = ["OUTCOME_UNKNOWN"];
+  broker.routes.commits = () => createProblem(codes.shift() ?? "PERMISSION_DENIED");
+  broker.deliverKeys(["key", "key", "key"]);
+  const outcomes = [];
+  const onCommit = (_, error) => outcomes.push(error.code);
+  client.startWorker("queue", () => {}, { onCommit, onError() {} });
+
+  // A run's outcomes are reported together. On a busy machine the run may end early.
+  await waitUntil(() => outcomes.length > 0);
+  deepEqual(new Set(outcomes), new Set(["OUTCOME_UNKNOWN"]));
+});
+
 test("a commit fails over from a broker that cannot reach its shard", async (context) => {
   const { client, brokers } = await startMocks(context, { sendTimeoutMs: 10_000 }, 2);
   const outcomes = [];

@@ -22,7 +22,10 @@ from ._threads import logger, start_thread
 from ._tracing import TraceContext, add_trace_context
 
 MAX_BATCH_COUNT = 5000
+MIN_BATCH_BYTES = 256 << 10
 MAX_BATCH_BYTES = 4 << 20
+# A batch is sized to take this long, since its upload must fit in the timeout of one attempt.
+TARGET_BATCH_DURATION_S = 2.0
 # A batch is retried until its last deadline, so its deadlines must be close together.
 MAX_DEADLINE_SPREAD_S = 1.0
 # The memory of a send's future and bookkeeping.
@@ -60,6 +63,8 @@ class Producer(Closeable):
         self._batch: list[PendingSend] = []
         self._last_future: Future[None] | None = None
         self._refusal: TillerError | None = None
+        self._max_batch_bytes = MIN_BATCH_BYTES
+        self._has_ended = False
         self._aborted = threading.Event()
         self._thread = start_thread("producer", self._send_batches)
 
@@ -121,11 +126,16 @@ class Producer(Closeable):
             deadline = time.monotonic() + self._settings.send_timeout
             self._waiting.append(PendingSend(queue, encoded, deadline, future))
             self._last_future = future
+        # A signal handler may have closed the producer since the check of the refusal.
+        if self._aborted.is_set():
+            self._abort_sends()
 
     def _send_batches(self) -> None:
         try:
             while byte_count := self._fill_batch():
+                start_time = time.monotonic()
                 self._store_batch(self._batch)
+                self._resize_batches(byte_count, time.monotonic() - start_time)
                 with self._condition:
                     self._free_bytes += byte_count + len(self._batch) * SEND_OVERHEAD_BYTES
                     self._batch = []
@@ -139,13 +149,20 @@ class Producer(Closeable):
         if isinstance(self._session, AnonymousSession):
             self._session.close()
         self._settings.on_closed(self)
+        with self._condition:
+            self._has_ended = True
+            self._condition.notify_all()
+
+    def _resize_batches(self, byte_count: int, duration: float) -> None:
+        target_bytes = int(byte_count * TARGET_BATCH_DURATION_S / max(duration, 0.001))
+        self._max_batch_bytes = min(max(target_bytes, MIN_BATCH_BYTES), MAX_BATCH_BYTES)
 
     def _fill_batch(self) -> int:
         """Waits for sends, and returns their encoded size, or 0 if there will be no more."""
         with self._condition:
             self._condition.wait_for(lambda: self._waiting or self._refusal)
             waiting, batch, byte_count = self._waiting, self._batch, 0
-            while waiting and len(batch) < MAX_BATCH_COUNT and byte_count < MAX_BATCH_BYTES:
+            while waiting and len(batch) < MAX_BATCH_COUNT and byte_count < self._max_batch_bytes:
                 if batch and waiting[0].deadline > batch[0].deadline + MAX_DEADLINE_SPREAD_S:
                     break
                 byte_count += len(waiting[0].encoded)
@@ -202,8 +219,15 @@ class Producer(Closeable):
         self._refuse_new_sends(TillerError("UNAVAILABLE", "the producer is closed"))
 
     def _finish_closing(self, deadline: float) -> None:
-        self._thread.join(deadline - time.monotonic())
+        if threading.current_thread() is self._thread:
+            raise RuntimeError("a callback of a send cannot wait for its producer to close")
+        # Unlike a join, this releases the lock, which a signal handler's thread may hold in `send`.
+        with self._condition:
+            self._condition.wait_for(lambda: self._has_ended, deadline - time.monotonic())
         self._aborted.set()
+        self._abort_sends()
+
+    def _abort_sends(self) -> None:
         self._fail_pending_sends(
             TillerError("OUTCOME_UNKNOWN", "the producer was closed before the response arrived"),
             TillerError("UNAVAILABLE", "the producer was closed before the message was sent"),

@@ -10,7 +10,14 @@ from functools import partial
 from threading import Event
 
 from ._commits import CommitBatcher
-from ._errors import CONTENT_REFUSAL_CODES, RETRIABLE_CODES, TillerError, format_error, get_refusal
+from ._errors import (
+    CONTENT_REFUSAL_CODES,
+    RETRIABLE_CODES,
+    TillerError,
+    format_error,
+    get_refusal,
+    mark_unconfirmed,
+)
 from ._messages import (
     JsonObject,
     Message,
@@ -24,7 +31,7 @@ from ._retry import retry_request
 from ._threads import logger
 from ._tracing import TraceContext
 from ._transaction import Effects, Handler, Transaction, create_nack
-from ._transport import REQUEST_TIMEOUT_S, Transport, format_path
+from ._transport import Transport, format_path
 
 # A run that reaches one of these targets has a cost of 1.
 TARGET_DURATION_S = 0.02
@@ -95,6 +102,8 @@ class Run:
         self._aborted = services.aborted
         self._handled: list[Effects] = []
         self._nack: JsonObject | None = None
+        # A request without a broker's answer may have committed the messages below this index.
+        self._unknown_end = 0
         self._started_commit: Future[None] | None = None
 
     def call_handlers(self, stopping: Event) -> float | None:
@@ -168,6 +177,12 @@ class Run:
             )
         except TillerError as error:
             failure = error
+            if error.code == "OUTCOME_UNKNOWN":
+                self._unknown_end = max(self._unknown_end, end)
+            elif error.code == "LEASE_EXPIRED":
+                self._unknown_end = 0
+            elif start < self._unknown_end:
+                failure = mark_unconfirmed(error, "an earlier request may have committed it")
         if failure and get_refusal(failure).code in CONTENT_REFUSAL_CODES:
             if end - start > 1:
                 middle = (start + end) // 2
@@ -178,8 +193,12 @@ class Run:
         if failure:
             self._options.report_error(failure, self._handled[start].message)
             skipped = TillerError("LEASE_EXPIRED", "the commit of an earlier message failed")
-            for effects in self._handled[end:]:
-                self._options.report_commit(effects.message, skipped)
+            for index, effects in enumerate(self._handled[end:], end):
+                outcome = failure if index < self._unknown_end else skipped
+                self._options.report_commit(effects.message, outcome)
+            # An expiry would count an attempt. If the commit took effect, the release is refused.
+            if get_refusal(failure).code in RETRIABLE_CODES:
+                self._return_message(start, "release", {})
         return failure is None
 
     def _attempt_commit(self, start: int, end: int, _: float) -> None:
@@ -207,7 +226,7 @@ class Run:
             attempt = partial(
                 self._services.transport.send_request, "POST", path, encode_json(body)
             )
-            retry_request(attempt, time.monotonic() + REQUEST_TIMEOUT_S, self._aborted)
+            retry_request(attempt, time.monotonic() + self._options.commit_timeout, self._aborted)
         except TillerError as error:
             if error.code != "LEASE_EXPIRED":
                 self._options.report_error(error, decode_message(self._options.queue, delivery))

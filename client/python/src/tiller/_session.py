@@ -59,7 +59,7 @@ class AnonymousSession:
     ) -> None:
         """Stores all the encoded `messages` or none. The first is for `queue`."""
         if self._session and self._abandoned:
-            # Otherwise its unanswered messages could be stored after these.
+            # Unless it was fenced, its unanswered messages could be stored after these.
             self._call_api(_get_close_path(self._session), {}, deadline, cancelled)
             self._session, self._abandoned = None, False
         is_new = self._session is None
@@ -87,7 +87,7 @@ class AnonymousSession:
     def _resolve_failed_send(
         self, session: Session, error: TillerError, deadline: float, cancelled: Event
     ) -> None:
-        """Returns if a copy of the send was stored. Otherwise ends `session` and raises."""
+        """Returns if a copy of the send was stored. Otherwise fences `session` and raises."""
         body = {"unstored_sequence": session.next_sequence}
         try:
             self._call_api(_get_close_path(session), body, deadline, cancelled)
@@ -95,11 +95,12 @@ class AnonymousSession:
             if close_error.code == "CONFLICT":
                 return
             self._abandoned = True
-            if close_error.code == error.code == "UNAUTHENTICATED":
+            is_final = close_error.code in ("UNAUTHENTICATED", "SESSION_EXPIRED")
+            if is_final and error.code != "OUTCOME_UNKNOWN":
                 raise error from None
             detail = f"the send failed with {get_refusal(error)}; its close with {close_error}"
             raise TillerError("OUTCOME_UNKNOWN", detail) from None
-        self._session = None
+        self._abandoned = True
         refusal = get_refusal(error)
         code = "UNAVAILABLE" if refusal.code == "OUTCOME_UNKNOWN" else refusal.code
         raise TillerError(code, refusal.detail) from None

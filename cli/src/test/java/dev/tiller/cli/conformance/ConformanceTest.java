@@ -231,24 +231,31 @@ class ConformanceTest {
   void lastAttemptAfterAnExpiryWaitsForRunningHandlers() {
     runInAllLanguages(
         driver -> {
-          TestQueue input = createQueue(QueueOptions.DEFAULT.withMaxAttempts(2));
-          TestQueue output = createQueue();
-          driver.sendMessages(input.createInput("expired", ""));
-          ReceiveOptions options =
-              ReceiveOptions.DEFAULT
-                  .withWaitTime(TIMEOUT)
-                  .withLeaseDuration(Duration.ofMillis(500));
-          observer.getLowLevelClient().receive(input.name, options).join();
-          driver.sendMessages(input.createInput("slow", "", "sleep_ms", "1000"));
-          driver.startWorker(input.name, output.name);
+          long leadMs = measureLeadOfLastAttemptMs(driver);
+          // If the lease expired before the worker's first receive, the last attempt ran first.
+          while (leadMs >= 1000) {
+            leadMs = measureLeadOfLastAttemptMs(driver);
+          }
 
-          output.waitForStoredCount(2);
-          Instant slowTime = output.peekMessages("slow").get(0).storedAt();
-          Instant lastAttemptTime = output.peekMessages("expired").get(0).storedAt();
-          // If the lease expired before the first receive, the last attempt ran first.
-          assertThat(Duration.between(lastAttemptTime, slowTime).toMillis())
-              .matches(leadMs -> leadMs <= 0 || leadMs >= 1000, "outside the slow handler's time");
+          assertThat(leadMs).isNotPositive();
         });
+  }
+
+  /** Returns how long before a handler of 1 s a last attempt was committed. */
+  private static long measureLeadOfLastAttemptMs(ClientProcess driver) {
+    TestQueue input = createQueue(QueueOptions.DEFAULT.withMaxAttempts(2));
+    TestQueue output = createQueue();
+    driver.sendMessages(input.createInput("expired", ""));
+    ReceiveOptions options =
+        ReceiveOptions.DEFAULT.withWaitTime(TIMEOUT).withLeaseDuration(Duration.ofMillis(500));
+    observer.getLowLevelClient().receive(input.name, options).join();
+    driver.sendMessages(input.createInput("slow", "", "sleep_ms", "1000"));
+    driver.startWorker(input.name, output.name);
+
+    output.waitForStoredCount(2);
+    Instant slowTime = output.peekMessages("slow").get(0).storedAt();
+    Instant lastAttemptTime = output.peekMessages("expired").get(0).storedAt();
+    return Duration.between(lastAttemptTime, slowTime).toMillis();
   }
 
   @Test
@@ -329,8 +336,10 @@ class ConformanceTest {
           proxy.setActions("/send", FaultyProxy.Action.REFUSE);
           assertThat(driver.sendMessages(queue.createInput("k", "a")))
               .containsExactly("UNAVAILABLE");
+          // The first two requests delete the fenced session and open the next.
           proxy.setActions(
               "",
+              FaultyProxy.Action.FORWARD,
               FaultyProxy.Action.FORWARD,
               FaultyProxy.Action.DROP_RESPONSE,
               FaultyProxy.Action.REFUSE);
@@ -443,17 +452,25 @@ class ConformanceTest {
   }
 
   @Test
-  void leaseWhoseCommitTimesOutIsLeftToExpire() {
+  void leaseWhoseCommitTimesOutIsReturnedWithoutAnAttempt() {
     runThroughProxy(
         Duration.ofMillis(100),
         (driver, proxy, output) -> {
+          // The lease outlasts the test, so a worker that keeps or drops it gets no second
+          // delivery.
           TestQueue input =
-              createQueue(QueueOptions.DEFAULT.withLeaseDuration(Duration.ofMillis(500)));
+              createQueue(QueueOptions.DEFAULT.withLeaseDuration(Duration.ofMinutes(10)));
           observer.openProducer().send(input.name, "k", new byte[0]).join();
           proxy.setActions("/commits", FaultyProxy.Action.REFUSE);
           driver.startWorker(input.name, output.name);
+          TestQueue.waitUntil(
+              () ->
+                  proxy.getRequests().stream()
+                      .anyMatch(request -> request.path().endsWith("/release")));
+          proxy.forwardAll();
 
-          input.waitForError("k", "expired");
+          output.waitForStoredCount(1);
+          assertThat(output.peekHeaders("k", "attempt")).containsExactly("1");
         });
   }
 

@@ -21,7 +21,9 @@ class HttpClientSupportTest extends HttpFixture {
     http.post(path + "/close", "{'unstored_sequence':3}").expectSuccess();
     http.post(path + "/close", "{'unstored_sequence':3}").expectSuccess();
 
-    http.post(path + "/send", formatSend(1, 3, BODY)).expectProblem(409, "SESSION_EXPIRED");
+    http.post(path + "/send", formatSend(1, 3, BODY)).expectProblem(409, "FENCED_EPOCH");
+    http.post(path + "/close", "").expectSuccess();
+    http.post(path + "/close", "{'unstored_sequence':1}").expectProblem(409, "SESSION_EXPIRED");
   }
 
   @Test

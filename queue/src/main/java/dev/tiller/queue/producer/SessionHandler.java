@@ -78,7 +78,9 @@ public final class SessionHandler {
     }
   }
 
-  /** Handles a {@link CloseSession}. Closing an unknown session succeeds. */
+  /**
+   * Handles a {@link CloseSession}. Closing an unknown session succeeds, unless it has a condition.
+   */
   public void onCloseSession(Call call) {
     SessionId id = call.getRequest().getCloseSession().getSession();
     if (!runtime.range.contains(id.getRouteKey())) {
@@ -175,16 +177,24 @@ public final class SessionHandler {
 
   private Response.Builder closeSession(Call call, Session session) {
     SessionRow row = session.row;
-    if (row != null) {
-      Failure failure = checkOwner(call, row);
-      if (failure != null) {
-        return Response.newBuilder().setFailure(failure);
-      }
-      long sequence = call.getRequest().getCloseSession().getUnstoredSequence();
-      if (sequence > 0 && sequence <= row.getLastSequence()) {
-        return Failures.createResponse(FailureCode.CONFLICT, "sequence " + sequence + " is stored");
-      }
+    long sequence = call.getRequest().getCloseSession().getUnstoredSequence();
+    if (row == null) {
+      return sequence == 0
+          ? Response.newBuilder()
+          : Failures.createResponse(
+              FailureCode.SESSION_EXPIRED, "the producer is gone, and with it its sequences");
+    }
+    Failure failure = checkOwner(call, row);
+    if (failure != null) {
+      return Response.newBuilder().setFailure(failure);
+    }
+    if (sequence == 0) {
       sessions.deleteRow(session);
+    } else if (sequence > 0 && sequence <= row.getLastSequence()) {
+      return Failures.createResponse(FailureCode.CONFLICT, "sequence " + sequence + " is stored");
+    } else {
+      // The row stays, so that a repeated request gets the same answer.
+      sessions.writeRow(session, row.toBuilder().setEpoch(row.getEpoch() + 1));
     }
     return Response.newBuilder();
   }
