@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.client.Producer;
 import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.simulator.cluster.SimulatedBroker;
+import dev.tiller.simulator.cluster.SimulatedCluster;
 import dev.tiller.simulator.scenario.Pipeline.Application;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class CatchUpScenarioTest {
   private static final int BODY_BYTES = 900;
@@ -35,14 +39,7 @@ class CatchUpScenarioTest {
   @ParameterizedTest
   @MethodSource("createPipelines")
   void emptiedBrokerNeedsOneSnapshotPerShardUnderSustainedWrites(Pipeline pipeline) {
-    Application application = pipeline.startApplication();
-    Producer producer = application.client().openProducer();
-    application
-        .client()
-        .newWorker(INPUT)
-        .concurrency(16)
-        .start((message, transaction) -> transaction.setState(message.body()));
-    sendMessages(pipeline, producer, KEY_COUNT);
+    Producer producer = storeStates(pipeline);
     SimulatedBroker emptied = pipeline.listReplicas(INPUT).get(2);
     double initialCount = pipeline.readCounter("tiller.replication.snapshots.installed");
 
@@ -58,6 +55,42 @@ class CatchUpScenarioTest {
     assertThat(pipeline.readCounter("tiller.replication.snapshots.installed") - initialCount)
         .isEqualTo(shards.size());
     assertThat(pipeline.readCounter("tiller.replication.snapshots.aborted")).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A shard does not slow down for a replica that its quorum does not need",
+      withExceptions = AssertionFailedError.class)
+  void replicaThatIsSlowerThanTheWritesCatchesUp() {
+    Pipeline pipeline = createPipelines().findFirst().orElseThrow();
+    Producer producer = storeStates(pipeline);
+    SimulatedBroker emptied = pipeline.listReplicas(INPUT).get(2);
+
+    emptied.crashProcess(false);
+    emptied.getDisk().eraseData();
+    emptied.startProcess();
+    emptied.setDiskDelayMs(50);
+    sendMessages(pipeline, producer, SimulatedCluster.PROGRESS_TIMEOUT_MS / SEND_INTERVAL_MS);
+    ClusterStatus.Shard shardUnderLoad = pipeline.findShard(INPUT);
+
+    // Without the writes, the same duration suffices.
+    pipeline.createInspector().awaitEqualReplicas();
+    assertThat(shardUnderLoad.health())
+        .as(shardUnderLoad.reason())
+        .isEqualTo(ClusterStatus.Health.HEALTHY);
+  }
+
+  /** Starts a worker that stores each body as its key's state, and sends to every key. */
+  private static Producer storeStates(Pipeline pipeline) {
+    Application application = pipeline.startApplication();
+    Producer producer = application.client().openProducer();
+    application
+        .client()
+        .newWorker(INPUT)
+        .concurrency(16)
+        .start((message, transaction) -> transaction.setState(message.body()));
+    sendMessages(pipeline, producer, KEY_COUNT);
+    return producer;
   }
 
   private static void sendMessages(Pipeline pipeline, Producer producer, int messageCount) {

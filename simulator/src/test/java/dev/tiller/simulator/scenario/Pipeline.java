@@ -100,9 +100,14 @@ final class Pipeline {
 
   /** Like {@link #createPipelines}, with {@code settings} instead of their random values. */
   static Stream<Pipeline> createConfiguredPipelines(Map<String, String> settings) {
+    return createSizedPipelines(BROKER_COUNT, settings);
+  }
+
+  /** Like {@link #createConfiguredPipelines}, with {@code brokerCount} brokers. */
+  static Stream<Pipeline> createSizedPipelines(int brokerCount, Map<String, String> settings) {
     return Stream.iterate(1L, seed -> seed + 1)
         .map(seed -> new Pipeline(seed, settings))
-        .filter(pipeline -> pipeline.listBrokers().size() == BROKER_COUNT)
+        .filter(pipeline -> pipeline.listBrokers().size() == brokerCount)
         .limit(SEED_COUNT)
         .map(Pipeline::createQueues);
   }
@@ -139,6 +144,10 @@ final class Pipeline {
   /** Returns the sum of a counter over all brokers. */
   double readCounter(String name) {
     return meters.get(name).counter().count();
+  }
+
+  ReplicaInspector createInspector() {
+    return new ReplicaInspector(cluster);
   }
 
   SimulatedNetwork getNetwork() {

@@ -1,0 +1,148 @@
+package dev.tiller.simulator.scenario;
+
+import static dev.tiller.simulator.scenario.Pipeline.INPUT;
+import static dev.tiller.simulator.scenario.Pipeline.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.BrokerDescription;
+import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.shard.replica.ReplicaStatus;
+import dev.tiller.simulator.cluster.SimulatedBroker;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/**
+ * Faults from which a cluster does not recover as it should. Only the last assertion of each test
+ * throws {@link AssertionFailedError}, so a broken setup fails the test.
+ */
+class RecoveryLimitScenarioTest {
+  private static final int RECOVERY_TIMEOUT_MS = 60_000;
+
+  @Test
+  @ExpectedToFail(
+      value = "A sole voter cannot tell a restored disk from a restarted one",
+      withExceptions = AssertionFailedError.class)
+  void brokerRestoredToWhenItWasTheOnlyControllerReplicaReusesNoQueueId() {
+    Pipeline pipeline = Pipeline.createSizedPipelines(1, Map.of()).findFirst().orElseThrow();
+    AdminClient admin = pipeline.getAdmin();
+    SimulatedBroker restored = pipeline.listBrokers().get(0);
+    addBroker(pipeline);
+    addBroker(pipeline);
+    restored.getDisk().takeBackup();
+    pipeline.awaitResult(admin.setControllerReplicaCount(3));
+    pipeline.runUntil(() -> getStatus(pipeline).shards().get(0).replicaIds().size() == 3);
+    int firstId = pipeline.awaitResult(admin.createQueue("first", QueueOptions.DEFAULT)).id();
+
+    restored.crashProcess(false);
+    restored.getDisk().restoreBackup();
+    pipeline.listBrokers().subList(1, 3).forEach(broker -> broker.getProcess().pauseForMs(5000));
+    restored.startProcess();
+    AdminClient restoredAdmin =
+        pipeline.startApplication(List.of(restored)).client().getAdminClient();
+    int secondId =
+        pipeline.awaitResult(restoredAdmin.createQueue("second", QueueOptions.DEFAULT)).id();
+
+    assertThat(secondId == firstId).as("both queues have the ID %d", firstId).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Of four voters, one is dead and one is unverified, so two are no quorum",
+      withExceptions = AssertionFailedError.class)
+  void shardResumesAfterALearnerCrashesAsItIsPromotedBesideADeadVoter() {
+    Pipeline pipeline =
+        Pipeline.createConfiguredPipelines(Map.of("control.planner.repair-delay-ms", "30000"))
+            .findFirst()
+            .orElseThrow();
+    int shardId = pipeline.findShard(INPUT).shardId();
+    List<SimulatedBroker> voters = pipeline.listReplicas(INPUT);
+    SimulatedBroker learner = addBroker(pipeline);
+    // The crash must precede the learner's acknowledgement of its promotion.
+    learner.setDiskDelayMs(10);
+    voters.get(2).crashProcess(true);
+    pipeline.saveMessages(KEY, "a");
+    int deadId = pipeline.listBrokers().indexOf(voters.get(2)) + 1;
+    pipeline.awaitResult(pipeline.getAdmin().moveReplica(shardId, deadId, 4));
+    pipeline.runUntil(() -> countVoters(pipeline, voters.get(0), shardId) == 4);
+
+    learner.crashProcess(false);
+    learner.startProcess();
+
+    assertThatSendIsSaved(pipeline);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A restarted replica counts only in a quorum of all three voters",
+      withExceptions = AssertionFailedError.class)
+  void shardResumesWithOneBrokerDownAndAnotherRestarted() {
+    Pipeline pipeline = Pipeline.createPipelines().findFirst().orElseThrow();
+    List<SimulatedBroker> brokers = pipeline.listReplicas(INPUT);
+    brokers.get(2).crashProcess(true);
+    pipeline.saveMessages(KEY, "a");
+
+    brokers.get(1).crashProcess(false);
+    brokers.get(1).startProcess();
+
+    assertThatSendIsSaved(pipeline);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No command makes one of three replicas a quorum",
+      withExceptions = AssertionFailedError.class)
+  void shardResumesFromTheRemainingDiskAfterTwoAreLost() {
+    Pipeline pipeline = Pipeline.createPipelines().findFirst().orElseThrow();
+    AdminClient admin = pipeline.getAdmin();
+    pipeline.saveMessages(KEY, "a");
+    List<SimulatedBroker> emptied = pipeline.listReplicas(INPUT).subList(1, 3);
+    for (SimulatedBroker broker : emptied) {
+      broker.crashProcess(true);
+      broker.getDisk().eraseData();
+    }
+    pipeline.runForMs(3000);
+    emptied.forEach(SimulatedBroker::startProcess);
+    pipeline.runForMs(3000);
+
+    for (SimulatedBroker broker : pipeline.listBrokers()) {
+      BrokerDescription description = pipeline.awaitResult(admin.describeBroker(broker + ":1"));
+      pipeline.awaitResult(admin.vouchForDisk(description, List.of()));
+    }
+
+    assertThatSendIsSaved(pipeline);
+  }
+
+  private static void assertThatSendIsSaved(Pipeline pipeline) {
+    CompletableFuture<?> send =
+        pipeline.startApplication().client().openProducer().send(Pipeline.createMessage(KEY, "b"));
+    pipeline.runForMs(RECOVERY_TIMEOUT_MS);
+    assertThat(send.isDone() && !send.isCompletedExceptionally()).as("%s", send).isTrue();
+  }
+
+  private static SimulatedBroker addBroker(Pipeline pipeline) {
+    pipeline.addBroker();
+    int brokerCount = pipeline.listBrokers().size();
+    pipeline.runUntil(() -> getStatus(pipeline).brokers().size() == brokerCount);
+    pipeline.runForMs(6000);
+    return pipeline.listBrokers().get(brokerCount - 1);
+  }
+
+  private static int countVoters(Pipeline pipeline, SimulatedBroker broker, int shardId) {
+    List<ReplicaStatus> replicas = pipeline.createInspector().findReplicas(broker);
+    return Objects.requireNonNullElse(replicas, List.<ReplicaStatus>of()).stream()
+        .filter(replica -> replica.shardId() == shardId)
+        .mapToInt(replica -> replica.membership().voterIds().size())
+        .sum();
+  }
+
+  private static ClusterStatus getStatus(Pipeline pipeline) {
+    return pipeline.awaitResult(pipeline.getAdmin().getClusterStatus(true));
+  }
+}
