@@ -123,7 +123,7 @@ class HttpLateRequestTest extends HttpFixture {
                         broker ->
                             assertThat(broker.getLogFile())
                                 .content()
-                                .contains("action=move_messages count=1 queue=" + queue)));
+                                .contains("action=redrive_step count=1 queue=" + queue)));
   }
 
   /** Follows docs/http.md, and returns the URI of the request that succeeded. */

@@ -148,7 +148,7 @@ public final class PurgeHandler {
 
     @Override
     public void onPurged(long purgedCount, @Nullable RowKey nextKey) {
-      call.logMessageCount("purge_messages", purgedCount, PurgeQueue.getDefaultInstance());
+      call.logMessageCount("purge_step", purgedCount, PurgeQueue.getDefaultInstance());
       call.response.setPurgedCount(purgedCount);
       receipts.insertRow(receiptKey, call.response.build().toByteString());
       respondWithNextStep(call, nextKey);

@@ -110,7 +110,7 @@ public final class RedriveHandler {
         request,
         nextKey -> {
           call.logMessageCount(
-              "move_messages", call.response.getRedriveProgress().getMovedCount(), request);
+              "redrive_step", call.response.getRedriveProgress().getMovedCount(), request);
           setNextCursor(call, nextKey);
           runtime.store.afterCommit(() -> runtime.deliveryMemory.releaseBytes(reservedBytes));
           ShardAdminResponse receipt = call.response.build();
