@@ -263,7 +263,7 @@ final class DefaultMessageAdmin implements MessageAdmin {
   /** Unlike {@code thenApply}, it does not wrap a failure, and passes a cancellation on. */
   @SuppressWarnings("FutureReturnValueIgnored") // The callbacks only link the two futures.
   private static <T> CompletableFuture<List<T>> extractItems(CompletableFuture<Page<T>> read) {
-    CompletableFuture<List<T>> items = new CompletableFuture<>();
+    CompletableFuture<List<T>> items = read.newIncompleteFuture();
     read.handle(
         (page, failure) ->
             failure == null ? items.complete(page.items()) : items.completeExceptionally(failure));
