@@ -1,8 +1,11 @@
 package dev.tiller.client.internal;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.proxy.StaleTicketException;
+import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.routing.RetryingRequest;
@@ -11,7 +14,7 @@ import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Ticket;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -222,16 +225,24 @@ public final class Operation<T> implements Resource {
   /**
    * Does {@link #resolveQueue} for the destinations of a send or commit, and passes on the mapping
    * to their IDs. A missing queue does not end the operation, because only the shard knows whether
-   * the request is a duplicate.
+   * the request is a duplicate. Another failure ends it once every lookup has finished, since until
+   * then the lookups keep the operation's messages, which a proxy must still count.
    */
   public void resolveQueues(Collection<String> names, Consumer<ToIntFunction<String>> nextStep) {
     resolutionStep = () -> resolveQueues(names, nextStep);
     Set<String> distinctNames = new LinkedHashSet<>(names);
-    Map<String, Integer> queueIds = new HashMap<>();
+    for (String name : distinctNames) {
+      Failure invalidName = Validation.checkName("queue", name);
+      if (invalidName != null) {
+        fail(Errors.toException(invalidName));
+        return;
+      }
+    }
+    Map<String, QueueDirectory.Lookup> lookups = new LinkedHashMap<>();
     Runnable continueIfResolved =
         () -> {
-          if (queueIds.size() == distinctNames.size()) {
-            nextStep.accept(name -> queueIds.getOrDefault(name, 0));
+          if (lookups.size() == distinctNames.size()) {
+            onQueuesResolved(lookups, nextStep);
           }
         };
     continueIfResolved.run();
@@ -239,16 +250,24 @@ public final class Operation<T> implements Resource {
       lookUpName(name)
           .whenFinished(
               lookup -> {
-                TillerException failure = lookup.getFailure();
-                if (lookup.isQueueMissing()) {
-                  missingQueueFailure = failure;
-                } else if (failure != null) {
-                  fail(failure);
-                }
-                queueIds.put(name, lookup.getQueueId());
+                lookups.put(name, lookup);
                 runUnlessFinished(continueIfResolved);
               });
     }
+  }
+
+  private void onQueuesResolved(
+      Map<String, QueueDirectory.Lookup> lookups, Consumer<ToIntFunction<String>> nextStep) {
+    for (QueueDirectory.Lookup lookup : lookups.values()) {
+      TillerException failure = lookup.getFailure();
+      if (lookup.isQueueMissing()) {
+        missingQueueFailure = failure;
+      } else if (failure != null) {
+        fail(failure);
+        return;
+      }
+    }
+    nextStep.accept(name -> requireNonNull(lookups.get(name)).getQueueId());
   }
 
   /**
