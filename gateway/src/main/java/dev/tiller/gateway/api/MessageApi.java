@@ -75,11 +75,14 @@ public final class MessageApi {
   /** Starts independent commits together, so that they share one round trip and one flush. */
   private static CompletableFuture<?> commitLeases(ApiRequest request) throws IOException {
     List<CompletableFuture<Object>> results = new ArrayList<>();
-    for (RequestBodies.Commit commit : request.parseBody(RequestBodies::parseCommits)) {
+    for (RequestBodies.BatchElement element : request.parseBody(RequestBodies::parseCommits)) {
+      CompletableFuture<CommitReceipt> result =
+          element instanceof RequestBodies.RefusedCommit refused
+              ? CompletableFuture.failedFuture(refused.refusal())
+              : startCommit(request, (RequestBodies.Commit) element);
       results.add(
-          startCommit(request, commit)
-              .handle(
-                  (receipt, failure) -> failure == null ? receipt : Problem.fromFailure(failure)));
+          result.handle(
+              (receipt, failure) -> failure == null ? receipt : Problem.fromFailure(failure)));
     }
     return FutureLists.collectResults(results).thenApply(list -> Map.of("results", list));
   }

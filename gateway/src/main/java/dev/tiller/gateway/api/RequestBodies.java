@@ -17,7 +17,13 @@ import org.jspecify.annotations.Nullable;
 final class RequestBodies {
   record Send(long epoch, long firstSequence, List<Message> messages) {}
 
-  record Commit(String lease, int messageCount, StateChange stateChange, List<Message> outputs) {}
+  /** One element of a batch of commits. */
+  sealed interface BatchElement {}
+
+  record Commit(String lease, int messageCount, StateChange stateChange, List<Message> outputs)
+      implements BatchElement {}
+
+  record RefusedCommit(Exception refusal) implements BatchElement {}
 
   record Receive(ReceiveOptions options, boolean confirmsIsolation) {}
 
@@ -83,9 +89,13 @@ final class RequestBodies {
     return new Receive(options, confirmsIsolation);
   }
 
-  static List<Commit> parseCommits(JsonInput input) throws IOException {
+  static List<BatchElement> parseCommits(JsonInput input) throws IOException {
     return parseBatch(
-        input, "commits", MAX_COMMITS_PER_REQUEST, element -> parseCommit(element, null));
+        input,
+        "commits",
+        MAX_COMMITS_PER_REQUEST,
+        element ->
+            element.readOrSkipObject(fields -> parseCommit(fields, null), RefusedCommit::new));
   }
 
   /** Parses an object whose only field is the array {@code name}. */

@@ -5,11 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.exc.InputCoercionException;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.Message;
+import dev.tiller.client.TillerException;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.Quantities;
 import java.io.ByteArrayOutputStream;
@@ -20,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -175,6 +179,37 @@ public final class JsonInput {
       throw createError("each element of \"" + field + "\" must be an object");
     }
     return elements;
+  }
+
+  /**
+   * Reads the rest of an array's object with {@code elementParser}. If that refuses it, skips to
+   * the object's end and returns the result of {@code onRefusal}. Malformed JSON and the limits of
+   * the whole input still throw.
+   */
+  public <T> T readOrSkipObject(ObjectParser<T> elementParser, Function<Exception, T> onRefusal)
+      throws IOException {
+    JsonStreamContext array = parser.getParsingContext().getParent();
+    int previousObjectCount = objectCount;
+    try {
+      return elementParser.parseFields(this);
+    } catch (TillerException | InputCoercionException refusal) {
+      if (objectCount > MAX_OBJECT_COUNT || !trySkipToContext(array)) {
+        throw refusal;
+      }
+      objectCount = previousObjectCount;
+      return onRefusal.apply(refusal);
+    }
+  }
+
+  /** Gives up after too many field names, which the parser keeps to detect repeated ones. */
+  private boolean trySkipToContext(JsonStreamContext context) throws IOException {
+    int nameCount = 0;
+    while (!parser.getParsingContext().equals(context)) {
+      if (parser.nextToken() == JsonToken.FIELD_NAME && ++nameCount > MAX_OBJECT_COUNT) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Reads the rest of a message's object, which without a queue goes to {@code defaultQueue}. */
