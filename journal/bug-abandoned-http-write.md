@@ -17,4 +17,4 @@ console and clients send these guards.
 
 **Cost.** Such a write starts about 2 ms later. One with a ticket takes two requests. A caller that uses neither guard stays exposed to a proxy.
 
-**Test.** `HttpLateRequestTest`
+**Tests.** `HttpLateRequestTest`, and a test of the tickets in the producer tests of the Python and TypeScript clients.

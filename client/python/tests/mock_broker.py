@@ -75,7 +75,7 @@ class RequestHandler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         content = self.rfile.read(int(self.headers["Content-Length"]))
-        action = self.path.rpartition("/")[2]
+        action = self.path.partition("?")[0].rpartition("/")[2]
         request = Request(action, self.path, json.loads(content or "{}"), len(content))
         self.server.requests.append(request)
         reply = self.server.routes.get(action, self.server.create_reply)(request)
@@ -83,6 +83,8 @@ class RequestHandler(BaseHTTPRequestHandler):
         self.send_header("Tiller-Cluster-Id", "mock")
         self.end_headers()
         self.wfile.write(json.dumps(reply).encode())
+
+    do_PUT = do_POST
 
     def log_message(self, *_: object) -> None:
         pass

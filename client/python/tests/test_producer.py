@@ -31,6 +31,20 @@ class ProducerTest(unittest.TestCase):
         self.broker.routes[action] = answer_request
         return released
 
+    def test_open_and_queue_change_carry_the_last_ticket(self) -> None:
+        def answer_request(request: Request) -> JsonObject:
+            ticket = request.path.partition("?ticket=")[2]
+            if ticket == "aaa":
+                return {"epoch": 1, "next_sequence": 1}
+            return create_problem("CONFLICT") | {"ticket": ticket + "a"}
+
+        self.broker.routes["open"] = self.broker.routes["queue"] = answer_request
+        self.client.open_named_producer("name")
+        self.client.put_queue("queue")
+
+        tickets = [request.path.partition("?ticket=")[2] for request in self.broker.requests]
+        self.assertEqual(tickets, ["", "a", "aa", "aaa"] * 2)
+
     def test_producer_continues_after_a_callback_exits(self) -> None:
         producer = self.client.open_producer()
         released = self.block_action("send")

@@ -2,7 +2,7 @@ import type { SecureContextOptions } from "node:tls";
 import { isGeneratorFunction } from "node:util/types";
 import { Closeable } from "./closeable.js";
 import { MAX_TIMEOUT_MS } from "./condition.js";
-import { checkOptionNames, checkRange, TillerError } from "./errors.js";
+import { checkOptionNames, checkRange, StaleTicketError, TillerError } from "./errors.js";
 import { decodeState } from "./messages.js";
 import { NamedProducer, Producer, type ProducerSettings } from "./producer.js";
 import { retryRequest } from "./retry.js";
@@ -68,7 +68,9 @@ export class Client extends Closeable {
     this.requireOpen();
     checkRange("previousEpoch", previousEpoch, 0, Number.MAX_SAFE_INTEGER);
     const path = formatPath("producers", name, "open");
-    const reply = await this.callApi<OpenReply>("POST", path, { previous_epoch: previousEpoch });
+    const reply = await this.writeWithTicket<OpenReply>("POST", path, {
+      previous_epoch: previousEpoch,
+    });
     this.requireOpen();
     const producer = new NamedProducer(
       new EpochSession(this.transport, name, reply),
@@ -98,17 +100,17 @@ export class Client extends Closeable {
   /** Returns a key's state, or null if it is unset. The read is linearizable. */
   async readState(queue: string, key: string): Promise<Buffer | null> {
     const path = formatPath("queues", queue, "keys", key, "state");
-    return decodeState(await this.callApi("GET", path));
+    return decodeState(await this.readApi(path));
   }
 
   /** Creates a queue, or changes the given settings. */
   async putQueue(queue: string, settings: QueueFields = {}): Promise<QueueFields> {
-    return this.callApi("PUT", formatPath("queues", queue), settings);
+    return this.writeWithTicket("PUT", formatPath("queues", queue), settings);
   }
 
   /** Returns a queue's settings and counts. */
   async getQueue(queue: string): Promise<QueueFields> {
-    return this.callApi("GET", formatPath("queues", queue));
+    return this.readApi(formatPath("queues", queue));
   }
 
   protected override async finishWork(timeoutMs: number): Promise<void> {
@@ -122,13 +124,33 @@ export class Client extends Closeable {
     this.transport.close();
   }
 
-  private callApi<T>(method: string, path: string, body?: object): Promise<T> {
+  private readApi<T>(path: string): Promise<T> {
+    return this.retryAttempt(() => this.transport.sendRequest("GET", path), false);
+  }
+
+  /** Makes a write whose late copy cannot undo a later one. */
+  private writeWithTicket<T>(method: string, path: string, body: object): Promise<T> {
     const content = JSON.stringify(body);
-    return retryRequest(() => this.transport.sendRequest(method, path, content), {
-      deadline: performance.now() + REQUEST_TIMEOUT_MS,
-      signal: this.aborter.signal,
-      hasEffect: method !== "GET",
-    });
+    let ticket = "";
+    return this.retryAttempt(async () => {
+      // The first request may only fetch the ticket.
+      for (let requestCount = 0; requestCount < 2; requestCount++) {
+        try {
+          return await this.transport.sendRequest<T>(method, `${path}?ticket=${ticket}`, content);
+        } catch (error) {
+          if (!(error instanceof StaleTicketError)) {
+            throw error;
+          }
+          ticket = error.ticket;
+        }
+      }
+      throw new TillerError("UNAVAILABLE", "concurrent writes invalidated the request's ticket");
+    }, true);
+  }
+
+  private retryAttempt<T>(attempt: () => Promise<T>, hasEffect: boolean): Promise<T> {
+    const deadline = performance.now() + REQUEST_TIMEOUT_MS;
+    return retryRequest(attempt, { deadline, signal: this.aborter.signal, hasEffect });
   }
 
   private requireOpen(): void {

@@ -36,6 +36,16 @@ export class TillerError extends Error {
 /** The request did not reach the cluster, so no copy of it can take effect. */
 export class NotSentError extends TillerError {}
 
+/** The refusal of a write that must be repeated with `ticket`. */
+export class StaleTicketError extends TillerError {
+  constructor(
+    detail: string,
+    readonly ticket: string,
+  ) {
+    super("CONFLICT", detail);
+  }
+}
+
 /** An unknown outcome whose last response was `refusal`. */
 export class UnconfirmedRefusalError extends TillerError {
   constructor(

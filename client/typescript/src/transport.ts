@@ -6,6 +6,7 @@ import {
   type ErrorCode,
   isRetriable,
   NotSentError,
+  StaleTicketError,
   TillerError,
   toTillerError,
   UnconfirmedRefusalError,
@@ -33,6 +34,7 @@ const PROXY_REFUSAL_CODES: Record<number, ErrorCode> = {
 interface Problem {
   code: ErrorCode;
   detail: string;
+  ticket?: string;
 }
 
 interface Response {
@@ -225,7 +227,9 @@ function parseReply(url: string, response: Response): object {
     return reply;
   }
   if (reply?.code && ERROR_CODES.includes(reply.code) && reply.detail !== undefined) {
-    throw new TillerError(reply.code, reply.detail);
+    throw reply.ticket
+      ? new StaleTicketError(reply.detail, reply.ticket)
+      : new TillerError(reply.code, reply.detail);
   }
   throw createProxyError(url, response);
 }

@@ -47,7 +47,7 @@ class MockBroker {
 
   async answerRequest(incoming, response) {
     const content = (await buffer(incoming)).toString();
-    const action = incoming.url.split("/").at(-1);
+    const action = incoming.url.split("?")[0].split("/").at(-1);
     const request = { action, text: incoming.url + content, body: JSON.parse(content || "{}") };
     this.requests.push(request);
     const reply = await (this.routes[action]?.(request) ?? this.createReply(request));

@@ -12,6 +12,20 @@ test("a name whose next sequence is not a safe integer is refused", async (conte
   await rejects(client.openNamedProducer("name"), /RangeError: the next sequence/);
 });
 
+test("an open and a queue change carry the last ticket", async (context) => {
+  const { client, broker } = await startMocks(context);
+  const getTicket = (request) => /\?ticket=(a*)/.exec(request.text)?.[1] ?? "none";
+  broker.routes.open = broker.routes.queue = (request) =>
+    getTicket(request) === "aaa"
+      ? { epoch: 1, next_sequence: 1 }
+      : { ...createProblem("CONFLICT"), ticket: `${getTicket(request)}a` };
+
+  await client.openNamedProducer("name");
+  await client.putQueue("queue");
+
+  equal(broker.requests.map(getTicket).join(), ",a,aa,aaa,,a,aa,aaa");
+});
+
 test("a send beyond the last safe sequence is refused", async (context) => {
   const { client, broker } = await startMocks(context);
   broker.routes.open = () => ({ epoch: 1, next_sequence: Number.MAX_SAFE_INTEGER - 1 });

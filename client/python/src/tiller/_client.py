@@ -12,7 +12,7 @@ from functools import partial
 from typing import Any
 
 from ._closeable import Closeable
-from ._errors import TillerError
+from ._errors import StaleTicketError, TillerError
 from ._messages import JsonObject, decode_content, encode_json, to_milliseconds
 from ._producer import NamedProducer, Producer, ProducerSettings
 from ._retry import retry_request
@@ -73,7 +73,9 @@ class Client(Closeable):
         """
         self._require_open()
         path = format_path("producers", name, "open")
-        reply = self._call_api("POST", path, encode_json({"previous_epoch": previous_epoch}))
+        reply = self._write_with_ticket(
+            "POST", path, encode_json({"previous_epoch": previous_epoch})
+        )
         session = Session(self._transport, name, reply["epoch"], reply["next_sequence"])
         producer = NamedProducer(session, self._settings)
         self._producers.add(producer)
@@ -131,7 +133,7 @@ class Client(Closeable):
 
     def put_queue(self, queue: str, **settings: int | str | bool) -> dict[str, Any]:
         """Creates a queue or changes `settings`, which have their HTTP names, such as lease_ms."""
-        return self._call_api("PUT", format_path("queues", queue), encode_json(settings))
+        return self._write_with_ticket("PUT", format_path("queues", queue), encode_json(settings))
 
     def get_queue(self, queue: str) -> dict[str, Any]:
         """Returns a queue's settings and counts under their HTTP names, such as "ready"."""
@@ -152,6 +154,22 @@ class Client(Closeable):
         attempt = partial(self._transport.send_request, method, path, body)
         deadline = time.monotonic() + REQUEST_TIMEOUT_S
         return retry_request(attempt, deadline, self._closed, has_effect=method != "GET")
+
+    def _write_with_ticket(self, method: str, path: str, body: bytes) -> JsonObject:
+        """Makes a write whose late copy cannot undo a later one."""
+        ticket = ""
+
+        def attempt_write(timeout: float) -> JsonObject:
+            nonlocal ticket
+            for _ in range(2):  # The first request may only fetch the ticket.
+                try:
+                    uri = f"{path}?ticket={ticket}"
+                    return self._transport.send_request(method, uri, body, timeout)
+                except StaleTicketError as error:
+                    ticket = error.ticket
+            raise TillerError("UNAVAILABLE", "concurrent writes invalidated the request's ticket")
+
+        return retry_request(attempt_write, time.monotonic() + REQUEST_TIMEOUT_S, self._closed)
 
     def _require_open(self) -> None:
         if self._closing.is_set():

@@ -44,6 +44,14 @@ class NotSentError(TillerError):
     """The request did not reach the cluster, so no copy of it can take effect."""
 
 
+class StaleTicketError(TillerError):
+    """The refusal of a write that must be repeated with `ticket`."""
+
+    def __init__(self, detail: str, ticket: str) -> None:
+        super().__init__("CONFLICT", detail)
+        self.ticket = ticket
+
+
 class UnconfirmedRefusalError(TillerError):
     """An unknown outcome whose last response was `refusal`."""
 

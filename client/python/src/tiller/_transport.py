@@ -17,6 +17,7 @@ from ._errors import (
     RETRIABLE_CODES,
     ErrorCode,
     NotSentError,
+    StaleTicketError,
     TillerError,
     format_error,
     get_refusal,
@@ -202,6 +203,8 @@ def _parse_reply(url: str, status: int, content: bytes) -> JsonObject:
         match json.loads(content):
             case dict(reply) if status == 200:
                 return reply
+            case {"code": "CONFLICT", "detail": str(detail), "ticket": str(ticket)}:
+                raise StaleTicketError(detail, ticket)
             case {"code": code, "detail": str(detail)} if code in ERROR_CODES:
                 raise TillerError(code, detail)
     raise _create_proxy_error(url, status, content)
