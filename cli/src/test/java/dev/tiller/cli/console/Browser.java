@@ -119,6 +119,11 @@ final class Browser implements AutoCloseable {
         "getSelection().selectAllChildren(document.querySelector(arguments[0]))", selector);
   }
 
+  /** Runs {@code script} in the page. */
+  void runScript(String script) {
+    driver.executeScript(script);
+  }
+
   Object readSelection() {
     return driver.executeScript("return getSelection().toString()");
   }

@@ -31,8 +31,18 @@ const ACTIONS = [
   },
 ];
 
+/** The section of each queue that has had an action, which goes on when the operator leaves the page. */
+const sectionsByQueue = new Map();
+
 /** `repairs` gets a "change" event after each action. */
 export function createActionsSection(queue, repairs) {
+  const section = sectionsByQueue.get(queue) ?? createIdleSection(queue);
+  section.repairs = repairs;
+  return section.element;
+}
+
+function createIdleSection(queue) {
+  const section = {};
   const path = formatQueuePath(queue);
   const progress = createElement("p", { role: "status" });
   const alert = createAlert();
@@ -42,16 +52,24 @@ export function createActionsSection(queue, repairs) {
     if (!confirm(formatQuestion(description))) {
       return;
     }
+    sectionsByQueue.set(queue, section);
     let totalCount = 0;
+    let isExact = true;
     progress.textContent = "Running. Keep this tab open.";
     try {
       for await (const count of runSteps(path, description.id)) {
         totalCount += count;
         progress.textContent = `${countLabel} so far: ${formatNumber(totalCount)}. Keep this tab open.`;
       }
+    } catch (error) {
+      totalCount += error.problem?.message_count ?? error.problem?.key_count ?? 0;
+      isExact = error.isCountExact ?? (error.code ?? "OUTCOME_UNKNOWN") !== "OUTCOME_UNKNOWN";
+      throw error;
     } finally {
-      progress.textContent = `${countLabel}: ${formatNumber(totalCount)}.`;
-      repairs.dispatchEvent(new Event("change"));
+      progress.textContent = isExact
+        ? `${countLabel}: ${formatNumber(totalCount)}.`
+        : `Interrupted, so the count is unknown. ${countLabel}: at least ${formatNumber(totalCount)}.`;
+      section.repairs.dispatchEvent(new Event("change"));
     }
   }
 
@@ -73,7 +91,8 @@ export function createActionsSection(queue, repairs) {
       action.label,
     ),
   );
-  return createSection("Actions", createToolbar(...buttons), progress, alert);
+  section.element = createSection("Actions", createToolbar(...buttons), progress, alert);
+  return section;
 }
 
 async function* retryParkedKeys(path) {
@@ -98,7 +117,9 @@ async function* redriveMessages(path) {
   } while (reply.cursor);
   if (skippedCount || firstError) {
     const reason = firstError ? `${firstError.code}: ${firstError.detail}` : "Their keys were leased.";
-    throw new Error(`Messages skipped: ${formatNumber(skippedCount)}. ${reason}`);
+    throw Object.assign(new Error(`Messages skipped: ${formatNumber(skippedCount)}. ${reason}`), {
+      isCountExact: true,
+    });
   }
 }
 

@@ -10,7 +10,7 @@ export const setToken = (token) => sessionStorage.setItem(TOKEN_STORAGE_KEY, tok
 export const isWellFormedToken = (token) => /^[!-~]+$/.test(token ?? "");
 export const formatQueuePath = (queue) => `queues/${encodeURIComponent(queue)}`;
 
-/** Returns the reply, or throws an Error that has the problem's `code`. */
+/** Returns the reply, or throws an Error that has the `problem` and its `code`. */
 export async function callApi(method, path, query = {}, body = undefined) {
   const token = getToken();
   const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {
@@ -26,7 +26,7 @@ export async function callApi(method, path, query = {}, body = undefined) {
     dispatchEvent(new Event("unauthenticated"));
   }
   if (!response.ok) {
-    throw Object.assign(new Error(`${reply.code}: ${reply.detail}`), { code: reply.code, ticket: reply.ticket });
+    throw Object.assign(new Error(`${reply.code}: ${reply.detail}`), { code: reply.code, problem: reply });
   }
   return reply;
 }
@@ -37,10 +37,10 @@ export async function callApiWithTicket(method, path, query) {
     try {
       return await callApi(method, path, { ...query, ticket });
     } catch (error) {
-      if (!error.ticket) {
+      if (!error.problem?.ticket) {
         throw error;
       }
-      ticket = error.ticket;
+      ticket = error.problem.ticket;
     }
   }
 }

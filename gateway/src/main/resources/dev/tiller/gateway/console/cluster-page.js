@@ -33,6 +33,7 @@ export function createClusterPage() {
   const rateChart = new TimeChart(["Stored", "Committed", "Redelivered"]);
   const latencyChart = new TimeChart(["p50", "p99"]);
   const tracker = new RateTracker();
+  let latenciesMs = [null, null];
   const metricsView = new LiveView(
     async () => {
       const { brokers } = await callApi("GET", "cluster/metrics");
@@ -42,9 +43,11 @@ export function createClusterPage() {
           (name) => rates[name] ?? null,
         ),
       );
-      latencyChart.addSample(
-        [0.5, 0.99].map((quantile) => estimateQuantileMs(rates, "tiller.commit.latency", quantile)),
-      );
+      // At a low rate, most intervals have commits but none that was timed.
+      if (rates["tiller.commit.latency"] || !rates["tiller.messages.committed"]) {
+        latenciesMs = [0.5, 0.99].map((quantile) => estimateQuantileMs(rates, "tiller.commit.latency", quantile));
+      }
+      latencyChart.addSample(latenciesMs);
       return [];
     },
     {
@@ -63,14 +66,16 @@ export function createClusterPage() {
       return [health];
     },
     {
-      renderUnavailable() {
+      renderUnavailable(code) {
         details.replaceChildren();
         return [
           createSection(
             "Health",
             createFigures({ Status: createStatus("Unknown", "error") }),
             createNote(
-              "If the controller or this broker is down, `tiller cluster status` shows each broker's own view.",
+              code === "PERMISSION_DENIED"
+                ? "This page needs a token with the read right on the whole cluster."
+                : "If the controller or this broker is down, `tiller cluster status` shows each broker's own view.",
             ),
           ),
         ];
@@ -85,7 +90,11 @@ export function createClusterPage() {
       "div",
       { className: "columns charts" },
       createSection("Messages per second", rateChart.element),
-      createSection("Commit latency (ms)", latencyChart.element),
+      createSection(
+        "Commit latency (ms)",
+        latencyChart.element,
+        createNote("Brokers time one commit in 61. At a low rate, the chart keeps the last measurement."),
+      ),
     ),
     createElement(
       "div",

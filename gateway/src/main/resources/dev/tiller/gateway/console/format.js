@@ -12,6 +12,13 @@ export function escapeText(text) {
   return text.replace(/[\\\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, escapeCharacter);
 }
 
+/** Also escapes the white space that a table would collapse or wrap: all but single spaces between words. */
+export function escapeLine(text) {
+  return escapeText(text).replace(/[^\S ]|(?<!\S) | (?!\S)/gu, (space) =>
+    space === "\n" ? "\\n" : escapeCharacter(space),
+  );
+}
+
 /** Shows each byte of a body that is not UTF-8 as an ASCII character or an escape. */
 export function formatBody(message) {
   return "body" in message

@@ -10,7 +10,7 @@ import {
   createTable,
   createToolbar,
 } from "./dom.js";
-import { escapeText, formatDuration, formatEnum, formatNumber } from "./format.js";
+import { escapeLine, escapeText, formatDuration, formatEnum, formatNumber } from "./format.js";
 import { LiveView } from "./live-view.js";
 import { Pager, getPageState, setPageState } from "./pager.js";
 
@@ -27,6 +27,8 @@ export function createKeysSection(queue, selectedKey, repairs) {
     placeholder: "Exact key",
     ariaLabel: "Key",
   });
+  // An input drops the line breaks of its value.
+  const initialText = keyInput.value;
   const pager = new Pager("keys", () => view.reloadContent());
   const stuckCheckbox = createElement("input", {
     type: "checkbox",
@@ -44,14 +46,14 @@ export function createKeysSection(queue, selectedKey, repairs) {
     const emptyText = stuck ? "No key is parked or failing." : "No key has a message that is due.";
     return [
       createTable(page.keys, after ? "No more keys." : emptyText, {
-        Key: ({ key }) => (key === null ? "(unkeyed)" : createLink(escapeText(key), { page: "queue", queue, key })),
+        Key: ({ key }) => (key === null ? "(unkeyed)" : createLink(escapeLine(key), { page: "queue", queue, key })),
         Status: ({ status }) => createStatus(formatEnum(status), SEVERITY_BY_REPAIRABLE_STATUS[status] ?? ""),
         Reason: explainStatus,
         Messages: (key) => formatNumber(key.message_count),
         Age: (key) => formatDuration(key.head_age_ms),
         "Failed attempts": (key) => key.failed_attempts,
         "Last error": (key) => createElement("pre", {}, escapeText(key.last_error)),
-        Actions: (key) => (key.status in SEVERITY_BY_REPAIRABLE_STATUS ? renderActions(key, repairHead) : ""),
+        Actions: (key) => (key.failed_attempts > 0 && key.status !== "LEASED" ? renderActions(key, repairHead) : ""),
       }),
       pager.renderControls(page),
     ];
@@ -70,7 +72,8 @@ export function createKeysSection(queue, selectedKey, repairs) {
 
   function onsubmit(event) {
     event.preventDefault();
-    location.hash = new URLSearchParams({ page: "queue", queue, key: keyInput.value });
+    const key = keyInput.value === initialText ? selectedKey : keyInput.value;
+    location.hash = new URLSearchParams({ page: "queue", queue, key });
   }
 
   return createSection(
@@ -90,7 +93,7 @@ export function createKeysSection(queue, selectedKey, repairs) {
 }
 
 function renderActions(key, repairHead) {
-  const subject = `message ${key.head_message_id}${key.key === null ? "" : ` of key "${escapeText(key.key)}"`}`;
+  const subject = `message ${key.head_message_id}${key.key === null ? "" : ` of key "${escapeLine(key.key)}"`}`;
   const retryHead = () => repairHead(key, "retry", `Deliver ${subject} again now?`);
   const discardHead = () => repairHead(key, "discard", `Permanently delete ${subject}?`);
   return createToolbar(

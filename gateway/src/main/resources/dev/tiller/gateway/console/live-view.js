@@ -6,7 +6,7 @@ const LOAD_TIMEOUT_MS = 3000;
 /**
  * Shows the nodes that `loadNodes` returns, and reloads them until the element leaves the page.
  * When a load fails or is overdue, the nodes of `renderUnavailable` replace the content, which may
- * no longer be true.
+ * no longer be true. It receives the problem's code, if there is one.
  */
 export class LiveView {
   #alert = createAlert();
@@ -45,7 +45,7 @@ export class LiveView {
     if (result.value) {
       this.#showNodes(result.value);
     } else {
-      this.#showFailure(result.reason.message);
+      this.#showFailure(result.reason.message, result.reason.code);
     }
     this.#timer = setTimeout(() => this.element.isConnected && this.reloadContent(), this.#intervalMs);
   }
@@ -56,8 +56,8 @@ export class LiveView {
     updateChildren(this.#content, nodes);
   }
 
-  #showFailure(message) {
+  #showFailure(message, code) {
     this.#alert.textContent = message;
-    updateChildren(this.#content, this.#renderUnavailable());
+    updateChildren(this.#content, this.#renderUnavailable(code));
   }
 }

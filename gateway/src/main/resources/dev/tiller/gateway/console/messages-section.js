@@ -2,7 +2,7 @@
 
 import { callApi, formatQueuePath } from "./api.js";
 import { createElement, createNote, createSection, createTable, createToolbar } from "./dom.js";
-import { escapeText, formatBody } from "./format.js";
+import { escapeLine, formatBody } from "./format.js";
 import { LiveView } from "./live-view.js";
 import { Pager, getPageState, setPageState } from "./pager.js";
 
@@ -31,17 +31,15 @@ export function createMessagesSection(queue, key, repairs) {
     return [
       createTable(page.messages, after ? "No more messages." : "No messages.", {
         "Message ID": (message) => message.message_id,
-        Key: (message) => escapeText(message.key ?? "–"),
+        Key: (message) => escapeLine(message.key ?? "–"),
         Stored: (message) => message.stored_at,
         Headers: (message) =>
           createElement(
             "pre",
             {},
-            escapeText(
-              Object.entries(message.headers)
-                .map((header) => header.join(": "))
-                .join("\n"),
-            ),
+            Object.entries(message.headers)
+              .map((header) => header.map(escapeLine).join(": "))
+              .join("\n"),
           ),
         Body: renderBody,
       }),

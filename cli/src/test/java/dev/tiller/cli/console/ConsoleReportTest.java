@@ -1,0 +1,125 @@
+package dev.tiller.cli.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.cli.SharedCluster;
+import dev.tiller.client.Message;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.verifier.cluster.LocalCluster;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/**
+ * What the console reports after interruptions and for similar keys. The page's fetch injects the
+ * faults.
+ */
+@ExtendWith(SharedCluster.class)
+class ConsoleReportTest {
+  @AutoClose private static Browser browser;
+
+  @AutoClose private final TillerClient client;
+  private final String url;
+  private final String queue = "console-" + UUID.randomUUID();
+
+  ConsoleReportTest(LocalCluster cluster) {
+    client = TillerClient.connect(cluster.getBootstrap());
+    url = cluster.getBroker(0).getHttpUrl();
+  }
+
+  @BeforeAll
+  static void startBrowser() {
+    browser = new Browser();
+  }
+
+  @BeforeEach
+  void openQueuePage() {
+    client.getAdminClient().createQueue(queue, QueueOptions.DEFAULT).join();
+    browser.openUrl(url + "/#page=queue&queue=" + queue);
+    browser.reloadPage();
+  }
+
+  @Test
+  void interruptedActionReportsALowerBound() {
+    replaceResponses(
+        "/purge",
+        "Response.json({code: 'OUTCOME_UNKNOWN', detail: '', message_count: 17}, {status: 503})");
+    replaceResponses("/retry", "Promise.reject(new Error('reset'))");
+
+    confirmAction("Purge");
+    browser.waitForText("Messages purged: at least 17.");
+    confirmAction("Retry all parked keys");
+    browser.waitForText("count is unknown", "Keys retried: at least 0.");
+  }
+
+  @Test
+  void redriveShowsItsResultAfterTheOperatorHasLeftThePage() {
+    browser.runScript("window.resumed = new Promise((resolve) => (window.resume = resolve))");
+    replaceResponses(
+        "/redrive", "resumed.then(() => Response.json({message_count: 5, skipped_count: 7}))");
+    confirmAction("Redrive dead letters");
+    browser.waitForText("Running");
+
+    browser.runScript("location.hash = 'page=cluster'");
+    browser.waitForText("Brokers up");
+    browser.goBack();
+    browser.waitForText("Running");
+    assertThat(browser.countElements("section[aria-label=Actions] button:disabled")).isEqualTo(3);
+    browser.runScript("resume()");
+    browser.waitForText("Messages moved: 5.", "Messages skipped: 7.");
+  }
+
+  @Test
+  void whiteSpaceOfKeysAndHeadersIsVisible() {
+    for (String key : List.of("a b", "a b ", "a  b", "a\nb")) {
+      client
+          .openProducer()
+          .send(Message.of(queue, key, new byte[0]).withHeader("h", "1\ni: 2"))
+          .join();
+    }
+    browser.runScript("document.querySelector('input[type=checkbox]').click()");
+    browser.waitForText("a b\\x20", "a\\x20\\x20b");
+
+    browser.clickElement("a\\nb");
+    browser.waitForText("All keys", "h: 1\\ni: 2");
+    browser.clickElement("Look up");
+    assertThat(browser.countElements("a[href$='key=a%0Ab']")).isEqualTo(1);
+  }
+
+  @Test
+  void clusterPageNamesAMissingRightAndKeepsTheLastLatency() {
+    replaceResponses(
+        "/cluster?", "Response.json({code: 'PERMISSION_DENIED', detail: ''}, {status: 403})");
+    browser.runScript("window.readingCount = 0");
+    replaceResponses(
+        "/metrics",
+        """
+        Response.json({brokers: [{broker_id: 1, values: {
+          'tiller.messages.committed': ++readingCount,
+          'tiller.messages.stored': readingCount < 3 ? 0 : 1e12 * readingCount,
+          'tiller.commit.latency': Math.min(readingCount, 2),
+          'tiller.commit.latency.le.8': Math.min(readingCount, 2)}}]})""");
+    browser.runScript("location.hash = 'page=cluster'");
+
+    browser.waitForText("read right on the whole cluster");
+    browser.waitForPattern("(?s)Stored\\s*[1-9].*p50\\s*4");
+  }
+
+  private static void replaceResponses(String urlPart, String expression) {
+    browser.runScript(
+        """
+        const original = window.fetch;
+        window.fetch = async (url, options) => url.includes('%s') ? %s : original(url, options);"""
+            .formatted(urlPart, expression));
+  }
+
+  private static void confirmAction(String label) {
+    browser.clickElement(label);
+    browser.getDialog().accept();
+  }
+}

@@ -1,0 +1,14 @@
+# The console reported wrong counts, and showed different keys alike
+
+**Found by** the `console` tester, a model, in Chromium.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After a broker was killed, "Messages purged: 0." with 10,504 deleted | The running total was printed as final, and the count in an error was dropped. | The error's count is added, and after an unknown outcome the result says "at least". |
+| The keys `order-1` and `order-1 ` had identical rows, each with a Discard button | HTML collapses white space. | All white space but single spaces between words is escaped. "Look up" keeps an unedited key, whose line breaks the input drops. |
+| Leaving the page during a redrive hid its progress and its skipped messages | The action wrote to elements of the old page. | A queue's section outlives its page once it has had an action. |
+| A line feed in a header looked like a second header | Values were escaped after joining. | Each name and value is escaped as one line. |
+| At 3 commits/s, the latency was blank in 16 of 17 readings | One commit in 61 is timed. | The chart keeps the last measurement while commits go on, and says so. |
+| A token without the cluster's read right was told to check the controller | One hint served all failures. | `PERMISSION_DENIED` has its own. |
+
+**Test.** `ConsoleReportTest`
