@@ -107,7 +107,8 @@ final class FaultyProxy implements AutoCloseable {
         sendResponse(exchange, 200, "{}".getBytes(UTF_8));
         return;
       }
-      HttpResponse<byte[]> response = forwardRequest(exchange.getRequestMethod(), path, body);
+      HttpResponse<byte[]> response =
+          forwardRequest(exchange.getRequestMethod(), exchange.getRequestURI().toString(), body);
       if (action == Action.FORWARD || action == Action.REPLACE_WITH_REFUSAL) {
         exchange
             .getResponseHeaders()
