@@ -149,7 +149,7 @@ class CapacityPlacementTest {
 
   @Test
   void slowMachinesLeadLessAndThePlacementSettles() {
-    verifyPlacementSettles(0.1);
+    verifyPlacementSettles(15, 0.1);
   }
 
   @Test
@@ -157,11 +157,14 @@ class CapacityPlacementTest {
       value = "leaderships keep moving at this noise",
       withExceptions = AssertionError.class)
   void placementSettlesUnderStrongNoise() {
-    verifyPlacementSettles(0.15);
+    // A single cluster can settle by chance.
+    for (int brokerCount = 15; brokerCount <= 36; brokerCount += 3) {
+      verifyPlacementSettles(brokerCount, 0.15);
+    }
   }
 
-  private static void verifyPlacementSettles(double noiseFraction) {
-    FakeCluster cluster = startLoadedCluster(15);
+  private static void verifyPlacementSettles(int brokerCount, double noiseFraction) {
+    FakeCluster cluster = startLoadedCluster(brokerCount);
     cluster.brokers.forEach(broker -> broker.machine.noiseFraction = noiseFraction);
     cluster.brokers.forEach(
         broker ->
