@@ -5,8 +5,8 @@ import java.util.OptionalInt;
 
 /** The protocol versions that this release supports. */
 public final class ProtocolVersion {
-  public static final int MIN = 2;
-  public static final int MAX = 2;
+  public static final int MIN = 3;
+  public static final int MAX = 3;
 
   private ProtocolVersion() {}
 

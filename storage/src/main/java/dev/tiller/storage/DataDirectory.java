@@ -29,7 +29,7 @@ import java.util.zip.CRC32C;
  * {@code store}, which one rename creates or quarantines. Not thread-safe.
  */
 public final class DataDirectory implements AutoCloseable {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int MIN_FORMAT_VERSION = 1;
   private static final String FORMAT_FILE = "format";
   private static final Pattern FORMAT_PATTERN = Pattern.compile("tiller (\\d{1,9}) \\w+\n");

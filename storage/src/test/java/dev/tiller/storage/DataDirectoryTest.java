@@ -31,6 +31,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
   @TempDir Path root;
@@ -64,27 +65,28 @@ class DataDirectoryTest {
   void otherFormatVersionIsRefusedButNotReportedAsCorruption() throws IOException {
     try (DataDirectory directory = DataDirectory.open(root)) {
       Path formatFile = root.resolve("store/format");
-      Files.writeString(formatFile, DataDirectory.formatVersionLine(3));
+      Files.writeString(formatFile, DataDirectory.formatVersionLine(4));
       assertThatThrownBy(directory::openReadOnlyStore)
           .isExactlyInstanceOf(StorageException.class)
-          .hasMessageContaining("format version 3");
+          .hasMessageContaining("format version 4");
 
       Files.writeString(formatFile, DataDirectory.formatVersionLine(1).replace(" 1 ", " 3 "));
       assertThatThrownBy(directory::openReadOnlyStore).isInstanceOf(CorruptionException.class);
     }
   }
 
-  @Test
-  void formatVersion1IsMarkedAsVersion2BeforeItCanBeWritten() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void earlierFormatIsMarkedAsVersion3BeforeItCanBeWritten(int version) throws IOException {
     try (DataDirectory directory = DataDirectory.open(root)) {
       Path formatFile = root.resolve("store/format");
-      Files.writeString(formatFile, DataDirectory.formatVersionLine(1));
+      Files.writeString(formatFile, DataDirectory.formatVersionLine(version));
 
       directory.openReadOnlyStore().close();
-      assertThat(formatFile).hasContent(DataDirectory.formatVersionLine(1));
+      assertThat(formatFile).hasContent(DataDirectory.formatVersionLine(version));
 
       directory.openCheckpointStore(RocksDbSettings.DEFAULTS, new SimpleMeterRegistry()).close();
-      assertThat(formatFile).hasContent(DataDirectory.formatVersionLine(2));
+      assertThat(formatFile).hasContent(DataDirectory.formatVersionLine(3));
     }
   }
 

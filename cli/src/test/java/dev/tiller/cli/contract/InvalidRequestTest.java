@@ -39,6 +39,8 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Requests beyond the limits. Raw frames reach the broker's checks, which the client's precede. */
 class InvalidRequestTest extends ContractFixture {
@@ -86,10 +88,12 @@ class InvalidRequestTest extends ContractFixture {
     }
   }
 
-  /** As a leader, such a broker would redeliver the message of a prepared commit. */
-  @Test
-  void refusesABrokerOfProtocolVersion1() throws IOException {
-    Hello.Builder hello = Hello.newBuilder().setMinVersion(1).setMaxVersion(1).setFromBroker(true);
+  /** Such a broker would misread Raft messages, and such a client would send no tickets. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, true", "2, false"})
+  void refusesAnEarlierProtocolVersion(int version, boolean fromBroker) throws IOException {
+    Hello.Builder hello =
+        Hello.newBuilder().setMinVersion(version).setMaxVersion(version).setFromBroker(fromBroker);
 
     assertThat(exchangeBytes(cluster.getBroker(0), hello, new byte[0]))
         .isEqualTo(FailureCode.UNSUPPORTED_VERSION);
