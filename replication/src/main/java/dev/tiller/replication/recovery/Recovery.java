@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
 public final class Recovery implements RecordHandler {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
-  /** A compaction of damaged rows can fail the first attempt. The store then opens without any. */
+  /** A read error can be transient, and a quarantine costs every replica of the broker. */
   private static final int ATTEMPT_COUNT = 2;
 
   /**
