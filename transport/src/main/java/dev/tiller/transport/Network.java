@@ -15,6 +15,9 @@ public interface Network {
   /** Starts to connect and returns at once. Call it on {@code loop}. */
   Connection connect(EventLoop loop, String address, ConnectionHandler handler);
 
+  /** Starts to look up a host, so that a first connection to it can succeed without DNS. */
+  default void prefetchAddress(String address) {}
+
   /**
    * Binds {@code address} and spreads accepted connections over {@code loops}.
    *

@@ -24,6 +24,7 @@ import java.net.UnknownHostException;
 import java.nio.channels.spi.SelectorProvider;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -44,6 +45,8 @@ public final class NettyTransport implements Network, AutoCloseable {
   /** Name lookups block, so they stay off the loops. */
   private final ExecutorService resolver;
 
+  private final HostResolver hosts;
+
   private int maxAcceptedCount = Integer.MAX_VALUE;
 
   /**
@@ -61,6 +64,7 @@ public final class NettyTransport implements Network, AutoCloseable {
             NioIoHandler.newFactory(SelectorProvider.provider(), IterationPacer::new));
     group.forEach(loop -> loops.add(new NettyEventLoop((TimeSlicedLoop) loop, errorHandler)));
     resolver = Executors.newCachedThreadPool(new DefaultThreadFactory(threadName + "-dns", true));
+    hosts = new HostResolver(resolver, Addresses::resolve);
   }
 
   public List<EventLoop> getLoops() {
@@ -90,16 +94,22 @@ public final class NettyTransport implements Network, AutoCloseable {
   public Connection connect(EventLoop loop, String address, ConnectionHandler handler) {
     NettyEventLoop nettyLoop = (NettyEventLoop) loop;
     NettyConnection connection = new NettyConnection(nettyLoop, counters, unused -> handler);
-    resolver.execute(
-        () -> {
-          try {
-            InetSocketAddress target = Addresses.resolve(address);
-            loop.execute(() -> openChannel(nettyLoop, target, connection));
-          } catch (IllegalArgumentException exception) {
-            loop.execute(() -> connection.reportFailure(exception));
-          }
-        });
+    hosts
+        .resolveAddress(address)
+        .whenComplete(
+            (target, failure) ->
+                loop.execute(
+                    failure == null
+                        ? () -> openChannel(nettyLoop, target, connection)
+                        : () ->
+                            connection.reportFailure(
+                                Objects.requireNonNullElse(failure.getCause(), failure))));
     return connection;
+  }
+
+  @Override
+  public void prefetchAddress(String address) {
+    hosts.prefetchAddress(address);
   }
 
   /** Accepts connections on all loops of this transport, which {@code acceptingLoops} must be. */
