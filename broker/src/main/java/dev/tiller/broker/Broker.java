@@ -73,7 +73,10 @@ public final class Broker {
                 environment.fatalErrorHandler(),
                 context -> new HostedService(context.shardId(), createService(context)),
                 new ReplicationLinks(
-                    environment.loops(), environment.network(), new PeerDirectory())));
+                    environment.loops(),
+                    environment.network(),
+                    new PeerDirectory(),
+                    peerId -> getReplicaHost().onSlowTransfer(peerId))));
     agent =
         new ControlAgent(
             new AgentConfiguration(
@@ -156,7 +159,8 @@ public final class Broker {
             settings.router().connectTimeoutMs(),
             environment.meterRegistry());
     HelloHandler helloHandler =
-        new HelloHandler(identity.credential(), agent, host, dispatcher, relays);
+        new HelloHandler(
+            identity.advertisedAddress(), identity.credential(), agent, host, dispatcher, relays);
     environment
         .network()
         .listen(
@@ -257,6 +261,10 @@ public final class Broker {
 
     @Override
     public void onRoutingChanged(Routing routing) {
+      // Two followers of a shard may first connect when its leader fails, possibly along with DNS.
+      routing
+          .getBrokersList()
+          .forEach(peer -> environment.network().prefetchAddress(peer.getAddress()));
       queueDependencies.forEach(
           (loop, dependencies) -> loop.execute(() -> applyRouting(dependencies.router(), routing)));
     }

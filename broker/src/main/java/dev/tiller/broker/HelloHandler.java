@@ -22,6 +22,7 @@ import dev.tiller.transport.EventLoop;
 
 /** Authenticates an incoming connection and chooses what serves it. Shared by all loops. */
 record HelloHandler(
+    String advertisedAddress,
     ClusterCredential credential,
     ControlAgent agent,
     ReplicaHost host,
@@ -72,6 +73,7 @@ record HelloHandler(
     }
     connection.completeHandshake(
         agent.getClusterId(),
+        advertisedAddress,
         new ReplicationReceiver(connection.getConnection(), hello.getSourceBrokerId(), host),
         MAX_REPLICATION_FRAME_BYTES);
     connection.getConnection().moveToLoop(host.getReceivingLoop(hello.getSourceLoopIndex()));
@@ -88,6 +90,7 @@ record HelloHandler(
     } else {
       connection.completeHandshake(
           agent.getClusterId(),
+          advertisedAddress,
           dispatcher.acceptConnection(connection.getConnection(), principal),
           maxFrameBytes);
     }

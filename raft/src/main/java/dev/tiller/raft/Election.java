@@ -101,6 +101,10 @@ final class Election {
     yieldTerms.clear();
   }
 
+  void postponeTimeout() {
+    timerStartTick = currentTick;
+  }
+
   void cancelCampaign() {
     role = Role.FOLLOWER;
   }

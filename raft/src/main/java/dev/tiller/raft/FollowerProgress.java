@@ -100,6 +100,12 @@ final class FollowerProgress {
     return matchIndex >= index && (isVerified() || index >= barrierIndex);
   }
 
+  void postponeTimeout() {
+    if (isActive()) {
+      idleTicks = 0;
+    }
+  }
+
   void onTick() {
     idleTicks++;
   }

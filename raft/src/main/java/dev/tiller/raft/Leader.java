@@ -137,6 +137,13 @@ final class Leader {
     replicator.sendEntries();
   }
 
+  void onSlowTransfer(int replicaId) {
+    Replicator replicator = findReplicator(replicaId);
+    if (replicator != null) {
+      replicator.getProgress().postponeTimeout();
+    }
+  }
+
   void onConnectionReset(int replicaId) {
     Replicator replicator = findReplicator(replicaId);
     if (replicator != null) {

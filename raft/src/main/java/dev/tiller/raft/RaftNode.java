@@ -150,6 +150,18 @@ public final class RaftNode {
     }
   }
 
+  /**
+   * Reports that a frame to or from {@code replicaId} is still in transmission, which delays the
+   * messages behind it. A follower still grants pre-votes.
+   */
+  public void onSlowTransfer(int replicaId) {
+    if (leader != null) {
+      leader.onSlowTransfer(replicaId);
+    } else if (replicaId == follower.getLeaderId()) {
+      election.postponeTimeout();
+    }
+  }
+
   /** Reports a reset connection. If {@code replicaId} is the leader, a pre-vote starts at once. */
   public void onConnectionReset(int replicaId) {
     if (leader != null) {

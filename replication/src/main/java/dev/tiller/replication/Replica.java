@@ -232,6 +232,10 @@ final class Replica {
     }
   }
 
+  void onSlowTransfer(int brokerId) {
+    node.onSlowTransfer(brokerId);
+  }
+
   void onPeerReset(int brokerId) {
     deferredAppends.stopDeferring();
     node.onConnectionReset(brokerId);

@@ -13,6 +13,7 @@ import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.buffer.MalformedBufferException;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,16 +133,24 @@ public final class ReplicaHost implements AutoCloseable {
 
   /** Reports that a connection with a broker ended. Its followers here campaign at once. */
   public void onPeerReset(int brokerId) {
-    for (ReplicaLoop loop : host.loops) {
-      loop.eventLoop.execute(
-          () -> loop.shards.listReplicas().forEach(replica -> replica.onPeerReset(brokerId)));
-    }
+    runOnReplicas(replica -> replica.onPeerReset(brokerId));
+  }
+
+  /** Reports a frame to or from a broker that is still in transit and delays its heartbeats. */
+  public void onSlowTransfer(int brokerId) {
+    runOnReplicas(replica -> replica.onSlowTransfer(brokerId));
   }
 
   /** Closes the WAL and the checkpoint store. Call it after the loops have stopped. */
   @Override
   public void close() {
     host.storage.close();
+  }
+
+  private void runOnReplicas(Consumer<Replica> action) {
+    for (ReplicaLoop loop : host.loops) {
+      loop.eventLoop.execute(() -> loop.shards.listReplicas().forEach(action));
+    }
   }
 
   private ReplicaLoop getReplicaLoop(int shardId) {

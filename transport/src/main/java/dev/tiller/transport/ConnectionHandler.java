@@ -7,6 +7,9 @@ public interface ConnectionHandler {
   /** Borrows one frame, which pins less than twice its length, or 256 bytes. */
   void onFrame(SharedBuffer frame);
 
+  /** Reports that bytes have arrived, after which a frame is still incomplete. */
+  default void onPartialFrame() {}
+
   /** Reports a frame above the limit. The handler may send a last frame before the close. */
   default void onOversizedFrame(long frameBytes, int maxBytes) {}
 

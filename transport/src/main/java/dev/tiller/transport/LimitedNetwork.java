@@ -90,6 +90,11 @@ public final class LimitedNetwork implements Network {
     }
 
     @Override
+    public void onPartialFrame() {
+      handler.onPartialFrame();
+    }
+
+    @Override
     public void onOversizedFrame(long frameBytes, int maxBytes) {
       handler.onOversizedFrame(frameBytes, maxBytes);
     }

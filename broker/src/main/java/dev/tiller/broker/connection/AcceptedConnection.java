@@ -29,6 +29,7 @@ public final class AcceptedConnection implements ConnectionHandler {
   private final ClientResources resources;
   private final BiConsumer<AcceptedConnection, Hello> helloHandler;
   private final EventLoop.Timer helloTimer;
+  private final SlowFrameReporter slowFrames;
 
   /** One slot per socket. A broker's connection has none after its handshake. */
   private final List<ConnectionSlots.Slot> slots = new ArrayList<>(1);
@@ -46,6 +47,7 @@ public final class AcceptedConnection implements ConnectionHandler {
     this.connection = connection;
     this.resources = resources;
     this.helloHandler = helloHandler;
+    slowFrames = new SlowFrameReporter(connection);
     connection.setMaxIncomingFrameBytes(MAX_HELLO_BYTES);
     helloTimer = connection.getLoop().schedule(HELLO_TIMEOUT_MS, connection::close);
     tryAcquireSlot(resources.handshakes(), "unauthenticated");
@@ -82,10 +84,15 @@ public final class AcceptedConnection implements ConnectionHandler {
   }
 
   /** Accepts the Hello and passes all further frames to {@code frameReceiver}. */
-  public void completeHandshake(String clusterId, FrameReceiver frameReceiver, int maxFrameBytes) {
+  public void completeHandshake(
+      String clusterId, String advertisedAddress, FrameReceiver frameReceiver, int maxFrameBytes) {
     attachReceiver(frameReceiver, maxFrameBytes);
     connection.send(
-        ConnectionStatus.newBuilder().setVersion(version).setClusterId(clusterId).build());
+        ConnectionStatus.newBuilder()
+            .setVersion(version)
+            .setClusterId(clusterId)
+            .setAdvertisedAddress(advertisedAddress)
+            .build());
   }
 
   /** Passes all further events to {@code frameReceiver}, without answering the Hello. */
@@ -112,6 +119,7 @@ public final class AcceptedConnection implements ConnectionHandler {
 
   @Override
   public void onFrame(SharedBuffer frame) {
+    slowFrames.recordCompleteFrame();
     try {
       if (receiver != null) {
         for (ConnectionSlots.Slot slot : slots) {
@@ -128,6 +136,13 @@ public final class AcceptedConnection implements ConnectionHandler {
       closeWithFailure(FailureCode.TOO_LARGE, String.valueOf(exception.getMessage()));
     } catch (InvalidProtocolBufferException | MalformedBufferException exception) {
       closeWithFailure(FailureCode.INVALID_REQUEST, "malformed frame: " + exception.getMessage());
+    }
+  }
+
+  @Override
+  public void onPartialFrame() {
+    if (receiver != null && slowFrames.recordPartialFrame()) {
+      receiver.onSlowFrame();
     }
   }
 

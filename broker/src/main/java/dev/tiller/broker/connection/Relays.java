@@ -102,11 +102,21 @@ public final class Relays {
     }
 
     private final class TargetHandler implements ConnectionHandler {
+      private final SlowFrameReporter slowFrames = new SlowFrameReporter(caller.getConnection());
+
       @Override
       public void onFrame(SharedBuffer frame) {
         connectTimer.cancel();
         established = true;
+        slowFrames.recordCompleteFrame();
         caller.getConnection().send(frame);
+      }
+
+      @Override
+      public void onPartialFrame() {
+        if (established) {
+          slowFrames.recordPartialFrame();
+        }
       }
 
       @Override

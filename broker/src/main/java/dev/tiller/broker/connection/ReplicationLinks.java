@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,9 +57,16 @@ public final class ReplicationLinks implements PeerLink {
   private final List<EventLoop> loops;
   private final Network network;
   private final Directory directory;
+  private final IntConsumer slowTransferListener;
   private final List<Map<Integer, Link>> linksByLoop = new ArrayList<>();
 
-  public ReplicationLinks(List<EventLoop> loops, Network network, Directory directory) {
+  /** {@code slowTransferListener} gets the ID of a peer that is still receiving a slow frame. */
+  public ReplicationLinks(
+      List<EventLoop> loops,
+      Network network,
+      Directory directory,
+      IntConsumer slowTransferListener) {
+    this.slowTransferListener = slowTransferListener;
     this.loops = loops;
     this.network = network;
     this.directory = directory;
@@ -129,7 +137,9 @@ public final class ReplicationLinks implements PeerLink {
               peerId,
               response.getConnectionFailure().getDetail());
         }
-
+        if (response.getFrameInTransit()) {
+          slowTransferListener.accept(peerId);
+        }
       } catch (InvalidProtocolBufferException exception) {
         LOG.warn("Broker {} sent a malformed frame: {}", peerId, exception.getMessage());
       }

@@ -29,6 +29,11 @@ public final class ReplicationReceiver implements FrameReceiver {
   }
 
   @Override
+  public void onSlowFrame() {
+    host.onSlowTransfer(peerId);
+  }
+
+  @Override
   public void onClosed() {
     host.onPeerReset(peerId);
   }

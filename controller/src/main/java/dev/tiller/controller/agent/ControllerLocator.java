@@ -27,6 +27,7 @@ final class ControllerLocator {
     this.ownAddress = ownAddress;
     this.metadata = metadata;
     this.pool = pool;
+    pool.setAdvertisedAddressTest(address -> metadata.findBrokerId(address) != 0);
   }
 
   /** Makes one attempt of a request. The metadata must not be empty. */
@@ -39,6 +40,7 @@ final class ControllerLocator {
     // Any broker can stand in for a removed one: its refusal selects the next target.
     String address =
         (broker != null ? broker : metadata.getBrokers().iterator().next()).getAddress();
+    handler.setTimeoutListener(() -> onTimeout(brokerId));
     pool.send(
         address,
         request,
@@ -49,6 +51,14 @@ final class ControllerLocator {
           }
           handler.onResponse(response);
         });
+  }
+
+  /** A broker can answer pings while the loop of its controller replica is stalled. */
+  private void onTimeout(int brokerId) {
+    int memberCount = ClusterMetadata.listMembers(getControllerShard()).size();
+    for (int count = 0; count < memberCount && targetId == brokerId; count++) {
+      chooseNextTarget(0);
+    }
   }
 
   private void requestRelay(int leaderId, String followerAddress) {

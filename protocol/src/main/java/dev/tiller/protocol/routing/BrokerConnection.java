@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * broker. It does not reconnect. Owned by one loop; callers bound their unanswered requests.
  */
 final class BrokerConnection implements ConnectionHandler, ResponseReader.Listener {
-  /** A large request delays the answer to a ping behind it. This is the slowest link allowed. */
+  /** The wait for a large request that the broker, short of memory, has not begun to read. */
   private static final int MIN_BYTES_PER_MS = 1024;
 
   private static final RequestBody PING =
@@ -45,6 +45,7 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
 
   private final EventLoop loop;
   private final String address;
+  private final IdentityCheck identityCheck;
   private final Handshake handshake;
   private final RouterSettings settings;
   private final DormantConnections dormantConnections;
@@ -75,11 +76,13 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
       Network network,
       String address,
       int relayTargetId,
+      IdentityCheck identityCheck,
       Handshake handshake,
       RouterSettings settings,
       DormantConnections dormantConnections) {
     this.loop = loop;
     this.address = address;
+    this.identityCheck = identityCheck;
     this.handshake = handshake;
     this.settings = settings;
     this.dormantConnections = dormantConnections;
@@ -96,6 +99,14 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
 
   boolean isEstablished() {
     return established && closeCause == null;
+  }
+
+  /** Closes the connection if its address has since turned out to belong to another broker. */
+  void closeIfMisrouted() {
+    Failure mismatch = identityCheck.findMismatch();
+    if (mismatch != null) {
+      close(mismatch);
+    }
   }
 
   /** Returns whether a member of the cluster ever accepted the connection. */
@@ -174,6 +185,11 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
   }
 
   @Override
+  public void onPartialFrame() {
+    receivedSinceCheck = true;
+  }
+
+  @Override
   public void onResponse(long requestId, Response response) {
     PendingRequest pending = pendingRequests.remove(requestId);
     if (pending != null) {
@@ -212,6 +228,11 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
     Hello hello = handshake.createHello();
     if (ProtocolVersion.isOtherCluster(hello, clusterId)) {
       close(Failures.createOtherCluster(clusterId, hello.getClusterId()));
+      return;
+    }
+    identityCheck.recordAdvertisedAddress(status.getAdvertisedAddress());
+    closeIfMisrouted();
+    if (closeCause != null) {
       return;
     }
     established = true;

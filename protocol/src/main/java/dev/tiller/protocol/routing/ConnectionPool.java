@@ -6,6 +6,7 @@ import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Ping;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.transport.BatchedTimers;
@@ -13,6 +14,7 @@ import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.Network;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,7 @@ public final class ConnectionPool {
   private final Map<String, Destination> destinations = new HashMap<>();
   private final BatchedTimers timeoutTimers;
   private final DormantConnections dormantConnections;
+  private Predicate<String> isAdvertised = address -> false;
   private boolean closed;
 
   /** Creates a pool whose connections start with the frame from {@code handshake}. */
@@ -50,6 +53,14 @@ public final class ConnectionPool {
     this.group = group;
     timeoutTimers = new BatchedTimers(loop);
     dormantConnections = new DormantConnections(loop);
+  }
+
+  /**
+   * Sets the test for whether a known broker advertises an address. A connection for such an
+   * address is closed if it reaches another broker. Call it before the first request.
+   */
+  public void setAdvertisedAddressTest(Predicate<String> test) {
+    isAdvertised = test;
   }
 
   /**
@@ -82,14 +93,18 @@ public final class ConnectionPool {
   }
 
   /**
-   * Starts to connect to an unreachable broker through a connected one. If that succeeds, {@code
-   * address} becomes reachable. The pool returns to a direct connection as soon as it has one.
+   * Starts to connect to an unreachable broker through another one, or first to that one. If a
+   * relay succeeds, {@code address} becomes reachable. The pool returns to a direct connection as
+   * soon as it has one.
    */
   public void requestRelay(int brokerId, String address, String relayAddress) {
     // If relayAddress is itself relayed, this is the address of its relay.
     String connectedAddress = findConnectedAddress(relayAddress);
     if (connectedAddress != null) {
       connectThroughRelay(brokerId, address, connectedAddress);
+    } else if (isUnreachable(address)) {
+      // The grid carried the relay's earlier answers. The caller's retry finds this connection.
+      send(relayAddress, Request.newBuilder().setPing(Ping.getDefaultInstance()), response -> {});
     }
   }
 
@@ -127,10 +142,21 @@ public final class ConnectionPool {
     return findConnectedAddress(address) != null;
   }
 
-  /** Connects to {@code address}, which relays to {@code relayTargetId} unless that is 0. */
-  BrokerConnection openConnection(String address, int relayTargetId) {
+  /**
+   * Connects to {@code address}, which relays to {@code relayTargetId} unless that is 0.
+   *
+   * @param targetAddress the address of the broker that is to receive the requests
+   */
+  BrokerConnection openConnection(String address, int relayTargetId, String targetAddress) {
     return new BrokerConnection(
-        loop, network, address, relayTargetId, handshake, settings, dormantConnections);
+        loop,
+        network,
+        address,
+        relayTargetId,
+        new IdentityCheck(targetAddress, isAdvertised),
+        handshake,
+        settings,
+        dormantConnections);
   }
 
   @Nullable String findConnectedAddress(String address) {

@@ -115,6 +115,13 @@ public final class HedgedConnection implements Connection {
     }
 
     @Override
+    public void onPartialFrame() {
+      if (answered) {
+        handler.onPartialFrame();
+      }
+    }
+
+    @Override
     public void onOversizedFrame(long frameBytes, int maxBytes) {
       if (answered || tryBecomeOnlyAttempt()) {
         handler.onOversizedFrame(frameBytes, maxBytes);

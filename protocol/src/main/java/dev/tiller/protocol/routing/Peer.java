@@ -31,7 +31,7 @@ final class Peer implements Destination {
     this.address = address;
     backoff =
         new ReconnectBackoff(pool.getLoop(), settings.maxRetryDelayMs(), MAX_RECONNECT_DELAY_MS);
-    direct = pool.openConnection(address, NO_RELAY_TARGET);
+    direct = pool.openConnection(address, NO_RELAY_TARGET, address);
   }
 
   @Override
@@ -57,6 +57,8 @@ final class Peer implements Destination {
 
   /** Returns the connection for the next request, or null. Reconnects if that is due. */
   private @Nullable BrokerConnection selectConnection() {
+    // The connection may have been opened for a seed address, before the brokers were known.
+    direct.closeIfMisrouted();
     if (direct.isEstablished()) {
       closeRelayed("replaced by a direct connection");
       return direct;
@@ -96,7 +98,7 @@ final class Peer implements Destination {
     // Another broker has probably heard from this one, so the backoff does not apply.
     reconnectIfDue(settings.maxRetryDelayMs());
     closeRelayed("replaced by another relay");
-    relayed = pool.openConnection(relayAddress, brokerId);
+    relayed = pool.openConnection(relayAddress, brokerId, address);
     relayOpenedAtMs = nowMs;
   }
 
@@ -137,7 +139,7 @@ final class Peer implements Destination {
       previousFailure = null;
       closeRelayed("replaced by a direct connection");
     }
-    direct = pool.openConnection(address, NO_RELAY_TARGET);
+    direct = pool.openConnection(address, NO_RELAY_TARGET, address);
     reconnectDelayMs = DELAY_NOT_DRAWN;
   }
 }

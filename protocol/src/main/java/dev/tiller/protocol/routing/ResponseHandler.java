@@ -11,6 +11,11 @@ import java.util.List;
  * UNAVAILABLE} if the request was never written.
  */
 public interface ResponseHandler {
+  /** Learns that the caller has given up on an unanswered attempt. */
+  interface TimeoutListener {
+    void onAttemptTimedOut();
+  }
+
   /** Receives the final response. */
   void onResponse(Response response);
 
@@ -22,6 +27,12 @@ public interface ResponseHandler {
   default boolean tryWaitWithoutPings(int idlePingCount) {
     return false;
   }
+
+  /**
+   * Called with each attempt. A handler with a timeout calls {@code listener} if the timeout finds
+   * the attempt unanswered, so that later requests go to another broker.
+   */
+  default void setTimeoutListener(TimeoutListener listener) {}
 
   default void onDeliveries(SubscriptionStatus status, List<GrantView> grants) {}
 }

@@ -46,6 +46,7 @@ public final class RetryingRequest implements ResponseHandler {
   private final EventLoop.Timer timeoutTimer;
   private @Nullable Failure lastFailure;
   private @Nullable Ticket ticket;
+  private @Nullable TimeoutListener timeoutListener;
   private int failureCount;
   private boolean inFlight;
   private boolean outcomeUnknown;
@@ -103,6 +104,11 @@ public final class RetryingRequest implements ResponseHandler {
     }
   }
 
+  @Override
+  public void setTimeoutListener(TimeoutListener listener) {
+    timeoutListener = listener;
+  }
+
   private void makeAttempt() {
     if (!finished && (lastFailure == null || pool.getLoop().getMonotonicMs() <= lastAttemptMs)) {
       inFlight = true;
@@ -111,6 +117,9 @@ public final class RetryingRequest implements ResponseHandler {
   }
 
   private void onTimeout() {
+    if (inFlight && timeoutListener != null) {
+      timeoutListener.onAttemptTimedOut();
+    }
     abandonRequest("no result within " + timeoutMs + " ms");
   }
 

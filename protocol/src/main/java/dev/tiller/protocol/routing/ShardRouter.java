@@ -59,6 +59,7 @@ public final class ShardRouter {
     this.loop = pool.getLoop();
     brokers = new BrokerChooser(pool, table, seedAddresses);
     grid = new ForwardingGrid(pool, table);
+    pool.setAdvertisedAddressTest(table.getAddresses()::containsValue);
   }
 
   /** Returns the table. A caller that misses a shard calls {@link #refreshRouting} and retries. */
@@ -127,6 +128,7 @@ public final class ShardRouter {
       pool.send(address, shard.getShardId(), body, null);
     } else {
       ShardAttempt attempt = new ShardAttempt(shard, address, body.getType(), handler);
+      handler.setTimeoutListener(attempt);
       grid.sendRequest(shard.getTargetId(), address, shard.getShardId(), body, attempt);
     }
     return address;
@@ -162,6 +164,7 @@ public final class ShardRouter {
   /** Makes one attempt of a request that any broker answers. */
   public void sendToAnyBroker(Request.Builder request, ResponseHandler handler) {
     int failureCount = brokers.getFailureCount();
+    handler.setTimeoutListener(() -> brokers.onRequestFailed(failureCount));
     pool.send(
         brokers.chooseForRequest(),
         request,
@@ -214,12 +217,11 @@ public final class ShardRouter {
           refreshRoutingFrom(address, Set.of());
         }
       }
-      case UNAVAILABLE, OUTCOME_UNKNOWN -> {
+      default -> {
         if (pool.isUnreachable(address) || grid.isSuspected(shard.getTargetId())) {
           chooseNextReplica(shard);
         }
       }
-      default -> {}
     }
   }
 
@@ -286,7 +288,7 @@ public final class ShardRouter {
   }
 
   /** Learns from the responses to one request, and passes them on. */
-  private final class ShardAttempt implements ResponseHandler {
+  private final class ShardAttempt implements ResponseHandler, ResponseHandler.TimeoutListener {
     private final ShardLocation shard;
     private final int brokerId;
     private final String address;
@@ -313,6 +315,14 @@ public final class ShardRouter {
         updateTarget(shard, address, response);
       }
       handler.onResponse(response);
+    }
+
+    /** A broker can answer pings while the shard's loop is stalled and another replica leads. */
+    @Override
+    public void onAttemptTimedOut() {
+      if (shard.getTargetId() == brokerId) {
+        chooseNextReplica(shard);
+      }
     }
 
     @Override

@@ -163,6 +163,9 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
               close();
             }
           }
+          if (decoder.getPartialFrameLength() > 0) {
+            handler.onPartialFrame();
+          }
           if (inputLimiter != null) {
             inputLimiter.onReadFinished();
           }

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.util.List;
 import java.util.Random;
@@ -67,6 +68,17 @@ class NettyTransportTest {
       assertThat(server.events.take()).isEqualTo(frame.toByteString());
     }
     assertThat(transport.getCounters().receivedFrames().sum()).isEqualTo(frames.size());
+  }
+
+  @Test
+  void reportsTheBytesOfAnIncompleteFrame() throws IOException, InterruptedException {
+    transport.listen(address, transport.getLoops(), connection -> server);
+
+    try (SocketChannel channel = SocketChannel.open(Addresses.resolve(address))) {
+      channel.write(ByteBuffer.wrap(new byte[] {0, 0, 0, 2, 7}));
+      server.partialFrames.acquire();
+      assertThat(server.events).isEmpty();
+    }
   }
 
   @Test
@@ -247,6 +259,12 @@ class NettyTransportTest {
 
   private static final class RecordingHandler implements ConnectionHandler {
     private final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+    private final Semaphore partialFrames = new Semaphore(0);
+
+    @Override
+    public void onPartialFrame() {
+      partialFrames.release();
+    }
 
     @Override
     public void onFrame(SharedBuffer frame) {
