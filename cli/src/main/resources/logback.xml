@@ -18,6 +18,8 @@
   <!-- Suppresses the notice that one of the two appenders is unused. -->
   <statusListener class="ch.qos.logback.core.status.NopStatusListener"/>
   <logger name="io.netty" level="WARN"/>
+  <!-- The audit log does not depend on TILLER_LOG_LEVEL. -->
+  <logger name="dev.tiller.shard.AuditLog" level="INFO"/>
   <root level="${TILLER_LOG_LEVEL:-INFO}">
     <appender-ref ref="${TILLER_LOG_FORMAT:-text}"/>
   </root>

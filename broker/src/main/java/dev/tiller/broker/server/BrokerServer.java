@@ -16,6 +16,7 @@ import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,6 +74,9 @@ public final class BrokerServer implements AutoCloseable {
       directory.close();
       throw exception;
     }
+    LoopWatchdog.watchLoops(
+        Stream.concat(transport.getLoops().stream(), controlTransport.getLoops().stream()).toList(),
+        this::onFatalError);
   }
 
   public AvailabilityProbes getProbes() {

@@ -1,5 +1,6 @@
 package dev.tiller.cli.broker;
 
+import ch.qos.logback.classic.LoggerContext;
 import dev.tiller.broker.BrokerSettings;
 import dev.tiller.broker.config.SettingOverrides;
 import dev.tiller.broker.server.BrokerServer;
@@ -40,6 +41,7 @@ import picocli.CommandLine.Spec;
     })
 final class RunCommand implements Callable<Integer> {
   private static final int FATAL_ERROR_EXIT_CODE = 70;
+  private static final String AUDIT_OVERFLOW_FILE = "audit-overflow.log";
 
   @Spec CommandSpec spec;
 
@@ -104,6 +106,18 @@ final class RunCommand implements Callable<Integer> {
   public Integer call() {
     RunConfiguration configuration = RunConfiguration.parse(collectValues());
     Logger log = LoggerFactory.getLogger(RunCommand.class);
+    LoggerContext logging = (LoggerContext) LoggerFactory.getILoggerFactory();
+    BackgroundAppender.wrapAppenders(
+        logging, configuration.broker().dataDirectory().resolve(AUDIT_OVERFLOW_FILE));
+    try {
+      runBroker(configuration, log, () -> BackgroundAppender.flushAppenders(logging));
+    } finally {
+      BackgroundAppender.flushAppenders(logging);
+    }
+    return 0;
+  }
+
+  private static void runBroker(RunConfiguration configuration, Logger log, Runnable flushLog) {
     // It overlaps with recovery, and logs its own outcome.
     LeaderWarmup.startWarmup();
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -111,7 +125,13 @@ final class RunCommand implements Callable<Integer> {
         new BrokerServer(
             configuration.broker(),
             registry,
-            error -> Runtime.getRuntime().halt(FATAL_ERROR_EXIT_CODE));
+            error -> {
+              try {
+                flushLog.run();
+              } finally {
+                Runtime.getRuntime().halt(FATAL_ERROR_EXIT_CODE);
+              }
+            });
     Gateway gateway =
         new Gateway(
             configuration.gateway(),
@@ -127,6 +147,7 @@ final class RunCommand implements Callable<Integer> {
           server.handOverLeadership();
           gateway.close();
           server.close();
+          flushLog.run();
         };
     Runtime.getRuntime().addShutdownHook(new Thread(shutDown, "shutdown"));
     log.info(
@@ -134,7 +155,6 @@ final class RunCommand implements Callable<Integer> {
         configuration.broker().identity().listenAddress(),
         configuration.gateway().listenAddress());
     server.awaitRemoval();
-    return 0;
   }
 
   /** Returns the names of the options and settings that a file or the environment can set. */

@@ -1,0 +1,135 @@
+package dev.tiller.cli.broker;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.spi.LoggingEvent;
+import ch.qos.logback.core.FileAppender;
+import ch.qos.logback.core.OutputStreamAppender;
+import ch.qos.logback.core.UnsynchronizedAppenderBase;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tiller.shard.AuditLog;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Writes a broker's log on a thread of its own, so that a blocked output stops no event loop. An
+ * audit line must precede its change, so one that the output does not take in time is appended to a
+ * file. Other lines are queued, and beyond a limit dropped and counted. Thread-safe.
+ */
+final class BackgroundAppender extends UnsynchronizedAppenderBase<ILoggingEvent> {
+  static final int MAX_QUEUED_LINES = 1000;
+
+  private static final Duration AUDIT_TIMEOUT = Duration.ofMillis(100);
+  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(2);
+
+  private final Logger root;
+  private final OutputStreamAppender<ILoggingEvent> output;
+  private final Path auditFile;
+  private final FileAppender<ILoggingEvent> auditFileAppender = new FileAppender<>();
+  private final Executor writer =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("log", true));
+  private final Semaphore queueSlots = new Semaphore(MAX_QUEUED_LINES);
+  private final AtomicLong droppedCount = new AtomicLong();
+
+  /** An audit line has timed out, and the output has not taken it since. */
+  private volatile CountDownLatch overdueWrite = new CountDownLatch(0);
+
+  private BackgroundAppender(
+      Logger root, OutputStreamAppender<ILoggingEvent> output, Path auditFile) {
+    this.root = root;
+    this.output = output;
+    this.auditFile = auditFile;
+  }
+
+  /** Moves each stream appender of the root logger behind an instance. */
+  static void wrapAppenders(LoggerContext context, Path auditFile) {
+    Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
+    root.iteratorForAppenders()
+        .forEachRemaining(
+            appender -> {
+              if (appender instanceof OutputStreamAppender<ILoggingEvent> output) {
+                BackgroundAppender wrapper = new BackgroundAppender(root, output, auditFile);
+                wrapper.setContext(context);
+                wrapper.start();
+                root.addAppender(wrapper);
+                root.detachAppender(output);
+              }
+            });
+  }
+
+  /** Waits for the queued lines, unless the output is blocked. Call it before the process ends. */
+  static void flushAppenders(LoggerContext context) {
+    context
+        .getLogger(Logger.ROOT_LOGGER_NAME)
+        .iteratorForAppenders()
+        .forEachRemaining(
+            appender -> {
+              if (appender instanceof BackgroundAppender wrapper) {
+                CompletableFuture.runAsync(() -> {}, wrapper.writer)
+                    .completeOnTimeout(null, FLUSH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+              }
+            });
+  }
+
+  @Override
+  protected void append(ILoggingEvent event) {
+    event.prepareForDeferredProcessing();
+    CountDownLatch written = new CountDownLatch(1);
+    boolean queued = queueSlots.tryAcquire();
+    if (queued) {
+      writer.execute(() -> writeEvent(event, written));
+    } else {
+      droppedCount.incrementAndGet();
+    }
+    if (event.getLoggerName().equals(AuditLog.class.getName())
+        && !(queued && awaitWrite(written))) {
+      appendToAuditFile(event);
+    }
+  }
+
+  /** Waits only once for a blocked output. */
+  private boolean awaitWrite(CountDownLatch written) {
+    if (overdueWrite.getCount() > 0) {
+      return false;
+    }
+    if (!Uninterruptibles.awaitUninterruptibly(written, AUDIT_TIMEOUT)) {
+      overdueWrite = written;
+    }
+    return written.getCount() == 0;
+  }
+
+  private void writeEvent(ILoggingEvent event, CountDownLatch written) {
+    output.doAppend(event);
+    written.countDown();
+    queueSlots.release();
+    long count = droppedCount.getAndSet(0);
+    if (count > 0) {
+      String message =
+          "The log's output was blocked and lacks %d lines; the audit lines among them are in %s"
+              .formatted(count, auditFile);
+      output.doAppend(new LoggingEvent(Logger.FQCN, root, Level.WARN, message, null, null));
+    }
+  }
+
+  /** Creates the file with its first line. */
+  private synchronized void appendToAuditFile(ILoggingEvent event) {
+    if (!auditFileAppender.isStarted()) {
+      auditFileAppender.setContext(getContext());
+      auditFileAppender.setFile(auditFile.toString());
+      auditFileAppender.setEncoder(output.getEncoder());
+      auditFileAppender.start();
+    }
+    auditFileAppender.doAppend(event);
+  }
+}

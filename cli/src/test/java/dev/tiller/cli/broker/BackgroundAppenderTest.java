@@ -1,0 +1,84 @@
+package dev.tiller.cli.broker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
+import ch.qos.logback.classic.joran.JoranConfigurator;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.util.LogbackMDCAdapter;
+import ch.qos.logback.core.OutputStreamAppender;
+import ch.qos.logback.core.joran.spi.JoranException;
+import dev.tiller.shard.AuditLog;
+import java.io.ByteArrayOutputStream;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Uses the configuration of the distribution, at the level WARN. */
+@Timeout(60)
+class BackgroundAppenderTest {
+  private final LoggerContext context = new LoggerContext();
+  private final Logger log = context.getLogger("test");
+  private final Logger audit = context.getLogger(AuditLog.class);
+  private final CompletableFuture<Void> readerResumed = new CompletableFuture<>();
+  private final ByteArrayOutputStream output =
+      new ByteArrayOutputStream() {
+        @Override
+        public void flush() {
+          readerResumed.join();
+        }
+      };
+  private Path auditFile;
+
+  @BeforeEach
+  void configureLogging(@TempDir Path directory) throws JoranException {
+    context.setMDCAdapter(new LogbackMDCAdapter());
+    context.putProperty("TILLER_LOG_LEVEL", "WARN");
+    JoranConfigurator configurator = new JoranConfigurator();
+    configurator.setContext(context);
+    configurator.doConfigure(getClass().getResource("/logback.xml"));
+    Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
+    OutputStreamAppender<ILoggingEvent> appender = new OutputStreamAppender<>();
+    appender.setContext(context);
+    appender.setEncoder(
+        ((OutputStreamAppender<ILoggingEvent>) root.iteratorForAppenders().next()).getEncoder());
+    appender.setOutputStream(output);
+    appender.start();
+    root.iteratorForAppenders().forEachRemaining(root::detachAppender);
+    root.addAppender(appender);
+    auditFile = directory.resolve("audit.log");
+    BackgroundAppender.wrapAppenders(context, auditFile);
+  }
+
+  @Test
+  void writesAuditLinesAtAnyLevel() {
+    readerResumed.complete(null);
+
+    log.info("ordinary line");
+    audit.info("audit line");
+
+    await().until(() -> output.toString(UTF_8).contains("audit line"));
+    assertThat(output.toString(UTF_8)).doesNotContain("ordinary line");
+  }
+
+  @Test
+  void blockedOutputStopsNoCallerAndLosesNoAuditLine() {
+    audit.info("first change");
+    assertThat(auditFile).content().contains("first change");
+
+    for (int count = 0; count < BackgroundAppender.MAX_QUEUED_LINES; count++) {
+      log.warn("ordinary line");
+    }
+    audit.info("second change");
+    assertThat(auditFile).content().contains("second change");
+
+    readerResumed.complete(null);
+    await().until(() -> output.toString(UTF_8).contains("lacks 2 lines"));
+  }
+}
