@@ -20,11 +20,12 @@ final class BackPressure {
    * refused. One checkpoint's buffers count as 0.
    */
   double getPressure() {
-    double checkpointPressure =
-        2.0
-            * (memory.getWriteBufferBytes() - limits.bufferBytes())
-            / (limits.maxBufferBytes() - limits.bufferBytes());
-    return Math.max(wal.getPendingFraction(), checkpointPressure);
+    return Math.max(wal.getPendingFraction(), getCheckpointPressure());
+  }
+
+  /** Returns whether sends are refused until a checkpoint completes. */
+  boolean isCheckpointOverdue() {
+    return getCheckpointPressure() >= 1;
   }
 
   /** Returns whether leaders should refuse sends. */
@@ -50,5 +51,11 @@ final class BackPressure {
     long unflushedBytes = wal.getAppendPosition() - wal.getDurablePosition();
     long excessBytes = memory.getTotalBytes() - limits.maxBufferBytes();
     return Math.max(unflushedBytes, excessBytes) > limits.maxBufferBytes() / 2;
+  }
+
+  private double getCheckpointPressure() {
+    return 2.0
+        * (memory.getWriteBufferBytes() - limits.bufferBytes())
+        / (limits.maxBufferBytes() - limits.bufferBytes());
   }
 }

@@ -34,6 +34,7 @@ final class CheckpointScheduler {
   /** The durable position at each tick of the retention time, oldest first. */
   private final LongArrayFIFOQueue recentPositions = new LongArrayFIFOQueue();
 
+  private volatile long stallMs;
   private long tickCount;
   private long startTick;
   private long startPosition;
@@ -69,8 +70,19 @@ final class CheckpointScheduler {
         : host.disk.scaleToCapacity(host.settings.disk().maxRetainedWalBytes());
   }
 
+  /**
+   * Returns for how long sends have been refused for the running checkpoint, unless the disk is
+   * full. Callable from any thread.
+   */
+  long getStallMs() {
+    return stallMs;
+  }
+
   private void onTick() {
     tickCount++;
+    boolean isStalled =
+        isRunning.get() && host.backPressure.isCheckpointOverdue() && !host.disk.isFull();
+    stallMs = isStalled ? stallMs + host.settings.tickMs() : 0;
     eventLoop.schedule(host.settings.tickMs(), this::onTick);
     long durablePosition = wal.getDurablePosition();
     boolean needsSpace = host.disk.isFull() && tickCount % RECLAIM_INTERVAL_TICKS == 0;
@@ -145,6 +157,7 @@ final class CheckpointScheduler {
   private void onCheckpointDurable() {
     releasablePosition = Math.max(releasablePosition, neededPosition);
     host.metrics.checkpoints.increment();
+    stallMs = 0;
     isRunning.set(false);
     releaseWal();
     checkBufferSize();

@@ -28,6 +28,9 @@ final class ReplicaLoop {
   private record PendingWrite(
       long position, Replica replica, long writeSequence, long tick, long startMs) {}
 
+  /** The interval at which a loop transfers its leaderships while the checkpoint is stalled. */
+  private static final int STALL_TRANSFER_INTERVAL_MS = 5000;
+
   final HostContext host;
   final EventLoop eventLoop;
   final RandomGenerator random;
@@ -47,6 +50,7 @@ final class ReplicaLoop {
   private boolean isFlushScheduled;
   private int brokerId;
   private long tickCount;
+  private long stallIntervalCount;
   private volatile long unreplicatedPosition = EntryPositions.NO_POSITION;
   private volatile boolean isReady;
   private volatile boolean hasAbsentPeer = true;
@@ -102,9 +106,12 @@ final class ReplicaLoop {
     return unappliedBytes;
   }
 
-  /** Returns the age of the oldest unflushed write at the last tick. Callable from any thread. */
+  /**
+   * Returns the age of the oldest unflushed write at the last tick, or that of a checkpoint's
+   * stall. Callable from any thread.
+   */
   long getFlushDelayMs() {
-    return flushDelayMs;
+    return Math.max(flushDelayMs, host.checkpoints.getStallMs());
   }
 
   /**
@@ -191,7 +198,10 @@ final class ReplicaLoop {
     drainLimits.onTick();
     eventLoop.schedule(host.settings.tickMs(), this::onTick);
     reportFlushes();
-    if (starvation.recordTick(eventLoop.getMonotonicMs())) {
+    long previousIntervalCount = stallIntervalCount;
+    stallIntervalCount = host.checkpoints.getStallMs() / STALL_TRANSFER_INTERVAL_MS;
+    if (starvation.recordTick(eventLoop.getMonotonicMs())
+        || stallIntervalCount > previousIntervalCount) {
       shards.listReplicas().forEach(Replica::transferLeadershipToAnyVoter);
     }
     shards.listShards().forEach(LocalShard::onTick);

@@ -12,6 +12,9 @@ public final class AvailabilityProbes {
   private static final Optional<String> NOT_JOINED =
       Optional.of("the broker has not joined a cluster");
 
+  /** Far above the delay of a disk that is merely saturated. */
+  private static final int MAX_FLUSH_DELAY_MS = 20_000;
+
   private final AgentContext context;
   private final LocalView localView;
   private final HeartbeatSender heartbeats;
@@ -27,8 +30,8 @@ public final class AvailabilityProbes {
   }
 
   /**
-   * Passes while the broker is in contact with any working shard. It forwards requests to every
-   * shard, so the state of its own replicas does not matter beyond that.
+   * Passes while the broker is in contact with any working shard and its disk is not hung. It
+   * forwards requests to every shard, so the state of its own replicas does not matter beyond that.
    */
   public CompletableFuture<Optional<String>> checkCanServe() {
     CompletableFuture<Optional<String>> result = new CompletableFuture<>();
@@ -63,6 +66,11 @@ public final class AvailabilityProbes {
     }
     if (heartbeats.isStopping()) {
       return Optional.of("the broker is stopping");
+    }
+    long flushDelayMs = context.environment().replicas().getFlushDelayMs();
+    if (flushDelayMs > MAX_FLUSH_DELAY_MS) {
+      return Optional.of(
+          "a write to the broker's disk has been pending for " + flushDelayMs + " ms");
     }
     return hasReplicaWithLeader || heartbeats.wasLastHeartbeatAnswered()
         ? Optional.empty()

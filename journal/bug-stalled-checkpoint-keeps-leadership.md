@@ -1,0 +1,18 @@
+# A leader whose checkpoint hung kept its shards
+
+**Found by** the `leads` tester, a model.
+
+**Symptom.** Writes of table files blocked on one of three brokers, while its log worked. After about 200 MB it refused every send with
+`OVERLOADED`, stayed the leader, was healthy, and passed `/readyz`.
+
+**Cause.** Every detector of a bad disk watched the write-ahead log. Refusing sends kept the buffers below the level at which the log stalls too.
+
+**Fix.** `CheckpointScheduler` measures for how long sends have been refused for the running checkpoint. Every 5 s of that, the loops transfer their
+leaderships, without the controller. It also counts as flush delay, so the controller marks the broker as slow and gives it no leadership back.
+`/readyz` fails above 20 s of flush delay. A full disk does not count, since consumers must reach the brokers to free it.
+
+The checkpoint's age alone was not used: a long checkpoint is normal while sends are accepted.
+
+**Cost.** If every broker is that far behind, leaderships move every 5 s without a gain.
+
+**Test.** `StalledCheckpointTest`
