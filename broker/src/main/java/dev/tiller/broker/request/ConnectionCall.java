@@ -117,6 +117,10 @@ final class ConnectionCall implements Call {
     }
   }
 
+  RequestConnection getConnection() {
+    return connection;
+  }
+
   /** Returns the loop that owns the call. */
   BrokerLoop getLoop() {
     return handlingLoop;

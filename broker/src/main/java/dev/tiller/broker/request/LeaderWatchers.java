@@ -4,10 +4,8 @@ import dev.tiller.protocol.Responses;
 import dev.tiller.shard.Call;
 import dev.tiller.transport.EventLoop;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.IntUnaryOperator;
 
 /** Answers each {@code WatchLeader} of one loop's connections when its leader is lost. */
@@ -18,14 +16,16 @@ final class LeaderWatchers {
 
   private final EventLoop loop;
   private final IntUnaryOperator leaderByShard;
-  private final Map<Leadership, Set<Call>> callsByLeadership = new LinkedHashMap<>();
+  private final Map<Leadership, Map<RequestConnection, Call>> callsByLeadership =
+      new LinkedHashMap<>();
 
   LeaderWatchers(EventLoop loop, IntUnaryOperator leaderByShard) {
     this.loop = loop;
     this.leaderByShard = leaderByShard;
   }
 
-  void addCall(Call call) {
+  /** A connection has one call per leadership: a repeated one answers its predecessor. */
+  void addCall(ConnectionCall call) {
     Leadership leadership =
         new Leadership(call.getShardId(), call.getRequest().getWatchLeader().getLeaderId());
     if (leadership.leaderId() == 0 || hasEnded(leadership)) {
@@ -35,13 +35,16 @@ final class LeaderWatchers {
     if (callsByLeadership.isEmpty()) {
       loop.schedule(POLL_INTERVAL_MS, this::pollLeaders);
     }
-    Set<Call> calls =
-        callsByLeadership.computeIfAbsent(leadership, unused -> new LinkedHashSet<>());
-    calls.add(call);
+    Map<RequestConnection, Call> calls =
+        callsByLeadership.computeIfAbsent(leadership, unused -> new LinkedHashMap<>());
+    Call replaced = calls.put(call.getConnection(), call);
+    if (replaced != null) {
+      replaced.respond(Responses.EMPTY);
+    }
     call.releaseRequest();
     call.setDisconnectHandler(
         () -> {
-          calls.remove(call);
+          calls.remove(call.getConnection());
           call.respond(Responses.EMPTY);
         });
   }
@@ -50,11 +53,11 @@ final class LeaderWatchers {
     callsByLeadership.forEach(
         (leadership, calls) -> {
           if (hasEnded(leadership)) {
-            List.copyOf(calls).forEach(call -> call.respond(Responses.EMPTY));
+            List.copyOf(calls.values()).forEach(call -> call.respond(Responses.EMPTY));
             calls.clear();
           }
         });
-    callsByLeadership.values().removeIf(Set::isEmpty);
+    callsByLeadership.values().removeIf(Map::isEmpty);
     if (!callsByLeadership.isEmpty()) {
       loop.schedule(POLL_INTERVAL_MS, this::pollLeaders);
     }

@@ -9,6 +9,7 @@ import dev.tiller.protocol.FrameBatcher;
 import dev.tiller.protocol.packed.RequestReader;
 import dev.tiller.protocol.packed.SendView;
 import dev.tiller.protocol.packed.SubscriptionStatus;
+import dev.tiller.protocol.wire.ConnectionStatus;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
@@ -82,9 +83,17 @@ final class RequestConnection implements FrameReceiver {
   public void onClosed() {
     closed = true;
     backPressured = true;
+    dispatcher.getRevocationMonitor(loop).removeConnection(this);
     for (BrokerLoop handlingLoop : dispatcher.getLoops()) {
       loop.runOn(handlingLoop, () -> notifyDisconnectListeners(handlingLoop));
     }
+  }
+
+  void closeAsRevoked() {
+    batcher.flush();
+    connection.send(
+        ConnectionStatus.newBuilder().setConnectionFailure(Failures.TOKEN_REVOKED).build());
+    connection.close();
   }
 
   BrokerLoop getLoop() {
@@ -120,7 +129,8 @@ final class RequestConnection implements FrameReceiver {
   }
 
   void sendDeliveries(long requestId, SubscriptionStatus status, SharedBuffer grants) {
-    if (requestId != 0 && !closed) {
+    // The shard has checked the token for each grant, but not for a report of its backlog.
+    if (requestId != 0 && !closed && (grants.getLength() > 0 || !principal.isRevoked())) {
       batcher.addDeliveries(requestId, status, grants);
     }
   }

@@ -3,6 +3,7 @@ package dev.tiller.broker.request;
 import dev.tiller.broker.BrokerSettings;
 import dev.tiller.broker.connection.ClientResources;
 import dev.tiller.broker.connection.FrameReceiver;
+import dev.tiller.broker.security.BuiltInPrincipal;
 import dev.tiller.protocol.FrameSpacing;
 import dev.tiller.protocol.Responses;
 import dev.tiller.protocol.packed.CommitView;
@@ -30,6 +31,7 @@ public final class RequestDispatcher {
   private final List<EventLoop> eventLoops;
   private final List<BrokerLoop> loops;
   private final List<LeaderWatchers> watchersByLoop;
+  private final List<RevocationMonitor> revocationMonitorsByLoop;
   private final BrokerLoop controlLoop;
   private final ReplicaHost host;
   private final Consumer<Call> brokerCallHandler;
@@ -67,6 +69,7 @@ public final class RequestDispatcher {
             .toList();
     watchersByLoop =
         eventLoops.stream().map(loop -> new LeaderWatchers(loop, host::getLeaderHint)).toList();
+    revocationMonitorsByLoop = eventLoops.stream().map(RevocationMonitor::new).toList();
     controlLoop = loops.get(eventLoops.indexOf(controlEventLoop));
     sendBudget =
         new ByteBudget(settings.maxPendingSendBytes(), meters.counter("tiller.sends.overloaded"));
@@ -77,8 +80,17 @@ public final class RequestDispatcher {
 
   /** Starts to serve an authenticated connection. Call it on the connection's loop. */
   public FrameReceiver acceptConnection(Connection connection, Principal principal) {
-    return new RequestConnection(
-        connection, getBrokerLoop(connection.getLoop()), principal, this, resources);
+    BrokerLoop loop = getBrokerLoop(connection.getLoop());
+    RequestConnection accepted =
+        new RequestConnection(connection, loop, principal, this, resources);
+    if (!(principal instanceof BuiltInPrincipal)) {
+      getRevocationMonitor(loop).addConnection(accepted);
+    }
+    return accepted;
+  }
+
+  RevocationMonitor getRevocationMonitor(BrokerLoop loop) {
+    return revocationMonitorsByLoop.get(loop.getIndex());
   }
 
   List<BrokerLoop> getLoops() {
