@@ -56,6 +56,11 @@ public abstract class ClientCommand implements Callable<Integer> {
     }
   }
 
+  /** Returns the timeout of each request and send. */
+  protected final Duration getTimeout() {
+    return connection.getTimeout();
+  }
+
   protected final boolean isJson() {
     return json;
   }

@@ -20,6 +20,10 @@ public final class ConnectionOptions extends ClientSecurityOptions {
       description = "How long to retry each request. Default: 10s.")
   private Duration timeout = Duration.ofSeconds(10);
 
+  Duration getTimeout() {
+    return timeout;
+  }
+
   /** Creates a client, which the caller closes. */
   public TillerClient createClient() {
     return configureClient(TillerClient.builder(bootstrap))

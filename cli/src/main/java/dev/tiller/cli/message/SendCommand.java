@@ -8,6 +8,7 @@ import dev.tiller.cli.common.InputFiles;
 import dev.tiller.client.Message;
 import dev.tiller.client.NamedProducer;
 import dev.tiller.client.Producer;
+import dev.tiller.client.SendReceipt;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.protocol.Limits;
@@ -115,7 +116,7 @@ public final class SendCommand extends ClientCommand {
       if (jsonLinesFile != null) {
         sendLines(client, jsonLinesFile, lookups);
       } else {
-        submitMessage(client, createMessage(), 0, lookups);
+        totals.trackSend(submitMessage(client, createMessage(), lookups), 0);
       }
     } finally {
       if (producer != null) {
@@ -189,12 +190,15 @@ public final class SendCommand extends ClientCommand {
   }
 
   private void sendLines(TillerClient client, Path file, QueueLookups lookups) throws IOException {
+    SubmissionWindow window = new SubmissionWindow(getTimeout(), System::nanoTime);
     try (MessageReader reader = openReader(file)) {
       reader.readMessages(
           message -> {
             if (totals.getFirstFailure() == null) {
               checkLimits(reader, message);
-              submitMessage(client, message, reader.getLineNumber(), lookups);
+              CompletableFuture<SendReceipt> send = submitMessage(client, message, lookups);
+              totals.trackSend(send, reader.getLineNumber());
+              window.trackSend(send, message).join();
               reportProgress(() -> totals.getCounts().formatSentence());
             }
             return totals.getFirstFailure() == null;
@@ -214,25 +218,22 @@ public final class SendCommand extends ClientCommand {
     return new MessageReader(InputFiles.openStream(file), InputFiles.describeFile(file), queue);
   }
 
-  private void submitMessage(
-      TillerClient client, Message message, int lineNumber, QueueLookups lookups) {
+  private CompletableFuture<SendReceipt> submitMessage(
+      TillerClient client, Message message, QueueLookups lookups) {
     // An open named producer stops by itself. A numbered line may be a duplicate for a deleted
     // queue.
     if (producerName == null || (producer == null && firstSequence == null)) {
       Throwable failure = lookups.awaitFailure(message.queue());
       if (failure != null) {
-        totals.trackSend(CompletableFuture.failedFuture(failure), lineNumber);
-        return;
+        return CompletableFuture.failedFuture(failure);
       }
     }
     if (producer == null) {
       producer = openProducer(client);
     }
-    totals.trackSend(
-        firstSequence != null && producer instanceof NamedProducer named
-            ? named.send(firstSequence + submittedCount, message)
-            : producer.send(message),
-        lineNumber);
-    submittedCount++;
+    long index = submittedCount++;
+    return firstSequence != null && producer instanceof NamedProducer named
+        ? named.send(firstSequence + index, message)
+        : producer.send(message);
   }
 }
