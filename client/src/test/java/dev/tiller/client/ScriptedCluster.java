@@ -118,7 +118,11 @@ final class ScriptedCluster {
 
   /** Adds a shard with the next ID, which starts at a queue. */
   void splitAtQueue(int queueId) {
-    shardIdsByStartKey.put(RouteKeys.getQueueStart(queueId), shardIdsByStartKey.size() + 1);
+    splitAtKey(RouteKeys.getQueueStart(queueId));
+  }
+
+  void splitAtKey(long routeKey) {
+    shardIdsByStartKey.put(routeKey, shardIdsByStartKey.size() + 1);
     skipBackoff();
   }
 

@@ -3,6 +3,7 @@ package dev.tiller.client.internal;
 import dev.tiller.client.Interceptor;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.producer.SendWindow;
+import dev.tiller.client.internal.subscription.BacklogHistory;
 import dev.tiller.client.internal.worker.HandlerIsolation;
 import dev.tiller.protocol.ProtocolVersion;
 import dev.tiller.protocol.routing.ClusterPin;
@@ -38,6 +39,7 @@ public final class ClientContext {
   private final LeaderWatches leaderWatches;
   private final QueueDirectory queues;
   private final Map<Integer, SendWindow> sendWindowsByShard = new HashMap<>();
+  private final BacklogHistory backlogHistory = new BacklogHistory();
   private final ResourceRegistry resources = new ResourceRegistry();
   private final HandlerIsolation handlerIsolation;
   private final BatchedTimers renewalTimers;
@@ -72,6 +74,10 @@ public final class ClientContext {
 
   public long getMonotonicMs() {
     return environment.loop().getMonotonicMs();
+  }
+
+  public BacklogHistory getBacklogHistory() {
+    return backlogHistory;
   }
 
   public BatchedTimers getRenewalTimers() {

@@ -64,6 +64,8 @@ final class ReceiveOperation implements SubscriptionListener, Resource {
   private final List<EventLoop.Timer> timers = new ArrayList<>();
   private Phase phase = Phase.COLLECTING;
   private boolean waitElapsed;
+  private boolean awaitingFirstGrant;
+  private boolean firstGrantOverdue;
   private boolean lingering;
   private long keptBytes;
   private boolean full;
@@ -215,10 +217,30 @@ final class ReceiveOperation implements SubscriptionListener, Resource {
         || grants.size() >= maxGrantCount
         || (answered && !subscriptions.isBacklogReported())) {
       stopCollecting();
+    } else if (grants.isEmpty()) {
+      awaitFirstGrant();
     } else if (!lingering) {
       lingering = true;
       startTimer(context.getTuning().receiveLingerMs(), this::stopCollecting);
     }
+  }
+
+  /**
+   * Moving credit to the shard with the backlog takes two round trips, and its grant may need a
+   * disk read. The shard reports it if others take the backlog, but not if it withholds deliveries.
+   */
+  private void awaitFirstGrant() {
+    if (firstGrantOverdue) {
+      stopCollecting();
+    } else if (!awaitingFirstGrant) {
+      awaitingFirstGrant = true;
+      startTimer(context.getSettings().requestTimeoutMs() / 2, this::onFirstGrantOverdue);
+    }
+  }
+
+  private void onFirstGrantOverdue() {
+    firstGrantOverdue = true;
+    onSubscriptionResponse();
   }
 
   private void stopCollecting() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a consumer's capacity among shards, so that credit and occupied slots together never
@@ -25,12 +26,13 @@ final class CreditAllocator {
   private static final int RECALL_TIMEOUT_MS = 80;
 
   /**
-   * The portions per turn of a shard whose backlog is older than the mean; the others get one. With
-   * equal portions, a queue's whole backlog would collect on its busiest shard.
+   * The portions per turn of a shard whose backlog is older than the mean and not much younger than
+   * the oldest; the others get one. With equal portions, a queue's whole backlog would collect on
+   * its busiest shard.
    */
   private static final int OLD_BACKLOG_PORTIONS = 4;
 
-  /** A standby's backlog is much older if it exceeds the assigned shards' by a quarter and this. */
+  /** A backlog is much older than another if it exceeds its age by a quarter and this. */
   private static final int AGE_MARGIN_MS = 250;
 
   private final int capacity;
@@ -54,6 +56,9 @@ final class CreditAllocator {
 
   /** The sum over {@link #backloggedAccounts}. */
   private long totalBacklogAgeMs;
+
+  /** The account with the oldest backlog among the recent reports. */
+  private @Nullable CreditAccount oldestAccount;
 
   /** Capacity that is neither credit nor occupied. */
   private int freeCapacity;
@@ -128,6 +133,9 @@ final class CreditAllocator {
         totalBacklogAgeMs += ageMs - account.backlogAgeMs;
       }
       account.backlogAgeMs = ageMs;
+      if (ageMs >= getOldestAgeMs()) {
+        oldestAccount = account;
+      }
       setDemand(account, (int) Math.max(0, Math.min(backlog, capacity) - account.credit));
     }
   }
@@ -180,7 +188,9 @@ final class CreditAllocator {
       int amount = Math.min(portion, account.demand);
       addCredit(account, amount);
       account.deferred |= account.standby && !isMuchOlderThanAssigned(account);
-      boolean old = account.backlogAgeMs * backloggedAccounts.size() > totalBacklogAgeMs;
+      boolean old =
+          account.backlogAgeMs * backloggedAccounts.size() > totalBacklogAgeMs
+              && !isMuchOlder(getOldestAgeMs(), account.backlogAgeMs);
       if (!old || ++account.portionCount == OLD_BACKLOG_PORTIONS) {
         account.portionCount = 0;
         accounts.remove(account);
@@ -190,11 +200,17 @@ final class CreditAllocator {
     }
   }
 
+  private long getOldestAgeMs() {
+    return oldestAccount == null || oldestAccount.demand == 0 ? 0 : oldestAccount.backlogAgeMs;
+  }
+
   private boolean isMuchOlderThanAssigned(CreditAccount account) {
     return backloggedAccounts.stream()
-        .allMatch(
-            other ->
-                other.standby || account.backlogAgeMs > other.backlogAgeMs * 5 / 4 + AGE_MARGIN_MS);
+        .allMatch(other -> other.standby || isMuchOlder(account.backlogAgeMs, other.backlogAgeMs));
+  }
+
+  static boolean isMuchOlder(long ageMs, long otherAgeMs) {
+    return ageMs > otherAgeMs * 5 / 4 + AGE_MARGIN_MS;
   }
 
   /** Places capacity that has no origin, such as the credit of a subscription that failed. */

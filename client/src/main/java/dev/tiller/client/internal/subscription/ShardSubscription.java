@@ -25,12 +25,18 @@ final class ShardSubscription implements ResponseHandler {
     CANCELLING
   }
 
+  private static final long NO_BACKLOG = -1;
+
   private final ClientContext context;
   private final SubscriptionSet owner;
   private final CreditAllocator allocator;
   private final ShardLocation shard;
   private final CreditAccount account = new CreditAccount(this::sendCreditChange);
   private List<Integer> queueIds = List.of();
+
+  /** Those of the last subscribe request, to which the responses refer. */
+  private List<Integer> subscribedQueueIds = List.of();
+
   private State state = State.IDLE;
   private @Nullable String address;
 
@@ -110,6 +116,7 @@ final class ShardSubscription implements ResponseHandler {
     }
     state = State.SUBSCRIBED;
     subscribedEndKey = shard.getEndKey();
+    subscribedQueueIds = queueIds;
     if (heldTokens == null) {
       heldTokens = owner.listHeldTokens(shard);
     }
@@ -118,7 +125,7 @@ final class ShardSubscription implements ResponseHandler {
             .createSubscribe(shard, failureCount > 0)
             .addAllQueueIds(queueIds)
             .addAllHeldTokens(heldTokens)
-            .setCredit(allocator.activateAccount(account, owner.getShardCount()));
+            .setCredit(allocator.activateAccount(account, owner.getCreditedShardCount()));
     sequence = request.getSequence();
     address =
         context.getRouter().sendToShard(shard, Request.newBuilder().setSubscribe(request), this);
@@ -161,6 +168,8 @@ final class ShardSubscription implements ResponseHandler {
     heldTokens = null;
     answered = state == State.SUBSCRIBED;
     backlogReported = status.backlog() != 0;
+    owner.recordBacklogAge(
+        shard, subscribedQueueIds, backlogReported ? status.backlogAgeMs() : NO_BACKLOG);
     if (!grants.isEmpty()) {
       allocator.onGrants(account, grants.size());
     } else if (!status.returnsCredit()) {
@@ -183,6 +192,9 @@ final class ShardSubscription implements ResponseHandler {
     allocator.onSubscriptionEnded(account);
     answered = false;
     backlogReported = false;
+    if (response.hasFailure()) {
+      owner.recordBacklogAge(shard, subscribedQueueIds, NO_BACKLOG);
+    }
     if (queueIds.isEmpty() || (state == State.CANCELLING && !response.hasFailure())) {
       subscribe();
       return;

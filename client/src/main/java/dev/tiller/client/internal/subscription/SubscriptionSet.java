@@ -16,6 +16,7 @@ import dev.tiller.protocol.wire.Subscribe;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -49,6 +50,7 @@ public final class SubscriptionSet {
   private boolean polling;
   private String proxiedHost = "";
   private int shardCount;
+  private int creditedShardCount;
   private int routingFailureCount;
   private @Nullable Failure lastFailure;
 
@@ -182,6 +184,24 @@ public final class SubscriptionSet {
 
   int getRunLength() {
     return runLength;
+  }
+
+  /** Returns among how many shards new subscriptions divide the capacity. */
+  int getCreditedShardCount() {
+    return creditedShardCount;
+  }
+
+  /** Keeps a shard's report for later receives. A negative {@code ageMs} means no backlog. */
+  void recordBacklogAge(ShardLocation shard, List<Integer> queueIds, long ageMs) {
+    if (!polling) {
+      return;
+    }
+    BacklogHistory history = context.getBacklogHistory();
+    if (ageMs < 0) {
+      history.forgetBacklog(shard.getShardId(), queueIds);
+    } else {
+      history.recordBacklog(shard.getShardId(), queueIds, context.getMonotonicMs() - ageMs);
+    }
   }
 
   public int getShardCount() {
@@ -337,10 +357,29 @@ public final class SubscriptionSet {
     List<Map.Entry<Integer, ShardSubscription>> entries =
         new ArrayList<>(subscriptionsByShardId.entrySet());
     Collections.rotate(entries, context.getRandom().nextInt());
+    creditedShardCount = polling ? moveOldestFirst(entries, queueIdsByShardId) : shardCount;
     for (Map.Entry<Integer, ShardSubscription> entry : entries) {
       entry.getValue().setQueueIds(queueIdsByShardId.getOrDefault(entry.getKey(), List.of()));
     }
     everAssigned |= shardCount > 0;
+  }
+
+  /**
+   * Moves the shards whose last known backlog is about as old as the oldest to the front, and
+   * returns their count. With equal credit, the backlog would collect on the largest shards.
+   */
+  private int moveOldestFirst(
+      List<Map.Entry<Integer, ShardSubscription>> entries,
+      Map<Integer, List<Integer>> queueIdsByShardId) {
+    long nowMs = context.getMonotonicMs();
+    Map<Integer, Long> agesMs = new HashMap<>();
+    queueIdsByShardId.forEach(
+        (shardId, queueIds) ->
+            agesMs.put(shardId, context.getBacklogHistory().getAgeMs(shardId, queueIds, nowMs)));
+    long maxAgeMs = agesMs.values().stream().max(Long::compare).orElse(0L);
+    agesMs.values().removeIf(ageMs -> CreditAllocator.isMuchOlder(maxAgeMs, ageMs));
+    entries.sort(Comparator.comparing(entry -> !agesMs.containsKey(entry.getKey())));
+    return agesMs.size();
   }
 
   /** Creates missing subscriptions. Returns null if the location of a shard is not known. */

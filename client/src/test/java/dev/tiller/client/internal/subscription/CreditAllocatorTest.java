@@ -1,6 +1,7 @@
 package dev.tiller.client.internal.subscription;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -100,6 +101,22 @@ class CreditAllocatorTest {
     }
 
     assertThat(shards.get(1).readyCount).isZero();
+  }
+
+  @Test
+  void backlogAboveTheMeanGetsNoExtraCreditBesideAMuchOlderOne() {
+    startAllocator(8, 4);
+    List<Integer> agesS = List.of(30, 15, 1, 1);
+    for (int index = 0; index < agesS.size(); index++) {
+      shards.get(index).readyCount = 1000;
+      shards.get(index).backlogAgeS = agesS.get(index);
+    }
+    advanceMs(CONVERGENCE_MS);
+
+    finishMessages(140);
+
+    assertThat(shards.get(1).readyCount).isCloseTo(shards.get(2).readyCount, within(2));
+    assertThat(1000 - shards.get(0).readyCount).isGreaterThan(75);
   }
 
   @Test

@@ -1,0 +1,35 @@
+package dev.tiller.client.internal.subscription;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Since when each shard's backlog has waited, according to its last report to a receive. A receive
+ * places its credit before any shard has answered it, so it goes by its predecessors' reports.
+ * Owned by the loop.
+ */
+public final class BacklogHistory {
+  private static final int MAX_ENTRY_COUNT = 10_000;
+
+  private record Source(int shardId, List<Integer> queueIds) {}
+
+  /** The least recently used comes first. */
+  private final Map<Source, Long> startTimesMs = new LinkedHashMap<>(16, 0.75f, true);
+
+  void recordBacklog(int shardId, List<Integer> queueIds, long startMs) {
+    startTimesMs.put(new Source(shardId, queueIds), startMs);
+    if (startTimesMs.size() > MAX_ENTRY_COUNT) {
+      startTimesMs.remove(startTimesMs.keySet().iterator().next());
+    }
+  }
+
+  void forgetBacklog(int shardId, List<Integer> queueIds) {
+    startTimesMs.remove(new Source(shardId, queueIds));
+  }
+
+  /** Returns 0 if no backlog is known. */
+  long getAgeMs(int shardId, List<Integer> queueIds, long nowMs) {
+    return nowMs - startTimesMs.getOrDefault(new Source(shardId, queueIds), nowMs);
+  }
+}

@@ -1,0 +1,85 @@
+package dev.tiller.client;
+
+import static dev.tiller.client.ScriptedCluster.QUEUE_A;
+import static dev.tiller.protocol.wire.Request.BodyCase.SUBSCRIBE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.Deliveries;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.shard.Call;
+import dev.tiller.testsupport.PackedForms;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How a receive uses the backlogs that shards report. */
+class ReceiveBacklogTest {
+  private static final ReceiveOptions ONE_MESSAGE = ReceiveOptions.DEFAULT.withMaxMessages(1);
+
+  private final ScriptedCluster cluster = new ScriptedCluster();
+  private final LowLevelClient operations = cluster.client.getLowLevelClient();
+
+  @Test
+  void waitsForTheSlowGrantOfAReportedBacklog() {
+    var received = operations.receive("a", ONE_MESSAGE);
+    Call subscription = cluster.takeCall(SUBSCRIBE);
+    cluster.deliverGrants(subscription, 20);
+
+    cluster.loop.advanceMs(1000);
+    cluster.deliverGrants(subscription, 19, ScriptedCluster.createGrant(QUEUE_A, 5, "body"));
+    cluster.acceptCall(subscription);
+
+    assertThat(received.getNow(null)).hasSize(1);
+  }
+
+  @Test
+  void returnsNothingAsSoonAsOthersHaveTakenTheBacklog() {
+    var received = operations.receive("a", ONE_MESSAGE);
+    Call subscription = cluster.takeCall(SUBSCRIBE);
+    cluster.deliverGrants(subscription, 1);
+    cluster.deliverGrants(subscription, 0);
+    cluster.acceptCall(subscription);
+
+    assertThat(received.getNow(null)).isEmpty();
+  }
+
+  @Test
+  void returnsNothingBeforeItsTimeoutIfTheShardWithholdsItsBacklog() {
+    var received = operations.receive("a", ONE_MESSAGE);
+    cluster.deliverGrants(cluster.takeCall(SUBSCRIBE), 1);
+
+    cluster.loop.advanceMs(ScriptedCluster.REQUEST_TIMEOUT_MS - 1000);
+
+    assertThat(received.getNow(null)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10})
+  void givesItsCreditToTheShardWhoseBacklogWasOldest(int maxMessages) {
+    cluster.splitAtKey(RouteKeys.getQueueStart(QUEUE_A) + (1L << 31));
+    operations.receive("a", ReceiveOptions.DEFAULT);
+    cluster.refuseCall(cluster.takeCall(SUBSCRIBE), FailureCode.WRONG_SHARD);
+    cluster.loop.advanceMs(2L * ScriptedCluster.REQUEST_TIMEOUT_MS);
+    cluster.takeCalls(SUBSCRIBE).forEach(cluster::acceptCall);
+    ReceiveOptions options = ReceiveOptions.DEFAULT.withMaxMessages(maxMessages);
+    for (int round = 0; round < 10; round++) {
+      operations.receive("a", options);
+      Map<Integer, Call> subscriptions = cluster.takeCallsByShard(SUBSCRIBE);
+      if (round > 0) {
+        assertThat(subscriptions.get(3).getRequest().getSubscribe().getCredit())
+            .isEqualTo(maxMessages);
+      }
+      subscriptions.forEach(
+          (shardId, call) ->
+              PackedForms.sendDeliveries(
+                  call,
+                  Deliveries.newBuilder()
+                      .setBacklog(50)
+                      .setBacklogAgeMs(shardId == 3 ? 60_000 : 1000)));
+      cluster.loop.advanceMs(ScriptedCluster.REQUEST_TIMEOUT_MS - 1000);
+      subscriptions.values().forEach(cluster::acceptCall);
+    }
+  }
+}
