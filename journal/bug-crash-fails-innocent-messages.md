@@ -1,0 +1,24 @@
+# A crash can still use up another message's last attempt
+
+**Found by** the model that wrote [the isolation of last attempts](crashing-handlers.md). **Still open.**
+
+**Symptom.** A message whose handler ends its process parks or dead-letters a healthy one in three cases, each reproduced in the simulator:
+
+1. `max_attempts` is 1.
+2. The healthy message's last attempt follows a nack.
+3. A process receives the crashing message while another of its receives runs an isolated attempt. Tiller's workers pause for that.
+
+**Cause.** The brokers see only that several leases expired together. They cannot tell which handler crashed, so a message is safe only if
+its last attempt runs alone, or if it gets a further one.
+
+**Attempts.**
+
+| Attempt | Result |
+|---|---|
+| Isolate every last attempt | Built and discarded. It fixes cases 1 and 2. But a queue with `max_attempts` 1 then has one lease at a time in the whole cluster, and 24 tests of dead-lettering, parking and redrives fail. During an outage of a dependency, every last attempt would also pause its worker's other queues. |
+| A further, isolated attempt | Built and removed earlier. A handler then runs more often than `max_attempts`, which a user who sets 1 relies on. |
+| Pause a caller's other receives | Not built. Every grant of every shard would have to consult the caller's lock, and all processes behind one proxy would pause. |
+
+No message is lost in these cases: it is parked or in the dead-letter queue, and a retry or redrive delivers it again.
+
+**Tests.** The three `crashSpares` tests in `CrashingHandlerScenarioTest`, which are expected to fail.
