@@ -11,7 +11,7 @@ stored the message without another check.
 **Fix.** Each checks again in the operation's body. A transfer is refused, and its repetition is redirected: redirecting in the body could
 need another read. A redrive and a dead-letter move leave the message where it is. Two siblings were found by reading:
 - A state read whose queue was deleted meanwhile could report "no state". It now gets `QUEUE_NOT_FOUND`.
-- A send, commit, nack or renewal that had waited ran although its token had been revoked. It is now refused.
+- A send, commit, nack, renewal, or open or deletion of a producer that had waited ran although its token had been revoked. It is now refused.
 
 **Cost.** None measured.
 

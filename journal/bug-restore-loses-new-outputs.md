@@ -24,11 +24,11 @@ A first version let any unknown epoch fence the stored one. An existing test sho
 stopped the running producer, so only a send fences.
 
 **What remains.** Data that the copies lack is lost, and outputs of commits that are repeated arrive twice. Until a client or another shard
-presents evidence, message IDs, fencing tokens and epochs repeat. A repeated number of an anonymous session is never noticed. Closing
-these needs a restore command, which does not exist.
+presents evidence, message IDs, fencing tokens and epochs repeat. Closing that
+needs a restore command, which does not exist.
 
 **Cost.** Changes of the protocol and the format: 24 bytes in each transfer, and new fields in the shard, watermark and session rows. After
 a change of the leader, a stream waits one round trip between old and new records. A signature has 48 secret bits instead of 64. Speed was
 not measured, and the Spin model has no restores.
 
-**Test.** `RestoredShardTest`.
+**Test.** `RestoredShardTest`. Its case for an epoch that repeats before any evidence is expected to fail.

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One shard returns to an earlier copy of its rows, while other shards and clients go on. */
 class RestoredShardTest extends PreparedCommitFixture {
@@ -167,6 +168,32 @@ class RestoredShardTest extends PreparedCommitFixture {
 
     assertThat(cluster.openProducer("relay").getOpened().getEpoch())
         .isGreaterThan(lost.getOpened().getEpoch());
+    assertThat(getFailureCode(lost.send(1, OUTPUT))).isEqualTo(FailureCode.FENCED_EPOCH);
+  }
+
+  @Test
+  void lostAnonymousProducerDoesNotShareTheSessionOfANewOne() {
+    saveCopy(source);
+    TestProducer lost = cluster.openProducer(DISPATCH);
+    restoreCopy(source);
+
+    cluster.openProducer(DISPATCH);
+
+    assertThat(getFailureCode(lost.send(1, OUTPUT))).isEqualTo(FailureCode.SESSION_EXPIRED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing reveals the restore before the epoch is issued again",
+      withExceptions = AssertionError.class)
+  void lostEpochStaysFencedIfItsNameIsOpenedBeforeItSends() {
+    TestShard home = cluster.findShard(RouteKeys.ofProducerName("relay"));
+    saveCopy(home);
+    TestProducer lost = cluster.openProducer("relay");
+    restoreCopy(home);
+
+    cluster.openProducer("relay");
+
     assertThat(getFailureCode(lost.send(1, OUTPUT))).isEqualTo(FailureCode.FENCED_EPOCH);
   }
 

@@ -21,6 +21,7 @@ import dev.tiller.shard.Principal;
 import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A condition that was checked before a disk read may be false when the read ends. */
@@ -103,6 +104,37 @@ class SlowReadTest {
     assertThat(List.of(send, commit))
         .allMatch(call -> getFailureCode(call) == FailureCode.UNAUTHENTICATED);
     assertThat(drainQueue(AUDIT)).isEmpty();
+  }
+
+  @Test
+  void openAndDeletionOfARevokedTokenLeaveTheProducerAlone() {
+    TestProducer producer = cluster.openProducer("relay");
+    long routeKey = RouteKeys.ofProducerName("relay");
+    TestShard home = cluster.findShard(routeKey);
+    home.failOver();
+    cluster.loop.runUntilIdle();
+    home.store.pauseReads(key -> key.table() == Tables.NAMED_SESSION);
+    RevocablePrincipal principal = new RevocablePrincipal();
+    Request.Builder deletion = Request.newBuilder();
+    deletion.getShardAdminBuilder().getCursorBuilder().setRouteKey(routeKey);
+    deletion
+        .getShardAdminBuilder()
+        .getDeleteProducerBuilder()
+        .setName("relay")
+        .setEpoch(producer.getOpened().getEpoch());
+    List<RecordingCall> calls =
+        Stream.of(producer.openCall.getRequest().toBuilder(), deletion)
+            .map(request -> cluster.submitRequest(routeKey, request, principal))
+            .toList();
+
+    principal.revoked = true;
+    home.store.resumeReads();
+    cluster.loop.runUntilIdle();
+
+    assertThat(calls)
+        .extracting(TestCluster::getFailureCode)
+        .containsOnly(FailureCode.UNAUTHENTICATED);
+    assertThat(home.countRows(Tables.NAMED_SESSION)).isEqualTo(1);
   }
 
   @Test

@@ -96,6 +96,9 @@ public final class ProducerAdmin {
         new RowKey(Tables.NAMED_SESSION, call.getRouteKey(), ByteString.copyFromUtf8(name)),
         new Operation(),
         session -> {
+          if (ShardRuntime.failIfRevoked(call.call)) {
+            return;
+          }
           if (session.row == null) {
             call.fail(FailureCode.NOT_FOUND, "producer \"" + name + "\" does not exist");
           } else {

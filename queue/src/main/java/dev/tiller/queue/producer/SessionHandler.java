@@ -66,7 +66,7 @@ public final class SessionHandler {
     } else if (id.getName().isEmpty() && runtime.store.isDiskReserveLow()) {
       call.fail(DISK_FULL);
     } else if (id.getName().isEmpty()) {
-      SessionId numberedId = id.toBuilder().setNumber(metadata.allocateNumber()).build();
+      SessionId numberedId = id.toBuilder().setNumber(metadata.allocateTaggedNumber()).build();
       sessions.markAbsent(Session.getRowKey(numberedId));
       answerCall(
           call,
@@ -105,6 +105,9 @@ public final class SessionHandler {
         Session.getRowKey(id),
         new Operation(),
         session -> {
+          if (ShardRuntime.failIfRevoked(call)) {
+            return;
+          }
           Response.Builder response = handler.apply(session);
           outbox.answerWhenCommittedAndStored(session.rowKey, call, () -> call.respond(response));
         });

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The shard's counters, secret and clock: one row, which every batch rewrites. */
 public final class ShardMetadata {
+  /** The low bits of a tagged number. The others come from the leader's random ID. */
+  private static final int COUNTER_BITS = 48;
+
   private final ShardRuntime runtime;
   private final ShardRow.Builder row;
   private final IssuerHistory issuers;
@@ -79,6 +82,12 @@ public final class ShardMetadata {
     long number = row.getNextNumber();
     row.setNextNumber(number + 1);
     return number;
+  }
+
+  /** Like {@link #allocateNumber}, but a shard that is restored from a copy returns others. */
+  public long allocateTaggedNumber() {
+    long issuerId = issuers.findTokenIssuerId(row.getNextToken());
+    return ((issuerId & Long.MAX_VALUE) >>> COUNTER_BITS << COUNTER_BITS) | allocateNumber();
   }
 
   /** Returns the first of {@code count} consecutive new fencing tokens. */
