@@ -88,7 +88,7 @@ public final class SimulatedDisk {
 
   public void flipBit() {
     bitFlipped = true;
-    if (scheduler.drawChance(0.2)) {
+    if (scheduler.drawChance(0.5)) {
       store.markCorrupt();
     } else {
       files.flipBit(scheduler.getRandom());
