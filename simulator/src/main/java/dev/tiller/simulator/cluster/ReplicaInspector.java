@@ -39,7 +39,11 @@ public final class ReplicaInspector {
     for (SimulatedBroker machine : cluster.listBrokers()) {
       Broker broker = machine.findBroker();
       List<ReplicaStatus> replicas = findReplicas(machine);
-      if (broker == null || replicas == null || machine.getDisk().hasDamagedRows()) {
+      // A restarted broker has its ID, and lists no replica, until it has checked its address.
+      if (broker == null
+          || replicas == null
+          || !broker.getReplicaHost().isReady()
+          || machine.getDisk().hasDamagedRows()) {
         return false;
       }
       for (ReplicaStatus replica : replicas) {
