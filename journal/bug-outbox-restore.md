@@ -28,8 +28,8 @@ The `check-clients` tester, a model, broke the first version in four ways:
 | Case | Added |
 |---|---|
 | `CREATE DATABASE ... TEMPLATE` keeps the trigger's identity, and needs no restart. | The origin includes the database's OID. If Tiller is ahead and neither origin nor start time has changed, all rows are held. |
-| `--disable-triggers` leaves an ordinary trigger, which a later restore in the replica role skips. | The relay sets it to `ENABLE ALWAYS` again. |
-| A copy with a new producer name sent the copied rows, or stopped at their old sequences. | A used counter with the epoch 0 holds all rows. |
+| `--disable-triggers` leaves an ordinary trigger, which a later restore in the replica role skips. | The relay sets it to `ENABLE ALWAYS` again, and holds the rows inserted before that. |
+| A copy with a new producer name sent the copied rows, or stopped at their old sequences. | A used counter with the epoch 0 counts as restored. |
 | A row that was deleted while it was being numbered left a gap for good. This fault was older. | Numbering locks its rows. |
 
 ## Rejected

@@ -96,7 +96,8 @@ public final class OutboxRelay {
       """;
 
   /**
-   * Records the epoch, and holds the rows that may have been sent:
+   * Records the epoch, renews the lease after a scan that may outlast it, and holds the rows that
+   * may have been sent:
    *
    * <ol>
    *   <li>Those of a dump.
@@ -104,8 +105,9 @@ public final class OutboxRelay {
    *       counter lacks. Only that distinguishes a restore of the server's files from a restart.
    *   <li>All, if Tiller has such a sequence and nothing shows when the restore took place.
    *   <li>Those whose sequences an unknown epoch may have used, as a copy of the database would.
-   *   <li>All, if this is a copy that has been given a new producer name.
    * </ol>
+   *
+   * <p>A copy with a new producer name is treated as if Tiller had such a sequence.
    */
   private static final String START_EPOCH =
       """
@@ -113,7 +115,7 @@ public final class OutboxRelay {
         SELECT * FROM outbox_counter WHERE xmin::text = ? FOR UPDATE
       ), producer AS (
         SELECT opened.*, greatest(saved_sequence - last_sequence, 0) AS missing_count,
-          opened.epoch > counter.epoch + 1 AS has_missing_epoch,
+          opened.epoch > counter.epoch + 1 AND saved_sequence > 0 AS has_missing_epoch,
           opened.incarnation = counter.incarnation AS has_same_incarnation,
           counter.epoch = 0 AND counter.incarnation IS NOT NULL AS is_renamed
         FROM counter, (
@@ -123,17 +125,18 @@ public final class OutboxRelay {
       ), uncertain AS (
         DELETE FROM outbox USING producer
         WHERE origin <> (SELECT get_outbox_origin())
-          OR (missing_count > 0 OR has_missing_epoch)
+          OR (missing_count > 0 OR is_renamed OR has_missing_epoch)
             AND server_started_at <> pg_postmaster_start_time()
-          OR missing_count > 0 AND has_same_incarnation
+          OR (missing_count > 0 OR is_renamed) AND has_same_incarnation
           OR has_missing_epoch AND sequence <= saved_sequence
-          OR is_renamed
         RETURNING id, queue, key, body, sequence
       ), held AS (
         INSERT INTO outbox_held
         SELECT id, queue, key, body, 'may have been sent' FROM uncertain
       )
       UPDATE outbox_counter SET epoch = producer.epoch, incarnation = producer.incarnation,
+        lease_expires_at = (SELECT clock_timestamp() FROM (SELECT count(*) FROM uncertain) scan)
+          + interval '3 s',
         last_sequence = greatest(saved_sequence, (
           SELECT max(sequence) FROM (
             SELECT sequence FROM outbox WHERE sequence IS NOT NULL

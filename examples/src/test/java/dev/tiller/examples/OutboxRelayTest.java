@@ -353,6 +353,18 @@ class OutboxRelayTest {
   }
 
   @Test
+  void unusedEpochsOfANewNameHoldNoRow() throws SQLException {
+    insertRows(QUEUE, 1, 5);
+    postgres.backUpFiles("unused");
+    broker.getClient().openProducer(PRODUCER, 0);
+
+    startRelay();
+
+    awaitOutboxSize(0);
+    assertStoredRows(QUEUE, 5);
+  }
+
+  @Test
   void sequencesAreDurableWhateverTheServersDefault() throws SQLException {
     postgres.executeSql(
         "CREATE TRIGGER record AFTER UPDATE ON outbox FOR EACH ROW EXECUTE FUNCTION faults.record_durability()");
