@@ -18,6 +18,10 @@ same way.
 most 16 rounds per request timeout, and none waits for another. Retried commits have their own four requests. Java sends renewals per shard,
 and was not affected.
 
+The `check-clients` tester, a model, showed that this was not enough if the failed brokers hang. The errors of the stopped shards moved a worker
+from a healthy broker to two paused ones in a row, each of which took a third of the lease. A retried batch now goes to up to five brokers at
+once, which multiplies its requests while a shard is unavailable.
+
 ## Rejected
 
 Separate slots for retried renewals were not built: the first renewals of 240 leases on stopped shards would alone occupy 32 slots for a

@@ -5,6 +5,7 @@ import threading
 import time
 import unittest
 from collections.abc import AsyncIterator, Iterator
+from functools import partial
 from unittest import mock
 
 import tiller
@@ -134,6 +135,27 @@ class WorkerTest(unittest.TestCase):
 
         wait_until(lambda: all(self.count_requests("renew", key) for key in healthy_keys))
         self.assertLess(self.count_requests("renew", "unavailable"), 32)
+
+    def test_retried_renewal_waits_for_no_paused_broker(self) -> None:
+        brokers = [self.broker, MockBroker(), MockBroker(), MockBroker()]
+        arrival_times: dict[str, float] = {}
+
+        def fail_once_and_pause(url: str, _: Request) -> JsonObject:
+            is_first = not arrival_times
+            arrival_times.setdefault(url, time.monotonic())
+            self.released.wait(0 if is_first else 2 * TIMEOUT_S)
+            return create_problem("UNAVAILABLE")
+
+        for broker in brokers:
+            self.addCleanup(broker.close)
+            broker.routes["renewals"] = partial(fail_once_and_pause, broker.url)
+            broker.deliver_keys("blocked", lease_ms=9000)
+        client = tiller.Client([broker.url for broker in brokers])
+        self.addCleanup(client.close, 0)
+        client.start_worker("queue", self.handle_message)
+
+        wait_until(lambda: len(arrival_times) == len(brokers))
+        self.assertLess(max(arrival_times.values()) - min(arrival_times.values()), 5)
 
     def test_retried_commits_delay_no_new_commit(self) -> None:
         def answer_healthy_shard(request: Request) -> JsonObject:

@@ -10,6 +10,8 @@ const MAX_BATCH_COUNT = 1000;
  * than this, which bounds the requests in flight without making one wait for another.
  */
 const ROUNDS_PER_TIMEOUT = 16;
+/** A lease has time for only one more timeout after a failure, so a retry goes to several brokers. */
+const MAX_RETRY_BROKERS = 5;
 const RETRY_DELAY_MS = 100;
 const MIN_TIMEOUT_MS = 500;
 const RENEWALS_PATH = formatPath("renewals");
@@ -19,6 +21,9 @@ export interface Lease {
   readonly durationMs: number;
   /** Counted from the request, since the process may have been paused before it read the reply. */
   minExpiryTime: number;
+  pendingRequestCount: number;
+  /** No broker has confirmed the last renewal. */
+  isFailing: boolean;
   ended: boolean;
 }
 
@@ -39,7 +44,14 @@ export class LeaseRenewer {
   /** An isolated lease is first renewed by `confirmLease`, which makes its attempt count. */
   addLease(delivery: Delivery, requestTime: number): Lease {
     const durationMs = delivery.lease_ms;
-    const lease = { handle: delivery.lease, durationMs, minExpiryTime: -Infinity, ended: false };
+    const lease = {
+      handle: delivery.lease,
+      durationMs,
+      minExpiryTime: -Infinity,
+      pendingRequestCount: 0,
+      isFailing: false,
+      ended: false,
+    };
     this.timers.set(lease, undefined);
     if (!delivery.isolated) {
       lease.minExpiryTime = requestTime + durationMs;
@@ -50,8 +62,9 @@ export class LeaseRenewer {
 
   /** Renews a lease that may have expired. Rejects with a TillerError unless it is then live. */
   confirmLease(lease: Lease, signal: AbortSignal): Promise<void> {
-    const attemptRenewal = async () => {
-      const [result] = await this.renewLeases([lease]);
+    const attemptRenewal = async (maxTimeoutMs: number) => {
+      const timeoutMs = Math.min(maxTimeoutMs, Math.max(lease.durationMs, MIN_TIMEOUT_MS));
+      const [result] = await this.renewLeases([lease], timeoutMs, 0);
       if (result instanceof TillerError) {
         throw result;
       }
@@ -94,32 +107,47 @@ export class LeaseRenewer {
     if (leases.length > 0 && !this.signal.aborted) {
       this.minRoundTime = performance.now() + getRequestTimeoutMs(leases[0]!) / ROUNDS_PER_TIMEOUT;
       while (leases.length > 0) {
-        void this.renewLeases(leases.splice(0, MAX_BATCH_COUNT));
+        this.startBatch(leases.splice(0, MAX_BATCH_COUNT));
       }
     }
   }
 
-  /** Makes one attempt, and schedules the next renewal of each lease. */
-  private async renewLeases(leases: Lease[]): Promise<RenewalResult[]> {
-    const renewals = leases.map((lease) => ({ lease: lease.handle, lease_ms: lease.durationMs }));
+  private startBatch(leases: Lease[]): void {
+    const isRetry = leases.some((lease) => lease.isFailing);
+    const brokerCount = isRetry ? Math.min(this.transport.brokerCount, MAX_RETRY_BROKERS) : 1;
     const timeoutMs = Math.min(...leases.map(getRequestTimeoutMs));
+    for (let offset = 0; offset < brokerCount; offset++) {
+      void this.renewLeases(leases, timeoutMs, offset);
+    }
+  }
+
+  /** Makes one request. A lease's first success or last failure schedules its next renewal. */
+  private async renewLeases(
+    leases: Lease[],
+    timeoutMs: number,
+    brokerOffset: number,
+  ): Promise<RenewalResult[]> {
+    for (const lease of leases) {
+      lease.pendingRequestCount++;
+      lease.isFailing = true;
+    }
+    const renewals = leases.map((lease) => ({ lease: lease.handle, lease_ms: lease.durationMs }));
+    const body = JSON.stringify({ renewals });
     const requestTime = performance.now();
     const results = await this.transport
-      .sendBatch<RenewalResult>(
-        RENEWALS_PATH,
-        JSON.stringify({ renewals }),
-        leases.length,
-        timeoutMs,
-      )
+      .sendBatch<RenewalResult>(RENEWALS_PATH, body, leases.length, timeoutMs, brokerOffset)
       .catch((error) => leases.map(() => toTillerError(error)));
     leases.forEach((lease, index) => {
       const result = results[index]!;
+      lease.pendingRequestCount--;
       if (!(result instanceof TillerError)) {
+        lease.isFailing = false;
         lease.minExpiryTime = requestTime + result.remaining_ms;
         this.scheduleRenewal(lease, requestTime + lease.durationMs / RENEWALS_PER_LEASE);
       } else if (result.code === "LEASE_EXPIRED") {
         lease.ended = true;
-      } else {
+        lease.isFailing = false;
+      } else if (lease.isFailing && lease.pendingRequestCount === 0) {
         this.scheduleRenewal(lease, performance.now() + RETRY_DELAY_MS);
       }
     });

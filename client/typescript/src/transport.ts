@@ -76,19 +76,23 @@ export class Transport {
     }
   }
 
+  get brokerCount(): number {
+    return this.brokers.length;
+  }
+
   /** Makes one attempt, and returns the reply or throws a TillerError. */
   async sendRequest<T>(
     method: string,
     path: string,
     body = "",
     timeoutMs = ATTEMPT_TIMEOUT_MS,
+    index = this.brokerIndex,
   ): Promise<T> {
     const content = Buffer.from(body);
     if (content.length > MAX_REQUEST_BYTES) {
       const detail = `the request has ${content.length} bytes but the limit is ${MAX_REQUEST_BYTES}`;
       throw new NotSentError("TOO_LARGE", detail);
     }
-    const index = this.brokerIndex;
     const broker = this.brokers[index]!;
     try {
       const response = await this.sendToBroker(broker, method, path, content, timeoutMs);
@@ -106,19 +110,24 @@ export class Transport {
     }
   }
 
-  /** Posts `count` operations in one attempt. Returns their results or throws a TillerError. */
+  /**
+   * Posts `count` operations in one attempt, to the broker that is `brokerOffset` positions after the
+   * current one. Returns their results or throws a TillerError.
+   */
   async sendBatch<T extends object>(
     path: string,
     body: string,
     count: number,
     timeoutMs?: number,
+    brokerOffset = 0,
   ): Promise<(T | TillerError)[]> {
-    const index = this.brokerIndex;
+    const index = (this.brokerIndex + brokerOffset) % this.brokerCount;
     const { results = [] } = await this.sendRequest<{ results?: (T | Problem)[] }>(
       "POST",
       path,
       body,
       timeoutMs,
+      index,
     );
     if (results.length !== count) {
       const detail = `the reply has ${results.length} results but the request had ${count} operations`;

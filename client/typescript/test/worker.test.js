@@ -112,6 +112,23 @@ test("unanswered renewals delay no other renewal", async (context) => {
   ok(broker.listRequests("renew", "unavailable").length < 32);
 });
 
+test("a retried renewal waits for no paused broker", async (context) => {
+  const { client, brokers } = await startMocks(context, {}, 4);
+  const arrivalTimes = new Map();
+  for (const broker of brokers) {
+    broker.routes.renewals = () => {
+      const isFirst = arrivalTimes.size === 0;
+      arrivalTimes.set(broker, arrivalTimes.get(broker) ?? performance.now());
+      return isFirst ? createProblem("UNAVAILABLE") : blockForever();
+    };
+    broker.deliverKeys(["key"], { lease_ms: 9000 });
+  }
+  client.startWorker("queue", blockForever);
+
+  await waitUntil(() => arrivalTimes.size === brokers.length);
+  ok(Math.max(...arrivalTimes.values()) - Math.min(...arrivalTimes.values()) < 5000);
+});
+
 test("retried commits delay no new commit", async (context) => {
   const { client, broker } = await startMocks(context);
   broker.routes.commits = (request) => {

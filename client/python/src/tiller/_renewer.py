@@ -17,7 +17,9 @@ MAX_BATCH_COUNT = 1000
 # A batch with a lease of an unavailable shard lasts until its timeout. Batches start no more often
 # than this, so that a thread is always free for the next one.
 ROUNDS_PER_TIMEOUT = 16
-MAX_BATCHES_IN_FLIGHT = 32
+# A lease has time for only one more timeout after a failure, so a retry goes to several brokers.
+MAX_RETRY_BROKERS = 5
+MAX_BATCHES_IN_FLIGHT = 32 * MAX_RETRY_BROKERS
 RETRY_DELAY_S = 0.1
 MIN_TIMEOUT_S = 0.5
 RENEWALS_PATH = format_path("renewals")
@@ -31,6 +33,9 @@ class Lease:
     min_expiry_time: float
     """Counted from the request, since the process may have been paused before it read the reply."""
     renewal_time: float = math.inf
+    pending_request_count: int = 0
+    is_failing: bool = False
+    """No broker has confirmed the last renewal."""
     ended: bool = False
 
     def get_request_timeout(self) -> float:
@@ -69,8 +74,11 @@ class LeaseRenewer:
     def confirm_lease(self, lease: Lease, cancelled: threading.Event) -> None:
         """Renews a lease that may have expired. Raises TillerError unless it is then live."""
 
-        def attempt_renewal(_: float) -> None:
-            [result] = self._renew_leases([lease])
+        def attempt_renewal(timeout: float) -> None:
+            with self._condition:
+                self._count_requests([lease], 1)
+            timeout = min(timeout, max(lease.duration_ms / 1000, MIN_TIMEOUT_S))
+            [result] = self._renew_leases([lease], timeout, 0)
             if isinstance(result, TillerError):
                 raise result
             if time.monotonic() >= lease.min_expiry_time:
@@ -103,8 +111,7 @@ class LeaseRenewer:
                 elif leases := self._take_due_leases(now):
                     min_round_time = now + leases[0].get_request_timeout() / ROUNDS_PER_TIMEOUT
                     for start in range(0, len(leases), MAX_BATCH_COUNT):
-                        batch = leases[start : start + MAX_BATCH_COUNT]
-                        self._pool.submit_task(partial(self._renew_held_leases, batch))
+                        self._start_batch(leases[start : start + MAX_BATCH_COUNT])
         self._pool.close()
 
     def _take_due_leases(self, now: float) -> list[Lease]:
@@ -117,27 +124,45 @@ class LeaseRenewer:
             self._wake_time = min(self._wake_time, lease.renewal_time)
         return due_leases
 
-    def _renew_held_leases(self, leases: list[Lease]) -> None:
-        if not self._closed and (leases := [lease for lease in leases if lease in self._leases]):
-            self._renew_leases(leases)
+    def _start_batch(self, leases: list[Lease]) -> None:
+        is_retry = any(lease.is_failing for lease in leases)
+        broker_count = min(self._transport.broker_count, MAX_RETRY_BROKERS) if is_retry else 1
+        self._count_requests(leases, broker_count)
+        timeout = min(lease.get_request_timeout() for lease in leases)
+        for index in range(broker_count):
+            self._pool.submit_task(partial(self._renew_unless_closed, leases, timeout, index))
 
-    def _renew_leases(self, leases: list[Lease]) -> list[JsonObject | TillerError]:
-        """Makes one attempt, and schedules the next renewal of each lease."""
+    def _count_requests(self, leases: list[Lease], request_count: int) -> None:
+        for lease in leases:
+            lease.pending_request_count += request_count
+            lease.is_failing = True
+
+    def _renew_unless_closed(self, leases: list[Lease], timeout: float, broker_offset: int) -> None:
+        if not self._closed:
+            self._renew_leases(leases, timeout, broker_offset)
+
+    def _renew_leases(
+        self, leases: list[Lease], timeout: float, broker_offset: int
+    ) -> list[JsonObject | TillerError]:
+        """Makes one request. A lease's first success or last failure schedules its next renewal."""
         renewals = [{"lease": lease.handle, "lease_ms": lease.duration_ms} for lease in leases]
         body = encode_json({"renewals": renewals})
-        timeout = min(lease.get_request_timeout() for lease in leases)
         request_time = time.monotonic()
         try:
-            results = self._transport.send_batch(RENEWALS_PATH, body, len(leases), timeout)
+            results = self._transport.send_batch(
+                RENEWALS_PATH, body, len(leases), timeout, broker_offset
+            )
         except TillerError as error:
             results = [error] * len(leases)
         with self._condition:
             for lease, result in zip(leases, results):
+                lease.pending_request_count -= 1
                 if not isinstance(result, TillerError):
+                    lease.is_failing = False
                     lease.min_expiry_time = request_time + result["remaining_ms"] / 1000
                     self._schedule_renewal(lease, request_time + lease.renewal_interval)
                 elif result.code == "LEASE_EXPIRED":
-                    lease.ended = True
-                else:
+                    lease.ended, lease.is_failing = True, False
+                elif lease.is_failing and not lease.pending_request_count:
                     self._schedule_renewal(lease, time.monotonic() + RETRY_DELAY_S)
         return results

@@ -114,6 +114,7 @@ class Transport:
             raise ValueError("urls must name at least one broker")
         self._pools = [ConnectionPool(url.strip(), ssl_context) for url in urls]
         random.shuffle(self._pools)
+        self.broker_count = len(self._pools)
         self._pool_index = 0
         self._closed = False
         self._headers = {"Content-Type": "application/json"}
@@ -129,10 +130,18 @@ class Transport:
         return self._send_with_failover(self._pool_index, method, path, body, timeout)
 
     def send_batch(
-        self, path: str, body: bytes, count: int, timeout: float = ATTEMPT_TIMEOUT_S
+        self,
+        path: str,
+        body: bytes,
+        count: int,
+        timeout: float = ATTEMPT_TIMEOUT_S,
+        broker_offset: int = 0,
     ) -> list[JsonObject | TillerError]:
-        """Posts `count` operations in one attempt. Returns their results or raises TillerError."""
-        index = self._pool_index
+        """Posts `count` operations in one attempt. Returns their results or raises TillerError.
+
+        The request goes to the broker that is `broker_offset` positions after the current one.
+        """
+        index = (self._pool_index + broker_offset) % self.broker_count
         results = self._send_with_failover(index, "POST", path, body, timeout).get("results", [])
         if len(results) != count:
             detail = f"the reply has {len(results)} results but the request had {count} operations"
