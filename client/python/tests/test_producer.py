@@ -101,6 +101,42 @@ class ProducerTest(unittest.TestCase):
 
         self.assertEqual([future.exception(0) is None for future in futures], [True, False, True])
 
+    def test_close_in_a_signal_handler_saves_the_pending_sends(self) -> None:
+        producer = self.client.open_producer()
+        released = self.block_action("send")
+        futures = [producer.send("queue", "key", "in flight")]
+        wait_until(lambda: self.broker.list_bodies("send"))
+        futures.append(producer.send("queue", "key", "waiting"))
+
+        def close_as_signal_handler() -> float:
+            patch.stop()
+            released.set()
+            producer.close(10)
+            return time.monotonic()
+
+        # A send reads the clock while it holds the producer's lock.
+        patch = mock.patch("tiller._producer.time", monotonic=close_as_signal_handler)
+        patch.start()
+        interrupted = producer.send("queue", "key", "interrupted")
+
+        self.assertEqual([future.exception(0) for future in futures], [None, None])
+        self.assertRegex(str(interrupted.exception(0)), "^UNAVAILABLE")
+
+    def test_batches_stay_small_on_a_slow_link(self) -> None:
+        def upload_slowly(request: Request) -> JsonObject:
+            time.sleep(min(request.byte_count / 125_000, 3))
+            return self.broker.create_reply(request)
+
+        self.broker.routes["send"] = upload_slowly
+        released = self.block_action("producers")
+        producer = self.client.open_producer()
+        for _ in range(600):
+            producer.send("queue", "key", "x" * 1000)
+        released.set()
+        producer.flush(TIMEOUT_S)
+
+        self.assertLess(max(request.byte_count for request in self.broker.requests), 300_000)
+
     def test_text_grows_by_at_most_a_third(self) -> None:
         producer = self.client.open_producer()
         for character in "Ж\0🚢":

@@ -69,6 +69,19 @@ test("the open and the send share sendTimeoutMs", async (context) => {
   equal(broker.listRequests("send").length, 1);
 });
 
+test("requests stay small on a slow link", async (context) => {
+  const { client, broker } = await startMocks(context);
+  broker.routes.send = (request) =>
+    sleep(Math.min(request.text.length / 125, 3000)).then(() => broker.createReply(request));
+  const producer = client.openProducer();
+
+  await Promise.all(
+    Array.from({ length: 600 }, () => producer.send("queue", "key", "x".repeat(1000))),
+  );
+
+  ok(broker.listRequests("send").every((request) => request.text.length < 300_000));
+});
+
 test("text grows by at most a third", async (context) => {
   const { client, broker } = await startMocks(context);
 

@@ -1,15 +1,18 @@
 package dev.tiller.junit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tiller.client.Producer;
 import dev.tiller.client.SendReceipt;
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +48,28 @@ class ClientThreadsTest {
                         .get(TIMEOUT.toSeconds(), TimeUnit.SECONDS)));
 
     assertThat(state).succeedsWithin(TIMEOUT);
+  }
+
+  @Test
+  void waitForAListInACallbackThrows() {
+    MessageAdmin admin = client.getAdminClient().getMessageAdmin();
+    List<Supplier<CompletableFuture<?>>> reads =
+        List.of(
+            () -> admin.listKeys("queue", false, 1), () -> admin.peekMessages("queue", "key", 1));
+    CompletableFuture<List<Throwable>> failures = new CompletableFuture<>();
+
+    client
+        .newWorker("queue")
+        .onCommit(
+            (message, failure) ->
+                failures.complete(
+                    reads.stream()
+                        .map(read -> catchThrowable(() -> read.get().get(1, TimeUnit.SECONDS)))
+                        .toList()))
+        .start((message, transaction) -> {});
+
+    assertThat(failures.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join())
+        .hasOnlyElementsOfType(IllegalStateException.class);
   }
 
   @Test

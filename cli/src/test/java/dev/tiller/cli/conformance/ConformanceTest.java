@@ -475,6 +475,21 @@ class ConformanceTest {
   }
 
   @Test
+  void leaseThatCanBeNeitherCommittedNorReturnedIsLeftToExpire() {
+    runThroughProxy(
+        Duration.ofMillis(100),
+        (driver, proxy, output) -> {
+          TestQueue input =
+              createQueue(QueueOptions.DEFAULT.withLeaseDuration(Duration.ofMillis(500)));
+          observer.openProducer().send(input.name, "k", new byte[0]).join();
+          proxy.refusePaths("/commits", "/release");
+          driver.startWorker(input.name, output.name);
+
+          input.waitForError("k", "expired");
+        });
+  }
+
+  @Test
   void expiredSessionIsReplaced() {
     runThroughProxy(
         TIMEOUT,

@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP proxy in front of one broker that records requests and injects faults. */
@@ -72,6 +73,10 @@ final class FaultyProxy implements AutoCloseable {
             path.endsWith(pathSuffix)
                 ? actions[Math.min(matchCount.getAndIncrement(), actions.length - 1)]
                 : Action.FORWARD;
+  }
+
+  void refusePaths(String... suffixes) {
+    policy = path -> Stream.of(suffixes).anyMatch(path::endsWith) ? Action.REFUSE : Action.FORWARD;
   }
 
   void forwardAll() {
