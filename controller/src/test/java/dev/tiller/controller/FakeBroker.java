@@ -46,6 +46,7 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   ControlAgent agent;
   int brokerId;
   int createdReplicaCount;
+  long flushDelayMs;
   boolean running;
   boolean removed;
 
@@ -63,6 +64,10 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   }
 
   void startProcess() {
+    startProcess(address);
+  }
+
+  void startProcess(String listenAddress) {
     agent =
         new ControlAgent(
             new AgentConfiguration(
@@ -73,12 +78,16 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
                 cluster.settings,
                 RouterSettings.DEFAULT),
             new AgentEnvironment(cluster.loop, cluster.network, cluster.random, this, this, this));
+    openListener(listenAddress);
+    agent.start();
+  }
+
+  void openListener(String listenAddress) {
     listener =
         cluster.network.listen(
-            address,
+            listenAddress,
             List.of(cluster.loop),
             connection -> new MeteredConnection(cluster, connection, this::onCall));
-    agent.start();
   }
 
   void killProcess() {
@@ -174,6 +183,7 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
             shard.voterIds, shard.getLearnerIds(), shard.membershipIndex, true),
         !unverifiedShardIds.contains(shard.shardId),
         false,
+        ReplicaStatus.Stall.NONE,
         0,
         leading
             ? shard.voterIds.stream().filter(id -> !cluster.isUsable(shard, id)).toList()
@@ -240,7 +250,7 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
 
   @Override
   public long getFlushDelayMs() {
-    return 0;
+    return flushDelayMs;
   }
 
   @Override

@@ -27,6 +27,7 @@ final class MembershipDriver {
   private final IntPredicate isFollowerDamaged;
   private final long[] recentCommitIndexes = new long[LAG_TICKS + 1];
   private long tickCount;
+  private long lastProgressTick;
   private List<Integer> targetVoterIds = List.of();
   private int targetLeaderId;
   private long targetTerm;
@@ -75,6 +76,11 @@ final class MembershipDriver {
     tickCount++;
     recentCommitIndexes[Math.floorMod(tickCount, recentCommitIndexes.length)] =
         node.getCommitIndex();
+    if (node.getRole() != Role.LEADER
+        || node.getCommitIndex() > getPastCommitIndex(1)
+        || (node.isGroupAvailable() && node.getCommitIndex() == node.getLastIndex())) {
+      lastProgressTick = tickCount;
+    }
     if (node.getTerm() != targetTerm) {
       targetVoterIds = List.of();
     }
@@ -138,6 +144,11 @@ final class MembershipDriver {
 
   List<Integer> listLaggingFollowers() {
     return listFollowersBehind(LAG_TICKS);
+  }
+
+  /** Returns whether this leader has been unable to commit for {@link #LAG_TICKS}. */
+  boolean isCommitStalled() {
+    return tickCount - lastProgressTick >= LAG_TICKS;
   }
 
   /** Returns whether a follower that responds is not caught up. */

@@ -1,15 +1,20 @@
 package dev.tiller.replication;
 
+import dev.tiller.protocol.waits.WaitSampler;
+import dev.tiller.protocol.wire.Wait;
 import dev.tiller.raft.Membership;
 import dev.tiller.raft.RaftStatus;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.shard.replica.ReplicaStatus.AwaitedBroker;
 import dev.tiller.shard.replica.ReplicaStatus.Members;
 import dev.tiller.shard.replica.ReplicaStatus.Role;
+import dev.tiller.shard.replica.ReplicaStatus.Stall;
 import dev.tiller.shard.replica.ReplicaStatus.WaitReason;
 
 /** Describes replicas in the control plane's types. */
 final class ReplicaStatuses {
+  private static final int MIN_STALL_MS = 2000;
+
   private ReplicaStatuses() {}
 
   /** Describes {@code replica}. Call it on the shard's loop. */
@@ -39,12 +44,27 @@ final class ReplicaStatuses {
             membership.getIndex() <= status.commitIndex()),
         replica.isVerified(),
         replica.repair.isDamaged(),
+        role == Role.LEADER ? findStall(replica) : Stall.NONE,
         replica.node.getAppliedIndex(),
         replica.membershipDriver.listLaggingFollowers(),
         status.awaitedVoters().stream().map(ReplicaStatuses::describeAwaitedVoter).toList(),
         replica.getOperationCount(),
         session == null ? 0 : session.getWaitingSendCount(),
         replica.rows.getStoredBytes());
+  }
+
+  private static Stall findStall(Replica leader) {
+    WaitSampler waits = leader.shard.loop.waits;
+    if (waits.getRecentWaitMs(Wait.Stage.READ, WaitSampler.NO_SHARD) >= MIN_STALL_MS) {
+      return Stall.READ;
+    }
+    if (waits.getRecentWaitMs(Wait.Stage.WRITE_BUFFER, WaitSampler.NO_SHARD) >= MIN_STALL_MS) {
+      return Stall.WRITE;
+    }
+    if (waits.getRecentWaitMs(Wait.Stage.RECOVERY, leader.shard.shardId) >= MIN_STALL_MS) {
+      return Stall.RECOVERY;
+    }
+    return leader.membershipDriver.isCommitStalled() ? Stall.COMMIT : Stall.NONE;
   }
 
   private static AwaitedBroker describeAwaitedVoter(RaftStatus.AwaitedVoter voter) {

@@ -5,6 +5,7 @@ import dev.tiller.broker.BrokerEnvironment;
 import dev.tiller.broker.BrokerIdentity;
 import dev.tiller.broker.BrokerSettings;
 import dev.tiller.controller.agent.AvailabilityProbes;
+import dev.tiller.controller.agent.ControlAgent;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.storage.DataDirectory;
 import dev.tiller.transport.ClientLimits;
@@ -16,6 +17,7 @@ import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,6 +83,11 @@ public final class BrokerServer implements AutoCloseable {
 
   public AvailabilityProbes getProbes() {
     return broker.getControlAgent().getProbes();
+  }
+
+  /** See {@link ControlAgent#monitorLogOutput}. */
+  public void monitorLogOutput(LongSupplier logDelayMs) {
+    broker.getControlAgent().monitorLogOutput(logDelayMs);
   }
 
   /** Returns the empty string until the broker has a cluster. */

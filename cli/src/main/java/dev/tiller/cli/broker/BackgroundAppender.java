@@ -8,11 +8,15 @@ import ch.qos.logback.classic.spi.LoggingEvent;
 import ch.qos.logback.core.FileAppender;
 import ch.qos.logback.core.OutputStreamAppender;
 import ch.qos.logback.core.UnsynchronizedAppenderBase;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.shard.AuditLog;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
@@ -40,6 +44,7 @@ final class BackgroundAppender extends UnsynchronizedAppenderBase<ILoggingEvent>
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("log", true));
   private final Semaphore queueSlots = new Semaphore(MAX_QUEUED_LINES);
   private final AtomicLong droppedCount = new AtomicLong();
+  private volatile OptionalLong writeStartNanos = OptionalLong.empty();
 
   /** An audit line has timed out, and the output has not taken it since. */
   private volatile CountDownLatch overdueWrite = new CountDownLatch(0);
@@ -69,17 +74,27 @@ final class BackgroundAppender extends UnsynchronizedAppenderBase<ILoggingEvent>
 
   /** Waits for the queued lines, unless the output is blocked. Call it before the process ends. */
   static void flushAppenders(LoggerContext context) {
-    context
-        .getLogger(Logger.ROOT_LOGGER_NAME)
-        .iteratorForAppenders()
-        .forEachRemaining(
-            appender -> {
-              if (appender instanceof BackgroundAppender wrapper) {
-                CompletableFuture.runAsync(() -> {}, wrapper.writer)
-                    .completeOnTimeout(null, FLUSH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                    .join();
-              }
-            });
+    for (BackgroundAppender wrapper : listWrappers(context)) {
+      CompletableFuture.runAsync(() -> {}, wrapper.writer)
+          .completeOnTimeout(null, FLUSH_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+          .join();
+    }
+  }
+
+  /** Returns for how long an output has been taking its current line, or 0. */
+  static long getOutputDelayMs(LoggerContext context) {
+    return listWrappers(context).stream()
+        .flatMapToLong(wrapper -> wrapper.writeStartNanos.stream())
+        .map(startNanos -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos))
+        .max()
+        .orElse(0);
+  }
+
+  private static List<BackgroundAppender> listWrappers(LoggerContext context) {
+    return ImmutableList.copyOf(
+        Iterators.filter(
+            context.getLogger(Logger.ROOT_LOGGER_NAME).iteratorForAppenders(),
+            BackgroundAppender.class));
   }
 
   @Override
@@ -110,7 +125,9 @@ final class BackgroundAppender extends UnsynchronizedAppenderBase<ILoggingEvent>
   }
 
   private void writeEvent(ILoggingEvent event, CountDownLatch written) {
+    writeStartNanos = OptionalLong.of(System.nanoTime());
     output.doAppend(event);
+    writeStartNanos = OptionalLong.empty();
     written.countDown();
     queueSlots.release();
     long count = droppedCount.getAndSet(0);

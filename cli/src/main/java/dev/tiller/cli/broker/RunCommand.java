@@ -110,14 +110,15 @@ final class RunCommand implements Callable<Integer> {
     BackgroundAppender.wrapAppenders(
         logging, configuration.broker().dataDirectory().resolve(AUDIT_OVERFLOW_FILE));
     try {
-      runBroker(configuration, log, () -> BackgroundAppender.flushAppenders(logging));
+      runBroker(configuration, log, logging);
     } finally {
       BackgroundAppender.flushAppenders(logging);
     }
     return 0;
   }
 
-  private static void runBroker(RunConfiguration configuration, Logger log, Runnable flushLog) {
+  private static void runBroker(RunConfiguration configuration, Logger log, LoggerContext logging) {
+    Runnable flushLog = () -> BackgroundAppender.flushAppenders(logging);
     // It overlaps with recovery, and logs its own outcome.
     LeaderWarmup.startWarmup();
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -132,6 +133,7 @@ final class RunCommand implements Callable<Integer> {
                 Runtime.getRuntime().halt(FATAL_ERROR_EXIT_CODE);
               }
             });
+    server.monitorLogOutput(() -> BackgroundAppender.getOutputDelayMs(logging));
     Gateway gateway =
         new Gateway(
             configuration.gateway(),

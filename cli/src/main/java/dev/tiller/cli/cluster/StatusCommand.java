@@ -116,10 +116,16 @@ final class StatusCommand extends ClientCommand {
     }
     printLine("");
     printTable(table);
+    for (ClusterStatus.Broker broker : brokers) {
+      if (!broker.fault().isEmpty()) {
+        printLine("Broker %d: %s.".formatted(broker.brokerId(), broker.fault()));
+      }
+    }
   }
 
   private static String describeState(ClusterStatus.Broker broker) {
     String state = broker.up() ? "up" : "down " + Durations.formatRounded(broker.heartbeatAge());
+    state += broker.fault().isEmpty() ? "" : ", degraded";
     if (!broker.draining()) {
       return state;
     }

@@ -81,4 +81,15 @@ class BackgroundAppenderTest {
     readerResumed.complete(null);
     await().until(() -> output.toString(UTF_8).contains("lacks 2 lines"));
   }
+
+  @Test
+  void reportsForHowLongTheOutputIsBlocked() {
+    assertThat(BackgroundAppender.getOutputDelayMs(context)).isZero();
+
+    log.warn("ordinary line");
+    await().until(() -> BackgroundAppender.getOutputDelayMs(context) > 100);
+
+    readerResumed.complete(null);
+    await().until(() -> BackgroundAppender.getOutputDelayMs(context) == 0);
+  }
 }

@@ -110,6 +110,34 @@ class ConsoleReportTest {
     browser.waitForPattern("(?s)Stored\\s*[1-9].*p50\\s*4");
   }
 
+  @Test
+  void clusterPageNamesADegradedBrokerAndABlockedShard() {
+    browser.runScript("window.shards = []");
+    replaceResponses(
+        "/cluster?",
+        """
+        original(url, options).then((response) => response.json()).then((cluster) => Response.json({
+          ...cluster, shards, brokers: [{...cluster.brokers[0], up: true, fault: 'its disk is full'}]}))""");
+    browser.runScript("location.hash = 'page=cluster'");
+    browser.waitForText("Broker degraded", "its disk is full");
+
+    browser.runScript(
+        "shards.push({shard_id: 4, health: 'BLOCKED', replica_ids: [1], reason: 'cannot commit'})");
+    browser.waitForPattern("(?s)Status\\W*Blocked.*cannot commit");
+  }
+
+  @Test
+  void clusterPageNamesSilentBrokersWithoutTheController() {
+    replaceResponses(
+        "/cluster?", "Response.json({code: 'UNAVAILABLE', detail: ''}, {status: 503})");
+    replaceResponses(
+        "/metrics",
+        "Response.json({brokers: [], missing_brokers: [{broker_id: 2, address: 'b:7400'}]})");
+    browser.runScript("location.hash = 'page=cluster'");
+
+    browser.waitForText("Unknown", "No metrics from broker 2 (b:7400)");
+  }
+
   private static void replaceResponses(String urlPart, String expression) {
     browser.runScript(
         """

@@ -27,6 +27,7 @@ public record ClusterStatus(
    * @param draining replicas are moving away; the broker is drained once {@code replicaCount} is 0
    * @param leaderOperationsPerSecond messages stored or committed by the shards that it leads
    * @param replicaOperationsPerSecond the same for all shards of which it has a replica
+   * @param fault what is wrong with it although it is up, or empty
    */
   public record Broker(
       int brokerId,
@@ -40,7 +41,8 @@ public record ClusterStatus(
       long leaderOperationsPerSecond,
       long replicaOperationsPerSecond,
       long storedBytes,
-      int maxProtocolVersion) {}
+      int maxProtocolVersion,
+      String fault) {}
 
   /**
    * One shard. The controller is shard 0.
@@ -71,6 +73,8 @@ public record ClusterStatus(
     UNDER_REPLICATED,
     /** It has no leader. */
     WAITING,
+    /** It has a leader, but refuses or does not answer some requests. */
+    BLOCKED,
     /** A newer broker reported a condition that this client does not know. */
     UNRECOGNIZED
   }

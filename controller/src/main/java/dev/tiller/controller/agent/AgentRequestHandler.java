@@ -47,17 +47,14 @@ final class AgentRequestHandler {
       AgentContext context,
       LocalView localView,
       MetadataSynchronizer synchronizer,
-      BooleanSupplier isStopping) {
+      BooleanSupplier isStopping,
+      long incarnation) {
     this.context = context;
     this.localView = localView;
     this.synchronizer = synchronizer;
     this.isStopping = isStopping;
     bootstrap = new BootstrapParticipant(context);
-    incarnation = context.environment().random().nextLong();
-  }
-
-  long getIncarnation() {
-    return incarnation;
+    this.incarnation = incarnation;
   }
 
   void onCall(Call call) {

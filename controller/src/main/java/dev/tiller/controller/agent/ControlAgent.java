@@ -5,8 +5,6 @@ import dev.tiller.controller.StoppableLoop;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.metadata.TokenPrincipal;
 import dev.tiller.controller.wire.BrokerRecord;
-import dev.tiller.controller.wire.GetIncarnation;
-import dev.tiller.controller.wire.InternalRequest;
 import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.controller.wire.TokenRecord;
@@ -22,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +41,7 @@ public final class ControlAgent implements AutoCloseable {
   private final AgentContext context;
   private final LocalView localView;
   private final MetadataSynchronizer synchronizer;
+  private final AddressCheck addressCheck;
   private final HeartbeatSender heartbeats;
   private final AgentRequestHandler requestHandler;
   private final AvailabilityProbes probes;
@@ -69,15 +69,26 @@ public final class ControlAgent implements AutoCloseable {
     context = new AgentContext(configuration, environment, metadata, membership, client);
     localView = new LocalView(context);
     synchronizer = new MetadataSynchronizer(context);
-    heartbeats = new HeartbeatSender(context, localView, synchronizer);
+    addressCheck = new AddressCheck(context);
+    heartbeats = new HeartbeatSender(context, localView, synchronizer, addressCheck);
     requestHandler =
-        new AgentRequestHandler(context, localView, synchronizer, heartbeats::isStopping);
+        new AgentRequestHandler(
+            context,
+            localView,
+            synchronizer,
+            heartbeats::isStopping,
+            addressCheck.getIncarnation());
     probes = new AvailabilityProbes(context, localView, heartbeats);
   }
 
   /** Joins the cluster if necessary, and then calls {@code ReplicaManager.start}. Call it once. */
   public void start() {
-    loop.execute(this::checkOwnAddress);
+    loop.execute(() -> addressCheck.checkAddress(this::joinCluster));
+  }
+
+  /** Reports {@code logDelayMs}, the time for which the log's output has blocked, in heartbeats. */
+  public void monitorLogOutput(LongSupplier logDelayMs) {
+    loop.execute(() -> heartbeats.setLogDelaySource(logDelayMs));
   }
 
   /**
@@ -231,29 +242,6 @@ public final class ControlAgent implements AutoCloseable {
     } else {
       action.run();
     }
-  }
-
-  /**
-   * A second process with a running broker's address would get its ID. No answer does not prevent
-   * the start, because the broker's host name may not resolve yet.
-   */
-  private void checkOwnAddress() {
-    String address = context.configuration().address();
-    context
-        .client()
-        .getAgent(address)
-        .sendRequest(
-            InternalRequest.newBuilder().setGetIncarnation(GetIncarnation.getDefaultInstance()),
-            response -> {
-              if (response.getIncarnation() != requestHandler.getIncarnation()) {
-                throw new IllegalStateException(
-                    "another broker process answers at the advertised address "
-                        + address
-                        + "; stop it, or give this broker an address of its own");
-              }
-              joinCluster();
-            },
-            failure -> joinCluster());
   }
 
   private void joinCluster() {

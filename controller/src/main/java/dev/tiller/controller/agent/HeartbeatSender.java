@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +41,8 @@ final class HeartbeatSender {
   private final AgentContext context;
   private final LocalView localView;
   private final MetadataSynchronizer synchronizer;
+  private final AddressCheck addressCheck;
+  private LongSupplier logDelayMs = () -> 0;
 
   /** Only the reply to the newest heartbeat triggers the next one. */
   private long newestSequence;
@@ -51,10 +54,19 @@ final class HeartbeatSender {
   private boolean stopping;
   private volatile long cacheFreshUntilMs = Long.MIN_VALUE;
 
-  HeartbeatSender(AgentContext context, LocalView localView, MetadataSynchronizer synchronizer) {
+  HeartbeatSender(
+      AgentContext context,
+      LocalView localView,
+      MetadataSynchronizer synchronizer,
+      AddressCheck addressCheck) {
     this.context = context;
     this.localView = localView;
     this.synchronizer = synchronizer;
+    this.addressCheck = addressCheck;
+  }
+
+  void setLogDelaySource(LongSupplier logDelayMs) {
+    this.logDelayMs = logDelayMs;
   }
 
   void start() {
@@ -132,6 +144,9 @@ final class HeartbeatSender {
             .addAllReplicas(reports.stream().map(this::addLoopIndex).toList())
             .addAllSplitFailures(unreportedFailures)
             .setStopping(stopping)
+            .setIncarnation(addressCheck.getIncarnation())
+            .setAddressUnreachable(!addressCheck.isConfirmed())
+            .setLogDelayMs(logDelayMs.getAsLong())
             .setLastSavedBrokerId(context.membership().getLastSavedBrokerId())
             .setFreeDiskBytes(context.environment().replicas().getFreeDiskBytes())
             .setFlushDelayMs(context.environment().replicas().getFlushDelayMs())

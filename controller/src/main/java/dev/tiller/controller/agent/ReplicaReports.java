@@ -30,6 +30,7 @@ final class ReplicaReports {
         .setTerm(status.term())
         .setVerified(status.verified())
         .setDamaged(status.damaged())
+        .setStallReason(describeStall(status.stall()))
         .addAllLaggingFollowerIds(status.laggingFollowerIds())
         .setWaitReason(describeWait(status))
         .addAllEmptyVoterIds(
@@ -48,6 +49,16 @@ final class ReplicaReports {
         .setWaitingSendCount(status.waitingSendCount())
         .setStoredBytes(status.approximateBytes())
         .build();
+  }
+
+  private static String describeStall(ReplicaStatus.Stall stall) {
+    return switch (stall) {
+      case NONE -> "";
+      case COMMIT -> "cannot commit";
+      case WRITE -> "refuses sends until its disk completes a write";
+      case READ -> "waits for a read from its disk";
+      case RECOVERY -> "has not yet loaded the shard or the queue catalog";
+    };
   }
 
   private static String describeWait(ReplicaStatus status) {

@@ -72,6 +72,9 @@ final class ClusterObserver {
   }
 
   void recordHeartbeat(Heartbeat heartbeat) {
+    if (heartbeat.getIncarnation() != getHeartbeat(heartbeat.getBrokerId()).getIncarnation()) {
+      slowBrokers.recordRestart(heartbeat.getBrokerId());
+    }
     slowBrokers.recordHeartbeat(
         heartbeat.getBrokerId(),
         heartbeat.getFlushDelayMs(),
@@ -116,6 +119,10 @@ final class ClusterObserver {
 
   boolean isUp(int brokerId) {
     return heartbeats.containsKey(brokerId) && !isDown(brokerId);
+  }
+
+  boolean isDiskFull(int brokerId) {
+    return isUp(brokerId) && getHeartbeat(brokerId).getFreeDiskBytes() == 0;
   }
 
   /** Returns the number of voters that {@code shard} should have. */

@@ -47,6 +47,8 @@ final class ClusterReporter {
     metadata
         .getBrokers()
         .forEach(broker -> brokers.put(broker.getBrokerId(), describeBroker(broker)));
+    BrokerFaults faults = new BrokerFaults(observer);
+    brokers.forEach((brokerId, broker) -> broker.setFault(faults.describeFaults(brokerId)));
     for (ShardRecord shard : metadata.getShards()) {
       ShardReport shardReport = describeShard(shard);
       for (int brokerId : ClusterMetadata.listMembers(shard)) {
@@ -68,6 +70,9 @@ final class ClusterReporter {
     ReplicaReport leaderReport = observer.findLeaderReport(shard);
     if (leaderReport == null) {
       return ShardReport.Health.WAITING;
+    }
+    if (!leaderReport.getStallReason().isEmpty() || !listFullVoters(shard.getRoute()).isEmpty()) {
+      return ShardReport.Health.BLOCKED;
     }
     int usableCount = 0;
     for (int brokerId : shard.getRoute().getReplicaIdsList()) {
@@ -128,11 +133,17 @@ final class ClusterReporter {
   private String explainReplicas(ShardRecord shard, ReplicaReport leaderReport) {
     ShardRoute route = shard.getRoute();
     List<String> reasons = new ArrayList<>();
+    if (!leaderReport.getStallReason().isEmpty()) {
+      reasons.add(
+          "its leader, broker %d, %s"
+              .formatted(route.getLeaderId(), leaderReport.getStallReason()));
+    }
+    listFullVoters(route).forEach(id -> reasons.add("the disk of broker " + id + " is full"));
     for (int brokerId : route.getReplicaIdsList()) {
       if (!isUsable(brokerId, leaderReport)) {
         reasons.add(
             describeFault(brokerId, route.getShardId())
-                .orElse("broker " + brokerId + " lags behind the leader"));
+                .orElseGet(() -> describeLag(brokerId, route)));
       }
     }
     if (route.getReplicaIdsCount() < observer.getReplicaCount(shard)) {
@@ -144,6 +155,14 @@ final class ClusterReporter {
       reasons.add("moving to brokers " + shard.getTargetVoterIdsList());
     }
     return String.join("; ", reasons);
+  }
+
+  private String describeLag(int brokerId, ShardRoute route) {
+    ReplicaReport report = observer.findReport(brokerId, route.getShardId());
+    boolean knowsLeader = report != null && report.getRoute().getLeaderId() != 0;
+    return "broker "
+        + brokerId
+        + (knowsLeader ? " lags behind the leader" : " receives nothing from the leader");
   }
 
   private String explainMissingLeader(ShardRoute route) {
@@ -188,6 +207,13 @@ final class ClusterReporter {
     return report.getVerified()
         ? Optional.empty()
         : Optional.of(broker + " restarted and its disk is unverified");
+  }
+
+  /** The controller's shard takes no sends, and keeps working on the reserved space. */
+  private List<Integer> listFullVoters(ShardRoute route) {
+    return route.getShardId() == RouteKeys.CONTROLLER_SHARD_ID
+        ? List.of()
+        : route.getReplicaIdsList().stream().filter(observer::isDiskFull).toList();
   }
 
   private boolean isUsable(int brokerId, ReplicaReport leaderReport) {

@@ -69,7 +69,7 @@ final class MoveTargets {
     backoffEndsMs.keySet().forEach(id -> refusals.put(id, "a shard's leader could not reach it"));
     for (BrokerRecord broker : metadata.getBrokers()) {
       int brokerId = broker.getBrokerId();
-      if (observer.isUp(brokerId) && observer.getHeartbeat(brokerId).getFreeDiskBytes() == 0) {
+      if (observer.isDiskFull(brokerId)) {
         refusals.put(brokerId, "its disk is full");
       }
     }

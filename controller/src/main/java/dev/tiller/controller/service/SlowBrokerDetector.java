@@ -70,6 +70,16 @@ final class SlowBrokerDetector {
     }
   }
 
+  /** Discards the samples of the broker's previous process. A slow broker stays slow. */
+  void recordRestart(int brokerId) {
+    BrokerDelay delay = delays.get(brokerId);
+    if (delay != null) {
+      delay.repliedAtMs = NEVER;
+      delay.averageMs = 0;
+      delay.highSinceMs = NEVER;
+    }
+  }
+
   void forgetBroker(int brokerId) {
     delays.remove(brokerId);
   }

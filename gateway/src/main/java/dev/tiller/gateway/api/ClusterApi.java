@@ -6,8 +6,10 @@ import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.BrokerMetrics;
 import dev.tiller.gateway.http.ApiRequest;
 import dev.tiller.gateway.http.ApiRouter;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -17,6 +19,10 @@ public final class ClusterApi {
   private static final long METRICS_TIMEOUT_MS = 1000;
 
   private static final long METRICS_BYTES_PER_BROKER = 32 << 10;
+
+  private record MissingBroker(int brokerId, String address) {}
+
+  private record ClusterMetrics(List<BrokerMetrics> brokers, List<MissingBroker> missingBrokers) {}
 
   private ClusterApi() {}
 
@@ -41,14 +47,24 @@ public final class ClusterApi {
               request.reserveBytes(addresses.size() * METRICS_BYTES_PER_BROKER);
               return addresses;
             })
-        .thenCompose(
-            addresses ->
-                FutureLists.collectResults(
-                    addresses.values().stream()
-                        .map(address -> findMetrics(admin, address))
-                        .toList()))
+        .thenCompose(addresses -> queryBrokers(admin, addresses));
+  }
+
+  private static CompletableFuture<ClusterMetrics> queryBrokers(
+      AdminClient admin, Map<Integer, String> addresses) {
+    return FutureLists.collectResults(
+            addresses.values().stream().map(address -> findMetrics(admin, address)).toList())
         .thenApply(
-            samples -> Map.of("brokers", samples.stream().flatMap(Optional::stream).toList()));
+            samples -> {
+              List<BrokerMetrics> brokers = samples.stream().flatMap(Optional::stream).toList();
+              Map<Integer, String> missingAddresses = new TreeMap<>(addresses);
+              brokers.forEach(broker -> missingAddresses.remove(broker.brokerId()));
+              return new ClusterMetrics(
+                  brokers,
+                  missingAddresses.entrySet().stream()
+                      .map(entry -> new MissingBroker(entry.getKey(), entry.getValue()))
+                      .toList());
+            });
   }
 
   private static CompletableFuture<Optional<BrokerMetrics>> findMetrics(

@@ -23,6 +23,7 @@ const RANKING_INTERVAL_MS = 10_000;
 /** From worst to best. */
 const SEVERITY_BY_HEALTH = {
   WAITING: "error",
+  BLOCKED: "error",
   UNDER_REPLICATED: "warning",
   UNRECOGNIZED: "warning",
   MOVING: "success",
@@ -36,7 +37,7 @@ export function createClusterPage() {
   let latenciesMs = [null, null];
   const metricsView = new LiveView(
     async () => {
-      const { brokers } = await callApi("GET", "cluster/metrics");
+      const { brokers, missing_brokers: missingBrokers = [] } = await callApi("GET", "cluster/metrics");
       const rates = tracker.computeRates(brokers.map((broker) => [broker.broker_id, broker.values]));
       rateChart.addSample(
         ["tiller.messages.stored", "tiller.messages.committed", "tiller.redeliveries"].map(
@@ -48,7 +49,7 @@ export function createClusterPage() {
         latenciesMs = [0.5, 0.99].map((quantile) => estimateQuantileMs(rates, "tiller.commit.latency", quantile));
       }
       latencyChart.addSample(latenciesMs);
-      return [];
+      return renderMissingBrokers(missingBrokers);
     },
     {
       renderUnavailable() {
@@ -119,6 +120,12 @@ function createRanking(title, sort, emptyText, headings) {
   return createSection(title, view.element, createLink("Show all", { page: "queues", sort }));
 }
 
+/** Unlike the status, this needs no controller. */
+function renderMissingBrokers(brokers) {
+  const names = brokers.map((broker) => `broker ${broker.broker_id} (${broker.address})`);
+  return names.length ? [createElement("p", {}, createStatus(`No metrics from ${names.join(", ")}`, "warning"))] : [];
+}
+
 function renderStatus(cluster) {
   const upCount = cluster.brokers.filter((broker) => broker.up).length;
   return [
@@ -144,6 +151,7 @@ function renderStatus(cluster) {
         Leaders: (broker) => broker.leader_count,
         "Operations/s as leader": (broker) => formatNumber(broker.leader_operations_per_second),
         Stored: (broker) => formatSize(broker.stored_bytes),
+        Fault: (broker) => broker.fault || "–",
       }),
     ),
     createSection(
@@ -170,6 +178,9 @@ function renderClusterHealth(cluster, upCount) {
   if (upCount < cluster.brokers.length && SEVERITY_BY_HEALTH[worstHealth] === "success") {
     return createStatus("Broker down", "warning");
   }
+  if (cluster.brokers.some((broker) => broker.fault) && SEVERITY_BY_HEALTH[worstHealth] === "success") {
+    return createStatus("Broker degraded", "warning");
+  }
   return renderShardHealth(worstHealth);
 }
 
@@ -177,5 +188,8 @@ function renderBrokerStatus(broker) {
   if (!broker.up) {
     return createStatus(`Down for ${formatDuration(broker.heartbeat_age_ms)}`, "error");
   }
-  return broker.draining ? createStatus("Draining", "warning") : createStatus("Up", "success");
+  if (broker.draining) {
+    return createStatus("Draining", "warning");
+  }
+  return broker.fault ? createStatus("Degraded", "warning") : createStatus("Up", "success");
 }

@@ -36,7 +36,8 @@ public final class WaitSampler {
   private final EventLoop loop;
   private final WaitLog log;
   private final List<WaitProbes> openProbes = new ArrayList<>();
-  private final Map<Location, Wait> longestWaits = new LinkedHashMap<>();
+  private Map<Location, Wait> longestWaits = new LinkedHashMap<>();
+  private Map<Location, Wait> lastWindowWaits = Map.of();
   private Wait.Stage lagStage = Wait.Stage.UNSPECIFIED;
   private int loopIndex;
   private long samplingStartMs;
@@ -63,6 +64,12 @@ public final class WaitSampler {
   /** Returns the loop's running totals at the end of the last window. Callable from any thread. */
   public LoopTimes getLoopTimes() {
     return times;
+  }
+
+  /** Returns the longest wait of {@code stage} and {@code shardId} in the last window, or 0. */
+  public long getRecentWaitMs(Wait.Stage stage, int shardId) {
+    Wait wait = lastWindowWaits.get(new Location(stage, shardId));
+    return wait == null ? 0 : wait.getDurationMs();
   }
 
   /** Returns an empty set of probes for a shard or {@link #NO_SHARD}, polled until it is closed. */
@@ -157,7 +164,8 @@ public final class WaitSampler {
               .setWriteWaitMs(findLongestWaitMs(Wait.Stage.REPLICATION, Wait.Stage.FLUSH))
               .build();
       log.addWindow(loopIndex, times, longestWaits.values());
-      longestWaits.clear();
+      lastWindowWaits = longestWaits;
+      longestWaits = new LinkedHashMap<>();
     }
   }
 }

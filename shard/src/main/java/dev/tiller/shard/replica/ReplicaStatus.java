@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaderId 0 if unknown
  * @param membership the newest one in the log, or the applied one if no leader is known
  * @param damaged it cannot read all of its rows, and so does not serve
+ * @param stall on a leader: why it does not serve some requests
  * @param laggingFollowerIds on a leader: members that are silent, unverified or far behind
  * @param awaitedBrokers without a leader: the voters that keep the shard from forming a quorum
  * @param operationCount the sum over every service that this replica has run since it started
@@ -26,6 +27,7 @@ public record ReplicaStatus(
     Members membership,
     boolean verified,
     boolean damaged,
+    Stall stall,
     long appliedIndex,
     List<Integer> laggingFollowerIds,
     List<AwaitedBroker> awaitedBrokers,
@@ -64,5 +66,18 @@ public record ReplicaStatus(
     INCOMPLETE,
     /** It has committed entries that the leader lacks, so the leader does not serve. */
     DIVERGED
+  }
+
+  /** What a leader has waited for, for longer than load explains. */
+  public enum Stall {
+    NONE,
+    /** No quorum accepts or flushes its entries. */
+    COMMIT,
+    /** It refuses sends until the WAL or a checkpoint makes progress. */
+    WRITE,
+    /** A read from the checkpoint store. */
+    READ,
+    /** Its service has not loaded its state. */
+    RECOVERY
   }
 }

@@ -181,7 +181,8 @@ final class ControlConversions {
         report.getLeaderOperationsPerS(),
         report.getReplicaOperationsPerS(),
         report.getStoredBytes(),
-        report.getMaxProtocolVersion());
+        report.getMaxProtocolVersion(),
+        report.getFault());
   }
 
   private static ClusterStatus.Shard toShard(ShardReport report) {
