@@ -9,8 +9,8 @@ in different shards, stopped every shard. Overwriting the same bytes instead was
 
 **Fix.** EIO and ENODATA from a read count as damage, so the existing repair applies. They stay fatal for a write or a sync. The log had
 the same fault, even in spare space: it now repeats a failed read block by block, and gives each unreadable block a stamp that no batch
-has. Recovery reports a batch with that stamp as corrupt, never as torn. More than 64 unreadable blocks in one read fail the start as a
-damaged manifest does.
+has. Recovery reports a batch with that stamp as corrupt, never as torn. More than 64 unreadable blocks in one read fail the start.
+This fix first [quarantined intact stores](bug-read-errors-quarantine-store.md) too.
 
 **Cost.** A read error that would have passed now costs the rebuild of the replicas that it hit, instead of a restart.
 

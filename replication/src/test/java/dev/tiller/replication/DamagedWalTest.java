@@ -62,6 +62,20 @@ class DamagedWalTest {
   }
 
   @Test
+  void temporaryReadErrorsAtTheStartQuarantineNothing() {
+    TestCluster cluster = writeRowsAndCrash(3);
+
+    for (TestBroker broker : cluster.listBrokers()) {
+      broker.failsReadsAtStart = true;
+      assertThatThrownBy(broker::start).hasMessageContaining("the disk failed a read");
+      broker.failsReadsAtStart = false;
+      broker.start();
+    }
+
+    SHARD_IDS.forEach(shardId -> assertRowsArePresent(cluster, shardId));
+  }
+
+  @Test
   void onlyReplicaDoesNotStartWithoutAnEntry() {
     TestBroker broker = writeRowsAndCrash(1).getBroker(1);
     damageRow(broker, 101, 1);

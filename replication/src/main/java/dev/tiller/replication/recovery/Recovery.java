@@ -89,6 +89,10 @@ public final class Recovery implements RecordHandler {
       try {
         return recovery.openData();
       } catch (CorruptionException | MalformedBufferException e) {
+        if (e instanceof CorruptionException damage && damage.isCausedByReadError()) {
+          throw new StorageException(
+              "the disk failed a read that the start needs; if that persists, replace the disk", e);
+        }
         if (recovery.hasOnlyReplica()) {
           throw SoleCopyMarker.createFailure(e);
         }

@@ -142,9 +142,9 @@ final class SegmentFiles implements AutoCloseable {
     int unreadableCount = 0;
     for (int offset = 0; offset < destination.limit(); offset += blockBytes) {
       ByteBuffer block = destination.slice(offset, blockBytes);
-      if (!tryRead(segment, position + offset, block)) {
+      if (!tryReadBlock(segment, position + offset, block)) {
         if (++unreadableCount > MAX_UNREADABLE_BLOCKS_PER_READ) {
-          throw new CorruptionException("WAL file " + segment.getFileName() + " is unreadable");
+          throw new IOException("WAL file " + segment.getFileName() + " is unreadable");
         }
         LOG.error("The WAL block at position {} is unreadable", position + offset);
         block.clear();
@@ -153,6 +153,21 @@ final class SegmentFiles implements AutoCloseable {
         }
       }
     }
+  }
+
+  /**
+   * Returns false if the block fails before and after a read of a distant one. Throws if that read
+   * fails too, since the data of a disk that fails all reads may be intact.
+   */
+  private boolean tryReadBlock(Segment segment, long position, ByteBuffer block)
+      throws IOException {
+    if (tryRead(segment, position, block)) {
+      return true;
+    }
+    long segmentBytes = segment.getEndPosition() - segment.startPosition();
+    long distantOffset = (position - segment.startPosition() + segmentBytes / 2) % segmentBytes;
+    getFile(segment).read(block.clear(), WalFormat.alignDown(distantOffset, manifest.blockBytes()));
+    return tryRead(segment, position, block.clear());
   }
 
   private boolean tryRead(Segment segment, long position, ByteBuffer destination)

@@ -100,12 +100,14 @@ final class FakeFileSystem implements FileSystem {
   final class FakeFile implements BlockFile {
     byte[] content = new byte[0];
     long unreadableOffset = -1;
+    boolean failsAllReads;
     private byte[] durable = new byte[0];
 
     @Override
     public void read(ByteBuffer destination, long offset) throws IOException {
       interceptor.beforeOperation(Operation.READ);
-      if (unreadableOffset >= offset && unreadableOffset < offset + destination.remaining()) {
+      if (failsAllReads
+          || (unreadableOffset >= offset && unreadableOffset < offset + destination.remaining())) {
         throw new IOException("Input/output error");
       }
       destination.put(content, (int) offset, destination.remaining());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.StorageException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,21 @@ class UnreadableBlockTest {
         });
 
     assertThat(events).containsExactly(first, "lost", third);
+  }
+
+  @Test
+  void diskThatFailsEveryReadIsNoCorruption() {
+    long position = fixture.appendDurableRecord(10);
+    FakeFileSystem.FakeFile file =
+        fixture.fileSystem.openFile(fixture.findSegment(position).getFileName());
+    file.failsAllReads = true;
+
+    assertThatThrownBy(() -> fixture.log.read(position))
+        .isExactlyInstanceOf(StorageException.class);
+    assertThatThrownBy(fixture::reopenLog).isExactlyInstanceOf(StorageException.class);
+
+    file.failsAllReads = false;
+    assertThat(fixture.reopenLog()).containsOnlyKeys(position);
   }
 
   private void makeUnreadable(long position) {

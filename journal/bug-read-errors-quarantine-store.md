@@ -1,0 +1,20 @@
+# Temporary read errors quarantined intact stores
+
+**Found by** a model tester, in a check of [the fix for unreadable sectors](bug-unreadable-sector-crash-loop.md), which had caused it.
+
+**Symptom.** Reads failed with EIO for 15 s on two of three brokers, while a supervisor restarted them. Both quarantined their intact data and started
+empty, so every shard waited for good.
+
+**Cause.** Every failed read counted as damage. That is harmless for rows, which are discarded only once a healthy majority has them. A quarantine, and
+the truncation of a log, do not wait for that.
+
+**Fix.** A start that fails because of a read error changes nothing and exits. A block of the log counts as damaged only if it fails before and after
+a successful read of a block half a segment away; otherwise the broker exits.
+
+**Rejected.** A quarantine after a time limit: any limit is shorter than some outage of network storage.
+
+**Limit.** With `buffered-wal`, the page cache can answer the distant read during an outage.
+
+**Cost.** A broker with a permanently unreadable sector in a manifest, or in a table file's index or footer, does not start until its disk is replaced.
+
+**Tests.** `DamagedWalTest.temporaryReadErrorsAtTheStartQuarantineNothing`, `UnreadableBlockTest.diskThatFailsEveryReadIsNoCorruption`.
