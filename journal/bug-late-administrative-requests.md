@@ -18,7 +18,7 @@ With every command reporting success:
 **Fix.** `TicketIssuer`. A guarded write runs only with a ticket that this leader issued, less than 10 s ago and after the last write to the
 same object. Otherwise the answer is a fresh ticket, which `RetryingRequest` uses at once and a late copy's closed connection never gets.
 It guards queue changes, joins, drains, the cluster's configuration, moves, leader transfers, named opens, resets, retries, discards and
-purge steps. Deletions and removals name their object's ID instead, and invalidate its tickets.
+purge steps. Deletions and removals name their object's ID, and [need a ticket too](bug-late-deletion.md).
 
 - A queue change that changes nothing needs no ticket, since N clients that declare one queue at once would otherwise need N rounds.
   It still invalidates the tickets for its settings. Otherwise a late `deletion_protection=false` would undo a confirmed `true`.

@@ -50,6 +50,17 @@ class LateQueueChangeTest {
     assertThat(callOnce(create, ticket).getFailure().getCode()).isEqualTo(FailureCode.STALE_TICKET);
   }
 
+  @Test
+  void lateDeletionDoesNotUndoALaterDeclaration() {
+    ControllerRequest.Builder delete =
+        FakeCluster.createDeleteRequest("q", cluster.createQueue("q"));
+    Ticket ticket = fetchTicket(delete);
+
+    cluster.executeRequest(createPutRequest("q", QueueChanges.newBuilder()));
+
+    assertThat(callOnce(delete, ticket).getFailure().getCode()).isEqualTo(FailureCode.STALE_TICKET);
+  }
+
   private Ticket fetchTicket(ControllerRequest.Builder request) {
     Response response = callOnce(request, Ticket.getDefaultInstance());
     assertThat(response.getFailure().hasTicket()).isTrue();

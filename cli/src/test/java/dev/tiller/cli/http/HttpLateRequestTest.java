@@ -86,6 +86,30 @@ class HttpLateRequestTest extends HttpFixture {
     http.put(queuePath + "?ticket=!", "").expectProblem(400, "INVALID_REQUEST");
   }
 
+  @Test
+  void lateDeletionWithATicketIsRefusedAfterALaterWrite() {
+    String queueQuery = "?id=" + readQueueField("id") + "&ticket=";
+    String producerQuery = "?epoch=" + epoch + "&ticket=";
+    Reply refusal = http.sendRequest("DELETE", queuePath + queueQuery, "").await();
+    refusal.expectProblem(409, "CONFLICT");
+    String ticket = ApiDescription.parseJson(refusal.body()).get("ticket").asText();
+
+    http.put(queuePath, "{'max_attempts':8}").expectSuccess();
+
+    for (String path : List.of(queuePath + queueQuery + ticket, producerPath + producerQuery)) {
+
+      assertThat(http.sendRequest("DELETE", path, "").await().expectProblem(409, "CONFLICT"))
+          .contains("ticket");
+    }
+    for (String path : List.of(queuePath, producerPath)) {
+      http.sendRequest("DELETE", path + "?ticket=", "")
+          .await()
+          .expectProblem(400, "INVALID_REQUEST");
+    }
+    sendMessage("'body':''");
+    assertThat(readQueueField("ready")).isEqualTo(1);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"retry", "discard"})
   void unknownFieldRefusesARequestForAHead(String action) {

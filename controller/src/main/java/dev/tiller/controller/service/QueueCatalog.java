@@ -112,7 +112,7 @@ final class QueueCatalog {
     return requireQueue(name).getSettingsVersion();
   }
 
-  void deleteQueue(Principal principal, DeleteQueue request) {
+  void deleteQueue(Principal principal, DeleteQueue request, Ticket ticket) {
     String name = request.getName();
     int queueId = request.getQueueId();
     requireRight(principal, Principal.Right.ADMIN, name);
@@ -142,6 +142,7 @@ final class QueueCatalog {
           FailureCode.CONFLICT,
           "queue \"%s\" is the dead-letter queue of %s".formatted(name, source));
     }
+    guard.checkQueueDeletion(name, ticket);
     guard.recordCreationOrDeletion(name);
     removeFromIndexes(queue);
     store.deleteRecord(MetadataRecord.newBuilder().setQueue(queue));

@@ -131,7 +131,7 @@ final class RequestDispatcher {
           response.setQueue(queues.putQueue(principal, request.getPutQueue(), ticket));
       case GET_QUEUE ->
           response.setQueue(queues.getQueue(principal, request.getGetQueue().getName()));
-      case DELETE_QUEUE -> queues.deleteQueue(principal, request.getDeleteQueue());
+      case DELETE_QUEUE -> queues.deleteQueue(principal, request.getDeleteQueue(), ticket);
       case LIST_QUEUES ->
           response.setQueuePage(queues.listQueues(principal, request.getListQueues()));
       default -> {

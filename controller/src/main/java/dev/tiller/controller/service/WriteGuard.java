@@ -34,11 +34,8 @@ final class WriteGuard {
           runWrite(ticket, "shard " + request.getMoveReplica().getShardId(), write);
       case TRANSFER_LEADER ->
           runWrite(ticket, "shard " + request.getTransferLeader().getShardId(), write);
-      case REMOVE_BROKER -> {
-        String object = getBrokerObject(request.getRemoveBroker().getBrokerId());
-        write.run();
-        tickets.recordWrite(object);
-      }
+      case REMOVE_BROKER ->
+          runWrite(ticket, getBrokerObject(request.getRemoveBroker().getBrokerId()), write);
       default -> write.run();
     }
   }
@@ -61,6 +58,12 @@ final class WriteGuard {
   /** Each setting is an object, so a stream of declarations cannot starve an update of another. */
   void recordSettings(PutQueue request) {
     listSettingObjects(request).forEach(tickets::recordWrite);
+    tickets.recordWrite(getExistenceObject(request.getName()));
+  }
+
+  /** Throws unless {@code ticket} is later than every request that confirmed the queue. */
+  void checkQueueDeletion(String queueName, Ticket ticket) {
+    requireTicket(ticket, getExistenceObject(queueName));
   }
 
   void recordCreationOrDeletion(String queueName) {
@@ -84,6 +87,10 @@ final class WriteGuard {
 
   private static String getQueueObject(String name) {
     return "queue " + name;
+  }
+
+  private static String getExistenceObject(String name) {
+    return "existence of " + getQueueObject(name);
   }
 
   private static List<String> listSettingObjects(PutQueue request) {

@@ -34,7 +34,7 @@ public final class AdminApi {
         GET, "/v1/queues", AdminApi::listQueues, "prefix", "search", "after", "limit", "counts");
     api.addRoute(PUT, "/v1/queues/:queue", AdminApi::putQueue, "ticket");
     api.addRoute(GET, "/v1/queues/:queue", AdminApi::describeQueue);
-    api.addRoute(DELETE, "/v1/queues/:queue", AdminApi::deleteQueue, "id");
+    api.addRoute(DELETE, "/v1/queues/:queue", AdminApi::deleteQueue, "id", "ticket");
     api.addRoute(
         GET, "/v1/queues/:queue/messages", AdminApi::peekMessages, "key", "after", "limit");
     api.addRoute(
@@ -98,6 +98,7 @@ public final class AdminApi {
 
   private static CompletableFuture<?> deleteQueue(ApiRequest request) throws IOException {
     request.requireEmptyBody();
+    request.requireParameterWithTicket("id");
     Integer queueId = request.findQueueId();
     return request.startWrite(
         () ->

@@ -29,7 +29,7 @@ public final class ProducerApi {
     api.addRoute(GET, "/v1/producers", ProducerApi::listProducers, "after", "limit");
     api.addRoute(
         GET, "/v1/producers/:id", request -> getAdmin(request).describeProducer(getName(request)));
-    api.addRoute(DELETE, "/v1/producers/:id", ProducerApi::deleteProducer, "epoch");
+    api.addRoute(DELETE, "/v1/producers/:id", ProducerApi::deleteProducer, "epoch", "ticket");
   }
 
   private static CompletableFuture<?> openAnonymousSession(ApiRequest request) throws IOException {
@@ -88,6 +88,7 @@ public final class ProducerApi {
     ProducerAdmin admin = getAdmin(request);
     String name = getName(request);
     Long epoch = request.findLongParameter("epoch");
+    request.requireParameterWithTicket("epoch");
     return epoch != null
         ? request.startWrite(() -> admin.deleteProducer(name, epoch))
         : request

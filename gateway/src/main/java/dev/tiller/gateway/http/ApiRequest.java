@@ -137,6 +137,13 @@ public final class ApiRequest {
         .toCompletableFuture();
   }
 
+  /** Refuses a ticket without the parameter {@code name}, whose lookup would use up the ticket. */
+  public void requireParameterWithTicket(String name) {
+    if (findQueryParameter("ticket") != null && findQueryParameter(name) == null) {
+      throw new TillerException(ErrorCode.INVALID_REQUEST, "the parameter ticket requires " + name);
+    }
+  }
+
   private <T> CompletableFuture<T> startUnlessDisconnected(Supplier<CompletableFuture<T>> starter) {
     if (context.response().closed()) {
       throw new CancellationException();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.DeleteProducer;
 import dev.tiller.protocol.wire.DescribeProducer;
+import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.ListProducers;
 import dev.tiller.protocol.wire.ProducerDescription;
@@ -81,6 +82,11 @@ public final class ProducerAdmin {
                 FailureCode.CONFLICT,
                 "epoch is %d but the producer has been opened with epoch %d"
                     .formatted(request.getEpoch(), row.getEpoch()));
+            return;
+          }
+          Failure failure = tickets.checkTicket(call.ticket, call.getRouteKey());
+          if (failure != null) {
+            call.call.fail(failure);
             return;
           }
           sessions.deleteRow(session);
