@@ -117,7 +117,9 @@ public final class ReplicaInspector {
     }
     ClusterStatus status = cluster.awaitResult(cluster.getAdmin().getClusterStatus(true));
     for (ClusterStatus.Shard shard : status.shards()) {
-      if (shard.health() != ClusterStatus.Health.HEALTHY) {
+      // Replicas must also become equal while full disks, and nothing else, block their shard.
+      if (shard.health() != ClusterStatus.Health.HEALTHY
+          && !shard.reason().matches("(the disk of broker \\d+ is full(; )?)+")) {
         return "no progress: " + shard;
       }
       List<List<KeyValue>> copies = new ArrayList<>();
