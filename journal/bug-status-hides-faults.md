@@ -13,6 +13,9 @@ Without the controller, the console named nothing.
 - A broker repeats the check of its advertised address until it is answered. This also halts a duplicate that started while the real broker was down.
 - The metrics route lists the brokers that did not answer, which needs no controller.
 
+**A first version** reported a stalled checkpoint only once sends were refused. On a real broker, flow control held sends for over 8 s before that,
+so waits for admission count too while the write buffers are half way to that limit.
+
 **Cost.** Four fields in heartbeats, and nothing per message.
 
 **Test.** `StatusScenarioTest`, `LeaderStallStatusTest`, `BrokerFaultTest`, `ConsoleReportTest`, `BackgroundAppenderTest`

@@ -15,6 +15,9 @@ import dev.tiller.shard.replica.ReplicaStatus.WaitReason;
 final class ReplicaStatuses {
   private static final int MIN_STALL_MS = 2000;
 
+  /** From this pressure on, sends that wait for admission are taken to wait for the disk. */
+  private static final double THROTTLING_PRESSURE = 0.5;
+
   private ReplicaStatuses() {}
 
   /** Describes {@code replica}. Call it on the shard's loop. */
@@ -58,7 +61,9 @@ final class ReplicaStatuses {
     if (waits.getRecentWaitMs(Wait.Stage.READ, WaitSampler.NO_SHARD) >= MIN_STALL_MS) {
       return Stall.READ;
     }
-    if (waits.getRecentWaitMs(Wait.Stage.WRITE_BUFFER, WaitSampler.NO_SHARD) >= MIN_STALL_MS) {
+    if (waits.getRecentWaitMs(Wait.Stage.WRITE_BUFFER, WaitSampler.NO_SHARD) >= MIN_STALL_MS
+        || (leader.shard.loop.host.backPressure.getPressure() >= THROTTLING_PRESSURE
+            && waits.getRecentWaitMs(Wait.Stage.ADMISSION, leader.shard.shardId) >= MIN_STALL_MS)) {
       return Stall.WRITE;
     }
     if (waits.getRecentWaitMs(Wait.Stage.RECOVERY, leader.shard.shardId) >= MIN_STALL_MS) {

@@ -22,11 +22,16 @@ class LeaderStallStatusTest {
 
   @Test
   void reportsThatSendsAreRefusedForACheckpoint() {
-    leader.checkpointThread.pause();
-    for (int index = 0; index < 100 && !context.store().isOverloaded(); index++) {
-      context.store().put(createKey(index), ByteString.copyFrom(new byte[500]));
-      cluster.advanceMs(100);
-    }
+    stallCheckpoint(1);
+
+    verifyStall(Stall.WRITE, leader.checkpointThread::resume);
+  }
+
+  @Test
+  void reportsThatSendsAreDelayedForACheckpoint() {
+    stallCheckpoint(0.5);
+    assertThat(context.store().isOverloaded()).isFalse();
+    context.waits().addCondition(Wait.Stage.ADMISSION, () -> true);
 
     verifyStall(Stall.WRITE, leader.checkpointThread::resume);
   }
@@ -45,6 +50,14 @@ class LeaderStallStatusTest {
     context.waits().addCondition(Wait.Stage.RECOVERY, recovering::get);
 
     verifyStall(Stall.RECOVERY, () -> recovering.set(false));
+  }
+
+  private void stallCheckpoint(double writePressure) {
+    leader.checkpointThread.pause();
+    for (int index = 0; context.store().getWritePressure() < writePressure; index++) {
+      context.store().put(createKey(index), ByteString.copyFrom(new byte[500]));
+      cluster.advanceMs(100);
+    }
   }
 
   private void verifyStall(Stall expected, Runnable endStall) {

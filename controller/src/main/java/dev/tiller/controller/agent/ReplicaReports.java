@@ -55,7 +55,7 @@ final class ReplicaReports {
     return switch (stall) {
       case NONE -> "";
       case COMMIT -> "cannot commit";
-      case WRITE -> "refuses sends until its disk completes a write";
+      case WRITE -> "waits for a write to its disk";
       case READ -> "waits for a read from its disk";
       case RECOVERY -> "has not yet loaded the shard or the queue catalog";
     };

@@ -73,7 +73,7 @@ public record ReplicaStatus(
     NONE,
     /** No quorum accepts or flushes its entries. */
     COMMIT,
-    /** It refuses sends until the WAL or a checkpoint makes progress. */
+    /** It refuses or delays sends until the WAL or a checkpoint makes progress. */
     WRITE,
     /** A read from the checkpoint store. */
     READ,
