@@ -7,8 +7,12 @@
 **Fix.** The broker with the lowest address decides. The other command is then refused as a different init. Sorting the addresses in the fingerprint would
 let it succeed too, but existing clusters would no longer recognize a repetition of their own init.
 
-**What remains.** Concurrent inits of different, overlapping sets of brokers can still leave a broker in a cluster that never forms. Neither reports success for that cluster.
+**Overlapping lists.** `init a b c` and `init b c d` have different arbiters, so a could join a cluster that never formed. The arbiter now promises first,
+and each broker remembers the arbiters that it was told. At a shared broker one attempt is the later, and learns of the other. It takes a new promise
+from that arbiter, which either invalidates the other's order or shows its cluster. Reserving brokers for a time was rejected: an order can be later than any timeout.
 
-**Cost.** None.
+Brokers remember arbiters in memory only, so that a restart frees them from an init whose arbiter is gone for good.
 
-**Test.** `BootstrapTest.concurrentInitsWithDifferentOrdersFormOneCluster`.
+**Cost.** One more round trip. After an interrupted init, a different one needs the earlier arbiter, or a restart of the shared brokers.
+
+**Test.** `BootstrapTest.concurrentInitsWithDifferentListsFormOneCluster`, `initCancelsTheDelayedOrderOfAnOverlappingInit`.

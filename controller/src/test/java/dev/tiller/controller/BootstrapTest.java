@@ -22,8 +22,11 @@ import dev.tiller.shard.Call;
 import dev.tiller.testsupport.TestPrincipal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -140,29 +143,77 @@ class BootstrapTest {
     assertThat(cluster.brokers).allMatch(broker -> broker.agent.getClusterId().equals(clusterId));
   }
 
+  @ParameterizedTest
+  @CsvSource({"123, 213", "123, 124", "123, 234", "135, 245"})
+  void concurrentInitsWithDifferentListsFormOneCluster(String firstNumbers, String secondNumbers) {
+    for (int seed = 0; seed < 100; seed++) {
+      FakeCluster delayed = new FakeCluster(ControlSettings.DEFAULT, 1);
+      delayed.addBrokers(5);
+      SplittableRandom random = new SplittableRandom(seed);
+      Executor network = task -> delayed.loop.schedule(1 << random.nextInt(7), task);
+      delayed.brokers.forEach(broker -> broker.peerCallExecutor = network);
+      List<List<FakeBroker>> lists =
+          Stream.of(firstNumbers, secondNumbers)
+              .map(
+                  numbers ->
+                      numbers.chars().mapToObj(digit -> delayed.brokers.get(digit - '1')).toList())
+              .toList();
+      for (List<FakeBroker> members : lists) {
+        Request.Builder request =
+            Request.newBuilder().setAgent(FakeCluster.createInitRequest(members, 3));
+        network.execute(() -> delayed.startCall(members.get(0), request, TestPrincipal.ADMIN));
+      }
+      delayed.loop.advanceMs(1000);
+
+      List<Response> responses =
+          lists.stream().map(members -> delayed.initialize(members, 3)).toList();
+      assertThat(responses)
+          .as("seed %d: %s", seed, responses)
+          .filteredOn(response -> !response.hasFailure())
+          .hasSize(1);
+      assertThat(delayed.brokers.stream().map(broker -> broker.agent.getClusterId()).distinct())
+          .filteredOn(clusterId -> !clusterId.isEmpty())
+          .hasSize(1);
+    }
+  }
+
   @Test
-  void concurrentInitsWithDifferentOrdersFormOneCluster() {
+  void orderDuringTheCheckOfTheAddressStartsTheReplicasFirst() {
+    cluster.interceptor = call -> parseInternalRequest(call).hasGetIncarnation();
     cluster.addBrokers(3);
-    FakeBroker second = cluster.brokers.get(1);
-    List<FakeBroker> swapped = List.of(second, cluster.brokers.get(0), cluster.brokers.get(2));
-    List<Call> delayedCalls = new ArrayList<>();
-    cluster.interceptor =
-        call ->
-            delayedCalls.isEmpty()
-                && parseInternalRequest(call).hasPrepareBootstrap()
-                && delayedCalls.add(call);
-    cluster.startCall(
-        second,
-        Request.newBuilder().setAgent(FakeCluster.createInitRequest(swapped, 3)),
-        TestPrincipal.ADMIN);
-    cluster.loop.runUntilIdle();
-    interceptOrders(1);
 
-    second.onCall(delayedCalls.get(0));
-    cluster.loop.advanceMs(1000);
+    getClusterId(cluster.initialize(cluster.brokers, 3));
 
-    String clusterId = getClusterId(cluster.initialize(cluster.brokers, 3));
+    assertThat(cluster.brokers).allMatch(broker -> broker.running);
+  }
+
+  @Test
+  void initCancelsTheDelayedOrderOfAnOverlappingInit() {
+    cluster.addBrokers(3);
+    Request delayedOrder = interceptOrders(0).get(0);
+    cluster.addBrokers(1);
+    String clusterId = getClusterId(cluster.initialize(cluster.brokers.subList(1, 4), 3));
+
+    cluster.startCall(cluster.brokers.get(0), delayedOrder.toBuilder(), TestPrincipal.BROKER);
+    cluster.loop.advanceMs(10_000);
+
     assertThat(cluster.brokers).allMatch(broker -> broker.agent.getClusterId().equals(clusterId));
+  }
+
+  @Test
+  void initWaitsForTheArbiterOfAnOverlappingInitUntilItsBrokersRestart() {
+    cluster.addBrokers(3);
+    interceptOrders(0);
+    cluster.brokers.get(0).killProcess();
+    cluster.addBrokers(1);
+    List<FakeBroker> members = cluster.brokers.subList(1, 4);
+
+    assertThat(cluster.initialize(members, 3).getFailure().getDetail())
+        .contains("broker1:7400", "start it or restart them");
+
+    members.forEach(FakeBroker::killProcess);
+    members.forEach(FakeBroker::startProcess);
+    assertThat(getClusterId(cluster.initialize(members, 3))).isNotEmpty();
   }
 
   @Test

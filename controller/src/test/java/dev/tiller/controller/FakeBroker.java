@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** A real control agent whose replicas and disk are fakes. */
@@ -46,6 +47,7 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   ControlAgent agent;
   int brokerId;
   int createdReplicaCount;
+  Executor peerCallExecutor = Runnable::run;
   long flushDelayMs;
   boolean running;
   boolean removed;
@@ -87,7 +89,9 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
         cluster.network.listen(
             listenAddress,
             List.of(cluster.loop),
-            connection -> new MeteredConnection(cluster, connection, this::onCall));
+            connection ->
+                new MeteredConnection(
+                    cluster, connection, call -> peerCallExecutor.execute(() -> onCall(call))));
   }
 
   void killProcess() {

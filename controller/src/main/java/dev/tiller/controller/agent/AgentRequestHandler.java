@@ -147,7 +147,10 @@ final class AgentRequestHandler {
               });
       case GET_INCARNATION -> sendInternalResponse(call, response.setIncarnation(incarnation));
       case PREPARE_BOOTSTRAP ->
-          sendInternalResponse(call, response.setBootstrapPromise(bootstrap.makePromise()));
+          sendInternalResponse(
+              call,
+              response.setBootstrapPromise(
+                  bootstrap.makePromise(request.getPrepareBootstrap().getArbiterAddress())));
       case BOOTSTRAP_ORDER ->
           bootstrap.executeOrder(
               request.getBootstrapOrder(), () -> sendInternalResponse(call, response));

@@ -16,11 +16,14 @@ import dev.tiller.shard.Row;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /** A named broker's side of {@link ClusterInitialization}. Owned by the agent's loop. */
 final class BootstrapParticipant {
   private final AgentContext context;
+  private final Set<String> arbiterAddresses = new TreeSet<>();
   private OptionalLong promisedNonce = OptionalLong.empty();
 
   BootstrapParticipant(AgentContext context) {
@@ -28,11 +31,15 @@ final class BootstrapParticipant {
   }
 
   /** Describes this broker, and invalidates the orders of all earlier attempts. */
-  BootstrapPromise makePromise() {
+  BootstrapPromise makePromise(String arbiterAddress) {
+    if (!arbiterAddress.isEmpty()) {
+      arbiterAddresses.add(arbiterAddress);
+    }
     long nonce = context.environment().random().nextLong();
     promisedNonce = OptionalLong.of(nonce);
     return BootstrapPromise.newBuilder()
         .setNonce(nonce)
+        .addAllArbiterAddresses(arbiterAddresses)
         .setClusterId(context.getClusterId())
         .setMetadataVersion(context.metadata().getVersion())
         .setAddress(context.configuration().address())

@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,10 @@ final class ClusterInitialization {
   private final AgentContext context;
   private final Call call;
   private final List<String> addresses;
+
+  /** The lowest address, which does not depend on the order of the list. */
+  private final String arbiterAddress;
+
   private final int replicaCount;
   private final Map<String, BootstrapPromise> promises = new TreeMap<>();
   private int completedOrderCount;
@@ -74,19 +79,35 @@ final class ClusterInitialization {
             FailureCode.INVALID_REQUEST, "broker_addresses lists " + address + " twice");
       }
     }
+    arbiterAddress = Collections.min(addresses);
   }
 
+  /** The arbiter promises first, so that no attempt learns of this one before it can cancel it. */
   void start() {
-    for (String address : addresses) {
-      context
-          .client()
-          .getAgentWithRetries(address)
-          .sendRequest(
-              InternalRequest.newBuilder()
-                  .setPrepareBootstrap(PrepareBootstrap.getDefaultInstance()),
-              response -> onPromise(address, response.getBootstrapPromise()),
-              failure -> failBeforeOrders(address, failure));
-    }
+    requestPromise(
+        arbiterAddress,
+        promise -> {
+          onPromise(arbiterAddress, promise);
+          listOtherAddresses()
+              .forEach(address -> requestPromise(address, other -> onPromise(address, other)));
+        });
+  }
+
+  private List<String> listOtherAddresses() {
+    return addresses.stream().filter(address -> !address.equals(arbiterAddress)).toList();
+  }
+
+  private void requestPromise(String address, Consumer<BootstrapPromise> onPromised) {
+    context
+        .client()
+        .getAgentWithRetries(address)
+        .sendRequest(
+            InternalRequest.newBuilder()
+                .setPrepareBootstrap(
+                    PrepareBootstrap.newBuilder()
+                        .setArbiterAddress(addresses.contains(address) ? arbiterAddress : "")),
+            response -> onPromised.accept(response.getBootstrapPromise()),
+            failure -> failBeforeOrders(address, failure));
   }
 
   private void onPromise(String address, BootstrapPromise promise) {
@@ -105,16 +126,57 @@ final class ClusterInitialization {
         Collections.max(
             promises.values(), Comparator.comparingLong(BootstrapPromise::getMetadataVersion));
     if (newest.getClusterId().isEmpty()) {
-      sendOrders(planCluster());
+      cancelOtherAttempts(
+          promises.values().stream()
+              .flatMap(other -> other.getArbiterAddressesList().stream())
+              .filter(other -> !other.equals(arbiterAddress))
+              .distinct()
+              .toList());
     } else {
-      context
-          .client()
-          .fetchMetadata(
-              context.client().getAgent(newest.getAddress()),
-              0,
-              update -> continueCluster(ClusterMetadata.fromRecords(update.records())),
-              failure -> failBeforeOrders(newest.getAddress(), failure));
+      fetchMetadata(newest.getAddress(), this::continueCluster);
     }
+  }
+
+  /**
+   * Plans a cluster once no attempt that shares a broker with this one can begin another. A new
+   * promise of such an attempt's arbiter invalidates its order, or shows that it was executed.
+   */
+  private void cancelOtherAttempts(List<String> otherArbiters) {
+    if (otherArbiters.isEmpty()) {
+      sendOrders(planCluster());
+      return;
+    }
+    String address = otherArbiters.get(0);
+    Runnable cancelRemaining =
+        () -> cancelOtherAttempts(otherArbiters.subList(1, otherArbiters.size()));
+    requestPromise(
+        address,
+        promise -> {
+          promises.replace(address, promise);
+          if (promise.getClusterId().isEmpty()) {
+            cancelRemaining.run();
+          } else {
+            fetchMetadata(
+                address,
+                other ->
+                    addresses.stream()
+                        .filter(listed -> listed.equals(address) || other.findBrokerId(listed) != 0)
+                        .findFirst()
+                        .ifPresentOrElse(
+                            member -> failAsMember(member, promise.getClusterId()),
+                            cancelRemaining));
+          }
+        });
+  }
+
+  private void fetchMetadata(String address, Consumer<ClusterMetadata> onFetched) {
+    context
+        .client()
+        .fetchMetadata(
+            context.client().getAgent(address),
+            0,
+            update -> onFetched.accept(ClusterMetadata.fromRecords(update.records())),
+            failure -> failBeforeOrders(address, failure));
   }
 
   private ClusterMetadata planCluster() {
@@ -143,10 +205,7 @@ final class ClusterInitialization {
     for (BootstrapPromise promise : promises.values()) {
       String clusterId = promise.getClusterId();
       if (!clusterId.isEmpty() && !(sameRequest && clusterId.equals(cluster.getClusterId()))) {
-        failCall(
-            FailureCode.CONFLICT,
-            promise.getAddress(),
-            "it already belongs to cluster " + clusterId);
+        failAsMember(promise.getAddress(), clusterId);
         return;
       }
     }
@@ -157,17 +216,12 @@ final class ClusterInitialization {
     }
   }
 
-  /**
-   * A broker accepts only one of several concurrent attempts, so the one with the lowest address,
-   * which does not depend on the order of the list, is asked alone first.
-   */
+  /** A broker accepts only one of several concurrent attempts, so one is asked alone first. */
   private void sendOrders(ClusterMetadata metadata) {
-    List<String> sortedAddresses = addresses.stream().sorted().toList();
-    List<String> otherAddresses = sortedAddresses.subList(1, addresses.size());
     sendOrder(
         metadata,
-        sortedAddresses.get(0),
-        () -> otherAddresses.forEach(address -> sendOrder(metadata, address, () -> {})));
+        arbiterAddress,
+        () -> listOtherAddresses().forEach(address -> sendOrder(metadata, address, () -> {})));
   }
 
   private void sendOrder(ClusterMetadata metadata, String address, Runnable onCompleted) {
@@ -245,7 +299,15 @@ final class ClusterInitialization {
   private void failBeforeOrders(String address, Failure failure) {
     FailureCode code =
         Failures.isRetriable(failure.getCode()) ? FailureCode.UNAVAILABLE : failure.getCode();
-    failCall(code, address, failure.getDetail());
+    String remedy =
+        addresses.contains(address)
+            ? ""
+            : "; it decides an earlier init of some of these brokers, so start it or restart them";
+    failCall(code, address, failure.getDetail() + remedy);
+  }
+
+  private void failAsMember(String address, String clusterId) {
+    failCall(FailureCode.CONFLICT, address, "it already belongs to cluster " + clusterId);
   }
 
   private void failCall(FailureCode code, String address, String detail) {

@@ -83,7 +83,7 @@ public final class ControlAgent implements AutoCloseable {
 
   /** Joins the cluster if necessary, and then calls {@code ReplicaManager.start}. Call it once. */
   public void start() {
-    loop.execute(() -> addressCheck.checkAddress(this::joinCluster));
+    loop.execute(this::joinCluster);
   }
 
   /** Reports {@code logDelayMs}, the time for which the log's output has blocked, in heartbeats. */
@@ -245,8 +245,13 @@ public final class ControlAgent implements AutoCloseable {
   }
 
   private void joinCluster() {
-    context.membership().runWhenJoined(this::onJoined);
-    new ClusterJoiner(context, synchronizer).joinCluster();
+    if (context.membership().hasAssignedId()) {
+      addressCheck.checkAddress(this::onJoined);
+    } else {
+      // A bootstrap order can arrive during the check, and needs started replicas.
+      context.membership().runWhenJoined(this::onJoined);
+      addressCheck.checkAddress(new ClusterJoiner(context, synchronizer)::joinCluster);
+    }
   }
 
   private void onJoined() {
