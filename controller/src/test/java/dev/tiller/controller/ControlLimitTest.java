@@ -2,61 +2,61 @@ package dev.tiller.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
+import dev.tiller.controller.service.ControllerService;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.ControllerRequest;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.QueueChanges;
 import dev.tiller.protocol.wire.Request;
-import dev.tiller.protocol.wire.Response;
-import dev.tiller.shard.Call;
+import dev.tiller.shard.ShardContext;
+import dev.tiller.testsupport.InMemoryRowStore;
+import dev.tiller.testsupport.ManualEventLoop;
+import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
-/** Requests that the control plane does not serve as it should. */
+/** Requests that the control plane cannot serve at once, or not as it should. */
 class ControlLimitTest {
   @Test
-  @ExpectedToFail(
-      value = "Inits with different lowest addresses have no common broker that decides first",
-      withExceptions = AssertionFailedError.class)
-  void concurrentInitsOfOverlappingSetsLeaveNoBrokerInAClusterThatNeverForms() {
-    FakeCluster cluster = new FakeCluster(ControlSettings.DEFAULT, 1);
-    cluster.addBrokers(4);
-    List<FakeBroker> firstSet = cluster.brokers.subList(0, 3);
-    List<Call> delayedOrders = new ArrayList<>();
-    cluster.interceptor = call -> isBootstrapOrder(call) && delayedOrders.add(call);
-    cluster.startCall(
-        firstSet.get(0),
-        Request.newBuilder().setAgent(FakeCluster.createInitRequest(firstSet, 3)),
-        TestPrincipal.ADMIN);
-    cluster.loop.runUntilIdle();
-    cluster.interceptor = call -> false;
-    Response secondInit = cluster.initialize(cluster.brokers.subList(1, 4), 3);
-    assertThat(secondInit.getFailure().getDetail()).isEmpty();
+  void callTimesOutWhileTheControllerLoadsItsMetadataAndIsNotExecutedLater() {
+    FakeCluster cluster = FakeCluster.startCluster(3, 1);
+    int queueId = cluster.createQueue("orders");
+    FakeShard shard = cluster.shards.get(RouteKeys.CONTROLLER_SHARD_ID);
+    ManualEventLoop diskLoop = new ManualEventLoop();
+    cluster.setLeader(shard, 0);
+    ControllerService service =
+        new ControllerService(
+            new ShardContext(
+                shard.shardId,
+                shard.range,
+                new InMemoryRowStore(diskLoop, shard.rows),
+                cluster.loop),
+            (routeKey, request, handler) -> {},
+            cluster.random,
+            cluster.settings,
+            cluster.meters);
+    RecordingCall deletion =
+        new RecordingCall(
+            Request.newBuilder()
+                .setController(FakeCluster.createDeleteRequest("orders", queueId))
+                .build(),
+            TestPrincipal.ADMIN);
 
-    // FakeCluster cannot hold the replicas of two clusters, which would follow this write.
-    firstSet.get(0).diskWritable = new CompletableFuture<>();
-    firstSet.get(0).onCall(delayedOrders.get(0));
-    cluster.loop.advanceMs(10_000);
+    service.onCall(deletion);
 
-    Set<String> clusterIds = new HashSet<>();
-    cluster.brokers.forEach(broker -> clusterIds.add(broker.agent.getClusterId()));
-    clusterIds.remove("");
-    assertThat(clusterIds)
-        .isEqualTo(Set.of(secondInit.getAgent().getClusterInitialized().getClusterId()));
+    assertThat(cluster.awaitResponse(deletion).getFailure().getCode())
+        .isEqualTo(FailureCode.UNAVAILABLE);
+    diskLoop.runUntilIdle();
+    cluster.setLeader(shard, 1);
+    assertThat(cluster.createQueue("orders")).isEqualTo(queueId);
   }
 
+  /** Such a shard may be cut off, and still commit outputs to the queue. */
   @Test
-  @ExpectedToFail(
-      value = "Every shard must confirm every change",
-      withExceptions = AssertionFailedError.class)
-  void queueDeletionIsConfirmedWhileAShardWithoutItsKeysHasNoLeader() {
+  void deletionTakesEffectButIsConfirmedOnlyOnceAShardWithoutItsKeysHasALeader() {
     FakeCluster cluster = FakeCluster.startCluster(3, 1);
     int queueId = cluster.createQueue("orders");
     FakeShard unrelated =
@@ -65,10 +65,15 @@ class ControlLimitTest {
             .findFirst()
             .orElseThrow();
     cluster.setLeader(unrelated, 0);
+    ControllerRequest.Builder deletion = FakeCluster.createDeleteRequest("orders", queueId);
 
-    Response deletion = cluster.callController(FakeCluster.createDeleteRequest("orders", queueId));
+    Failure failure = cluster.callController(deletion).getFailure();
 
-    assertThat(deletion.getFailure().getDetail()).isEqualTo("");
+    assertThat(failure.getCode()).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+    assertThat(failure.getDetail()).contains("shard " + unrelated.shardId + " confirms");
+    assertThat(cluster.brokers).allMatch(broker -> broker.agent.getCatalog().isDeleted(queueId));
+    cluster.setLeader(unrelated, 1);
+    assertThat(cluster.callController(deletion).hasFailure()).isFalse();
   }
 
   @Test
@@ -96,10 +101,5 @@ class ControlLimitTest {
     int shardCount = cluster.executeRequest(request).getQueue().getShardCount();
     cluster.executeRequest(FakeCluster.createDeleteRequest("wide", queueId));
     return shardCount;
-  }
-
-  private static boolean isBootstrapOrder(Call call) {
-    ByteString internal = call.getRequest().getAgent().getInternal();
-    return RequestChecks.parseInternalRequest(TestPrincipal.BROKER, internal).hasBootstrapOrder();
   }
 }

@@ -3,24 +3,30 @@ package dev.tiller.controller.service;
 import dev.tiller.controller.ControlSettings;
 import dev.tiller.controller.StoppableLoop;
 import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.ShardContext;
 import dev.tiller.shard.ShardService;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The service of the controller's shard. It loads all metadata into memory when its leadership
- * starts, and holds the calls that arrive until then. Owned by the shard's loop.
+ * starts, and holds the calls that arrive until then, each for at most the broker timeout. Owned by
+ * the shard's loop.
  */
 public final class ControllerService implements ShardService {
   /** Further calls that arrive while the metadata loads are refused with {@code UNAVAILABLE}. */
   private static final int MAX_WAITING_CALLS = 10_000;
+
+  private static final Failure LOADING =
+      Failures.create(FailureCode.UNAVAILABLE, "the controller is loading its metadata");
 
   private final ShardContext context;
   private final ShardCaller shards;
@@ -29,7 +35,7 @@ public final class ControllerService implements ShardService {
   private final MeterRegistry meters;
   private final StoppableLoop loop;
   private final MetadataStore store;
-  private final List<Call> waitingCalls = new ArrayList<>();
+  private final Set<Call> waitingCalls = new LinkedHashSet<>();
   private @Nullable RequestDispatcher dispatcher;
 
   /** Starts the service for one period of leadership. */
@@ -55,8 +61,9 @@ public final class ControllerService implements ShardService {
       dispatcher.dispatchCall(call);
     } else if (waitingCalls.size() < MAX_WAITING_CALLS) {
       waitingCalls.add(call);
+      loop.schedule(settings.brokerTimeoutMs(), () -> expireCall(call));
     } else {
-      call.fail(FailureCode.UNAVAILABLE, "the controller is loading its metadata");
+      call.fail(LOADING);
     }
   }
 
@@ -68,6 +75,12 @@ public final class ControllerService implements ShardService {
   @Override
   public void stop() {
     loop.stop(() -> {});
+  }
+
+  private void expireCall(Call call) {
+    if (waitingCalls.remove(call)) {
+      call.fail(LOADING);
+    }
   }
 
   private void onLoaded() {
