@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CapacityPlacementTest {
   private static final int OPERATIONS_PER_BROKER = 12_000;
@@ -153,9 +152,6 @@ class CapacityPlacementTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "leaderships keep moving at this noise",
-      withExceptions = AssertionError.class)
   void placementSettlesUnderStrongNoise() {
     // A single cluster can settle by chance.
     for (int brokerCount = 15; brokerCount <= 36; brokerCount += 3) {

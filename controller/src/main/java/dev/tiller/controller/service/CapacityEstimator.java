@@ -64,6 +64,9 @@ final class CapacityEstimator {
   /** Write waits end when the load leaves, so the capacity stays low for this many samples. */
   private static final int WRITE_STALL_HOLD_SAMPLE_COUNT = 240;
 
+  /** For this many samples after a saturation, a broker's utilization bounds its capacity. */
+  private static final int SATURATION_HOLD_SAMPLE_COUNT = 600;
+
   /** The spare capacity at the bound of a stall. It is proportional to the delay or wait. */
   private static final double STALLED_SPARE_CAPACITY = -0.4;
 
@@ -93,7 +96,9 @@ final class CapacityEstimator {
     boolean stalled;
     boolean everExceeded;
     int steadySampleCount;
+    int burstSampleCount;
     int holdSampleCount;
+    int saturationHoldSampleCount;
     double capacity = Double.POSITIVE_INFINITY;
 
     BrokerEstimate(List<LoopTimes> totals) {
@@ -156,9 +161,12 @@ final class CapacityEstimator {
           BrokerEstimate estimate = estimates.get(brokerId);
           if (estimate != null && estimate.hasNewUsage) {
             boolean backlogged = backloggedIds.contains(brokerId) || estimate.usage.hasBacklog();
-            addSample(
-                estimate,
-                new Sample(load, computeSpareCapacity(estimate.usage, backlogged, bounds)));
+            double spareCapacity =
+                trackBurst(estimate, backlogged, bounds)
+                    ? 0
+                    : computeSpareCapacity(estimate.usage, backlogged, bounds);
+            addSample(estimate, new Sample(load, spareCapacity));
+            limitByUtilization(estimate, load, bounds);
             if (estimate.exceeded && isWriteStalled(estimate.usage, bounds)) {
               estimate.holdSampleCount = WRITE_STALL_HOLD_SAMPLE_COUNT;
             }
@@ -230,6 +238,21 @@ final class CapacityEstimator {
     return saturation >= 1 ? minSpareCapacity : Math.min(1 / saturation - 1, MAX_SPARE_CAPACITY);
   }
 
+  /**
+   * Returns whether the sample's stall may be a burst of the broker's own work: its loops are full
+   * but no work waits. Such a stall must last twice as long.
+   */
+  private static boolean trackBurst(BrokerEstimate estimate, boolean backlogged, Bounds bounds) {
+    LoopUsage usage = estimate.usage;
+    boolean burst =
+        !backlogged
+            && usage.getMeanUtilization() > BrokerCapacity.FULL_UTILIZATION
+            && usage.getCommonDelayMs() >= bounds.stalledDelayMs()
+            && usage.getWriteWaitMs() < bounds.stalledWriteWaitMs();
+    estimate.burstSampleCount = burst ? estimate.burstSampleCount + 1 : 0;
+    return burst && estimate.burstSampleCount <= STALLED_SAMPLE_COUNT;
+  }
+
   private static void addSample(BrokerEstimate estimate, Sample sample) {
     estimate.hasNewUsage = false;
     estimate.steadySampleCount = Math.min(SATURATED_SAMPLE_COUNT, estimate.steadySampleCount + 1);
@@ -276,6 +299,22 @@ final class CapacityEstimator {
     estimate.everExceeded |= estimate.exceeded;
     // Busy loops alone do not show that a broker cannot lead the mean load.
     estimate.capacity = Math.max(estimate.everExceeded ? MIN_CAPACITY : 1, capacity);
+  }
+
+  /**
+   * Saturation ends when load leaves, and a short delay then shows more room than there is. The
+   * broker would get back the load that saturated it.
+   */
+  private static void limitByUtilization(BrokerEstimate estimate, double load, Bounds bounds) {
+    double utilization = estimate.usage.getSmoothedMeanUtilization();
+    if (estimate.exceeded && utilization > bounds.utilization()) {
+      estimate.saturationHoldSampleCount = SATURATION_HOLD_SAMPLE_COUNT;
+    }
+    if (estimate.saturationHoldSampleCount > 0) {
+      estimate.saturationHoldSampleCount--;
+      double spareCapacity = Math.max(0, bounds.utilization() / utilization - 1);
+      estimate.capacity = Math.min(estimate.capacity, Math.max(MIN_CAPACITY, load + spareCapacity));
+    }
   }
 
   private static double computeMedian(DoubleStream values) {

@@ -52,6 +52,10 @@ final class LoopUsage {
     return Arrays.stream(utilizations).average().orElse(0);
   }
 
+  double getSmoothedMeanUtilization() {
+    return Arrays.stream(smoothedUtilizations).average().orElse(0);
+  }
+
   /** Returns the delay that at least half of the loops have. */
   double getCommonDelayMs() {
     return Arrays.stream(delaysMs).sorted().skip(delaysMs.length / 2).findFirst().orElse(0);
