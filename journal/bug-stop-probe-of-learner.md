@@ -7,8 +7,7 @@ A shard then waited, although two of its voters had never stopped.
 
 **Fix.** For a shard that has the broker as a learner or as the target of a move, the probe checks the quorum as if the broker were already an absent voter.
 
-**What remains.** A crash at that moment has the same effect, and needs `broker vouch`. Removing the dead voter before the promotion would avoid it, but passes through two
-voters, which the fault assumption excludes.
+A crash at that moment is covered by a [joint quorum](bug-crash-during-promotion.md).
 
 **Cost.** A broker fails the probe while it replaces a dead voter.
 

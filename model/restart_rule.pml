@@ -21,7 +21,8 @@
 /*
  * Bounds, set by model/run: REPLICAS, of which the first VOTERS are the initial voters; ELECTIONS;
  * TERMS (if it is below ELECTIONS, the last elections compete for one term); ENTRIES per log; and the
- * numbers of ROLLBACKS, of RESTARTS with an intact disk, and of membership CHANGES.
+ * numbers of ROLLBACKS, of RESTARTS with an intact disk, and of membership CHANGES. With REPLACING
+ * set to 1, the group starts after a promotion of voter 3 while voter 2 was absent.
  */
 
 /* Values of MUTATION. Each except NONE weakens one part of the rule and must cause a violation. */
@@ -34,6 +35,9 @@
 #define UNKNOWN_INCARNATION_VOTES 6
 #define ACK_BEFORE_BARRIER 7
 #define SMALL_EVEN_QUORUM 8
+#define PROMOTED_IN_JOINT_QUORUM 9
+#define UNVERIFIED_JOINT_QUORUM 10
+#define CHANGE_DURING_REPLACEMENT 11
 
 #define BIT(r) (1 << (r))
 #define HAS(set, r) (((set) >> (r)) & 1)
@@ -44,8 +48,23 @@
 #else
 #define ENLARGED(voters) (MAJORITY(voters) + 1)
 #endif
+/* Bits 5 to 7 of a voter set hold 1 + the voter that was absent when PROMOTED was added, or 0. */
+#define PROMOTED 3
+#define PLAIN(voters) ((voters) & 31)
+#define WITH_ABSENT(voters, r) ((voters) | ((r) + 1) << 5)
+#define IS_REPLACING(voters) ((voters) > 31)
+#define ABSENT(voters) (((voters) >> 5) - 1)
+#if MUTATION == PROMOTED_IN_JOINT_QUORUM
+#define JOINT_SET(verified, counted) (verified)
+#elif MUTATION == UNVERIFIED_JOINT_QUORUM
+#define JOINT_SET(verified, counted) ((counted) & ~BIT(PROMOTED))
+#else
+#define JOINT_SET(verified, counted) ((verified) & ~BIT(PROMOTED))
+#endif
 #define IS_QUORUM(verified, counted, voters) \
   (COUNT((verified) & (voters)) >= MAJORITY(voters) || \
+   (IS_REPLACING(voters) && 2 * COUNT(JOINT_SET(verified, counted) & (voters) & \
+                                      ~BIT(ABSENT(voters))) >= COUNT(voters)) || \
    COUNT((counted) & (voters)) >= ENLARGED(voters))
 #define MIN_VOTERS 3
 #define NIL 255
@@ -93,7 +112,8 @@ hidden byte i, j;
 #define R replicas[r]
 #define E elections[e]
 #define TERM(x) (x < TERMS -> x + 1 : TERMS)
-#define VOTER_SET (E.log_length == 0 -> BIT(VOTERS) - 1 : E.voters[E.log_length - 1])
+#define FIRST_VOTER_SET (REPLACING -> WITH_ABSENT(BIT(VOTERS) - 1, 2) : BIT(VOTERS) - 1)
+#define VOTER_SET (E.log_length == 0 -> FIRST_VOTER_SET : E.voters[E.log_length - 1])
 #define REPLICA_LAST_TERM (R.log_length == 0 -> 0 : TERM(R.last_author))
 #define CANDIDATE_LAST_TERM (E.log_length == 0 -> 0 : TERM(E.author[E.log_length - 1]))
 #define IS_CANDIDATE_UP_TO_DATE (CANDIDATE_LAST_TERM > REPLICA_LAST_TERM || \
@@ -231,7 +251,7 @@ inline clear_unused_state() {
 #define CHOOSE(variable, maximum) do :: variable < (maximum) -> variable++ :: break od
 #define CAN_APPEND (R.own_election == e && E.log_length < ENTRIES)
 #define IS_CANDIDATE (R.own_election != NIL && !elections[R.own_election].is_won)
-#define IS_CANONICAL(maximum) (r <= (maximum) || r >= VOTERS)
+#define IS_CANONICAL(maximum) (r <= (maximum) || r >= VOTERS || (REPLACING && r >= 2 && r - 2 <= (maximum)))
 #define CAN_ROLL_BACK (rollback_count < ROLLBACKS && IS_CANONICAL(ELECTIONS + rollback_count) && \
   (damaged_replica == NIL || damaged_replica == r))
 
@@ -246,13 +266,25 @@ inline run_election_step() {
   fi
 }
 
-/* The leader adds or removes replica k as a voter. */
+#define IS_MEMBERSHIP_COMMITTED (E.voters[E.commit_length - 1] == VOTER_SET)
+#define CHANGE_VOTERS(voter_set) change_count++; APPEND_ENTRY(voter_set); advance_commit_length()
+
+/* The leader adds or removes voter k, adds PROMOTED while k is absent, or ends that replacement. */
 inline run_membership_step() {
   CHOOSE(k, REPLICAS - 1);
   if
-  :: STEP(k != r && E.voters[E.commit_length - 1] == VOTER_SET &&
-          COUNT(VOTER_SET ^ BIT(k)) >= MIN_VOTERS,
-          change_count++; APPEND_ENTRY(VOTER_SET ^ BIT(k)); advance_commit_length())
+  :: STEP(k != r && IS_MEMBERSHIP_COMMITTED && COUNT(VOTER_SET ^ BIT(k)) >= MIN_VOTERS &&
+          (!IS_REPLACING(VOTER_SET) || k == PROMOTED || k == ABSENT(VOTER_SET) ||
+           MUTATION == CHANGE_DURING_REPLACEMENT),
+          CHANGE_VOTERS(PLAIN(VOTER_SET) ^ BIT(k)))
+#if REPLICAS > VOTERS
+  :: STEP(k != r && k < PROMOTED && IS_MEMBERSHIP_COMMITTED && VOTER_SET == BIT(PROMOTED) - 1,
+          CHANGE_VOTERS(WITH_ABSENT(VOTER_SET | BIT(PROMOTED), k)))
+#endif
+#if REPLACING
+  :: STEP(k == 0 && IS_MEMBERSHIP_COMMITTED && IS_REPLACING(VOTER_SET),
+          CHANGE_VOTERS(PLAIN(VOTER_SET)))
+#endif
   :: NO_STEP
   fi
 }

@@ -189,7 +189,7 @@ final class Election {
         awaitedVoters.add(new AwaitedVoter(voterId, WaitReason.UNREACHABLE));
         continue;
       }
-      quorum.addVoter(verification);
+      quorum.addVoter(voterId, verification);
       if (verification != Verification.VERIFIED) {
         boolean isEmpty = verification == Verification.EMPTY;
         awaitedVoters.add(
@@ -319,9 +319,9 @@ final class Election {
 
   private boolean hasQuorum() {
     Quorum quorum = new Quorum(log.getMembership());
-    grants.values().forEach(quorum::addVoter);
+    grants.forEach(quorum::addVoter);
     if (local.isVoter()) {
-      quorum.addVoter(local.getVerification());
+      quorum.addVoter(local.getId(), local.getVerification());
     }
     return quorum.isReached();
   }

@@ -6,6 +6,7 @@ import dev.tiller.raft.RaftStatus.AwaitedVoter;
 import dev.tiller.raft.RaftStatus.WaitReason;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -198,23 +199,25 @@ final class Leader {
         && changeMembership(Memberships.addLearner(membership, replicaId));
   }
 
-  /** A learner has caught up if it holds what was committed one to two ticks ago. */
   boolean promoteLearner(int replicaId) {
     Membership membership = log.getMembership();
     Replicator replicator = findReplicator(replicaId);
-    long requiredIndex = Math.max(caughtUpIndex, Math.max(firstIndex, membership.getIndex()));
     return Memberships.isLearner(membership, replicaId)
         && replicator != null
-        && replicator.isReplicating()
+        && isCaughtUp(replicator)
         && replicator.getProgress().hasConfirmedVerification()
-        && replicator.getProgress().getMatchIndex() >= requiredIndex
-        && changeMembership(Memberships.promoteLearner(membership, replicaId));
+        && endReplacement()
+        && changeMembership(Memberships.promoteLearner(membership, replicaId, findAbsentVoter()));
   }
 
   boolean removeMember(int replicaId) {
-    Membership remaining = Memberships.removeMember(log.getMembership(), replicaId);
+    Membership membership = log.getMembership();
+    Membership remaining = Memberships.removeMember(membership, replicaId);
     return findReplicator(replicaId) != null
         && hasActiveQuorum(remaining)
+        && (Memberships.isLearner(membership, replicaId)
+            || Memberships.isInReplacement(membership.getReplacement(), replicaId)
+            || endReplacement())
         && changeMembership(remaining);
   }
 
@@ -278,12 +281,12 @@ final class Leader {
     }
     Quorum quorum = new Quorum(log.getMembership());
     if (isVoter && log.getDurableIndex() >= index) {
-      quorum.addVoter(local.getVerification());
+      quorum.addVoter(local.getId(), local.getVerification());
     }
     for (Replicator replicator : replicators) {
       FollowerProgress progress = replicator.getProgress();
       if (progress.isVoter() && progress.hasAcknowledged(index)) {
-        quorum.addVoter(progress.getVerification());
+        quorum.addVoter(progress.getId(), progress.getVerification());
       }
     }
     if (quorum.isReached()) {
@@ -298,15 +301,55 @@ final class Leader {
   private boolean hasQuorum(Membership membership, Predicate<Replicator> isCounted) {
     Quorum quorum = new Quorum(membership);
     if (isVoter) {
-      quorum.addVoter(local.getVerification());
+      quorum.addVoter(local.getId(), local.getVerification());
     }
     for (Replicator replicator : replicators) {
       FollowerProgress progress = replicator.getProgress();
       if (isCounted.test(replicator) && Memberships.isVoter(membership, progress.getId())) {
-        quorum.addVoter(progress.getVerification());
+        quorum.addVoter(progress.getId(), progress.getVerification());
       }
     }
     return quorum.isReached();
+  }
+
+  /** Returns whether a member holds the membership and what was committed one to two ticks ago. */
+  private boolean isCaughtUp(Replicator replicator) {
+    long requiredIndex =
+        Math.max(caughtUpIndex, Math.max(firstIndex, log.getMembership().getIndex()));
+    return replicator.isReplicating() && replicator.getProgress().getMatchIndex() >= requiredIndex;
+  }
+
+  /**
+   * Returns the lagging or unverified voter with the shortest log, or {@link RaftNode#NO_REPLICA}.
+   */
+  private int findAbsentVoter() {
+    return Arrays.stream(replicators)
+        .filter(replicator -> !isCaughtUp(replicator) || !replicator.getProgress().isVerified())
+        .map(Replicator::getProgress)
+        .filter(FollowerProgress::isVoter)
+        .min(Comparator.comparingLong(FollowerProgress::getMatchIndex))
+        .map(FollowerProgress::getId)
+        .orElse(RaftNode.NO_REPLICA);
+  }
+
+  /**
+   * Returns true if there is no {@link VoterReplacement}, and otherwise proposes to end it: its
+   * joint quorum need not intersect the quorums after a change of a third voter. If the group
+   * depends on that quorum, this undoes the promotion.
+   */
+  private boolean endReplacement() {
+    Membership membership = log.getMembership();
+    if (!membership.hasReplacement()) {
+      return true;
+    }
+    Membership ended = membership.toBuilder().clearReplacement().build();
+    if (hasQuorum(ended, this::isCaughtUp)) {
+      changeMembership(ended);
+    } else if (!hasActiveQuorum(ended)) {
+      changeMembership(
+          Memberships.removeMember(membership, membership.getReplacement().getPromotedId()));
+    }
+    return false;
   }
 
   /**

@@ -40,19 +40,36 @@ public final class Memberships {
   }
 
   static Membership addLearner(Membership membership, int replicaId) {
-    return create(membership.getVotersList(), addId(membership.getLearnersList(), replicaId));
+    return replaceLearners(membership, addId(membership.getLearnersList(), replicaId));
   }
 
-  static Membership promoteLearner(Membership membership, int replicaId) {
-    return create(
-        addId(membership.getVotersList(), replicaId),
-        removeId(membership.getLearnersList(), replicaId));
+  /** {@code absentId} is a voter that does not count, or {@link RaftNode#NO_REPLICA}. */
+  static Membership promoteLearner(Membership membership, int replicaId, int absentId) {
+    Membership promoted =
+        create(
+            addId(membership.getVotersList(), replicaId),
+            removeId(membership.getLearnersList(), replicaId));
+    if (absentId == RaftNode.NO_REPLICA || promoted.getVotersCount() % 2 == 1) {
+      return promoted;
+    }
+    return promoted.toBuilder()
+        .setReplacement(
+            VoterReplacement.newBuilder().setPromotedId(replicaId).setAbsentId(absentId))
+        .build();
   }
 
   static Membership removeMember(Membership membership, int replicaId) {
-    return create(
-        removeId(membership.getVotersList(), replicaId),
-        removeId(membership.getLearnersList(), replicaId));
+    return isVoter(membership, replicaId)
+        ? create(removeId(membership.getVotersList(), replicaId), membership.getLearnersList())
+        : replaceLearners(membership, removeId(membership.getLearnersList(), replicaId));
+  }
+
+  static boolean isInReplacement(VoterReplacement replacement, int replicaId) {
+    return replicaId == replacement.getPromotedId() || replicaId == replacement.getAbsentId();
+  }
+
+  private static Membership replaceLearners(Membership membership, List<Integer> learnerIds) {
+    return membership.toBuilder().clearLearners().addAllLearners(learnerIds).build();
   }
 
   private static Membership create(List<Integer> voterIds, List<Integer> learnerIds) {

@@ -8,20 +8,30 @@ package dev.tiller.raft;
  * of any voters, so it still contains a majority if one disk was rolled back. The caller adds an
  * unverified voter only if it knew that incarnation before it made the request being answered. All
  * counted incarnations then existed at one moment, when at most one of them had a bad disk.
+ *
+ * <p>During a {@link VoterReplacement}, half of the voters are also an ordinary quorum if they are
+ * verified and include neither of the two that it names. That is Raft's joint consensus.
  */
 final class Quorum {
   private final int voterCount;
+  private final VoterReplacement replacement;
+  private int jointCount;
   private int verifiedCount;
   private int unverifiedCount;
   private int emptyCount;
 
   Quorum(Membership membership) {
     voterCount = membership.getVotersCount();
+    replacement = membership.getReplacement();
   }
 
-  void addVoter(Verification verification) {
+  void addVoter(int voterId, Verification verification) {
     if (verification == Verification.VERIFIED) {
       verifiedCount++;
+      if (replacement.getPromotedId() != RaftNode.NO_REPLICA
+          && !Memberships.isInReplacement(replacement, voterId)) {
+        jointCount++;
+      }
     } else if (verification == Verification.UNVERIFIED) {
       unverifiedCount++;
     } else {
@@ -33,6 +43,8 @@ final class Quorum {
     int majority = voterCount / 2 + 1;
     // Two empty voters may be former members that lost their tombstones, so only one counts.
     int totalCount = verifiedCount + unverifiedCount + Math.min(1, emptyCount);
-    return verifiedCount >= majority || totalCount >= Math.min(voterCount, majority + 1);
+    return verifiedCount >= majority
+        || jointCount > (voterCount - 1) / 2
+        || totalCount >= Math.min(voterCount, majority + 1);
   }
 }

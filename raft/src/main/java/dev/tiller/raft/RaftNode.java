@@ -221,7 +221,9 @@ public final class RaftNode {
   /**
    * Proposes to add a learner. Like the other membership changes, it returns false and changes
    * nothing if it does not apply, if this replica is not a leader that has committed in its term,
-   * or if another change or a leadership transfer is in progress.
+   * or if another change or a leadership transfer is in progress. A change of a voter that a {@link
+   * VoterReplacement} does not name proposes the end of that replacement instead, and returns
+   * false.
    */
   public boolean addLearner(int replicaId) {
     return leader != null && leader.addLearner(replicaId);

@@ -122,6 +122,7 @@ final class RaftSimulation {
   private void changeMembership(TestReplica leader) {
     Membership membership = leader.node.getMembership();
     int id = pickReplica().id;
+    countIf("change during a replacement", membership.hasReplacement());
     if (membership.getLearnersCount() > 0 && random.nextBoolean()) {
       countIf("promotion", leader.node.promoteLearner(pickElement(membership.getLearnersList())));
     } else if (!Memberships.isMember(membership, id)) {

@@ -34,6 +34,7 @@ class RaftSimulationTest {
           .containsKeys(
               "WAL read",
               "aborted snapshot",
+              "change during a replacement",
               "deletion",
               "empty disk",
               "power loss",

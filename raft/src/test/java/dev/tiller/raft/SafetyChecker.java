@@ -41,12 +41,22 @@ final class SafetyChecker {
         && entry.term() == node.getTerm()
         && node.getMembership().equals(committedMembership)) {
       // Only the leader that committed the entry knows which membership it counted.
-      int copyCount = Integer.bitCount(flushedReplicaBits.getOrDefault(getPosition(entry), 0));
+      VoterReplacement replacement = committedMembership.getReplacement();
       checkProperty(
-          copyCount > committedMembership.getVotersCount() / 2,
+          isFlushedByMajority(entry, replacement.getPromotedId())
+              && isFlushedByMajority(entry, replacement.getAbsentId()),
           "a majority flushes an entry before it commits",
           entry);
     }
+  }
+
+  /** Counts the committed voters other than {@code excludedId}, which may be no replica's ID. */
+  private boolean isFlushedByMajority(Entry entry, int excludedId) {
+    int voterBits =
+        committedMembership.getVotersList().stream().mapToInt(id -> 1 << id).sum()
+            & ~(1 << excludedId);
+    int flushedBits = flushedReplicaBits.getOrDefault(getPosition(entry), 0);
+    return Integer.bitCount(flushedBits & voterBits) > Integer.bitCount(voterBits) / 2;
   }
 
   void onMessageSent(TestDisk disk, RaftMessage message) {

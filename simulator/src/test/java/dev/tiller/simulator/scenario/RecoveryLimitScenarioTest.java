@@ -19,8 +19,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
 /**
- * Faults from which a cluster does not recover as it should. Only the last assertion of each test
- * throws {@link AssertionFailedError}, so a broken setup fails the test.
+ * Faults at the limits of what a cluster recovers from. Only the last assertion of each test throws
+ * {@link AssertionFailedError}, so a broken setup fails the test.
  */
 class RecoveryLimitScenarioTest {
   private static final int RECOVERY_TIMEOUT_MS = 60_000;
@@ -53,9 +53,6 @@ class RecoveryLimitScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Of four voters, one is dead and one is unverified, so two are no quorum",
-      withExceptions = AssertionFailedError.class)
   void shardResumesAfterALearnerCrashesAsItIsPromotedBesideADeadVoter() {
     Pipeline pipeline =
         Pipeline.createConfiguredPipelines(Map.of("control.planner.repair-delay-ms", "30000"))
