@@ -16,6 +16,7 @@ import dev.tiller.protocol.wire.PutQueue;
 import dev.tiller.protocol.wire.QueueChanges;
 import dev.tiller.protocol.wire.QueueEntry;
 import dev.tiller.protocol.wire.QueuePage;
+import dev.tiller.protocol.wire.RemoveBroker;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.shard.Catalog;
@@ -148,6 +149,29 @@ class QueueCatalogTest {
     Catalog catalog = broker.agent.getCatalog();
     assertThat(queueIds.subList(0, 6)).allMatch(catalog::isDeleted);
     assertThat(queueIds.subList(6, 8)).allMatch(queueId -> catalog.findQueue(queueId) != null);
+  }
+
+  @Test
+  void queueCanBeCreatedAfterRemovalsOfBrokersHaveDiscardedATombstone() {
+    cluster.addBrokers(SMALL_BOUNDS.maxTombstoneCount() + 1);
+    cluster.loop.advanceMs(5000);
+    for (int brokerId = 4; brokerId <= cluster.brokers.size(); brokerId++) {
+      cluster.executeRequest(FakeCluster.createDrainRequest(brokerId));
+    }
+    cluster.loop.advanceMs(60_000);
+    for (int brokerId = 4; brokerId <= cluster.brokers.size(); brokerId++) {
+      cluster.executeRequest(
+          ControllerRequest.newBuilder()
+              .setRemoveBroker(RemoveBroker.newBuilder().setBrokerId(brokerId)));
+    }
+
+    assertThat(putQueue("orders", QueueChanges.newBuilder()).getFailure().getCode())
+        .isEqualTo(FailureCode.UNAVAILABLE);
+    cluster.loop.advanceMs(1000);
+
+    assertThat(
+            putQueue("orders", QueueChanges.newBuilder()).getController().getQueue().getCreated())
+        .isTrue();
   }
 
   @Test

@@ -151,6 +151,29 @@ class DamagedStoreTest {
     awaitRepairs();
   }
 
+  @Test
+  void repairedLeaderSendsTheSnapshotThatItsUnappliedEntryNeeds() {
+    TestBroker leader = cluster.getBroker(1);
+    TestBroker lagging = cluster.getBroker(3);
+    lagging.isIsolated = true;
+    cluster.incrementCounters(4);
+    cluster.awaitCheckpoints();
+    // Broker 2 supplies rows, but can neither commit the entry nor succeed the leader.
+    cluster.getBroker(2).flushThread.pause();
+    cluster.startIncrement(0);
+    cluster.advanceMs(SETTINGS.tickMs());
+    damageRow(1, 5);
+    cluster.startIncrement(5);
+    cluster.waitUntil(() -> leader.getMetric("replicas.damaged") == 1);
+
+    lagging.isIsolated = false;
+
+    cluster.waitUntil(() -> lagging.getMetric("snapshots.installed") == 1);
+    cluster.incrementCounters(1);
+    cluster.getBroker(2).flushThread.resume();
+    awaitRepairs();
+  }
+
   /** A damaged store is not compacted, so only its replacement frees the space of deleted rows. */
   @Test
   void storeIsReplacedOnAFullDiskIfItsLiveRowsFit() {
