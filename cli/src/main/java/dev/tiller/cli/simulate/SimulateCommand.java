@@ -1,7 +1,7 @@
 package dev.tiller.cli.simulate;
 
 import ch.qos.logback.classic.Level;
-import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.LoggerContext;
 import dev.tiller.gateway.json.JsonOutput;
 import dev.tiller.simulator.Campaign;
 import dev.tiller.simulator.Simulation;
@@ -67,7 +67,7 @@ public final class SimulateCommand implements Callable<Integer> {
           "--seeds must be ascending, and --threads and --max-failures at least 1");
     }
     if (!trace) {
-      ((Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME)).setLevel(Level.OFF);
+      disableLogging();
     }
     Campaign.Report report =
         new Campaign(firstSeed, lastSeed, this::printProgress)
@@ -80,6 +80,13 @@ public final class SimulateCommand implements Callable<Integer> {
           "%,d seeds ran, %d failed.%n", report.seedCount(), report.failures().size());
     }
     return report.passed() ? 0 : 1;
+  }
+
+  /** Includes the audit log, whose level does not follow that of the root logger. */
+  static void disableLogging() {
+    ((LoggerContext) LoggerFactory.getILoggerFactory())
+        .getLoggerList()
+        .forEach(logger -> logger.setLevel(Level.OFF));
   }
 
   private void printProgress(Simulation.Result result) {

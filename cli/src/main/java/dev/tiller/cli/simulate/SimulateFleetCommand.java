@@ -1,6 +1,5 @@
 package dev.tiller.cli.simulate;
 
-import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.AppenderBase;
@@ -137,7 +136,7 @@ public final class SimulateFleetCommand implements Callable<Integer> {
   private void configureLogging(FleetSimulation simulation) {
     Logger rootLogger = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
     if (!log) {
-      rootLogger.setLevel(Level.OFF);
+      SimulateCommand.disableLogging();
       return;
     }
     AppenderBase<ILoggingEvent> appender =
