@@ -62,8 +62,8 @@ public final class Simulation {
     History history = new History(cluster.getScheduler());
     Workload workload = new Workload(cluster, history);
     ReplicaInspector inspector = new ReplicaInspector(cluster);
-    new FaultInjector(cluster, workload).injectFaults(FAULT_PHASE_MS);
     try {
+      new FaultInjector(cluster, workload).injectFaults(FAULT_PHASE_MS);
       workload.drainQueues();
       List<String> violations = history.findViolations();
       if (!violations.isEmpty()) {

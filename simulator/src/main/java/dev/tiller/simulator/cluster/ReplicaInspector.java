@@ -61,6 +61,14 @@ public final class ReplicaInspector {
     return verifiedReplicas.containsAll(voters);
   }
 
+  /** Returns whether a broker has started its replicas, and has none. */
+  public boolean isRunningWithoutReplicas(SimulatedBroker machine) {
+    Broker broker = machine.findBroker();
+    return broker != null
+        && broker.getReplicaHost().isReady()
+        && List.of().equals(findReplicas(machine));
+  }
+
   /** Runs an idle cluster until every shard is healthy and its replicas have stored equal rows. */
   public void awaitEqualReplicas() {
     long deadlineMs = scheduler.getNowMs() + SimulatedCluster.PROGRESS_TIMEOUT_MS;

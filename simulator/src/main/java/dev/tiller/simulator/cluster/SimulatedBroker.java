@@ -49,6 +49,7 @@ public final class SimulatedBroker {
   private final BrokerIdentity identity;
   private final SimulatedDisk disk;
   private final List<SimulatedThread> diskThreads = new ArrayList<>();
+  private final List<SimulatedThread> readThreads = new ArrayList<>();
   private final @Nullable Hardware hardware;
   private final List<SimulatedThread> loops = new ArrayList<>();
   private SimulatedProcess process;
@@ -155,6 +156,11 @@ public final class SimulatedBroker {
     scheduler.drawElement(diskThreads).stallForMs(durationMs);
   }
 
+  /** Blocks the reads of rows, while the log and checkpoints continue. */
+  public void stallReads(long durationMs) {
+    readThreads.forEach(thread -> thread.stallForMs(durationMs));
+  }
+
   @Override
   public String toString() {
     return process.getHost();
@@ -162,8 +168,9 @@ public final class SimulatedBroker {
 
   private Executor createReadExecutor() {
     int threadCount = hardware == null ? 1 : shared.settings().readThreadCount();
-    Iterator<SimulatedThread> threads =
-        Iterators.cycle(Stream.generate(this::createDiskThread).limit(threadCount).toList());
+    readThreads.clear();
+    Stream.generate(this::createDiskThread).limit(threadCount).forEach(readThreads::add);
+    Iterator<SimulatedThread> threads = Iterators.cycle(List.copyOf(readThreads));
     return task -> threads.next().execute(task);
   }
 

@@ -1,6 +1,7 @@
 package dev.tiller.simulator.cluster;
 
 import dev.tiller.broker.BrokerIdentity;
+import dev.tiller.broker.BrokerSettings;
 import dev.tiller.broker.security.ClusterCredential;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.AdminClient;
@@ -18,14 +19,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** The brokers of one simulation, and an operator's client that no fault reaches. */
+/**
+ * The brokers of one simulation, and an operator's client that is never paused, killed or cut off.
+ */
 public final class SimulatedCluster {
   /** How long anything may take once the faults have stopped. */
   public static final int PROGRESS_TIMEOUT_MS = 120_000;
 
   static final int MAX_CHECKPOINT_INTERVAL_MS = 1500;
+  private static final int RETRY_DELAY_MS = 100;
   private static final int CLIENT_WAKEUP_NANOS = 100_000;
 
   private final Scheduler scheduler;
@@ -92,6 +97,10 @@ public final class SimulatedCluster {
     return replicaCount;
   }
 
+  BrokerSettings getSettings() {
+    return shared.settings();
+  }
+
   public Scheduler getScheduler() {
     return scheduler;
   }
@@ -155,6 +164,23 @@ public final class SimulatedCluster {
   public <T> T awaitResult(CompletableFuture<T> future) {
     scheduler.runUntil(future::isDone, PROGRESS_TIMEOUT_MS, () -> "a request never completed");
     return future.join();
+  }
+
+  /** Runs the simulation and repeats {@code request} until it succeeds. */
+  public <T> T awaitSuccess(Supplier<CompletableFuture<T>> request) {
+    return awaitResult(repeatUntilSuccess(request));
+  }
+
+  /** Repeats {@code request} after each failure. */
+  public <T> CompletableFuture<T> repeatUntilSuccess(Supplier<CompletableFuture<T>> request) {
+    return request
+        .get()
+        .exceptionallyComposeAsync(
+            failure -> {
+              scheduler.writeTrace(() -> "repeat a request after " + failure);
+              return repeatUntilSuccess(request);
+            },
+            task -> scheduler.scheduleAfterMs(RETRY_DELAY_MS, task));
   }
 
   private TillerClient createClient(SimulatedThread thread, ClientSettings settings) {

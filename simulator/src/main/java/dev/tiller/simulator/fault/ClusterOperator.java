@@ -11,7 +11,7 @@ import java.util.function.Function;
 
 /** Reshapes the cluster through the administrative API. The controller may refuse any request. */
 final class ClusterOperator {
-  private static final int MAX_BROKER_COUNT = 6;
+  static final int MAX_BROKER_COUNT = 6;
   private static final int MAX_SHARD_COUNT = 16;
 
   private final SimulatedCluster cluster;

@@ -2,6 +2,8 @@ package dev.tiller.simulator.fault;
 
 import dev.tiller.broker.Broker;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.wire.Request;
 import dev.tiller.simulator.cluster.ReplicaInspector;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.cluster.SimulatedCluster;
@@ -30,6 +32,11 @@ public final class FaultInjector {
   /** Relays, hedged connects and the detection of slow brokers start only after some seconds. */
   private static final int LONG_FAULT_EXTENSION_MS = 6000;
 
+  /** How long after the last fault every shard must serve. */
+  private static final int RECOVERY_TIMEOUT_MS = 20_000;
+
+  private static final double LASTING_FAULT_PROBABILITY = 0.25;
+
   private static final Set<Fault> DAMAGING_FAULTS =
       Set.of(Fault.EMPTY_DISK, Fault.ROLLED_BACK_DISK, Fault.BIT_FLIP, Fault.SCATTERED_DAMAGE);
 
@@ -56,7 +63,10 @@ public final class FaultInjector {
             .toList();
   }
 
-  /** Injects faults for {@code durationMs}, then runs until the last one has ended. */
+  /**
+   * Injects faults for {@code durationMs}, and runs until every shard serves again. Some seeds then
+   * get one lasting fault.
+   */
   public void injectFaults(int durationMs) {
     network.setTransferListener(new SourceDeposer(cluster)::onTransferSent);
     long endMs = scheduler.getNowMs() + durationMs;
@@ -77,7 +87,33 @@ public final class FaultInjector {
       }
     }
     network.setTransferListener(request -> 0);
-    scheduler.runForMs(Math.max(0, lastRepairMs - scheduler.getNowMs()));
+    awaitRecovery(lastRepairMs - scheduler.getNowMs());
+    injectLastingFault();
+  }
+
+  private void awaitRecovery(long remainingFaultMs) {
+    scheduler.runForMs(Math.max(0, remainingFaultMs));
+    workload.awaitServingShards(RECOVERY_TIMEOUT_MS, "after the last fault");
+  }
+
+  /** These faults require progress while they last, which a second fault could rightly prevent. */
+  private void injectLastingFault() {
+    if (cluster.getReplicaCount() == 1
+        || bitFlipped
+        || !scheduler.drawChance(LASTING_FAULT_PROBABILITY)) {
+      return;
+    }
+    scheduler.runUntil(
+        new ReplicaInspector(cluster)::areAllVotersVerified,
+        SimulatedCluster.PROGRESS_TIMEOUT_MS,
+        () -> "a voter was not verified after the last fault");
+    if (scheduler.drawChance(0.5)) {
+      scheduler.addCount("fault.lasting-partition", 1);
+      new LastingPartition(cluster, workload).injectFault();
+    } else {
+      scheduler.addCount("fault.stale-leader", 1);
+      awaitRecovery(new StaleLeaderFault(cluster, workload).injectFault());
+    }
   }
 
   private int drawDurationMs(Fault fault) {
@@ -86,6 +122,8 @@ public final class FaultInjector {
     return switch (fault) {
       case BROKER_LINK_CUT, SLOW_CONNECTS, SLOW_BROKER ->
           durationMs + scheduler.drawValue(0, LONG_FAULT_EXTENSION_MS);
+      case LATE_REQUESTS -> durationMs + MAX_FAULT_MS;
+      case READ_STALL -> durationMs + scheduler.drawValue(0, MAX_FAULT_MS / 2);
       default -> durationMs;
     };
   }
@@ -133,7 +171,9 @@ public final class FaultInjector {
         network.setFrameFaultProbability(scheduler.drawValue(2, 10, 40) / 100.0);
         scheduler.scheduleAfterMs(durationMs, () -> network.setFrameFaultProbability(0));
       }
+      case LATE_REQUESTS -> holdRequests(durationMs);
       case DISK_STALL -> broker.stallDisk(durationMs);
+      case READ_STALL -> broker.stallReads(durationMs);
       case FAILED_FSYNC -> {
         disk.setSyncFailing(true);
         scheduler.scheduleAfterMs(durationMs, () -> disk.setSyncFailing(false));
@@ -221,6 +261,22 @@ public final class FaultInjector {
   private void applyDelay(IntConsumer delaySetter, int delayMs, int durationMs) {
     delaySetter.accept(delayMs);
     scheduler.scheduleAfterMs(durationMs, () -> delaySetter.accept(0));
+  }
+
+  /** Administrative writes are rare, and their late copies can do the most damage. */
+  private void holdRequests(int durationMs) {
+    double probability = scheduler.drawValue(0, 1, 5) / 100.0;
+    network.holdRequests(
+        body -> {
+          Request request = ProtobufRequest.unwrapRequest(body);
+          boolean isAdministrativeWrite =
+              request.hasTicket()
+                  || request.getOpenSession().getOpenId() != 0
+                  || request.getController().hasPutQueue()
+                  || request.getController().hasDeleteQueue();
+          return scheduler.drawChance(isAdministrativeWrite ? 0.3 : probability);
+        },
+        durationMs);
   }
 
   private void resetConnections(int durationMs) {

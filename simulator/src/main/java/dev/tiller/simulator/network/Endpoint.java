@@ -67,6 +67,9 @@ final class Endpoint implements Connection {
     if (network.isDecodingRequests()) {
       reportTransfers(frame);
     }
+    if (frame.kind() == SentFrame.Kind.REQUESTS) {
+      delayTransmissions(network.drawRequestHoldMs(frame));
+    }
     if (frame.kind() == SentFrame.Kind.HELLO
         || frame.kind() == SentFrame.Kind.RESPONSES
         || !network.drawFrameFault()) {
@@ -102,6 +105,10 @@ final class Endpoint implements Connection {
     peer = accepted;
     accepted.peer = this;
     accepted.nextFrameKind = SentFrame.Kind.RESPONSES;
+  }
+
+  boolean isAccepted() {
+    return nextFrameKind == SentFrame.Kind.RESPONSES;
   }
 
   void delayTransmissions(int delayMs) {

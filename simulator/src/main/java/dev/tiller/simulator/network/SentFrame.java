@@ -88,12 +88,16 @@ record SentFrame(Kind kind, ByteString bytes) {
         });
   }
 
+  PeerFrame decodePeerFrame() {
+    return PeerFrame.decodeFrame(SharedBuffer.copyOf(bytes));
+  }
+
   String describeContent() {
     Object content =
         switch (kind) {
           case HELLO -> parseMessage(Hello.parser());
           case REQUESTS, RESPONSES -> decodeItems();
-          case REPLICATION -> PeerFrame.decodeFrame(SharedBuffer.copyOf(bytes));
+          case REPLICATION -> decodePeerFrame();
         };
     return content.toString().replaceAll("\\s+", " ");
   }

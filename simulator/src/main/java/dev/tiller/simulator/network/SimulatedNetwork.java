@@ -2,6 +2,7 @@ package dev.tiller.simulator.network;
 
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.packed.RequestReader;
+import dev.tiller.replication.peer.PeerFrame;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.SimulatedProcess;
 import dev.tiller.simulator.runtime.SimulatedThread;
@@ -10,12 +11,14 @@ import dev.tiller.transport.ConnectionHandler;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.Network;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -49,9 +52,13 @@ public final class SimulatedNetwork implements Network {
   private final Map<List<String>, Path> paths = new HashMap<>();
   private final Set<Endpoint> openEndpoints = new LinkedHashSet<>();
   private final Map<String, Integer> sendDelaysMs = new HashMap<>();
+  private final Set<String> refusingHosts = new HashSet<>();
   private ToIntFunction<RequestBody> transferListener = request -> 0;
   private @Nullable FrameCounts frameCounts;
   private @Nullable Consumer<SentRequest> requestListener;
+  private @Nullable Consumer<PeerFrame> replicationListener;
+  private Predicate<RequestBody> shouldHoldRequest = request -> false;
+  private long requestHoldEndMs;
   private int connectDelayMs;
   private double frameFaultProbability;
   private boolean decodingRequests = true;
@@ -88,6 +95,27 @@ public final class SimulatedNetwork implements Network {
         scheduler.getNowNanos() + durationMs * Scheduler.NANOS_PER_MS;
   }
 
+  /** Resets and refuses the connections to {@code host}. Those that it opens keep working. */
+  public void refuseConnections(String host, long durationMs) {
+    refusingHosts.add(host);
+    scheduler.scheduleAfterMs(durationMs, () -> refusingHosts.remove(host));
+    for (Endpoint endpoint : List.copyOf(openEndpoints)) {
+      if (endpoint.isAccepted() && endpoint.getLoop().getProcess().getHost().equals(host)) {
+        endpoint.resetConnection();
+      }
+    }
+  }
+
+  /**
+   * Stalls the connection of each request that passes {@code shouldHold}, at most until {@code
+   * durationMs} from now. The sender repeats the requests on another connection and continues, so
+   * the first copies arrive after later requests.
+   */
+  public void holdRequests(Predicate<RequestBody> shouldHold, int durationMs) {
+    shouldHoldRequest = shouldHold;
+    requestHoldEndMs = scheduler.getNowMs() + durationMs;
+  }
+
   /** Delays the handshake of every further connection. */
   public void setConnectDelayMs(int delayMs) {
     connectDelayMs = delayMs;
@@ -115,6 +143,11 @@ public final class SimulatedNetwork implements Network {
   /** Sets what sees every further request, or removes it. */
   public void setRequestListener(@Nullable Consumer<SentRequest> listener) {
     requestListener = listener;
+  }
+
+  /** Sets what sees every further replication frame that is not dropped. */
+  public void setReplicationListener(Consumer<PeerFrame> listener) {
+    replicationListener = listener;
   }
 
   /** Adds every further frame to {@code counts}. */
@@ -160,6 +193,9 @@ public final class SimulatedNetwork implements Network {
                 path.sourceHost, path.targetHost, reader.getShardId(), reader.decodeBody()));
       }
     }
+    if (replicationListener != null && frame.kind() == SentFrame.Kind.REPLICATION) {
+      replicationListener.accept(frame.decodePeerFrame());
+    }
     if (frameCounts != null && !path.loopback) {
       frameCounts.countFrame(path.sourceHost, path.targetHost, frame);
     }
@@ -177,6 +213,18 @@ public final class SimulatedNetwork implements Network {
     return frameFaultProbability > 0 && scheduler.drawChance(frameFaultProbability);
   }
 
+  /** Returns how long {@code frame} stalls its connection, or 0. */
+  int drawRequestHoldMs(SentFrame frame) {
+    long remainingMs = requestHoldEndMs - scheduler.getNowMs();
+    for (RequestReader reader = frame.readRequests(); remainingMs > 0 && reader.readHeader(); ) {
+      if (shouldHoldRequest.test(reader.decodeBody())) {
+        scheduler.addCount("fault.held-request", 1);
+        return (int) scheduler.getRandom().nextLong(remainingMs);
+      }
+    }
+    return 0;
+  }
+
   long drawArrivalNanos(Path path) {
     int delayMs = path.loopback ? 0 : sendDelaysMs.getOrDefault(path.sourceHost, 0);
     return Math.max(scheduler.getNowNanos(), path.blockedUntilNanos)
@@ -192,7 +240,7 @@ public final class SimulatedNetwork implements Network {
     Binding binding = bindings.get(address);
     if (binding != null) {
       SimulatedThread thread = (SimulatedThread) scheduler.drawElement(binding.loops());
-      if (thread.getProcess().isAlive()) {
+      if (thread.getProcess().isAlive() && !refusingHosts.contains(thread.getProcess().getHost())) {
         client.attachPeer(
             openEndpoint(thread, client.getLoop().getProcess().getHost(), binding.acceptor()));
         return;

@@ -1,7 +1,9 @@
 package dev.tiller.simulator.workload;
 
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.QueueStats;
+import dev.tiller.simulator.cluster.LogMonitor;
 import dev.tiller.simulator.cluster.SimulatedCluster;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.SimulatedProcess;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** The client processes of one simulation, from creating the queues to reading the final state. */
 public final class Workload {
   private static final int CLIENT_COUNT = 2;
+  private static final int MAX_PRODUCER_COUNT = 100;
   private static final int POLL_INTERVAL_MS = 400;
 
   private final SimulatedCluster cluster;
@@ -36,12 +39,13 @@ public final class Workload {
     this.cluster = cluster;
     this.scheduler = cluster.getScheduler();
     this.history = history;
+    LogMonitor monitor = new LogMonitor(cluster);
     traffic = new Traffic(scheduler, history);
     QueueOperator operator = new QueueOperator(cluster, traffic);
     operator.createQueues();
     revocation = new RevocationActor(cluster, traffic);
     removals = new RemovalHistory(scheduler, history);
-    TillerClient client = cluster.createRandomClient(cluster.createClientThread("operator"));
+    TillerClient client = createOperatorClient();
     new RemovalActor(traffic, removals, cluster.getAdmin(), client).startSteps();
     new RedriveActor(traffic, cluster.getOperatorClient()).startSteps();
     usesStateTtl = scheduler.drawChance(0.3);
@@ -49,6 +53,16 @@ public final class Workload {
       cluster.awaitResult(
           cluster.getAdmin().createQueue(StateTtlActor.QUEUE, StateTtlActor.OPTIONS));
       new StateTtlActor(traffic, client).startSteps();
+    }
+    if (scheduler.drawChance(0.5)) {
+      cluster.awaitResult(
+          cluster.getAdmin().createQueue(LateRequestActor.QUEUE, RemovalActor.OPTIONS));
+      new LateRequestActor(traffic, createOperatorClient()).startSteps();
+    }
+    if (scheduler.drawChance(0.3)) {
+      cluster.awaitResult(
+          cluster.getAdmin().createQueue(DeletionActor.SOURCE_QUEUE, RemovalActor.OPTIONS));
+      new DeletionActor(traffic, monitor, createOperatorClient()).startSteps();
     }
     revocation.startSteps();
     operator.startSteps();
@@ -71,6 +85,27 @@ public final class Workload {
   /** Counts the outcome of an operator's request, which is allowed to fail. */
   public void countOutcome(String name, CompletableFuture<?> operation) {
     traffic.countOutcome(name, operation);
+  }
+
+  /** Fails unless the leader of every shard answers a client within {@code timeoutMs}. */
+  public void awaitServingShards(int timeoutMs, String situation) {
+    AdminClient admin = cluster.getAdmin();
+    CompletableFuture<?> tokens = cluster.repeatUntilSuccess(admin::listTokens);
+    // Producer names are spread over all route keys, so their listing visits every other shard.
+    CompletableFuture<?> producers =
+        cluster.repeatUntilSuccess(
+            () -> admin.getProducerAdmin().listProducers(MAX_PRODUCER_COUNT));
+    scheduler.runUntil(
+        () -> tokens.isDone() && producers.isDone(),
+        timeoutMs,
+        () ->
+            "%s did not answer within %d ms %s"
+                .formatted(tokens.isDone() ? "a shard" : "the controller", timeoutMs, situation));
+  }
+
+  /** Ends new sends and handler failures. */
+  public void stopTraffic() {
+    traffic.stopTraffic();
   }
 
   /** Stops sending, runs until every queue is empty, and records each key's final state. */
@@ -104,6 +139,10 @@ public final class Workload {
   /** Checks that every broker of the healthy cluster refuses the revoked token. */
   public void checkRevocation() {
     revocation.checkHealthyCluster();
+  }
+
+  private TillerClient createOperatorClient() {
+    return cluster.createRandomClient(cluster.createClientThread("operator"));
   }
 
   private void startClient(String host) {

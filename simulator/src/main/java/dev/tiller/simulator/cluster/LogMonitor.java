@@ -1,0 +1,151 @@
+package dev.tiller.simulator.cluster;
+
+import com.google.common.collect.Range;
+import com.google.protobuf.ByteString;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.raft.Entry;
+import dev.tiller.raft.RaftMessage;
+import dev.tiller.raft.RaftMessage.AppendRequest;
+import dev.tiller.replication.peer.PeerFrame;
+import dev.tiller.replication.peer.ShardMessage;
+import dev.tiller.shard.mutation.MutationDecoder;
+import dev.tiller.shard.mutation.MutationType;
+import dev.tiller.shard.mutation.RowKeys;
+import dev.tiller.simulator.network.SimulatedNetwork.SentRequest;
+import dev.tiller.simulator.runtime.Scheduler;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Checks the log entries that leaders send. It sees none of a shard with one replica. */
+public final class LogMonitor {
+  /** Covers the rows that a request writes regardless of its size, and those of the seal. */
+  private static final int ENTRY_OVERHEAD_BYTES = 4096;
+
+  /** The bytes of rows that one byte of a request can write. */
+  private static final int REQUEST_EXPANSION = 2;
+
+  private static final class ObservedLog {
+    /** By term, the indexes that a leader has declared committed. */
+    final NavigableMap<Long, Range<Long>> committedIndexes = new TreeMap<>();
+
+    final Map<Long, Integer> leaderIdsByTerm = new HashMap<>();
+    long lastTerm;
+    long lastIndex;
+  }
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final Map<Integer, ObservedLog> logs = new HashMap<>();
+  private final Set<Integer> deletedQueueIds = new HashSet<>();
+  private long maxRequestBytes;
+
+  /** Starts to observe the network of {@code cluster}. */
+  public LogMonitor(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    scheduler = cluster.getScheduler();
+    if (cluster.getReplicaCount() > 1) {
+      cluster.getNetwork().setRequestListener(this::recordRequest);
+      cluster.getNetwork().setReplicationListener(this::checkFrame);
+    }
+  }
+
+  /** Requires that no new entry stores a message of a queue whose deletion is confirmed. */
+  public void recordDeletion(int queueId) {
+    deletedQueueIds.add(queueId);
+  }
+
+  private void recordRequest(SentRequest request) {
+    maxRequestBytes = Math.max(maxRequestBytes, request.body().getSizeBytes());
+  }
+
+  private void checkFrame(PeerFrame frame) {
+    for (ShardMessage message : frame.messages()) {
+      if (message instanceof ShardMessage.Raft raft
+          && raft.message().body() instanceof AppendRequest request) {
+        ObservedLog log = logs.computeIfAbsent(message.shardId(), unused -> new ObservedLog());
+        checkLeader(message.shardId(), log, raft.message());
+        checkRequest(message.shardId(), log, request);
+      }
+    }
+  }
+
+  private void checkLeader(int shardId, ObservedLog log, RaftMessage message) {
+    int leaderId = log.leaderIdsByTerm.computeIfAbsent(message.term(), term -> message.senderId());
+    if (leaderId != message.senderId()) {
+      scheduler.reportViolation(
+          "P1: brokers %d and %d both lead shard %d in term %d"
+              .formatted(leaderId, message.senderId(), shardId, message.term()));
+    }
+  }
+
+  private void checkRequest(int shardId, ObservedLog log, AppendRequest request) {
+    if (request.previousIndex() <= request.commitIndex()) {
+      checkCommittedEntry(shardId, log, request.previousIndex(), request.previousTerm());
+    }
+    for (Entry entry : request.entries()) {
+      boolean isNew =
+          entry.term() == log.lastTerm
+              ? entry.index() > log.lastIndex
+              : entry.term() > log.lastTerm;
+      if (isNew) {
+        log.lastTerm = entry.term();
+        log.lastIndex = entry.index();
+        if (entry.kind() == Entry.Kind.PAYLOAD && shardId != RouteKeys.CONTROLLER_SHARD_ID) {
+          checkEntrySize(shardId, entry);
+          checkStoredMessages(shardId, entry);
+        }
+      }
+    }
+  }
+
+  /** In a single history, the terms of committed entries do not fall as their indexes rise. */
+  private void checkCommittedEntry(int shardId, ObservedLog log, long index, long term) {
+    Map.Entry<Long, Range<Long>> earlier = log.committedIndexes.lowerEntry(term);
+    Map.Entry<Long, Range<Long>> later = log.committedIndexes.higherEntry(term);
+    if ((earlier != null && earlier.getValue().upperEndpoint() >= index)
+        || (later != null && later.getValue().lowerEndpoint() <= index)) {
+      scheduler.reportViolation(
+          "P1: shard %d has two histories: entry %d of term %d is committed, and by term also %s"
+              .formatted(shardId, index, term, log.committedIndexes));
+    }
+    log.committedIndexes.merge(term, Range.singleton(index), Range::span);
+  }
+
+  /** A full batch takes no further request, however many have waited. */
+  private void checkEntrySize(int shardId, Entry entry) {
+    long maxEntryBytes =
+        cluster.getSettings().replication().maxBatchBytes()
+            + REQUEST_EXPANSION * maxRequestBytes
+            + ENTRY_OVERHEAD_BYTES;
+    if (entry.payload().getLength() > maxEntryBytes) {
+      scheduler.reportViolation(
+          "entry %d of shard %d has %d bytes, but a batch and one request explain only %d"
+              .formatted(entry.index(), shardId, entry.payload().getLength(), maxEntryBytes));
+    }
+  }
+
+  private void checkStoredMessages(int shardId, Entry entry) {
+    for (MutationDecoder decoder = new MutationDecoder().reset(entry.payload());
+        decoder.readMutation(); ) {
+      if (!decoder.isOmitted()
+          && decoder.getType() != MutationType.DELETE
+          && (decoder.readTable() == Tables.MESSAGE
+              || decoder.readTable() == Tables.DELAYED_MESSAGE)) {
+        ByteString key =
+            ByteString.copyFrom(
+                entry.payload().asByteBuffer(decoder.getKeyOffset(), decoder.getKeyLength()));
+        int queueId = RouteKeys.getQueueId(RowKeys.decodeKey(key).routeKey());
+        if (deletedQueueIds.contains(queueId)) {
+          scheduler.reportViolation(
+              "P3: entry %d of shard %d stores a message in the deleted queue %d"
+                  .formatted(entry.index(), shardId, queueId));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package dev.tiller.simulator.fault;
+
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.simulator.cluster.ReplicaInspector;
+import dev.tiller.simulator.cluster.SimulatedBroker;
+import dev.tiller.simulator.cluster.SimulatedCluster;
+import dev.tiller.simulator.runtime.Scheduler;
+import dev.tiller.simulator.workload.Workload;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Pauses the leader of a shard, drains it and other members, restores or erases the disks of those
+ * others, and resumes the leader. It needs a healthy cluster.
+ */
+final class StaleLeaderFault {
+  private static final int PAUSE_STEP_MS = 100;
+  private static final int MAX_ISOLATION_MS = 5000;
+
+  /**
+   * With the smallest limits, traffic replaces the retained log while one chunk of a snapshot is
+   * throttled, so a move ends only without traffic.
+   */
+  private static final int MAX_TRAFFIC_MS = 20_000;
+
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+  private final Scheduler scheduler;
+  private final AdminClient admin;
+  private boolean isPaused;
+
+  StaleLeaderFault(SimulatedCluster cluster, Workload workload) {
+    this.workload = workload;
+    this.cluster = cluster;
+    scheduler = cluster.getScheduler();
+    admin = cluster.getAdmin();
+  }
+
+  /**
+   * Runs until the leader resumes. Returns how many ms the former members then stay cut off from
+   * the other brokers, which would have the stale replicas deleted.
+   */
+  int injectFault() {
+    ClusterStatus status = readStatus();
+    ClusterStatus.Shard shard = scheduler.drawElement(status.shards());
+    if (!shard.replicaIds().contains(shard.leaderId())) {
+      return 0;
+    }
+    int maxFollowerCount = ClusterOperator.MAX_BROKER_COUNT - cluster.getReplicaCount() - 1;
+    List<Integer> followerIds =
+        shard.replicaIds().stream()
+            .filter(brokerId -> brokerId != shard.leaderId())
+            .limit(Math.min(maxFollowerCount, scheduler.drawValue(0, 1, 2, 2, 2)))
+            .toList();
+    SimulatedBroker leader = getBroker(status, shard.leaderId());
+    List<SimulatedBroker> followers =
+        followerIds.stream().map(brokerId -> getBroker(status, brokerId)).toList();
+    scheduler.writeTrace(() -> "drain the paused " + leader + " and " + followers);
+
+    cancelDrains(status);
+    while (cluster.listBrokers().size() <= cluster.getReplicaCount() + followers.size()) {
+      cluster.addBroker();
+    }
+    scheduler.scheduleAfterMs(MAX_TRAFFIC_MS, workload::stopTraffic);
+    isPaused = true;
+    extendPause(leader);
+    drainBroker(shard.leaderId());
+    followerIds.forEach(this::drainBroker);
+    waitUntil(this::areDrainsComplete, "the paused " + leader + " was not drained");
+    damageDisks(followers);
+    cancelDrains(readStatus());
+
+    int isolationMs = scheduler.getRandom().nextInt(MAX_ISOLATION_MS);
+    for (SimulatedBroker other : cluster.listBrokers()) {
+      if (other != leader && !followers.contains(other)) {
+        cluster.getNetwork().blockPath(other.toString(), leader.toString(), isolationMs);
+        followers.forEach(
+            follower ->
+                cluster.getNetwork().blockPath(other.toString(), follower.toString(), isolationMs));
+      }
+    }
+    isPaused = false;
+    scheduler.writeTrace(() -> "resume " + leader + ", cut off for " + isolationMs + " ms");
+    return isolationMs;
+  }
+
+  private void extendPause(SimulatedBroker broker) {
+    if (isPaused) {
+      broker.getProcess().pauseForMs(PAUSE_STEP_MS + 1);
+      scheduler.scheduleAfterMs(PAUSE_STEP_MS, () -> extendPause(broker));
+    }
+  }
+
+  private void drainBroker(int brokerId) {
+    cluster.awaitSuccess(() -> admin.drainBroker(brokerId));
+  }
+
+  private void cancelDrains(ClusterStatus status) {
+    for (ClusterStatus.Broker broker : status.brokers()) {
+      if (broker.draining()) {
+        cluster.awaitSuccess(() -> admin.cancelDrain(broker.brokerId()));
+      }
+    }
+  }
+
+  private boolean areDrainsComplete() {
+    scheduler.runForMs(PAUSE_STEP_MS);
+    return readStatus().brokers().stream()
+        .noneMatch(broker -> broker.draining() && broker.replicaCount() > 0);
+  }
+
+  /** A restored replica is damaged until it is deleted again, so the next disk waits for that. */
+  private void damageDisks(List<SimulatedBroker> formerMembers) {
+    for (SimulatedBroker broker : formerMembers) {
+      broker.crashProcess(false);
+      if (scheduler.drawChance(0.5)) {
+        scheduler.addCount("fault.erased-former-member", 1);
+        broker.getDisk().eraseData();
+      } else {
+        scheduler.addCount("fault.restored-former-member", 1);
+        broker.getDisk().restoreBackup();
+      }
+      broker.startProcess();
+      waitUntil(
+          () -> new ReplicaInspector(cluster).isRunningWithoutReplicas(broker),
+          "the drained " + broker + " did not return without replicas");
+    }
+  }
+
+  private void waitUntil(BooleanSupplier condition, String problem) {
+    scheduler.runUntil(
+        condition, SimulatedCluster.PROGRESS_TIMEOUT_MS, () -> problem + ": " + readStatus());
+  }
+
+  private ClusterStatus readStatus() {
+    return cluster.awaitSuccess(() -> admin.getClusterStatus(true));
+  }
+
+  private SimulatedBroker getBroker(ClusterStatus status, int brokerId) {
+    return status.brokers().stream()
+        .filter(broker -> broker.brokerId() == brokerId)
+        .flatMap(
+            broker ->
+                cluster.listBrokers().stream()
+                    .filter(machine -> broker.address().equals(machine + ":1")))
+        .findFirst()
+        .orElseThrow();
+  }
+}
