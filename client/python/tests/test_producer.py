@@ -35,7 +35,7 @@ class ProducerTest(unittest.TestCase):
         def answer_request(request: Request) -> JsonObject:
             ticket = request.path.partition("?ticket=")[2]
             if ticket == "aaa":
-                return {"epoch": 1, "next_sequence": 1}
+                return {"id": "name~1", "epoch": 1, "next_sequence": 1}
             return create_problem("CONFLICT") | {"ticket": ticket + "a"}
 
         self.broker.routes["open"] = self.broker.routes["queue"] = answer_request
@@ -44,6 +44,13 @@ class ProducerTest(unittest.TestCase):
 
         tickets = [request.path.partition("?ticket=")[2] for request in self.broker.requests]
         self.assertEqual(tickets, ["", "a", "aa", "aaa"] * 2)
+
+    def test_named_producer_sends_under_the_id_of_its_open(self) -> None:
+        self.broker.routes["open"] = lambda _: {"id": "name~1", "epoch": 1, "next_sequence": 1}
+
+        self.client.open_named_producer("name").send("queue", "key", "body").result(TIMEOUT_S)
+
+        self.assertEqual(self.broker.requests[-1].path, "/v1/producers/name~1/send")
 
     def test_producer_continues_after_a_callback_exits(self) -> None:
         producer = self.client.open_producer()

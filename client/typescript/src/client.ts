@@ -72,10 +72,7 @@ export class Client extends Closeable {
       previous_epoch: previousEpoch,
     });
     this.requireOpen();
-    const producer = new NamedProducer(
-      new EpochSession(this.transport, name, reply),
-      this.settings,
-    );
+    const producer = new NamedProducer(new EpochSession(this.transport, reply), this.settings);
     this.producers.add(producer);
     return producer;
   }

@@ -13,6 +13,7 @@ import { formatPath, type Transport } from "./transport.js";
 const CLOSE_TIMEOUT_MS = 1000;
 
 export interface OpenReply {
+  id: string;
   epoch: number;
   next_sequence: number;
 }
@@ -29,15 +30,16 @@ export interface Session {
  * caller may only pass the same messages again, or some of the first ones.
  */
 export class EpochSession implements Session {
+  readonly producerId: string;
   readonly epoch: number;
   nextSequence: number;
   private unknownEndSequence = 0;
 
   constructor(
     private readonly transport: Transport,
-    readonly producerId: string,
     reply: OpenReply,
   ) {
+    this.producerId = reply.id;
     // Above this limit, a number rounds two sequences to the same value.
     this.epoch = checkRange("the epoch", reply.epoch, 0, Number.MAX_SAFE_INTEGER);
     this.nextSequence = checkRange(
@@ -146,8 +148,8 @@ export class AnonymousSession implements Session {
 
   private async openSession(queue: string, options: RetryOptions): Promise<EpochSession> {
     const path = formatPath("producers");
-    const reply = await this.callApi<OpenReply & { id: string }>(path, { queue }, options);
-    return new EpochSession(this.transport, reply.id, reply);
+    const reply = await this.callApi<OpenReply>(path, { queue }, options);
+    return new EpochSession(this.transport, reply);
   }
 
   private callApi<T>(path: string, body: object, options: RetryOptions): Promise<T> {

@@ -28,13 +28,18 @@ test("an open and a queue change carry the last ticket", async (context) => {
 
 test("a send beyond the last safe sequence is refused", async (context) => {
   const { client, broker } = await startMocks(context);
-  broker.routes.open = () => ({ epoch: 1, next_sequence: Number.MAX_SAFE_INTEGER - 1 });
+  broker.routes.open = () => ({
+    id: "name~1",
+    epoch: 1,
+    next_sequence: Number.MAX_SAFE_INTEGER - 1,
+  });
   const producer = await client.openNamedProducer("name");
 
   await Promise.all([
     producer.send("queue", "key", "last"),
     rejects(producer.send("queue", "key", "beyond"), { code: "INVALID_REQUEST" }),
   ]);
+  equal(broker.listRequests("send", "/name~1/").length, 1);
 });
 
 test("headers that JSON would omit are refused, also with a trace context", async (context) => {

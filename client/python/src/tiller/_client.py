@@ -76,7 +76,7 @@ class Client(Closeable):
         reply = self._write_with_ticket(
             "POST", path, encode_json({"previous_epoch": previous_epoch})
         )
-        session = Session(self._transport, name, reply["epoch"], reply["next_sequence"])
+        session = Session(self._transport, reply["id"], reply["epoch"], reply["next_sequence"])
         producer = NamedProducer(session, self._settings)
         self._producers.add(producer)
         return producer

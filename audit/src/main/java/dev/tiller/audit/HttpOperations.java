@@ -60,7 +60,9 @@ final class HttpOperations implements LowLevelClient {
         .thenApply(
             reply ->
                 new ProducerSession(
-                    reply.required("epoch").asLong(), reply.required("next_sequence").asLong()));
+                    reply.required("id").asText(),
+                    reply.required("epoch").asLong(),
+                    reply.required("next_sequence").asLong()));
   }
 
   @Override

@@ -50,8 +50,8 @@ public interface LowLevelClient {
    * Sends messages with consecutive sequences. A refusal stores none of them and consumes no
    * sequence. Wait for the result before sending higher sequences.
    *
-   * @param producerId a producer name, {@link AnonymousSession#id} or {@link
-   *     SendReceipt#producerId}
+   * @param producerId a producer name, {@link ProducerSession#id}, {@link AnonymousSession#id} or
+   *     {@link SendReceipt#producerId}
    * @return one receipt per message
    */
   CompletableFuture<List<SendReceipt>> send(

@@ -18,6 +18,7 @@ import dev.tiller.testsupport.RecordingCall;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,6 +63,66 @@ class RestoredShardTest extends PreparedCommitFixture {
     cluster.loop.advanceMs(4 * RETRY_TIME_MS);
 
     assertThat(drainOutputs()).containsExactly("new0", "new1", "new2", "new3");
+  }
+
+  @Test
+  void forwardedSendsOfANamedProducerArrive() {
+    TestShard home = cluster.findShard(RouteKeys.ofProducerName("relay"));
+    int queueId = home == destination ? TRACKING : BILLING;
+    TestProducer producer = cluster.openProducer("relay");
+    saveCopy(home);
+    producer.send(1, createMessage(queueId, "b", "before"));
+    restoreCopy(home);
+
+    assertThat(getFailureCode(producer.send(2, createMessage(queueId, "b", "gap"))))
+        .isEqualTo(FailureCode.SEQUENCE_GAP);
+    RecordingCall send =
+        cluster.openProducer("relay").send(1, createMessage(queueId, "b", "after"));
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+
+    assertThat(send.getFinalResponse().hasSend()).isTrue();
+    assertThat(cluster.subscribeWorker(queueId, 1).drainMessages())
+        .containsSubsequence("before", "after")
+        .doesNotContain("gap")
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void identifiersRiseBeforeAnyEvidence() {
+    saveCopy(source);
+    cluster.sendMessages(DISPATCH, "k", "lost");
+    Grant lostGrant = worker.takeOnlyGrant();
+    restoreCopy(source);
+
+    cluster.sendMessages(DISPATCH, "k", "new");
+
+    Grant newGrant = worker.takeOnlyGrant();
+    assertThat(newGrant.getLease().getFirstToken())
+        .isGreaterThan(lostGrant.getLease().getFirstToken());
+    assertThat(newGrant.getMessages(0).getNumber())
+        .isGreaterThan(lostGrant.getMessages(0).getNumber());
+    assertThat(getFailureCode(worker.commit(lostGrant))).isEqualTo(FailureCode.LEASE_EXPIRED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Neither the rows nor the clock reveal the restore",
+      withExceptions = AssertionError.class)
+  void identifiersRiseBeforeAnyEvidenceWithAWrongClock() {
+    cluster.loop.shiftWallClock(-TimeUnit.HOURS.toMillis(1));
+    identifiersRiseBeforeAnyEvidence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-100, 100, 1000})
+  void wrongClockLeavesTokensRisingAndExactInJavaScript(int offsetYears) {
+    long earlierToken = leaseMessage("earlier").getLease().getFirstToken();
+    cluster.loop.shiftWallClock(TimeUnit.DAYS.toMillis(365L * offsetYears));
+    cluster.failOver(DISPATCH);
+    cluster.sendMessages(DISPATCH, "later", "input");
+
+    assertThat(cluster.subscribeWorker(DISPATCH, 1).takeOnlyGrant().getLease().getFirstToken())
+        .isStrictlyBetween(earlierToken, 1L << 52);
   }
 
   @Test
@@ -128,6 +189,8 @@ class RestoredShardTest extends PreparedCommitFixture {
 
   @Test
   void lostLeaseCommitsNothingAndEndsTheReuseOfIdentifiers() {
+    // A correct clock would prevent the reuse.
+    cluster.loop.shiftWallClock(-TimeUnit.HOURS.toMillis(1));
     saveCopy(source);
     cluster.sendMessages(DISPATCH, "k", "lost 1", "lost 2");
     Grant firstLostGrant = worker.takeOnlyGrant();
@@ -173,6 +236,7 @@ class RestoredShardTest extends PreparedCommitFixture {
 
   @Test
   void lostAnonymousProducerDoesNotShareTheSessionOfANewOne() {
+    cluster.loop.shiftWallClock(-TimeUnit.HOURS.toMillis(1));
     saveCopy(source);
     TestProducer lost = cluster.openProducer(DISPATCH);
     restoreCopy(source);
@@ -183,10 +247,8 @@ class RestoredShardTest extends PreparedCommitFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing reveals the restore before the epoch is issued again",
-      withExceptions = AssertionError.class)
   void lostEpochStaysFencedIfItsNameIsOpenedBeforeItSends() {
+    cluster.loop.shiftWallClock(-TimeUnit.HOURS.toMillis(1));
     TestShard home = cluster.findShard(RouteKeys.ofProducerName("relay"));
     saveCopy(home);
     TestProducer lost = cluster.openProducer("relay");

@@ -112,7 +112,8 @@ class StoredDataTest {
           verifySplitQueue(client);
           long nextSequence = Long.parseLong(manifest.getProperty("producer.next-sequence"));
           assertThat(operations.openProducer("producer", 1).join())
-              .isEqualTo(new ProducerSession(2, nextSequence));
+              .extracting(ProducerSession::epoch, ProducerSession::nextSequence)
+              .containsExactly(2L, nextSequence);
         });
   }
 
@@ -235,7 +236,8 @@ class StoredDataTest {
     assertThat(operations.commit(openLease, StateChange.KEEP, List.of()).join().duplicate())
         .isFalse();
     assertThat(operations.openProducer(prefix + "producer").join())
-        .isEqualTo(new ProducerSession(2, 8));
+        .extracting(ProducerSession::epoch, ProducerSession::nextSequence)
+        .containsExactly(2L, 8L);
   }
 
   private static String decodeBody(Delivery delivery) {

@@ -29,6 +29,17 @@ class HttpProducerTest extends HttpFixture {
   }
 
   @Test
+  void idOfAnEarlierOpenIsFencedEvenWithTheCurrentEpoch() {
+    JsonNode earlier = reopenProducer(epoch).expectSuccess();
+    JsonNode later = reopenProducer(epoch).expectSuccess();
+    String send = formatSend(later.get("epoch").asLong(), 1, BODY);
+
+    http.post("/v1/producers/" + earlier.get("id").asText() + "/send", send)
+        .expectProblem(409, "FENCED_EPOCH");
+    http.post("/v1/producers/" + later.get("id").asText() + "/send", send).expectSuccess();
+  }
+
+  @Test
   void deletedNameIsRefusedUntilItIsReset() {
     IntStream.range(0, 10).forEach(index -> sendMessage(BODY));
     deleteProducer("").expectSuccess();

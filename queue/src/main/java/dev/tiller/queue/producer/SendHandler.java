@@ -157,6 +157,12 @@ public final class SendHandler {
           FailureCode.FENCED_EPOCH,
           "epoch is " + send.epoch() + " but the producer's current epoch is " + row.getEpoch());
     }
+    long openNumber = send.session().getName().isEmpty() ? 0 : send.session().getNumber();
+    if (openNumber != 0 && openNumber != row.getOpenNumber()) {
+      return Failures.create(
+          FailureCode.FENCED_EPOCH,
+          "epoch " + send.epoch() + " belongs to another open of the producer, as after a restore");
+    }
     if (row.getFenced()) {
       return Failures.create(
           FailureCode.FENCED_EPOCH,

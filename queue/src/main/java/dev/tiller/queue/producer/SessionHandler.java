@@ -143,7 +143,7 @@ public final class SessionHandler {
     }
     // A first attempt that arrives after its retry must not fence the producer that sent both.
     if (row != null && row.getOpenId() != 0 && row.getOpenId() == open.getOpenId()) {
-      return writeOpenedSession(call, id, session, row.toBuilder());
+      return writeNamedSession(call, id, session, row.toBuilder());
     }
     failure = tickets.checkTicket(call.getRequest().getTicket(), id.getRouteKey());
     if (failure == null) {
@@ -160,7 +160,17 @@ public final class SessionHandler {
       AuditLog.recordChange(call.getPrincipal(), "reset_producer", open);
     }
     tickets.recordWrite(id.getRouteKey());
-    return writeOpenedSession(call, id, session, names.startEpoch(open, row));
+    return writeNamedSession(
+        call,
+        id,
+        session,
+        names.startEpoch(open, row).setOpenNumber(metadata.allocateTaggedNumber()));
+  }
+
+  private Response.Builder writeNamedSession(
+      Call call, SessionId id, Session session, SessionRow.Builder row) {
+    return writeOpenedSession(
+        call, id.toBuilder().setNumber(row.getOpenNumber()).build(), session, row);
   }
 
   private Response.Builder writeOpenedSession(

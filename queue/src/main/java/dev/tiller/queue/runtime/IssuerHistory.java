@@ -11,6 +11,9 @@ import org.slf4j.LoggerFactory;
  * Records which leader issued each outbox position and fencing token that is still in use. A shard
  * that is restored from a copy issues the same values again, but its new leader has another random
  * ID. So a watermark or a lease handle from the lost part of its history can be recognized.
+ *
+ * <p>A leader also raises the tokens and numbers to a multiple of the wall clock, so that they do
+ * not repeat before such evidence arrives. Without a restore, no guarantee depends on that clock.
  */
 public final class IssuerHistory {
   private static final Logger LOG = LoggerFactory.getLogger(IssuerHistory.class);
@@ -21,10 +24,22 @@ public final class IssuerHistory {
   /** Exceeds the tokens and numbers that a shard issues in an hour at a million messages/s. */
   private static final long SKIPPED_COUNT = 1L << 32;
 
+  /** 2025-01-01T00:00Z. */
+  private static final long CLOCK_ORIGIN_MS = 1_735_689_600_000L;
+
+  /** Exceeds a shard's rate of tokens and of numbers. */
+  private static final long VALUES_PER_MS = 1 << 10;
+
+  /** 139 years. A later clock is wrong, and must not raise tokens towards JavaScript's 2^53. */
+  private static final long MAX_ELAPSED_MS = (1L << 52) / VALUES_PER_MS;
+
   private final ShardRuntime runtime;
   private final ShardRow.Builder row;
 
-  /** Adds the new leader to {@code row}. */
+  /** The lowest token and number that this leader issues. */
+  private final long minCounterValue;
+
+  /** Adds the new leader to {@code row}, and raises its counters. */
   IssuerHistory(ShardRuntime runtime, ShardRow.Builder row) {
     this.runtime = runtime;
     this.row = row;
@@ -34,6 +49,10 @@ public final class IssuerHistory {
     List<Issuer> tokenIssuers = appendIssuer(row.getTokenIssuersList(), id, row.getNextToken());
     row.clearPositionIssuers().addAllPositionIssuers(positionIssuers);
     row.clearTokenIssuers().addAllTokenIssuers(tokenIssuers);
+    long elapsedMs = runtime.loop.getWallClockMs() - CLOCK_ORIGIN_MS;
+    minCounterValue = elapsedMs > 0 && elapsedMs < MAX_ELAPSED_MS ? elapsedMs * VALUES_PER_MS : 0;
+    row.setNextToken(Math.max(row.getNextToken(), minCounterValue))
+        .setNextNumber(Math.max(row.getNextNumber(), minCounterValue));
   }
 
   /** Returns the leader that assigned, or will assign, a position. */
@@ -57,14 +76,16 @@ public final class IssuerHistory {
   }
 
   /**
-   * Moves the counters far beyond the lost history to which a genuine handle with {@code token}
-   * belongs. On a deposed leader, which also lacks later handles, the batch never commits.
+   * Ensures that the counters are beyond the lost history to which a genuine handle with {@code
+   * token} belongs. On a deposed leader, which also lacks later handles, the batch never commits.
    */
   public void skipLostValues(long token) {
     if (token >= row.getFirstTokenAfterRestore()) {
-      row.setNextToken(Math.max(row.getNextToken(), token) + SKIPPED_COUNT)
-          .setFirstTokenAfterRestore(row.getNextToken())
-          .setNextNumber(row.getNextNumber() + SKIPPED_COUNT);
+      if (token >= minCounterValue) {
+        row.setNextToken(Math.max(row.getNextToken(), token) + SKIPPED_COUNT)
+            .setNextNumber(row.getNextNumber() + SKIPPED_COUNT);
+      }
+      row.setFirstTokenAfterRestore(row.getNextToken());
       reportRestore("a worker has the fencing token " + token);
     }
   }

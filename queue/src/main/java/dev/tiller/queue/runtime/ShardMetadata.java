@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The shard's counters, secret and clock: one row, which every batch rewrites. */
 public final class ShardMetadata {
   /** The low bits of a tagged number. The others come from the leader's random ID. */
-  private static final int COUNTER_BITS = 48;
+  private static final int COUNTER_BITS = 53;
 
   private final ShardRuntime runtime;
   private final ShardRow.Builder row;
@@ -84,7 +84,9 @@ public final class ShardMetadata {
     return number;
   }
 
-  /** Like {@link #allocateNumber}, but a shard that is restored from a copy returns others. */
+  /**
+   * Like {@link #allocateNumber}, but a restored shard returns others even if its clock is wrong.
+   */
   public long allocateTaggedNumber() {
     long issuerId = issuers.findTokenIssuerId(row.getNextToken());
     return ((issuerId & Long.MAX_VALUE) >>> COUNTER_BITS << COUNTER_BITS) | allocateNumber();

@@ -33,6 +33,9 @@ import org.junit.jupiter.api.Test;
 
 /** Queue deletions and token revocations that a broker's metadata cache lacks. */
 class StaleMetadataScenarioTest {
+  /** From the start of 2025 to the simulated wall clock at time 0. */
+  private static final long ORIGIN_AGE_MS = 64_310_400_000L;
+
   private static final String QUEUE = "orders";
   private static final String OTHER_QUEUE = "invoices";
   private static final String KEY = "key";
@@ -71,7 +74,10 @@ class StaleMetadataScenarioTest {
     for (int count = 0; count < 8; count++) {
       for (int index = 0; index < 3; index++) {
         Delivery delivery = sendAndReceive(cluster.getOperatorClient(), QUEUE);
-        assertThat(delivery.fencingToken()).isEqualTo(previousToken + 1);
+        // Another shard may start at its leader's clock, but a deletion itself skips no token.
+        long clockToken = index == 0 ? 1024 * (ORIGIN_AGE_MS + scheduler.getNowMs()) : 0;
+        assertThat(delivery.fencingToken())
+            .isBetween(previousToken + 1, Math.max(previousToken + 1, clockToken));
         previousToken = delivery.fencingToken();
         LowLevelClient requests = cluster.getOperatorClient().getLowLevelClient();
         cluster.awaitResult(requests.commit(delivery.lease(), StateChange.KEEP, List.of()));

@@ -96,7 +96,13 @@ public final class DefaultLowLevelClient implements LowLevelClient {
   private CompletableFuture<ProducerSession> openProducerSession(
       String name, OpenSession.Builder open) {
     return openSession(
-        name, open, opened -> new ProducerSession(opened.getEpoch(), opened.getNextSequence()));
+        name,
+        open,
+        opened ->
+            new ProducerSession(
+                ProducerIds.formatNumberedName(opened.getSession()),
+                opened.getEpoch(),
+                opened.getNextSequence()));
   }
 
   @Override
