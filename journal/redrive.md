@@ -24,8 +24,8 @@ existing horizon trims it, and a request below the horizon moves nothing.
 
 The source is a name, so a queue that is created again gets its dead letters. The shard refreshes its catalog before it reports a name as missing.
 
-A row of format 1 does not say who set the header. Refusing all of them would make a shared dead-letter queue impossible to redrive, so the
-header counts if the named queue has this dead-letter queue. New rows with headers carry the source field even when it is empty: 2 bytes.
+A row of format 1 does not say who set the header. It first counted if the named queue had this dead-letter queue, and now
+[never does](bug-forged-source-header.md).
 
 ## Result
 

@@ -7,6 +7,7 @@ import static dev.tiller.queue.TestCluster.TRACKING;
 import static dev.tiller.queue.TestCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.AdminCursor;
 import dev.tiller.protocol.wire.Grant;
@@ -17,8 +18,8 @@ import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardAdminResponse;
 import dev.tiller.protocol.wire.ShardQueueStats;
-import dev.tiller.queue.enqueue.DeadLetterMessages;
 import dev.tiller.queue.rows.MessageRow;
+import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Principal;
 import dev.tiller.testsupport.RecordingCall;
@@ -29,7 +30,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RedriveTest {
   private static final int DEAD = BILLING;
@@ -115,24 +115,22 @@ class RedriveTest {
   }
 
   @Test
-  void sourceHeaderOfFormat1CountsOnlyIfThatQueueHasThisDeadLetterQueue() {
-    MessageRow.Builder row = MessageRow.newBuilder();
-    row.addHeadersBuilder().setName("tiller-source-queue").setValue("dispatch");
-
-    assertThat(DeadLetterMessages.getSourceName(row.build(), DEAD, cluster.catalog))
-        .isEqualTo("dispatch");
-    assertThat(DeadLetterMessages.getSourceName(row.build(), AUDIT, cluster.catalog)).isEmpty();
-  }
-
-  @ExpectedToFail(
-      value = "a forged row of data format 1 has the same bytes as a dead letter",
-      withExceptions = AssertionError.class)
-  @Test
   void forgedSourceHeaderOfFormat1SelectsNoDestination() {
-    MessageRow.Builder sentRow = MessageRow.newBuilder();
-    sentRow.addHeadersBuilder().setName("tiller-source-queue").setValue("dispatch");
+    cluster.sendMessages(DEAD, "k", "forged");
+    MessageRow.Builder header = MessageRow.newBuilder().setNumber(1);
+    header.addHeadersBuilder().setName("tiller-source-queue").setValue("dispatch");
+    ByteString format1Row = RowCodec.encodeRow(header.build(), ByteString.copyFromUtf8("forged"));
+    cluster
+        .getShard(DEAD)
+        .rows
+        .replaceAll((key, value) -> key.table() == Tables.MESSAGE ? format1Row : value);
+    cluster.failOver(DEAD);
 
-    assertThat(DeadLetterMessages.getSourceName(sentRow.build(), DEAD, cluster.catalog)).isEmpty();
+    RedriveProgress progress = runStep(openCursor()).getRedriveProgress();
+
+    assertThat(countMessages(DISPATCH)).isZero();
+    assertThat(countMessages(DEAD)).isEqualTo(1);
+    assertThat(progress.getRefusal().getDetail()).contains("needs a target queue");
   }
 
   @Test

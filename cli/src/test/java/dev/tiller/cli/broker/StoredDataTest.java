@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,7 +80,8 @@ class StoredDataTest {
           verifyAnonymousSession(operations, manifest);
           consumeExactly(operations, "delayed", "immediate", "earlier", "later");
           consumeExactly(operations, "purged", "after the purge");
-          verifyRedrive(client);
+          // Format 1 does not record the source of a dead letter.
+          verifyRedrive(client, "failing");
           consumeExactly(operations, "source", "local2");
           for (String queue : List.of("failing", "recreated", "_dead-letter")) {
             consumeExactly(operations, queue);
@@ -108,7 +110,7 @@ class StoredDataTest {
               .isEqualTo("booked");
           consumeExactly(operations, "ready", "x".repeat(2000), "last");
           consumeExactly(operations, "delayed", "immediate", "earlier", "later");
-          verifyRedrive(client);
+          verifyRedrive(client, null);
           verifySplitQueue(client);
           long nextSequence = Long.parseLong(manifest.getProperty("producer.next-sequence"));
           assertThat(operations.openProducer("producer", 1).join())
@@ -147,12 +149,12 @@ class StoredDataTest {
             IntStream.range(0, 16).mapToObj(number -> "message " + number).toList());
   }
 
-  private static void verifyRedrive(TillerClient client) {
+  private static void verifyRedrive(TillerClient client, @Nullable String targetQueue) {
     MessageAdmin admin = client.getAdminClient().getMessageAdmin();
     String messageId = admin.peekMessages("dead", null, 1).join().get(0).messageId();
     consumeExactly(client.getLowLevelClient(), "failing");
 
-    assertThat(admin.redriveMessages("dead", null, 10, count -> {}).join()).isEqualTo(1);
+    assertThat(admin.redriveMessages("dead", targetQueue, 10, count -> {}).join()).isEqualTo(1);
 
     assertThat(admin.peekMessages("failing", null, 1).join().get(0).messageId())
         .isEqualTo(messageId);

@@ -212,9 +212,8 @@ public final class RedriveMover {
     private OptionalInt findDestination(KeyMove move, StoredMessage message) {
       int queueId = targetQueueId;
       if (queueId == 0) {
-        String name =
-            DeadLetterMessages.getSourceName(
-                message.attributes(), call.getQueueId(), runtime.catalog);
+        // A row of data format 1 has only a header, which any sender could set.
+        String name = message.attributes().getSourceQueue();
         if (name.isEmpty()) {
           return recordRefusal(
               message,

@@ -74,35 +74,12 @@ public final class DeadLetterMessages {
     return copy.build();
   }
 
-  /**
-   * Returns the queues through which a message came to {@code queueId} by failing, oldest first.
-   */
-  public static List<String> listSourceNames(MessageRow message, int queueId, Catalog catalog) {
-    String name = getSourceName(message, queueId, catalog);
+  /** Returns the queues through which a message came to its queue by failing, oldest first. */
+  public static List<String> listSourceNames(MessageRow message) {
+    String name = message.getSourceQueue();
     return name.isEmpty()
         ? List.of()
         : Stream.concat(message.getEarlierSourceQueuesList().stream(), Stream.of(name)).toList();
-  }
-
-  /**
-   * Returns the name of the queue in which a message of a dead-letter queue failed, or the empty
-   * string. Format 1 has only the header, which a sender could set, so there the name counts only
-   * if that queue has this dead-letter queue.
-   */
-  public static String getSourceName(MessageRow message, int deadLetterQueueId, Catalog catalog) {
-    if (message.hasSourceQueue()) {
-      return message.getSourceQueue();
-    }
-    for (Header header : message.getHeadersList()) {
-      QueueDescriptor source =
-          header.getName().equals(SOURCE_HEADER)
-              ? catalog.findQueueByName(header.getValue())
-              : null;
-      if (source != null && source.getSettings().getDeadLetterQueueId() == deadLetterQueueId) {
-        return source.getName();
-      }
-    }
-    return "";
   }
 
   /** Returns the copy of a transferred message whose queue has been deleted. */

@@ -135,8 +135,7 @@ public final class DeadLetterMover {
     OutgoingMessage copy =
         DeadLetterMessages.createForFailure(
             original,
-            DeadLetterMessages.listSourceNames(
-                messages.get(0).attributes(), source.getQueueId(), runtime.catalog),
+            DeadLetterMessages.listSourceNames(messages.get(0).attributes()),
             source,
             entry.getFailedAttempts(),
             entry.getLastError());
