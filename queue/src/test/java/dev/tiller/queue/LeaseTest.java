@@ -156,6 +156,25 @@ class LeaseTest {
   }
 
   @Test
+  void expiredLastAttemptAfterANackIsRepeatedOnceInIsolation() {
+    cluster.catalog.editSettings(DISPATCH, settings -> settings.setMaxAttempts(2));
+    worker.nack(grant, Nack.newBuilder().setDelayMs(0));
+    worker.addCredit(1);
+    assertThat(worker.takeOnlyGrant().getIsolated()).isFalse();
+    cluster.loop.advanceMs(LEASE_MS);
+    cluster.failOver(DISPATCH);
+
+    TestWorker successor = cluster.subscribeWorker(DISPATCH, 5);
+    cluster.loop.advanceMs(2 * TIMING.tickMs());
+    Grant repeated = successor.takeOnlyGrant();
+    assertThat(repeated.getIsolated()).isTrue();
+    assertThat(repeated.getAttempt()).isEqualTo(2);
+    cluster.loop.advanceMs(LEASE_MS + TIMING.reconnectGraceMs());
+
+    assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getParkedKeyCount)).isEqualTo(1);
+  }
+
+  @Test
   void isolatedAttemptCountsOnlyOnceItsWorkerHasConfirmedIt() {
     cluster.catalog.editSettings(DISPATCH, settings -> settings.setMaxAttempts(2));
     TestWorker confirming =

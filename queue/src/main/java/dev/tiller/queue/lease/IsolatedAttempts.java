@@ -93,9 +93,16 @@ public final class IsolatedAttempts {
 
   /** Returns whether the key's first message has one attempt left after an expiry. */
   public boolean isIsolated(KeyEntry entry) {
-    if (entry.getFailedAttempts() == 0
-        || entry.isNacked()
-        || !entry.getLastError().equals(EXPIRY_ERROR)) {
+    return hasLastRetry(entry) && !entry.isNacked() && entry.getLastError().equals(EXPIRY_ERROR);
+  }
+
+  /** Returns whether the key's first message has one attempt left after a nack. */
+  boolean isLastAttemptAfterNack(KeyEntry entry) {
+    return hasLastRetry(entry) && !isIsolated(entry);
+  }
+
+  private boolean hasLastRetry(KeyEntry entry) {
+    if (entry.getFailedAttempts() == 0) {
       return false;
     }
     QueueDescriptor queue = catalog.findQueue(entry.queue.queueId);

@@ -150,6 +150,10 @@ public final class LeaseTable {
       runtime.metrics.expiredLeases.increment();
       if (lease.isAwaitingStart() || lease.isCommitRefused()) {
         revokeLease(entry);
+      } else if (isolatedAttempts.isLastAttemptAfterNack(entry)) {
+        // Another message may have crashed the worker, so the attempt is repeated in isolation.
+        revokeLease(entry);
+        editor.recordError(entry, IsolatedAttempts.EXPIRY_ERROR, /* nacked= */ false);
       } else {
         // The lease's duration has already spaced the attempts, so there is no backoff.
         failAttempt(entry, Nack.Action.RETRY, null, OptionalLong.of(0));

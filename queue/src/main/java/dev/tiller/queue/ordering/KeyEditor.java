@@ -156,14 +156,20 @@ public final class KeyEditor {
 
   /** Counts a failed attempt of the first message. */
   public void recordFailure(KeyEntry entry, String error, boolean nacked) {
-    entry.nacked = nacked;
     entry.failedAttempts = Math.min(entry.failedAttempts + 1, Integer.MAX_VALUE - 1);
+    recordError(entry, error, nacked);
+    QueueRow.Builder counts = editCounts(entry);
+    counts.setFailedAttemptTotal(counts.getFailedAttemptTotal() + 1);
+  }
+
+  /** Replaces the last error of a first message that has failed, without counting an attempt. */
+  public void recordError(KeyEntry entry, String error, boolean nacked) {
+    entry.nacked = nacked;
     entry.failureNumber = metadata.allocateNumber();
     entry.setLastError(error);
     // The key may already be dirty, and it may also get a stuck key row.
     runtime.store.reserveBytes(entry.estimateRowBytes());
-    QueueRow.Builder counts = editCounts(entry);
-    counts.setFailedAttemptTotal(counts.getFailedAttemptTotal() + 1);
+    keys.markDirty(entry);
   }
 
   /** Keeps the key out of delivery for {@code delayMs}. */

@@ -122,9 +122,6 @@ class CrashingHandlerScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A last attempt after a nack is not isolated",
-      withExceptions = AssertionError.class)
   void crashSparesALastAttemptAfterANack() {
     Pipeline pipeline = createPipelineWithHealthyMessage(2);
     pipeline.saveMessage(Pipeline.createMessage(POISON, POISON));
