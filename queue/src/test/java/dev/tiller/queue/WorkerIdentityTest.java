@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.protocol.packed.SubscriptionUpdate;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.protocol.wire.UpdateSubscription;
 import dev.tiller.shard.Principal;
 import dev.tiller.testsupport.TestPrincipal;
 import java.util.List;
@@ -62,6 +63,25 @@ class WorkerIdentityTest {
     cluster.sendToKeys(DISPATCH, "k", 3, 0);
 
     assertThat(worker.takeGrants()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void lateCopyOfAnEndedSubscriptionGetsNoGrant(int sequence) {
+    worker.reconnect();
+    worker.updateSubscription(UpdateSubscription.newBuilder().setCancel(true));
+    cluster.sendMessages(DISPATCH, "k", "input");
+
+    Subscribe.Builder copy =
+        Subscribe.newBuilder()
+            .setWorkerId(1)
+            .addQueueIds(DISPATCH)
+            .setCredit(1)
+            .setSequence(sequence);
+    assertThat(new TestWorker(cluster, copy, TestPrincipal.ADMIN).takeGrants()).isEmpty();
+
+    worker.reconnect();
+    assertThat(worker.takeOnlyGrant().getAttempt()).isEqualTo(1);
   }
 
   private TestWorker subscribeWithSameId() {

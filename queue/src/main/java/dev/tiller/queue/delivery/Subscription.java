@@ -20,6 +20,7 @@ final class Subscription {
   final int sequence;
   final String host;
   final boolean polling;
+  final boolean reconnecting;
   final int leaseMs;
   final ByteLimit byteLimit;
   final SubscriptionMemory.Reservation reservation;
@@ -57,7 +58,6 @@ final class Subscription {
   private int unsettledIndex;
 
   private final LongSet heldTokens;
-  private final boolean reconnecting;
 
   Subscription(Call call, SubscriptionMemory.Reservation reservation) {
     Subscribe request = call.getRequest().getSubscribe();

@@ -39,6 +39,7 @@ public final class Subscriptions {
   private final WorkerAssignment assignment;
   private final SubscriptionMemory memory;
   private final PollingWorkers pollingWorkers;
+  private final EndedSubscriptions endedSubscriptions = new EndedSubscriptions();
   private final Map<WorkerKey, Subscription> subscriptionsByWorker = new LinkedHashMap<>();
   private final Int2ObjectMap<QueueSubscribers> subscribersByQueue = QueueMaps.createMap();
 
@@ -178,6 +179,12 @@ public final class Subscriptions {
           "sequence is %d but the worker has subscribed with %d"
               .formatted(request.getSequence(), replaced.sequence));
     }
+    WorkerKey worker = new WorkerKey(principal.getName(), request.getWorkerId());
+    if (endedSubscriptions.hasEnded(worker, request.getSequence())) {
+      return Failures.create(
+          FailureCode.UNAVAILABLE,
+          "sequence " + request.getSequence() + " is not above that of an ended subscription");
+    }
     int queueCount = request.getQueueIdsCount();
     Failure failure =
         Validation.checkRange("queue count", queueCount, 1, Limits.MAX_QUEUES_PER_SUBSCRIPTION);
@@ -272,6 +279,7 @@ public final class Subscriptions {
     subscription.closed = true;
     memory.release(subscription.reservation);
     subscriptionsByWorker.remove(subscription.getWorkerKey());
+    endedSubscriptions.recordEnd(subscription);
     if (subscription.poller != null) {
       pollingWorkers.endReceive(subscription.poller, subscription.workerId);
     }
