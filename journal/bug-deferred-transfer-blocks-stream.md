@@ -1,13 +1,13 @@
-# On a full disk, one stopped queue blocks other queues' outputs
+# On a full disk, one stopped queue blocked other queues' outputs
 
-**Found by** the model that wrote the limits for full disks, and reproduced by the `known` tester, also a model. **Still open.**
+**Found by** the model that wrote the limits for full disks, and reproduced by the `known` tester, also a model.
 
 **Symptom.** A commit with one byte for an empty queue gets `OVERLOADED` until another queue on the same shard is consumed or purged.
 
 **Cause.** The records between two shards form one ordered stream with one watermark. A destination whose reserve is exhausted defers a
 transfer for a queue that has used its allowance, and every later record waits behind it.
 
-**Why it is not fixed.** None of these designs was built.
+**Options.** It was first left open, because each of these designs breaks something. None of them was built.
 
 | Design | What breaks |
 |---|---|
@@ -16,7 +16,17 @@ transfer for a queue that has used its allowance, and every later record waits b
 | Store them anyway | Each source may have megabytes waiting. That exhausted volumes before deferral existed; see [full-disk.md](full-disk.md). |
 | A watermark per queue | A commit with outputs for both queues is stored without a hold because one transfer stores it whole, and a prepared commit is decided by the one watermark. Both rules, the inheritance at splits and their Spin model would have to be redesigned. |
 
-**What changed.** The refusal names the queue that blocks the stream, and says to consume or purge it.
+**Fix.** The last assessment was wrong if the source chooses what to leave out. It skips the deferred queues and lists them in each transfer, and only
+those get a watermark of their own. A commit that is thereby divided gets holds by the existing rule. Prepared commits fall back first, so
+the one watermark still decides them. The extra watermarks are in the same row, so a split copies them.
 
-**Tests.** In `GrowthLimitTest`: `refusalNamesTheQueueThatBlocksTheStream`, and `outputsForAnotherQueueOvertakeADeferredTransfer`, which is
-expected to fail.
+One rule had to go: a source took its records for duplicates when a later leader had assigned the watermark. Skipped records would then be lost after
+a failover, so it now repeats the transfer, and the destination decides for each record.
+
+**Limit.** A stream skips at most 16 queues, because each may add records to the outbox of a source whose disk is full too. A further queue blocks the
+stream, and the refusal names it.
+
+**Cost.** 9 bytes in each transfer, and a new field in the watermark row. During a deferral, a stream has one transfer of 64 KiB in flight. Speed was not
+measured, and the Spin model has no deferrals.
+
+**Tests.** `GrowthLimitTest.outputsForAnotherQueueOvertakeADeferredTransfer`, and `DeferredTransferTest`, which includes 100 random schedules.

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GrowthLimitTest {
   /** More than a queue's allowance. */
@@ -85,15 +84,6 @@ class GrowthLimitTest {
   }
 
   @Test
-  void refusalNamesTheQueueThatBlocksTheStream() {
-    assertThat(commitToOtherQueueBehindDeferral().getFinalResponse().getFailure().getDetail())
-        .contains("behind those for queue \"billing\"");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A stream has one watermark, so no record can overtake a deferred one",
-      withExceptions = AssertionError.class)
   void outputsForAnotherQueueOvertakeADeferredTransfer() {
     assertCommitted(commitToOtherQueueBehindDeferral());
   }

@@ -180,7 +180,8 @@ class PrepareRecoveryTest extends PreparedCommitFixture {
             0,
             0,
             false,
-            getHeader(transfer).issuer());
+            getHeader(transfer).issuer(),
+            List.of());
     TransferView request = new TransferView(header, ((TransferView) transfer.getBody()).records());
 
     assertThat(getFailureCode(cluster.submitRequest(routeKey, request, TestPrincipal.BROKER)))

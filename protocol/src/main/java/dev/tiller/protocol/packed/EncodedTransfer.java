@@ -30,7 +30,7 @@ public final class EncodedTransfer implements RequestBody {
 
   @Override
   public long getSizeBytes() {
-    long sizeBytes = TransferView.FIXED_BYTES;
+    long sizeBytes = Integer.BYTES + header.getSizeBytes();
     for (SharedBuffer content : contents) {
       sizeBytes += RecordView.POSITION_BYTES + content.getLength();
     }

@@ -10,20 +10,24 @@ import dev.tiller.transport.buffer.BufferWriter;
  * @param firstPosition the first position that this leader assigned, for any destination
  * @param replacedId the issuer of a watermark that the source knows to be obsolete, or else {@code
  *     id}
+ * @param successorId the issuer of a watermark that the source knows as a later leader, or else
+ *     {@code id}
  */
-public record PositionIssuer(long id, long firstPosition, long replacedId) {
+public record PositionIssuer(long id, long firstPosition, long replacedId, long successorId) {
   /** Stands for the leaders that recorded no ID. */
-  public static final PositionIssuer UNKNOWN = new PositionIssuer(0, 0, 0);
+  public static final PositionIssuer UNKNOWN = new PositionIssuer(0, 0, 0, 0);
 
-  static final int SIZE_BYTES = 3 * Long.BYTES;
+  static final int SIZE_BYTES = 4 * Long.BYTES;
 
   static PositionIssuer readFrom(BufferReader reader) {
-    return new PositionIssuer(reader.readLong(), reader.readLong(), reader.readLong());
+    return new PositionIssuer(
+        reader.readLong(), reader.readLong(), reader.readLong(), reader.readLong());
   }
 
   void writeTo(BufferWriter writer) {
     writer.writeLong(id);
     writer.writeLong(firstPosition);
     writer.writeLong(replacedId);
+    writer.writeLong(successorId);
   }
 }

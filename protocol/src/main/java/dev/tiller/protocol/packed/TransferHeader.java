@@ -2,6 +2,9 @@ package dev.tiller.protocol.packed;
 
 import dev.tiller.transport.buffer.BufferReader;
 import dev.tiller.transport.buffer.BufferWriter;
+import dev.tiller.transport.buffer.MalformedBufferException;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The fields of a transfer apart from its records.
@@ -12,6 +15,7 @@ import dev.tiller.transport.buffer.BufferWriter;
  *     has acknowledged every earlier one
  * @param completedBelow every commit of the source below this position is complete
  * @param hasSends some records are forwarded sends, so the source needs {@code refusing_queue_ids}
+ * @param skippedQueueIds the queues whose records this transfer and {@code afterPosition} leave out
  */
 public record TransferHeader(
     long sourceStartKey,
@@ -20,8 +24,32 @@ public record TransferHeader(
     long afterPosition,
     long completedBelow,
     boolean hasSends,
-    PositionIssuer issuer) {
-  static final int SIZE_BYTES = 5 * Long.BYTES + 1 + PositionIssuer.SIZE_BYTES;
+    PositionIssuer issuer,
+    List<Integer> skippedQueueIds) {
+  /** Bounds a watermark row, and the deferred records that a source with a full disk accepts. */
+  public static final int MAX_SKIPPED_QUEUES = 16;
+
+  private static final int FIXED_BYTES = 5 * Long.BYTES + 2 + PositionIssuer.SIZE_BYTES;
+
+  /** Creates the header of a transfer that skips no queue. */
+  public TransferHeader(
+      long sourceStartKey,
+      long sourceEpoch,
+      long endKey,
+      long afterPosition,
+      long completedBelow,
+      boolean hasSends,
+      PositionIssuer issuer) {
+    this(
+        sourceStartKey,
+        sourceEpoch,
+        endKey,
+        afterPosition,
+        completedBelow,
+        hasSends,
+        issuer,
+        List.of());
+  }
 
   static TransferHeader readFrom(BufferReader reader) {
     return new TransferHeader(
@@ -31,7 +59,21 @@ public record TransferHeader(
         reader.readLong(),
         reader.readLong(),
         Fields.readBoolean(reader),
-        PositionIssuer.readFrom(reader));
+        PositionIssuer.readFrom(reader),
+        readQueueIds(reader));
+  }
+
+  private static List<Integer> readQueueIds(BufferReader reader) {
+    int count = reader.readUnsignedByte();
+    if (count > MAX_SKIPPED_QUEUES) {
+      throw new MalformedBufferException(
+          "skipped queue count is " + count + " but the limit is " + MAX_SKIPPED_QUEUES);
+    }
+    return count == 0 ? List.of() : Stream.generate(reader::readInt).limit(count).toList();
+  }
+
+  long getSizeBytes() {
+    return FIXED_BYTES + (long) Integer.BYTES * skippedQueueIds.size();
   }
 
   void writeTo(BufferWriter writer) {
@@ -42,5 +84,7 @@ public record TransferHeader(
     writer.writeLong(completedBelow);
     Fields.writeBoolean(writer, hasSends);
     issuer.writeTo(writer);
+    writer.writeByte(skippedQueueIds.size());
+    skippedQueueIds.forEach(writer::writeInt);
   }
 }

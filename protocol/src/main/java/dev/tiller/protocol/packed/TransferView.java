@@ -6,10 +6,9 @@ import java.util.List;
 
 /**
  * All of a source shard's records for the destination's range with positions above the header's
- * {@code afterPosition}, up to that of the last record.
+ * {@code afterPosition}, up to that of the last record, except those of its skipped queues.
  */
 public record TransferView(TransferHeader header, List<RecordView> records) implements RequestBody {
-  static final int FIXED_BYTES = Integer.BYTES + TransferHeader.SIZE_BYTES;
 
   static TransferView readFrom(BufferReader reader) {
     RecordView[] records = new RecordView[MessageView.readCount(reader)];
@@ -27,7 +26,7 @@ public record TransferView(TransferHeader header, List<RecordView> records) impl
 
   @Override
   public long getSizeBytes() {
-    long sizeBytes = FIXED_BYTES;
+    long sizeBytes = Integer.BYTES + header.getSizeBytes();
     for (int index = 0; index < records.size(); index++) {
       RecordView record = records.get(index);
       sizeBytes +=

@@ -8,12 +8,13 @@ import dev.tiller.transport.buffer.BufferReader;
 import dev.tiller.transport.buffer.BufferWriter;
 import dev.tiller.transport.buffer.MalformedBufferException;
 import dev.tiller.transport.buffer.SharedBuffer;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class TransferViewTest {
   private static final TransferHeader HEADER =
-      new TransferHeader(1, 2, 3, 4, 5, true, new PositionIssuer(6, 7, 8));
+      new TransferHeader(1, 2, 3, 4, 5, true, new PositionIssuer(6, 7, 8, 9), List.of(10, 11));
   private static final TransferRecord RECORD = createRecord();
 
   @Test

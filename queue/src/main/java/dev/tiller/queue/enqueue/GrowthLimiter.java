@@ -4,7 +4,6 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.CommitView;
 import dev.tiller.protocol.packed.MessageContent;
 import dev.tiller.protocol.packed.MessageView;
-import dev.tiller.protocol.packed.RecordView;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.ordering.StoredMessage;
@@ -71,13 +70,9 @@ public final class GrowthLimiter {
     return isOutOfSpace(entry.routeKey) && computeGrowthBytes(entry, lease, commit) > 0;
   }
 
-  /** Returns whether {@code records}, new above {@code watermark}, must wait in their outbox. */
-  boolean shouldDeferTransfer(List<RecordView> records, long watermark) {
-    return store.getDiskReserve() == DiskReserve.EXHAUSTED
-        && records.stream()
-            .anyMatch(
-                record ->
-                    record.position() > watermark && isOutOfSpace(record.message().routeKey()));
+  /** Returns whether records for a queue that is out of space must wait in their outbox. */
+  boolean isDeferringRecords() {
+    return store.getDiskReserve() == DiskReserve.EXHAUSTED;
   }
 
   /** Restores the allowance of a queue whose messages are being deleted. */

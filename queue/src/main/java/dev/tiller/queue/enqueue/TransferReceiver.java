@@ -21,6 +21,7 @@ import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Call;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Handles the requests of other shards, and stores each of their records exactly once. */
@@ -82,7 +83,7 @@ public final class TransferReceiver {
     TransferSources.Source source = sources.getSource(transfer.header().sourceStartKey());
     source.advanceCompletion(transfer.header().completedBelow());
     if (!source.hasWaitingOperation() && runtime.batchGate.isOpen() && canStoreNow(records)) {
-      executeTransfer(call, transfer.header(), records, source);
+      executeTransfer(call, transfer, records, source);
     } else {
       executeAfterReads(call, transfer, source);
     }
@@ -143,15 +144,17 @@ public final class TransferReceiver {
             // The redirected record may need other reads. The source repeats the transfer.
             call.fail(FailureCode.UNAVAILABLE, "a queue was deleted while its records waited");
           } else {
-            executeTransfer(call, transfer.header(), records, source);
+            executeTransfer(call, transfer, records, source);
           }
           pins.releaseKeys();
         });
   }
 
+  /** {@code records} are those of {@code transfer}, with any for a deleted queue redirected. */
   private void executeTransfer(
-      Call call, TransferHeader header, List<RecordView> records, TransferSources.Source source) {
-    long watermark = source.getWatermark(header.issuer());
+      Call call, TransferView transfer, List<RecordView> records, TransferSources.Source source) {
+    TransferHeader header = transfer.header();
+    long watermark = source.getMinWatermark(header);
     if (source.isFenced(header.sourceEpoch())) {
       // Even a duplicate is refused: its position may be a dropped one below the watermark.
       refuseEpoch(call, header.sourceEpoch());
@@ -164,13 +167,34 @@ public final class TransferReceiver {
           FailureCode.SEQUENCE_GAP,
           "afterPosition %d is above the watermark %d"
               .formatted(header.afterPosition(), watermark));
-    } else if (growth.shouldDeferTransfer(records, watermark)) {
-      TransferResponse.Builder response = TransferResponse.newBuilder().setDeferred(true);
-      records.forEach(record -> reportIfOutOfSpace(record.message().routeKey(), response));
-      call.respond(Response.newBuilder().setTransfer(response));
-    } else {
-      runtime.respondAfterCommit(call, storeRecords(header, records, source));
+    } else if (!tryDeferTransfer(call, transfer, records, source)) {
+      runtime.respondAfterCommit(call, storeRecords(transfer, records, source));
     }
+  }
+
+  /** Answers {@code call} and returns true if a new record must wait for disk space. */
+  private boolean tryDeferTransfer(
+      Call call, TransferView transfer, List<RecordView> records, TransferSources.Source source) {
+    if (!growth.isDeferringRecords()) {
+      return false;
+    }
+    List<Integer> queueIds =
+        IntStream.range(0, records.size())
+            .filter(index -> growth.isOutOfSpace(records.get(index).message().routeKey()))
+            .mapToObj(transfer.records()::get)
+            .filter(record -> !source.isStored(transfer.header().issuer(), record))
+            .map(record -> RouteKeys.getQueueId(record.message().routeKey()))
+            .distinct()
+            .toList();
+    if (!queueIds.isEmpty()) {
+      call.respond(
+          Response.newBuilder()
+              .setTransfer(
+                  TransferResponse.newBuilder()
+                      .setDeferred(true)
+                      .addAllOutOfSpaceQueueIds(queueIds)));
+    }
+    return !queueIds.isEmpty();
   }
 
   private boolean isQueueDeleted(MessageView message) {
@@ -204,27 +228,29 @@ public final class TransferReceiver {
   }
 
   private Response.Builder storeRecords(
-      TransferHeader header, List<RecordView> records, TransferSources.Source source) {
+      TransferView transfer, List<RecordView> records, TransferSources.Source source) {
+    TransferHeader header = transfer.header();
     TransferResponse.Builder response = TransferResponse.newBuilder();
-    long watermark = source.getWatermark(header.issuer());
-    if (watermark < source.getWatermark()) {
+    long lastPosition = 0;
+    if (source.getWatermark(header.issuer()) < source.getWatermark()) {
       holds.forgetReleases(header.sourceStartKey());
     }
     for (int index = 0; index < records.size(); index++) {
       RecordView record = records.get(index);
       MessageView message = record.message();
-      if (record.position() > watermark) {
-        watermark = record.position();
+      if (record.position() > lastPosition
+          && !source.isStored(header.issuer(), transfer.records().get(index))) {
         growth.recordMessage(message);
         runtime.flows.onRecordStored(message, response);
         writer.storeMessage(message, addHold(header, record));
       }
+      lastPosition = Math.max(lastPosition, record.position());
       if (header.hasSends() || growth.isOutOfSpace(message.routeKey())) {
         reportIfRefusing(message.routeKey(), response);
       }
     }
     writer.forwardMessages(null);
-    sources.advanceWatermark(source, header, watermark);
+    sources.advanceWatermark(source, header, lastPosition);
     return Response.newBuilder().setTransfer(response);
   }
 

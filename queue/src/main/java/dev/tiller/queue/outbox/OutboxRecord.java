@@ -18,6 +18,9 @@ final class OutboxRecord {
   final @Nullable OutboxRecord previousInGroup;
   boolean stored;
 
+  /** {@link DeferredRecords} counts the record's size. */
+  boolean deferred;
+
   /** Where this leader has written the record's row, if it has. */
   long logPosition = RowStore.NO_POSITION;
 

@@ -163,6 +163,10 @@ public final class PreparedOutputs {
     }
   }
 
+  void fallBackAll() {
+    listUndecidedGroups().forEach(this::fallBack);
+  }
+
   /** Writes the outputs of {@code group} to the outbox if they are only in memory. */
   void fallBack(PreparedGroup group) {
     if (group.state != State.PREPARED) {

@@ -124,7 +124,7 @@ final class TransferSender {
     }
     if (streamsByShard.size() < streamCount) {
       // The outputs of a prepared commit may no longer belong to one shard.
-      outbox.getPrepares().listUndecidedGroups().forEach(outbox.getPrepares()::fallBack);
+      outbox.getPrepares().fallBackAll();
     }
     records.sort(Comparator.comparingLong(record -> record.position));
     sendRecords(records);

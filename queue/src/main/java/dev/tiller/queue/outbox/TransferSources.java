@@ -1,6 +1,8 @@
 package dev.tiller.queue.outbox;
 
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.PositionIssuer;
+import dev.tiller.protocol.packed.RecordView;
 import dev.tiller.protocol.packed.TransferHeader;
 import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.rows.WatermarkRow;
@@ -12,6 +14,8 @@ import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Row;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What this shard knows of each shard that has transferred to it. All of it stays in memory. */
@@ -23,6 +27,10 @@ public final class TransferSources {
   public static final class Source {
     private final long startKey;
     private long watermark;
+
+    /** The lower watermarks of the queues whose records the source has skipped. */
+    private Map<Integer, Long> watermarksByQueue = Map.of();
+
     private long issuerId;
     private long completedBelow;
     private long minEpoch;
@@ -39,9 +47,48 @@ public final class TransferSources {
 
     /** Returns the watermark for the records of {@code issuer}, if they do not overlap it. */
     public long getWatermark(PositionIssuer issuer) {
-      return issuer.id() == issuerId
+      return issuer.id() == issuerId || issuer.successorId() == issuerId
           ? watermark
           : Math.max(0, Math.min(watermark, issuer.firstPosition() - 1));
+    }
+
+    /** Returns whether {@code record}, which has its original queue, is a duplicate. */
+    public boolean isStored(PositionIssuer issuer, RecordView record) {
+      return record.position()
+          <= getQueueWatermark(issuer, RouteKeys.getQueueId(record.message().routeKey()));
+    }
+
+    /** Returns the lowest watermark of the queues that the transfer with {@code header} covers. */
+    public long getMinWatermark(TransferHeader header) {
+      long minWatermark = getWatermark(header.issuer());
+      for (Map.Entry<Integer, Long> entry : watermarksByQueue.entrySet()) {
+        if (!header.skippedQueueIds().contains(entry.getKey())) {
+          minWatermark = Math.min(minWatermark, entry.getValue());
+        }
+      }
+      return minWatermark;
+    }
+
+    private long getQueueWatermark(PositionIssuer issuer, int queueId) {
+      return watermarksByQueue.isEmpty()
+          ? getWatermark(issuer)
+          : Math.min(getWatermark(issuer), watermarksByQueue.getOrDefault(queueId, watermark));
+    }
+
+    /** Returns {@link #watermarksByQueue} after a transfer that ends at {@code lastPosition}. */
+    private Map<Integer, Long> computeQueueWatermarks(TransferHeader header, long lastPosition) {
+      PositionIssuer issuer = header.issuer();
+      Map<Integer, Long> watermarks = new TreeMap<>();
+      for (int queueId : watermarksByQueue.keySet()) {
+        watermarks.put(queueId, Math.max(getQueueWatermark(issuer, queueId), lastPosition));
+      }
+      for (int queueId : header.skippedQueueIds()) {
+        watermarks.put(queueId, getQueueWatermark(issuer, queueId));
+      }
+      watermarks
+          .values()
+          .removeIf(position -> position >= Math.max(getWatermark(issuer), lastPosition));
+      return watermarks;
     }
 
     /**
@@ -105,14 +152,18 @@ public final class TransferSources {
     return sources.computeIfAbsent(startKey, Source::new);
   }
 
-  /** Stores the watermark after the transfer with {@code header} in the open batch. */
-  public void advanceWatermark(Source source, TransferHeader header, long position) {
-    if (source.issuerId != header.issuer().id()) {
+  /** Stores in the open batch the watermarks after a transfer that ends at {@code lastPosition}. */
+  public void advanceWatermark(Source source, TransferHeader header, long lastPosition) {
+    long oldWatermark = source.getWatermark(header.issuer());
+    if (!source.watermarksByQueue.isEmpty() || !header.skippedQueueIds().isEmpty()) {
+      source.watermarksByQueue = source.computeQueueWatermarks(header, lastPosition);
+    }
+    if (lastPosition > oldWatermark && source.issuerId != header.issuer().id()) {
       // What a lost history has completed says nothing about this issuer's commits.
       source.completedBelow = header.completedBelow();
       source.issuerId = header.issuer().id();
     }
-    source.watermark = position;
+    source.watermark = Math.max(oldWatermark, lastPosition);
     writeRow(runtime.range.start(), source);
   }
 
@@ -135,6 +186,7 @@ public final class TransferSources {
     WatermarkRow watermark = RowCodec.parseRow(WatermarkRow.parser(), row.value());
     Source source = getSource(Tables.getLeadingNumber(row.key()));
     source.watermark = watermark.getPosition();
+    source.watermarksByQueue = watermark.getPositionsByQueueMap();
     source.issuerId = watermark.getIssuerId();
     source.completedBelow = watermark.getCompletedBelow();
     source.minEpoch = watermark.getMinEpoch();
@@ -144,6 +196,7 @@ public final class TransferSources {
     WatermarkRow row =
         WatermarkRow.newBuilder()
             .setPosition(source.watermark)
+            .putAllPositionsByQueue(source.watermarksByQueue)
             .setIssuerId(source.issuerId)
             .setCompletedBelow(source.completedBelow)
             .setMinEpoch(source.minEpoch)

@@ -18,12 +18,14 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 
 /**
  * Sends the records for one destination range in order, with a window of unacknowledged transfers.
- * After a failure it resends from the oldest unacknowledged record.
+ * After a failure it resends from the oldest unacknowledged record. Only {@link DeferredRecords}
+ * are overtaken.
  */
 final class TransferStream {
   private static final long ADMISSION_POLL_MS = 20;
@@ -42,8 +44,12 @@ final class TransferStream {
   private final ArrayDeque<OutboxRecord> sentRecords = new ArrayDeque<>();
   private final IntSet refusingQueueIds = new IntOpenHashSet();
   private final IntSet outOfSpaceQueueIds = new IntOpenHashSet(0);
+  private final DeferredRecords deferredRecords = new DeferredRecords();
   private long lastPosition;
+
+  /** Includes the skipped records. */
   private long unsentBytes;
+
   private long sentBytes;
   private int failureCount;
 
@@ -53,12 +59,19 @@ final class TransferStream {
   /** The issuer of the destination's watermark, if a restore has removed it from this shard. */
   private OptionalLong lostIssuerId = OptionalLong.empty();
 
+  /** The last issuer of the destination's watermark that was later than a transfer's issuer. */
+  private OptionalLong successorId = OptionalLong.empty();
+
   /** Distinguishes the reads, responses and retries that precede a failure or {@link #close}. */
   private int generation;
 
-  /** The destination refused a transfer for lack of space, and records have waited since. */
-  private boolean isDeferred;
+  /** The skipped records are sent again once no transfer is in flight. */
+  private boolean isSkippedRetryDue;
 
+  /** The {@link #generation} after the last deferral. */
+  private int deferralGeneration;
+
+  /** A deferred queue that could not be skipped, if records have waited since, or else 0. */
   private int blockingQueueId;
 
   /** Waiting for the rows of the next transfer, or for a retry. */
@@ -86,9 +99,11 @@ final class TransferStream {
 
   boolean isOutOfSpace(int queueId) {
     long maxBytes = runtime.store.isDiskReserveLow() ? MAX_LOW_RESERVE_BYTES : MAX_FULL_DISK_BYTES;
-    return isDeferred
+    return blockingQueueId != 0
+        || deferredRecords.containsQueue(queueId)
         || outOfSpaceQueueIds.contains(queueId)
-        || (runtime.store.isDiskFull() && unsentBytes + sentBytes >= maxBytes);
+        || (runtime.store.isDiskFull()
+            && unsentBytes + sentBytes - deferredRecords.getDeferredBytes() >= maxBytes);
   }
 
   /** A recovered prepare blocks its stream until the destination has answered the query. */
@@ -98,13 +113,13 @@ final class TransferStream {
             && unsentRecords.getFirst().group.state == OutputGroup.State.BLOCKING);
   }
 
-  /** Returns the queue for which the destination has deferred a transfer, or 0. */
+  /** Returns the queue whose deferred records block those of all others, or 0. */
   int getBlockingQueueId() {
-    return isDeferred ? blockingQueueId : 0;
+    return blockingQueueId;
   }
 
   boolean hasBacklog() {
-    return !unsentRecords.isEmpty() || failureCount > 0;
+    return !unsentRecords.isEmpty() || isProbing();
   }
 
   boolean containsKey(long routeKey) {
@@ -118,26 +133,57 @@ final class TransferStream {
   /** Ends the stream and returns its unacknowledged records. */
   List<OutboxRecord> close() {
     rewindStream();
+    requeueSkippedRecords();
+    unsentRecords.forEach(deferredRecords::removeRecord);
     refusingQueueIds.clear();
     return List.copyOf(unsentRecords);
   }
 
   void sendTransfers() {
-    // A destination that has failed is probed with one transfer at a time.
-    long windowBytes = failureCount == 0 ? runtime.sizes.maxWindowBytes() : 1;
+    if (isSkippedRetryDue && sentRecords.isEmpty()) {
+      isSkippedRetryDue = false;
+      requeueSkippedRecords();
+    }
+    long windowBytes = isProbing() ? 1 : runtime.sizes.maxWindowBytes();
     while (!paused && hasSendableRecord() && sentBytes < windowBytes) {
       startTransfer();
     }
+    endFinishedDeferrals();
   }
 
-  /** A recovered prepare is skipped here, so no {@code after_position} names it. */
+  private void endFinishedDeferrals() {
+    OutboxRecord nextRecord = sentRecords.isEmpty() ? unsentRecords.peek() : sentRecords.peek();
+    deferredRecords.removeStoredQueues(nextRecord == null ? Long.MAX_VALUE : nextRecord.position);
+    if (nextRecord == null) {
+      blockingQueueId = 0;
+    }
+  }
+
+  /** A destination that has failed or lacks space gets one transfer at a time. */
+  private boolean isProbing() {
+    return failureCount > 0 || !deferredRecords.isEmpty();
+  }
+
+  private void requeueSkippedRecords() {
+    List<OutboxRecord> records = deferredRecords.takeSkippedRecords();
+    records.addAll(unsentRecords);
+    records.sort(Comparator.comparingLong(record -> record.position));
+    unsentRecords.clear();
+    unsentRecords.addAll(records);
+  }
+
+  /** Skips recovered prepares and deferred records, so no {@code after_position} names them. */
   private boolean hasSendableRecord() {
     while (!unsentRecords.isEmpty()) {
       OutboxRecord record = unsentRecords.getFirst();
-      if (record.group.state != OutputGroup.State.FINISHED) {
-        return record.group.state != OutputGroup.State.BLOCKING
-            && (sentRecords.isEmpty() || record.position < issuerEndPosition);
+      if (record.group.state == OutputGroup.State.BLOCKING) {
+        return false;
       }
+      if (record.group.state != OutputGroup.State.FINISHED
+          && !deferredRecords.trySkipRecord(record)) {
+        return sentRecords.isEmpty() || record.position < issuerEndPosition;
+      }
+      checkState(record.group.state != OutputGroup.State.PREPARED, "a prepared commit was skipped");
       unsentBytes -= unsentRecords.remove().getRowBytes();
     }
     return false;
@@ -172,7 +218,7 @@ final class TransferStream {
     long byteCount = 0;
     // A destination takes or defers a transfer as a whole.
     long maxBytes =
-        isDeferred || runtime.store.isDiskFull()
+        blockingQueueId != 0 || !deferredRecords.isEmpty() || runtime.store.isDiskFull()
             ? Math.min(MAX_LOW_RESERVE_BYTES, runtime.sizes.maxTransferBytes())
             : runtime.sizes.maxTransferBytes();
     while (hasSendableRecord() && (byteCount < maxBytes || isInsidePreparedGroup())) {
@@ -202,7 +248,11 @@ final class TransferStream {
             outbox.getCompletedBelow(),
             hasSends,
             new PositionIssuer(
-                issuer.getId(), issuer.getFirstValue(), lostIssuerId.orElse(issuer.getId())));
+                issuer.getId(),
+                issuer.getFirstValue(),
+                lostIssuerId.orElse(issuer.getId()),
+                successorId.orElse(issuer.getId())),
+            deferredRecords.getSkippedQueueIds());
     EncodedTransfer transfer = new EncodedTransfer(header, contents);
     setPositions(records, transfer);
     int expectedGeneration = generation;
@@ -219,12 +269,11 @@ final class TransferStream {
             onTransferFailed();
           } else if (hasLostWatermark(response.getTransfer())) {
             onWatermarkLost(response.getTransfer());
-          } else if (response.getTransfer().getDeferred()) {
-            isDeferred = true;
-            blockingQueueId =
-                response.getTransfer().getOutOfSpaceQueueIdsList().stream().findFirst().orElse(0);
-            outbox.onDestinationOutOfSpace();
+          } else if (response.getTransfer().getBelowWatermark()) {
+            successorId = OptionalLong.of(response.getTransfer().getWatermarkIssuerId());
             onTransferFailed();
+          } else if (response.getTransfer().getDeferred()) {
+            onTransferDeferred(response.getTransfer().getOutOfSpaceQueueIdsList());
           } else {
             onTransferStored(lastSentPosition, response.getTransfer());
           }
@@ -249,7 +298,38 @@ final class TransferStream {
     }
   }
 
-  /** If a later leader of this history assigned the watermark, the records are duplicates. */
+  private void onTransferDeferred(List<Integer> queueIds) {
+    outbox.onDestinationOutOfSpace();
+    // A skipped queue would keep a watermark from before the restore, which may cover its records.
+    if (lostIssuerId.isPresent() || !deferredRecords.addQueues(queueIds, lastPosition)) {
+      blockingQueueId = queueIds.get(0);
+      onTransferFailed();
+      return;
+    }
+    failureCount = 0;
+    rewindStream();
+    scheduleSkippedRetry();
+    // The next leader would take a skipped prepare below the watermark for a stored one.
+    outbox.getPrepares().fallBackAll();
+    resumeStream();
+  }
+
+  /** Replaces an earlier retry, so that the records of other queues get a turn before the next. */
+  private void scheduleSkippedRetry() {
+    isSkippedRetryDue = false;
+    deferralGeneration = generation;
+    int expectedGeneration = generation;
+    runtime.scheduleTask(
+        runtime.router.getSettings().getRetryDelayMs(deferredRecords.getDeferralCount()),
+        () -> {
+          if (deferralGeneration == expectedGeneration) {
+            isSkippedRetryDue = true;
+            sendTransfers();
+          }
+        });
+  }
+
+  /** Returns whether no later leader of this history assigned the watermark. */
   private boolean hasLostWatermark(TransferResponse response) {
     return response.getBelowWatermark()
         && outbox.getIssuers().findPositionIssuer(response.getWatermark()).getId()
@@ -275,10 +355,11 @@ final class TransferStream {
     while (!sentRecords.isEmpty() && sentRecords.getFirst().position <= storedPosition) {
       OutboxRecord record = sentRecords.remove();
       sentBytes -= record.getRowBytes();
+      deferredRecords.removeRecord(record);
       runtime.flows.onRecordTransferred(RouteKeys.getQueueId(record.routeKey), response);
       records.add(record);
     }
-    isDeferred &= unsentBytes + sentBytes > 0;
+
     for (int queueId : response.getRefusingQueueIdsList()) {
       if (refusingQueueIds.add(queueId)) {
         scheduleAdmissionPoll(queueId);

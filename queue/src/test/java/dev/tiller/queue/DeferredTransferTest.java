@@ -1,0 +1,248 @@
+package dev.tiller.queue;
+
+import static dev.tiller.queue.TestCluster.BILLING;
+import static dev.tiller.queue.TestCluster.DISPATCH;
+import static dev.tiller.queue.TestCluster.createMessage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.TransferHeader;
+import dev.tiller.protocol.packed.TransferView;
+import dev.tiller.protocol.wire.Commit;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.queue.rows.WatermarkRow;
+import dev.tiller.queue.runtime.RowCodec;
+import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.Call;
+import dev.tiller.shard.DiskReserve;
+import dev.tiller.testsupport.RecordingCall;
+import dev.tiller.testsupport.TestPrincipal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Records for other queues overtake those that a destination defers for lack of disk space. */
+class DeferredTransferTest extends PreparedCommitFixture {
+  /** More than a queue's allowance. */
+  private static final String FILLER = "f".repeat(70_000);
+
+  private static final int OTHER = BILLING + 1;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void overtakenOutputIsStoredOnceAfterFailoversAndASplit(boolean split) {
+    cluster.catalog.putQueue(OTHER, "other");
+    exhaustAllowance(BILLING);
+    worker.commit(leaseInput("deferred", OUTPUT));
+    commitToOtherQueue("first");
+    cluster.failOver(DISPATCH);
+    commitToOtherQueue("second");
+    cluster.failOver(DISPATCH);
+
+    if (split) {
+      assertThat(cluster.splitShard(OUTPUT.getRouteKey())).isTrue();
+    } else {
+      cluster.failOver(BILLING);
+    }
+    cluster.loop.advanceMs(2 * RETRY_TIME_MS);
+
+    assertThat(drainQueue(BILLING)).containsExactly(BODY);
+    assertThat(drainQueue(OTHER)).containsExactly("first", "second");
+  }
+
+  @Test
+  void outputIsHeldWhileAnotherOfItsCommitIsDeferred() {
+    cluster.catalog.putQueue(OTHER, "other");
+    exhaustAllowance(BILLING);
+    RecordingCall commit =
+        worker.commit(leaseInput("both", OUTPUT, createMessage(OTHER, "held", "held")));
+    commitToOtherQueue("free");
+
+    assertThat(drainQueue(OTHER)).containsExactly("free");
+    assertThat(commit.isEnded()).isFalse();
+
+    destination.store.setDiskReserve(DiskReserve.SUFFICIENT);
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+    assertThat(commit.getFinalResponse().hasCommit()).isTrue();
+    assertThat(drainQueue(OTHER)).containsExactly("held");
+  }
+
+  @Test
+  void consumedQueueTakesOutputsAgainWhileAnotherStaysDeferred() {
+    cluster.catalog.putQueue(OTHER, "other");
+    for (int queueId : List.of(OTHER, BILLING)) {
+      exhaustAllowance(queueId);
+      worker.commit(leaseInput("k" + queueId, createMessage(queueId, "o", FILLER)));
+    }
+
+    for (int round = 0; round < 2; round++) {
+      drainQueue(OTHER);
+      cluster.loop.advanceMs(RETRY_TIME_MS);
+    }
+
+    commitToOtherQueue("later");
+  }
+
+  @Test
+  void deferredRecordsDoNotUseUpTheOutboxOfAFullSource() {
+    cluster.catalog.putQueue(OTHER, "other");
+    exhaustAllowance(BILLING);
+    Commit.Builder commit = leaseInput("other", createMessage(OTHER, "o", "small"));
+    worker.commit(leaseInput("deferred", createMessage(BILLING, "b", FILLER)));
+    source.store.setDiskReserve(DiskReserve.EXHAUSTED);
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+
+    assertThat(worker.commit(commit).getFinalResponse().hasCommit()).isTrue();
+  }
+
+  @Test
+  void refusalNamesTheQueueThatBlocksTheStreamBeyondTheLimit() {
+    int firstQueueId = TestCluster.TRACKING + 1;
+    int blockingQueueId = firstQueueId + TransferHeader.MAX_SKIPPED_QUEUES;
+    for (int queueId = firstQueueId; queueId <= blockingQueueId; queueId++) {
+      cluster.catalog.putQueue(queueId, "queue-" + queueId);
+      exhaustAllowance(queueId);
+      worker.commit(leaseInput("k" + queueId, createMessage(queueId, "o", "deferred")));
+      cluster.loop.advanceMs(10);
+    }
+
+    RecordingCall commit =
+        worker.commit(leaseInput("k", createMessage(TestCluster.TRACKING, "o", "")));
+
+    assertThat(commit.getFinalResponse().getFailure().getDetail())
+        .contains("behind those for queue \"queue-" + blockingQueueId + "\"");
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, 100);
+  }
+
+  /** Transfers are also delayed, and then run after their retries or their leader's end. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void eachOutputArrivesOnceAndInOrderUnderRandomFaults(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Integer> queueIds = List.of(BILLING, OTHER, OTHER + 1);
+    Map<Integer, List<String>> actualBodies = new HashMap<>();
+    for (int queueId : queueIds) {
+      cluster.catalog.putQueue(queueId, "queue-" + queueId);
+      actualBodies.put(queueId, new ArrayList<>());
+    }
+    List<Call> delayedTransfers = new ArrayList<>();
+    destination.transferInterceptor =
+        call -> {
+          if (call.getBody() instanceof TransferView && random.nextInt(30) == 0) {
+            delayedTransfers.add(new RecordingCall(call.getBody(), TestPrincipal.BROKER));
+            call.fail(FailureCode.UNAVAILABLE, "delayed");
+          } else {
+            destination.service.onCall(call);
+          }
+        };
+    List<Commit.Builder> commits = new ArrayList<>();
+    for (int step = 0; step < 80; step++) {
+      int queueId = queueIds.get(random.nextInt(queueIds.size()));
+      switch (random.nextInt(16)) {
+        case 0, 1, 2 -> exhaustAllowance(queueId);
+        case 3 -> actualBodies.get(queueId).addAll(drainQueue(queueId));
+        case 4, 5 -> cluster.failOver(random.nextInt(4) == 0 ? BILLING : DISPATCH);
+        case 6 -> {
+          if (!delayedTransfers.isEmpty()) {
+            deliverCall(delayedTransfers.remove(random.nextInt(delayedTransfers.size())));
+          }
+        }
+        default -> {
+          String body = step + (random.nextBoolean() ? BODY : "");
+          Commit.Builder commit = leaseInput("k" + step, createMessage(queueId, "o", body));
+          if (random.nextBoolean()) {
+            commit.addOutputs(
+                createMessage(queueIds.get(random.nextInt(queueIds.size())), "o", body + "+"));
+          }
+          worker.commit(commit);
+          commits.add(commit);
+        }
+      }
+      cluster.loop.advanceMs(random.nextInt(40));
+    }
+    destination.setReachable(true);
+    destination.store.setDiskReserve(DiskReserve.SUFFICIENT);
+    cluster.loop.advanceMs(2 * RETRY_TIME_MS);
+    delayedTransfers.forEach(this::deliverCall);
+
+    commits.removeIf(commit -> readState(commit.getLease().getKey().toStringUtf8()).isEmpty());
+    assertThat(commits).isNotEmpty();
+    for (int queueId : queueIds) {
+      actualBodies.get(queueId).addAll(drainQueue(queueId));
+      assertThat(actualBodies.get(queueId)).isEqualTo(listBodies(commits, queueId));
+    }
+    commitToOtherQueue("last");
+    assertThat(destination.rows.entrySet())
+        .filteredOn(row -> row.getKey().table() == Tables.WATERMARK)
+        .extracting(
+            row ->
+                RowCodec.parseRow(WatermarkRow.parser(), row.getValue()).getPositionsByQueueCount())
+        .containsOnly(0);
+  }
+
+  private static List<String> listBodies(List<Commit.Builder> commits, int queueId) {
+    return commits.stream()
+        .flatMap(commit -> commit.getOutputsList().stream())
+        .filter(output -> RouteKeys.getQueueId(output.getRouteKey()) == queueId)
+        .map(output -> output.getBody().toStringUtf8())
+        .toList();
+  }
+
+  /**
+   * Fills a queue through a commit of its own shard, unless it is full, and exhausts the reserve.
+   */
+  private void exhaustAllowance(int queueId) {
+    TestShard shard = cluster.getShard(queueId);
+    int inputQueueId = shard == destination ? TestCluster.TRACKING - 1 : 1000;
+    cluster.catalog.putQueue(inputQueueId, "filler-input");
+    shard.store.setDiskReserve(DiskReserve.SUFFICIENT);
+    Commit.Builder commit =
+        leaseInput(inputQueueId, "k", createMessage(queueId, "filler", FILLER)).clearState();
+    shard.store.setDiskReserve(DiskReserve.EXHAUSTED);
+    if (TestCluster.getFailureCode(worker.commit(commit)) == FailureCode.OVERLOADED) {
+      worker.commit(commit.clearOutputs());
+    }
+  }
+
+  private void commitToOtherQueue(String body) {
+    RecordingCall commit = worker.commit(leaseInput(body, createMessage(OTHER, "o", body)));
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+    assertThat(commit.getFinalResponse().hasCommit()).isTrue();
+  }
+
+  private Commit.Builder leaseInput(String key, OutgoingMessage... outputs) {
+    return leaseInput(DISPATCH, key, outputs);
+  }
+
+  /** Uses a new subscription, so that it needs neither credit nor a reconnection. */
+  private Commit.Builder leaseInput(int queueId, String key, OutgoingMessage... outputs) {
+    worker.getSubscription().disconnect();
+    cluster.sendMessages(queueId, key, "input");
+    TestWorker consumer = cluster.subscribeWorker(queueId, 1);
+    consumer.getSubscription().disconnect();
+    return TestWorker.createCommit(consumer.takeOnlyGrant(), outputs)
+        .setState(ByteString.copyFromUtf8("s"));
+  }
+
+  private List<String> drainQueue(int queueId) {
+    TestWorker consumer = cluster.subscribeWorker(queueId, 10);
+    List<String> bodies = consumer.drainMessages();
+    cluster.loop.advanceMs(50);
+    bodies.addAll(consumer.drainMessages());
+    consumer.getSubscription().disconnect();
+    bodies.removeIf(FILLER::equals);
+    return bodies;
+  }
+}
