@@ -20,9 +20,10 @@ Dead-letter moves and redrives obey the same limit.
 | A Python worker's refused commits lost their attempts when the leases expired. Pausing the grants of a queue with a large share had not covered a queue without records. | The lease records the refusal, and its expiry counts no attempt, for every client. The pause is gone. |
 | Held outputs filled the destination's memory for leases, so its other queues stopped. | Suspended keys count in their queue's share. |
 
-A new leader still loads all records, which that limit now bounds. An outbox that an earlier version filled beyond the heap needs a larger
-heap for one start.
+**An outbox that an earlier version had filled** still ended each new leader, which loaded all its records. `OutboxRecovery` now stops at twice
+the budget, sends what it has, and continues as that is stored. The shard serves no client meanwhile, because it does not know which keys have
+unloaded outputs or prepared commits. For the same reason no lease expires. It does store transfers, or two such shards would wait for each other.
 
 **Cost.** One new field in the lease row. One update of a hash map per record and one per group. Speed was not measured.
 
-**Test.** `OutboxMemoryTest`.
+**Test.** `OutboxMemoryTest`, `OversizedOutboxTest`.

@@ -69,7 +69,5 @@ send about a minute after their start, purges included. One first had to send a 
 
 ## Open
 
-- A stream of transfers is ordered, so a deferred one also stops other queues' outputs between the same two shards. Skipping it would
-  need a watermark per queue.
 - A volume of 07bf5f9 with no free block has no ballast file, and must be enlarged. So must one whose unflushed rows exceed its free
   space and spare segments.

@@ -76,7 +76,7 @@ public final class QueueService implements ShardService {
     if (call.getBody() instanceof SendView send) {
       producerBacklog.recordSend(send);
       sendScheduler.onSend(call);
-    } else if (recovered && (!splitting || isServedDuringSplit(call))) {
+    } else if (canServeNow(call)) {
       requireNonNull(shard).handleCall(call);
     } else {
       runtime.sendMemory.addBytes(getHeapBytes(call));
@@ -195,6 +195,12 @@ public final class QueueService implements ShardService {
     Call call = waitingCalls.remove().call();
     runtime.sendMemory.releaseBytes(getHeapBytes(call));
     return call;
+  }
+
+  private boolean canServeNow(Call call) {
+    return recovered
+        ? !splitting || isServedDuringSplit(call)
+        : shard != null && shard.isServedDuringRecovery(call);
   }
 
   /** Two shards that split at once drain into each other, and a pause must not end leases. */

@@ -152,7 +152,7 @@ final class QueueShard implements KeyListener {
   void recoverState(Runnable onRecovered) {
     Operation recovery = new Operation();
     recovery.addDependency();
-    outbox.recoverRecords(() -> commitWriter.recoverPreparedCommits(recovery::resolveDependency));
+    outbox.recoverRecords(commitWriter::recoverPreparedCommit, recovery::resolveDependency);
     recovery.addDependency();
     sources.recoverWatermarks(recovery::resolveDependency);
     recovery.start(
@@ -162,6 +162,17 @@ final class QueueShard implements KeyListener {
           tickTimer.scheduleWithin(runtime.timing.tickMs());
           onRecovered.run();
         });
+  }
+
+  /**
+   * Returns whether {@code call} must be served before the recovery ends. Two shards whose
+   * recoveries wait for their outboxes to drain may be each other's destinations.
+   */
+  boolean isServedDuringRecovery(Call call) {
+    return outbox.isRecoveryDelayed()
+        && sources.isRecovered()
+        && (call.getBody() instanceof TransferView
+            || call.getRequest().getTransfer().hasQueryWatermark());
   }
 
   void handleSend(Call call, boolean throttled, Runnable onReleased) {

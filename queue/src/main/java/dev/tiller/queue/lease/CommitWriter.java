@@ -50,20 +50,6 @@ public final class CommitWriter {
     this.prepares = prepares;
   }
 
-  /** Loads the keys of the outbox's recovered prepares, then runs {@code onRecovered}. */
-  public void recoverPreparedCommits(Runnable onRecovered) {
-    Operation recovery = new Operation();
-    for (PreparedGroup group : prepares.listUndecidedGroups()) {
-      recovery.addDependency();
-      recoverPreparedCommit(group, recovery::resolveDependency);
-    }
-    recovery.start(
-        () -> {
-          prepares.decideRecoveredGroups();
-          onRecovered.run();
-        });
-  }
-
   void writeCommit(KeyEntry entry, CommitView commit) {
     if (prepares.canPrepare(commit)) {
       awaitDecision(entry, prepares.prepareGroup(entry.getRowKey(), commit));
@@ -73,7 +59,8 @@ public final class CommitWriter {
     }
   }
 
-  private void recoverPreparedCommit(PreparedGroup group, Runnable onRecovered) {
+  /** Loads the key of a recovered prepare, then runs {@code onRecovered}. */
+  public void recoverPreparedCommit(PreparedGroup group, Runnable onRecovered) {
     RowKey owner = group.getOwner();
     Operation load = new Operation();
     KeyEntry entry = keys.acquireKey(owner.routeKey(), owner.suffix(), load);

@@ -189,6 +189,8 @@ public final class KeyTable {
 
   /** Keeps the shard clock running, and loads the keys whose timers earlier leaders left. */
   public void resumeTimers() {
+    // Until now, a lease may have had a prepared commit that was not yet recovered.
+    timers.startFiring();
     metadata.getClock().startLogging(this::hasDeadlines);
     // A new leader's first reads are left to its clients.
     runtime.scheduleTask(

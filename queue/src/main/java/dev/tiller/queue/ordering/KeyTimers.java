@@ -32,7 +32,9 @@ final class KeyTimers {
   private final CoalescingTimer timer;
   private final NavigableMap<Long, Bucket> buckets = new TreeMap<>();
   private Bucket recentBucket = new Bucket(0);
-  private long scheduledMs = Long.MAX_VALUE;
+
+  /** Below every due time until {@link #startFiring}. */
+  private long scheduledMs = Long.MIN_VALUE;
 
   KeyTimers(ShardRuntime runtime, ShardMetadata metadata, Consumer<KeyEntry> dueHandler) {
     this.runtime = runtime;
@@ -43,6 +45,14 @@ final class KeyTimers {
 
   boolean isEmpty() {
     return buckets.isEmpty();
+  }
+
+  /** Schedules the earliest timer. None fires before the first call. */
+  void startFiring() {
+    scheduledMs = Long.MAX_VALUE;
+    if (!buckets.isEmpty()) {
+      scheduleTimer(buckets.firstKey());
+    }
   }
 
   /** Replaces the timer of {@code entry}. A {@code dueMs} of 0 cancels it. */
@@ -118,9 +128,6 @@ final class KeyTimers {
       setTimer(entry, 0);
       dueHandler.accept(entry);
     }
-    scheduledMs = Long.MAX_VALUE;
-    if (!buckets.isEmpty()) {
-      scheduleTimer(buckets.firstKey());
-    }
+    startFiring();
   }
 }

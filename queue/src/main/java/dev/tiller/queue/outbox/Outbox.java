@@ -18,7 +18,6 @@ import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.IssuerHistory;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
-import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Row;
@@ -32,6 +31,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +66,7 @@ public final class Outbox {
   private List<OutboxRecord> openRecords = new ArrayList<>();
   private long recordCount;
   private long epoch;
+  private @Nullable OutboxRecovery recovery;
 
   /** When the oldest incomplete group became the oldest. */
   private long lastProgressMs;
@@ -73,7 +74,7 @@ public final class Outbox {
   /** Spares each output a routing lookup until a destination has lacked space. */
   private boolean hasOutOfSpaceReport;
 
-  /** Creates an outbox, which must not be used before {@link #recoverRecords} has finished. */
+  /** Creates an outbox, which supports only {@link #addGroup} during {@link #recoverRecords}. */
   public Outbox(ShardRuntime runtime, ShardMetadata metadata) {
     this.runtime = runtime;
     shardRow = metadata.getRow();
@@ -93,23 +94,29 @@ public final class Outbox {
         this::findAwaitedShardId);
   }
 
-  /** Reads and resends the records of earlier leaders, then runs {@code onRecovered}. */
-  public void recoverRecords(Runnable onRecovered) {
-    List<OutboxRecord> records = new ArrayList<>();
-    TableScan.scanRows(
-        runtime,
-        rows.getRowKey(shardRow.getMinOutboxPosition()),
-        runtime.range.start() + 1,
-        (page, continuation) -> {
-          page.forEach(row -> records.add(recoverRecord(row)));
-          continuation.run();
-        },
-        () -> {
-          records.stream().filter(OutboxRecord::isUnroutable).forEach(unroutableRecords::add);
-          records.removeIf(OutboxRecord::isUnroutable);
-          sender.sendRecords(records);
-          onRecovered.run();
-        });
+  /**
+   * Reads and resends the records of earlier leaders, then runs {@code onRecovered}.
+   *
+   * @param prepareLoader gives each recovered prepare its handler, then runs its second argument
+   */
+  public void recoverRecords(
+      BiConsumer<PreparedGroup, Runnable> prepareLoader, Runnable onRecovered) {
+    recovery =
+        new OutboxRecovery(
+            runtime,
+            this,
+            sender,
+            prepareLoader,
+            () -> {
+              recovery = null;
+              onRecovered.run();
+            });
+    recovery.readRows(shardRow.getMinOutboxPosition());
+  }
+
+  /** Returns whether the recovery is unfinished and has had to wait for other shards. */
+  public boolean isRecoveryDelayed() {
+    return recovery != null && recovery.isDelayed();
   }
 
   /** Reads the first recovered record that no shard can store. Does nothing if there is none. */
@@ -148,11 +155,19 @@ public final class Outbox {
   public void addGroup(@Nullable RowKey owner, List<RecordView> records, boolean atomic) {
     long position = allocatePositions(records.size());
     OutputGroup group = new OutputGroup(position, atomic ? records.size() : 0, owner);
+    if (recovery != null) {
+      // The recovery reads these rows after the earlier ones.
+      for (RecordView view : records) {
+        rows.insertRecord(position++, group, view);
+      }
+      recovery.onRowsAdded();
+      return;
+    }
     openGroup(group);
     long byteCount = 0;
     for (RecordView view : records) {
       OutboxRecord record = addOpenRecord(position++, view.message(), view.extras(), group);
-      rows.insertRecord(record, view);
+      record.logPosition = rows.insertRecord(record.position, group, view);
       byteCount += record.contentBytes;
     }
     runtime.metrics.outboxBytes.increment((double) byteCount);
@@ -339,7 +354,10 @@ public final class Outbox {
   }
 
   long getCompletedBelow() {
-    return isEmpty() ? shardRow.getNextOutboxPosition() : incompleteGroups.firstLongKey();
+    if (!isEmpty()) {
+      return incompleteGroups.firstLongKey();
+    }
+    return recovery == null ? shardRow.getNextOutboxPosition() : recovery.getNextPosition();
   }
 
   boolean isComplete(long groupPosition) {
@@ -413,7 +431,7 @@ public final class Outbox {
     group.waiters.runWaiters();
   }
 
-  private OutboxRecord recoverRecord(Row row) {
+  OutboxRecord recoverRecord(Row row) {
     long position = Tables.getLeadingNumber(row.key());
     OutboxRows.Value value = OutboxRows.parseValue(row.value());
     BufferReader reader = new BufferReader().reset(value.content());
@@ -428,7 +446,16 @@ public final class Outbox {
       openGroup(group);
     }
     long routeKey = MessageView.readFrom(reader).routeKey();
-    return addRecord(new OutboxRecord(position, routeKey, value.content().getLength(), group));
+    OutboxRecord record = new OutboxRecord(position, routeKey, value.content().getLength(), group);
+    if (record.isUnroutable()) {
+      unroutableRecords.add(record);
+    }
+    return addRecord(record);
+  }
+
+  /** Returns the number of records in memory that wait for another shard. */
+  long getRoutableCount() {
+    return recordCount - unroutableRecords.size();
   }
 
   void openGroup(OutputGroup group) {

@@ -51,10 +51,11 @@ final class OutboxRows {
     return Tables.createKey(Tables.OUTBOX, startKey, position);
   }
 
-  void insertRecord(OutboxRecord record, RecordView view) {
+  /** Returns the log position of the row. */
+  long insertRecord(long position, OutputGroup group, RecordView view) {
     RecordView.writeContent(
-        beginValue(RECORD_KIND, record.position, record.group), view.message(), view.extras());
-    record.logPosition = store.endInsert();
+        beginValue(RECORD_KIND, position, group), view.message(), view.extras());
+    return store.endInsert();
   }
 
   void insertPrepare(PreparedGroup group) {

@@ -101,14 +101,9 @@ public final class PreparedOutputs {
     return group;
   }
 
-  /** Returns the undecided groups in position order. During recovery, all are recovered ones. */
-  public List<PreparedGroup> listUndecidedGroups() {
+  /** Returns the undecided groups in position order. */
+  private List<PreparedGroup> listUndecidedGroups() {
     return List.copyOf(undecidedGroups.values());
-  }
-
-  /** Starts to decide the recovered groups, which must have their handlers by now. */
-  public void decideRecoveredGroups() {
-    new PrepareRecovery(runtime, outbox, sender).startQueries(listUndecidedGroups());
   }
 
   /** Runs {@code action} once {@code owner} has no prepared commit, or that commit is overdue. */

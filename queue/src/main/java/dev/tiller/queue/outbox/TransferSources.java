@@ -23,6 +23,8 @@ public final class TransferSources {
   private final ShardRuntime runtime;
   private final Long2ObjectMap<Source> sources = new Long2ObjectOpenHashMap<>();
 
+  private boolean recovered;
+
   /** One source shard. */
   public static final class Source {
     private final long startKey;
@@ -144,7 +146,14 @@ public final class TransferSources {
           rows.forEach(this::recoverWatermark);
           continuation.run();
         },
-        onRecovered);
+        () -> {
+          recovered = true;
+          onRecovered.run();
+        });
+  }
+
+  public boolean isRecovered() {
+    return recovered;
   }
 
   /** Returns the source whose range starts at {@code startKey}. */

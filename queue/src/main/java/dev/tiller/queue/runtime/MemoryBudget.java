@@ -59,6 +59,11 @@ public final class MemoryBudget {
       return getTotalBytes() + addedBytes <= getShareLimit(ownedBytes + addedBytes);
     }
 
+    /** Returns whether twice the limit is reached. */
+    public boolean isExceededTwice() {
+      return getTotalBytes() >= 2 * limitBytes;
+    }
+
     /** Returns whether half the limit is reached. */
     public boolean isHalfExhausted() {
       return usedBytes > 0 && getTotalBytes() >= limitBytes / 2;
