@@ -12,9 +12,13 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.OpenSession;
+import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.shard.RowKey;
+import dev.tiller.testsupport.PackedForms;
 import dev.tiller.testsupport.RecordingCall;
+import dev.tiller.testsupport.TestPrincipal;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -232,6 +236,42 @@ class RestoredShardTest extends PreparedCommitFixture {
     assertThat(cluster.openProducer("relay").getOpened().getEpoch())
         .isGreaterThan(lost.getOpened().getEpoch());
     assertThat(getFailureCode(lost.send(1, OUTPUT))).isEqualTo(FailureCode.FENCED_EPOCH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendWithAWrongEpochFencesNobody(boolean hasOpenNumber) {
+    TestProducer producer = cluster.openProducer("relay");
+    Send.Builder send =
+        Send.newBuilder()
+            .setSession(producer.getOpened().getSession())
+            .setEpoch(7)
+            .setFirstSequence(1)
+            .addMessages(OUTPUT);
+    if (!hasOpenNumber) {
+      send.getSessionBuilder().clearNumber();
+    }
+
+    RecordingCall refused =
+        cluster.submitRequest(
+            send.getSession().getRouteKey(), PackedForms.packSend(send), TestPrincipal.ADMIN);
+
+    assertThat(getFailureCode(refused)).isEqualTo(FailureCode.FENCED_EPOCH);
+    assertThat(producer.send(1, OUTPUT).getFinalResponse().hasSend()).isTrue();
+  }
+
+  @Test
+  void openWithAWrongPreviousEpochExpiresNoValidOne() {
+    OpenSession.Builder open =
+        OpenSession.newBuilder().setSession(cluster.openProducer("relay").getOpened().getSession());
+
+    assertThat(getFailureCode(new TestProducer(cluster, open.setPreviousEpoch(7)).openCall))
+        .isEqualTo(FailureCode.SESSION_EXPIRED);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(new TestProducer(cluster, open.setPreviousEpoch(1)).getOpened().getEpoch())
+          .isGreaterThan(1);
+    }
   }
 
   @Test

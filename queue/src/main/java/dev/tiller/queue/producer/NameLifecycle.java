@@ -70,7 +70,7 @@ final class NameLifecycle {
       return createRow(open, shardRow.getMaxDeletedEpoch() + 1);
     }
     long epoch = LostEpochs.getHighestEpoch(row) + 1;
-    if (row.getLostEpoch() > row.getEpoch() && !changesSequence(open, row)) {
+    if (row.getFenced() && !changesSequence(open, row)) {
       // The sequences of the lost epochs are forgotten.
       return row.toBuilder()
           .setEpoch(epoch)

@@ -115,7 +115,7 @@ public final class SendHandler {
     SessionRow row = session.row;
     if (row == null
         || (send.epoch() > row.getEpoch() && SessionHandler.checkOwner(call, row) == null)) {
-      lostEpochs.recordEpoch(session, send.epoch(), /* fences= */ true);
+      lostEpochs.recordEpoch(session, send.epoch(), send.session().getNumber());
     }
     if (row == null) {
       return Failures.createResponse(FailureCode.SESSION_EXPIRED, UNKNOWN_SESSION_DETAIL).build();

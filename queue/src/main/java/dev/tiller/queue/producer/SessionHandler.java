@@ -147,7 +147,7 @@ public final class SessionHandler {
     }
     failure = tickets.checkTicket(call.getRequest().getTicket(), id.getRouteKey());
     if (failure == null) {
-      lostEpochs.recordEpoch(session, open.getPreviousEpoch(), /* fences= */ false);
+      lostEpochs.recordEpoch(session, open.getPreviousEpoch(), /* openNumber= */ 0);
       failure = names.checkOpen(open, row);
     }
     if (failure == null && row == null && runtime.store.isDiskReserveLow()) {
@@ -160,11 +160,9 @@ public final class SessionHandler {
       AuditLog.recordChange(call.getPrincipal(), "reset_producer", open);
     }
     tickets.recordWrite(id.getRouteKey());
-    return writeNamedSession(
-        call,
-        id,
-        session,
-        names.startEpoch(open, row).setOpenNumber(metadata.allocateTaggedNumber()));
+    SessionRow.Builder newRow = names.startEpoch(open, row);
+    newRow.setOpenNumber(lostEpochs.createOpenNumber(session, newRow.getEpoch()));
+    return writeNamedSession(call, id, session, newRow);
   }
 
   private Response.Builder writeNamedSession(
