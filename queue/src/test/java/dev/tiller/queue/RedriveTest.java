@@ -133,6 +133,22 @@ class RedriveTest {
     assertThat(progress.getRefusal().getDetail()).contains("needs a target queue");
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {1.8, 3})
+  void repetitionOfAnOldCursorHasTheSameCount(double retentionTimes) {
+    deadLetterMessages(DISPATCH, "k", "1", "2", "3", "4", "5");
+    AdminCursor start =
+        AdminCursor.newBuilder().setRouteKey(RouteKeys.getQueueStart(DEAD)).setRedriveId(7).build();
+    AdminCursor cursor = runStep(start).getNextCursor();
+    long retentionMs = TestCluster.TIMING.revocationRetentionMs();
+    cluster.loop.advanceMs((long) (retentionTimes * retentionMs));
+
+    assertThat(runRedrive(cursor)).isEqualTo(5);
+    cluster.loop.advanceMs(retentionMs / 2);
+    assertThat(runRedrive(cursor)).isEqualTo(5);
+    assertThat(countMessages(DISPATCH)).isEqualTo(5);
+  }
+
   @Test
   void repeatedCursorMovesNothingTwiceInLaterShards() {
     List<String> keys = List.of("a", "b", "c", "d", "e", "f", "g", "h");

@@ -45,7 +45,7 @@ public final class PurgeHandler {
     this.metadata = metadata;
     this.outbox = outbox;
     this.purger = purger;
-    receipts = new StepReceipts(runtime, metadata);
+    receipts = new StepReceipts(runtime, metadata, () -> 0);
     tickets = new TicketIssuer<>(runtime.loop, runtime.random);
   }
 

@@ -1,5 +1,6 @@
 package dev.tiller.queue.admin;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.Limits;
@@ -45,7 +46,8 @@ public final class RedriveHandler {
     this.metadata = metadata;
     this.outbox = outbox;
     this.mover = mover;
-    receipts = new StepReceipts(runtime, metadata);
+    // A cursor may be old, and a new receipt must outlast the next move of the horizon.
+    receipts = new StepReceipts(runtime, metadata, metadata.getRow()::getNextTokenHorizon);
   }
 
   void redriveMessages(AdminCall call, RedriveMessages request) {
@@ -67,17 +69,21 @@ public final class RedriveHandler {
       return;
     }
     call.logQueueChange("redrive_messages", request);
-    if (call.cursor.getRedriveCutoff() == 0 && call.cursor.getRedriveId() != 0) {
-      enterShard(call);
+    if (call.cursor.getRedriveId() != 0) {
+      issueStoredToken(call);
     } else {
       setNextCursor(call, call.getCursorKey(Tables.KEY));
       call.respond();
     }
   }
 
-  private void enterShard(AdminCall call) {
-    ByteString redriveId = ByteString.copyFrom(Longs.toByteArray(call.cursor.getRedriveId()));
-    RowKey startKey = StepReceipts.createKey(call.getRouteKey(), 0, redriveId);
+  /** Gives each repetition of a cursor whose token is absent or too old the same new one. */
+  private void issueStoredToken(AdminCall call) {
+    byte[] suffix =
+        Bytes.concat(
+            Longs.toByteArray(call.cursor.getRedriveId()),
+            Longs.toByteArray(call.cursor.getRedriveToken()));
+    RowKey startKey = StepReceipts.createKey(call.getRouteKey(), 0, ByteString.copyFrom(suffix));
     receipts.acquireKey(
         call,
         startKey,

@@ -13,6 +13,7 @@ import dev.tiller.shard.RowStore;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Performs each step of a purge or redrive once. A fencing token names the step. The step writes a
@@ -21,11 +22,13 @@ import java.util.function.Consumer;
 final class StepReceipts {
   private final ShardRuntime runtime;
   private final ShardMetadata metadata;
+  private final LongSupplier minStepToken;
 
   /** The receipts that are being read, or whose steps have not yet committed. */
   private final Set<RowKey> pendingReceipts = new HashSet<>();
 
-  StepReceipts(ShardRuntime runtime, ShardMetadata metadata) {
+  StepReceipts(ShardRuntime runtime, ShardMetadata metadata, LongSupplier minStepToken) {
+    this.minStepToken = minStepToken;
     this.runtime = runtime;
     this.metadata = metadata;
   }
@@ -39,7 +42,8 @@ final class StepReceipts {
   /**
    * Runs one of the three actions.
    *
-   * @param onInvalidToken runs if the token is 0, was not issued, or may have lost its receipt
+   * @param onInvalidToken runs if the token is 0, was not issued, may have lost its receipt, or is
+   *     below the lowest token that may start a step
    * @param step must end with {@link #insertRow} or {@link #releaseKey}
    */
   void runOnce(
@@ -60,7 +64,7 @@ final class StepReceipts {
           if (receipt != null) {
             releaseKey(receiptKey);
             onReceipt.accept(RowCodec.parseRow(ShardAdminResponse.parser(), receipt));
-          } else if (token < metadata.getRow().getTokenHorizon()
+          } else if (token < Math.max(metadata.getRow().getTokenHorizon(), minStepToken.getAsLong())
               || token >= metadata.getRow().getNextToken()) {
             releaseKey(receiptKey);
             onInvalidToken.run();
