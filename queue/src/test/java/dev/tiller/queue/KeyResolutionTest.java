@@ -68,6 +68,25 @@ class KeyResolutionTest {
         .contains("is leased");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resolvedKeyDoesNotWaitForAnotherKeysIsolatedAttempt(boolean discard) {
+    cluster.catalog.editSettings(DISPATCH, settings -> settings.setMaxAttempts(2));
+    cluster.sendMessages(DISPATCH, "holder", "first");
+    cluster.sendMessages(DISPATCH, "k", "poison", "next");
+    cluster.subscribeWorker(DISPATCH, 2);
+    cluster.loop.advanceMs(2 * LEASE_MS);
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 2);
+    cluster.loop.advanceMs(2 * TestCluster.TIMING.tickMs());
+    assertThat(TestWorker.getBodies(worker.takeGrants())).containsExactly("first");
+
+    assertThat(resolveKey(describeKey(), discard).hasFailure()).isFalse();
+    cluster.loop.advanceMs(TestCluster.TIMING.tickMs());
+
+    assertThat(TestWorker.getBodies(worker.takeGrants()))
+        .containsExactly(discard ? "next" : "poison");
+  }
+
   private KeyDescription describeKey() {
     DescribeKey.Builder describe = DescribeKey.newBuilder().setKey(ByteString.copyFromUtf8("k"));
     return cluster

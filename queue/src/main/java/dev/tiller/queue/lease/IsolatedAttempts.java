@@ -230,6 +230,7 @@ public final class IsolatedAttempts {
   private void deferKey(Turn turn, KeyEntry entry) {
     if (turn.waitingKeys.size() < maxWaitingKeys) {
       turn.waitingKeys.add(entry);
+      timer.scheduleWithin(retryIntervalMs);
       return;
     }
     // Unlike a suspended key, a key in backoff can leave memory. A purge may have emptied it.
@@ -247,18 +248,30 @@ public final class IsolatedAttempts {
     long nowMs = runtime.loop.getMonotonicMs();
     for (Turn turn : turns.values()) {
       expireUnusedClaim(turn, nowMs);
-      boolean successorFound = !turn.isFree(nowMs);
-      while (!successorFound && !turn.waitingKeys.isEmpty()) {
-        KeyEntry entry = turn.waitingKeys.remove();
-        successorFound = isIsolated(entry);
-        keys.resumeKey(entry);
+      resumeResolvedKeys(turn);
+      if (turn.isFree(nowMs) && !turn.waitingKeys.isEmpty()) {
+        keys.resumeKey(turn.waitingKeys.remove());
       }
       // A successor does not take the turn if it is removed or has no consumer.
-      if (turn.holder == null || turn.claim != null) {
+      if (turn.holder == null || turn.claim != null || !turn.waitingKeys.isEmpty()) {
         timer.scheduleWithin(retryIntervalMs);
       }
     }
     turns.values().removeIf(turn -> turn.isFree(nowMs) && turn.waitingKeys.isEmpty());
+  }
+
+  /**
+   * A retry, a discard, a purge or a higher {@code max_attempts} ends a key's need for the turn.
+   */
+  private void resumeResolvedKeys(Turn turn) {
+    for (int count = turn.waitingKeys.size(); count > 0; count--) {
+      KeyEntry entry = turn.waitingKeys.remove();
+      if (isIsolated(entry)) {
+        turn.waitingKeys.add(entry);
+      } else {
+        keys.resumeKey(entry);
+      }
+    }
   }
 
   /**
