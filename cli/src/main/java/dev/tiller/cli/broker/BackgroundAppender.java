@@ -10,15 +10,14 @@ import ch.qos.logback.core.OutputStreamAppender;
 import ch.qos.logback.core.UnsynchronizedAppenderBase;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tiller.shard.AuditLog;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -27,8 +26,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Writes a broker's log on a thread of its own, so that a blocked output stops no event loop. An
- * audit line must precede its change, so one that the output does not take in time is appended to a
- * file. Other lines are queued, and beyond a limit dropped and counted. Thread-safe.
+ * audit line must precede its change, so one that the output rejects or does not take in time is
+ * appended to a file. Other lines are queued, and beyond a limit dropped and counted. Thread-safe.
  */
 final class BackgroundAppender extends UnsynchronizedAppenderBase<ILoggingEvent> {
   static final int MAX_QUEUED_LINES = 1000;
@@ -38,6 +37,7 @@ final class BackgroundAppender extends UnsynchronizedAppenderBase<ILoggingEvent>
 
   private final Logger root;
   private final OutputStreamAppender<ILoggingEvent> output;
+  private final PrintStream stream;
   private final Path auditFile;
   private final FileAppender<ILoggingEvent> auditFileAppender = new FileAppender<>();
   private final Executor writer =
@@ -47,23 +47,34 @@ final class BackgroundAppender extends UnsynchronizedAppenderBase<ILoggingEvent>
   private volatile OptionalLong writeStartNanos = OptionalLong.empty();
 
   /** An audit line has timed out, and the output has not taken it since. */
-  private volatile CountDownLatch overdueWrite = new CountDownLatch(0);
+  private volatile CompletableFuture<Boolean> overdueWrite =
+      CompletableFuture.completedFuture(true);
 
   private BackgroundAppender(
-      Logger root, OutputStreamAppender<ILoggingEvent> output, Path auditFile) {
+      Logger root, OutputStreamAppender<ILoggingEvent> output, PrintStream stream, Path auditFile) {
+    this.stream = stream;
     this.root = root;
     this.output = output;
     this.auditFile = auditFile;
   }
 
-  /** Moves each stream appender of the root logger behind an instance. */
+  /** Wraps the appenders of {@code logback.xml}, which write to standard error. */
   static void wrapAppenders(LoggerContext context, Path auditFile) {
+    wrapAppenders(context, System.err, auditFile);
+  }
+
+  /**
+   * Moves each stream appender of the root logger behind an instance. They write to {@code stream},
+   * which hides its errors from them.
+   */
+  static void wrapAppenders(LoggerContext context, PrintStream stream, Path auditFile) {
     Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
     root.iteratorForAppenders()
         .forEachRemaining(
             appender -> {
               if (appender instanceof OutputStreamAppender<ILoggingEvent> output) {
-                BackgroundAppender wrapper = new BackgroundAppender(root, output, auditFile);
+                BackgroundAppender wrapper =
+                    new BackgroundAppender(root, output, stream, auditFile);
                 wrapper.setContext(context);
                 wrapper.start();
                 root.addAppender(wrapper);
@@ -100,7 +111,7 @@ final class BackgroundAppender extends UnsynchronizedAppenderBase<ILoggingEvent>
   @Override
   protected void append(ILoggingEvent event) {
     event.prepareForDeferredProcessing();
-    CountDownLatch written = new CountDownLatch(1);
+    CompletableFuture<Boolean> written = new CompletableFuture<>();
     boolean queued = queueSlots.tryAcquire();
     if (queued) {
       writer.execute(() -> writeEvent(event, written));
@@ -113,22 +124,27 @@ final class BackgroundAppender extends UnsynchronizedAppenderBase<ILoggingEvent>
     }
   }
 
-  /** Waits only once for a blocked output. */
-  private boolean awaitWrite(CountDownLatch written) {
-    if (overdueWrite.getCount() > 0) {
+  /** Returns whether the line was written. Waits only once for a blocked output. */
+  private boolean awaitWrite(CompletableFuture<Boolean> written) {
+    if (!overdueWrite.isDone()) {
       return false;
     }
-    if (!Uninterruptibles.awaitUninterruptibly(written, AUDIT_TIMEOUT)) {
+    boolean succeeded =
+        written
+            .copy()
+            .completeOnTimeout(false, AUDIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
+    if (!succeeded) {
       overdueWrite = written;
     }
-    return written.getCount() == 0;
+    return succeeded;
   }
 
-  private void writeEvent(ILoggingEvent event, CountDownLatch written) {
+  private void writeEvent(ILoggingEvent event, CompletableFuture<Boolean> written) {
     writeStartNanos = OptionalLong.of(System.nanoTime());
     output.doAppend(event);
     writeStartNanos = OptionalLong.empty();
-    written.countDown();
+    written.complete(!stream.checkError());
     queueSlots.release();
     long count = droppedCount.getAndSet(0);
     if (count > 0) {

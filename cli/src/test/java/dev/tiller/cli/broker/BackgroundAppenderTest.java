@@ -13,6 +13,7 @@ import ch.qos.logback.core.OutputStreamAppender;
 import ch.qos.logback.core.joran.spi.JoranException;
 import dev.tiller.shard.AuditLog;
 import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,6 +35,7 @@ class BackgroundAppenderTest {
           readerResumed.join();
         }
       };
+  private final PrintStream stream = new PrintStream(output, false, UTF_8);
   private Path auditFile;
 
   @BeforeEach
@@ -48,12 +50,12 @@ class BackgroundAppenderTest {
     appender.setContext(context);
     appender.setEncoder(
         ((OutputStreamAppender<ILoggingEvent>) root.iteratorForAppenders().next()).getEncoder());
-    appender.setOutputStream(output);
+    appender.setOutputStream(stream);
     appender.start();
     root.iteratorForAppenders().forEachRemaining(root::detachAppender);
     root.addAppender(appender);
     auditFile = directory.resolve("audit.log");
-    BackgroundAppender.wrapAppenders(context, auditFile);
+    BackgroundAppender.wrapAppenders(context, stream, auditFile);
   }
 
   @Test
@@ -80,6 +82,17 @@ class BackgroundAppenderTest {
 
     readerResumed.complete(null);
     await().until(() -> output.toString(UTF_8).contains("lacks 2 lines"));
+  }
+
+  @Test
+  void failedOutputLosesNoAuditLine() {
+    readerResumed.complete(null);
+    stream.close();
+
+    for (int index = 0; index < 10; index++) {
+      audit.info("change {}", index);
+      assertThat(auditFile).content().contains("change " + index);
+    }
   }
 
   @Test
