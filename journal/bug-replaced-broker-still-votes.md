@@ -18,7 +18,7 @@ then like an old disk that was put back: it can be verified again, which superse
 | Name the incarnation | Rejected on paper. A follower that hears of a split's child before it applies the split answers with a temporary empty incarnation. Naming that would supersede the child's verified start, in the same process. |
 | A leader keeps the progress of both processes | The first model did, and Spin found a lost entry after 1.8 million states: the superseded process committed its rival's barrier entry. The code forgets the progress at each change. |
 
-A process that an operator vouches for has no barrier entry. Nothing supersedes it until the next leader has committed one for it.
+A process that an operator vouches for has no barrier entry. It [claims a log position](bug-vouched-broker-still-votes.md) instead.
 
 **Cost.** Each Raft message is 9 to 17 bytes longer. The log has a new kind of entry, and a checkpoint has about 20 bytes per broker that has held the shard.
 A delayed response from a dead process that was never verified makes the leader name it, so its successor needs another barrier entry, and with

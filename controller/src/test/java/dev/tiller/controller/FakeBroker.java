@@ -274,6 +274,9 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   }
 
   @Override
+  public void setExclusionIndexes(Map<Integer, Long> membershipIndexes) {}
+
+  @Override
   public long getFreeDiskBytes() {
     return 1L << 40;
   }

@@ -30,9 +30,11 @@ public final class Barriers {
         .getOrDefault(replicaId, Barrier.getDefaultInstance());
   }
 
-  /** Returns the last index up to {@code barrier} that names another process, or 0. */
-  static long findLastIndexOfOtherProcess(Barrier barrier, long processId) {
-    return barrier.getProcessId() == processId ? barrier.getPreviousIndex() : barrier.getIndex();
+  /** Returns the last position up to {@code barrier} that names another process, or 0. */
+  static LogPosition findLastPositionOfOtherProcess(Barrier barrier, long processId) {
+    return barrier.getProcessId() == processId
+        ? new LogPosition(barrier.getPreviousTerm(), barrier.getPreviousIndex())
+        : new LogPosition(barrier.getTerm(), barrier.getIndex());
   }
 
   /** Returns whether the barrier entries show that two states belong to different logs. */

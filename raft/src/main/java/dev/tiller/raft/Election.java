@@ -34,6 +34,12 @@ final class Election {
    */
   private static final int MAX_REACTIVE_ROUNDS = 3;
 
+  /** The ticks for which a slow frame may at first delay a leader's messages. */
+  private static final int SLOW_TRANSFER_TIMEOUT_TICKS = 100;
+
+  /** That limit returns to its first value once it has not been reached for this many. */
+  private static final int SLOW_TRANSFER_RESET_TIMEOUT_TICKS = 36_000;
+
   /** A voter's latest pre-vote response. */
   private record Contact(long incarnation, Verification verification, long tick) {}
 
@@ -55,6 +61,9 @@ final class Election {
   private int reactiveRoundCount;
   private long reactiveRoundTick;
   private long votedTerm;
+  private LogPosition latestCandidatePosition = new LogPosition(0, 0);
+  private long slowTransferTimeoutTicks = SLOW_TRANSFER_TIMEOUT_TICKS;
+  private long slowTransferExpiryTick;
   private @Nullable RaftMessage unansweredVoteRequest;
 
   Election(LocalReplica local, RandomGenerator random) {
@@ -101,8 +110,31 @@ final class Election {
     yieldTerms.clear();
   }
 
+  /**
+   * Postpones the timeout up to a limit, since only the leader's link may be slow. Reaching the
+   * limit doubles it for the next leader, so that the frame arrives in the end if all links are.
+   */
   void postponeTimeout() {
-    timerStartTick = currentTick;
+    if (slowTransferExpiryTick > leaderContactTick) {
+      return;
+    }
+    if (leaderContactTick - slowTransferExpiryTick > SLOW_TRANSFER_RESET_TIMEOUT_TICKS) {
+      slowTransferTimeoutTicks = SLOW_TRANSFER_TIMEOUT_TICKS;
+    }
+    if (getLeaderSilenceTicks() <= slowTransferTimeoutTicks) {
+      timerStartTick = currentTick;
+    } else {
+      slowTransferExpiryTick = currentTick;
+      slowTransferTimeoutTicks *= 2;
+    }
+  }
+
+  /**
+   * Returns the latest position of this replica's log and of those that candidates have reported.
+   */
+  LogPosition getLatestKnownPosition() {
+    LogPosition position = log.getAcknowledgedPosition();
+    return position.isBefore(latestCandidatePosition) ? latestCandidatePosition : position;
   }
 
   void cancelCampaign() {
@@ -132,6 +164,9 @@ final class Election {
 
   void onVoteRequest(RaftMessage message, VoteRequest request, boolean hasActiveLeader) {
     LogPosition position = LogPosition.of(request);
+    if (latestCandidatePosition.isBefore(position)) {
+      latestCandidatePosition = position;
+    }
     boolean isEligible =
         message.term() >= log.getCurrentTerm() && !position.isBefore(log.getAcknowledgedPosition());
     if (!hasActiveLeader && hasPriorityOver(message, position)) {
@@ -305,6 +340,7 @@ final class Election {
   }
 
   private void startRound(Role newRole) {
+    log.commitPreviousMembership();
     role = newRole;
     restartTimer();
     grants.clear();
@@ -343,7 +379,9 @@ final class Election {
   private void requestVote(int voterId) {
     LogPosition position = log.getLastPosition();
     local.sendMessage(
-        voterId, new VoteRequest(role == Role.PRE_CANDIDATE, position.index(), position.term()));
+        voterId,
+        new VoteRequest(
+            role == Role.PRE_CANDIDATE, position.index(), position.term(), log.getCommitIndex()));
   }
 
   private void sendResponse(RaftMessage request, boolean granted) {

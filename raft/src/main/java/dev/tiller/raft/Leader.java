@@ -214,7 +214,7 @@ final class Leader {
     Membership membership = log.getMembership();
     Membership remaining = Memberships.removeMember(membership, replicaId);
     return findReplicator(replicaId) != null
-        && hasActiveQuorum(remaining)
+        && hasQuorum(remaining, Replicator::isReplicating)
         && (Memberships.isLearner(membership, replicaId)
             || Memberships.isInReplacement(membership.getReplacement(), replicaId)
             || endReplacement())

@@ -82,14 +82,21 @@ final class LocalReplica {
   /** Records that no earlier incarnation can have seen an entry after {@code index}. */
   void onBarrierCommitted(long index) {
     if (needsBarrier()) {
-      markVerified(index, index);
+      markVerified(index, claim.withBarrierIndex(index));
     }
   }
 
   /** Verifies the replica without a barrier entry, as if that had been at {@code barrierIndex}. */
   void trustDisk(long barrierIndex) {
     if (!isVerified()) {
-      markVerified(0, barrierIndex);
+      markVerified(0, claim.withBarrierIndex(barrierIndex));
+    }
+  }
+
+  /** Verifies the replica until a barrier entry after {@code position} names another process. */
+  void vouchForDisk(LogPosition position) {
+    if (needsBarrier()) {
+      markVerified(0, claim.withVouchedPosition(position));
     }
   }
 
@@ -111,12 +118,12 @@ final class LocalReplica {
     host.sendSnapshot(receiverId);
   }
 
-  private void markVerified(long index, long barrierIndex) {
+  private void markVerified(long index, ProcessClaim newClaim) {
     if (!isVerified()) {
       earlierVerification = getVerification();
       verifiedIndex = Math.max(verifiedIndex, index);
     }
     verification = Verification.VERIFIED;
-    claim = claim.withBarrierIndex(barrierIndex);
+    claim = newClaim;
   }
 }

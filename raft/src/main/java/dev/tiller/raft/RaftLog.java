@@ -128,7 +128,9 @@ final class RaftLog {
             .setReplicaId(replicaId)
             .setProcessId(processId)
             .setIndex(entry.index())
+            .setTerm(entry.term())
             .setPreviousIndex(last.getIndex())
+            .setPreviousTerm(last.getTerm())
             .build());
   }
 
@@ -156,6 +158,11 @@ final class RaftLog {
   void advanceCommitIndex(long index) {
     Invariants.checkOrder("commit index", index, "last index", getLastIndex());
     commitIndex = Math.max(commitIndex, index);
+  }
+
+  /** A leader appends a membership only once the previous one is committed. */
+  void commitPreviousMembership() {
+    advanceCommitIndex(metadata.getMembership(getMembership().getIndex() - 1).getIndex());
   }
 
   void releaseEntries() {

@@ -71,7 +71,8 @@ public record RaftMessage(
   public record HistoryConflict() implements Body {}
 
   /** A pre-vote carries the sender's current term and changes no term. */
-  public record VoteRequest(boolean preVote, long lastIndex, long lastTerm) implements Body {}
+  public record VoteRequest(boolean preVote, long lastIndex, long lastTerm, long commitIndex)
+      implements Body {}
 
   /** Answers the request that had {@code candidateTerm} and {@code candidateIncarnation}. */
   public record VoteResponse(

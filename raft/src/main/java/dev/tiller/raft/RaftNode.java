@@ -152,7 +152,7 @@ public final class RaftNode {
 
   /**
    * Reports that a frame to or from {@code replicaId} is still in transmission, which delays the
-   * messages behind it. A follower still grants pre-votes.
+   * messages behind it. A follower still grants pre-votes, and waits for a limited time.
    */
   public void onSlowTransfer(int replicaId) {
     if (leader != null) {
@@ -312,7 +312,7 @@ public final class RaftNode {
     if (local.getVerification() == Verification.EMPTY) {
       return false;
     }
-    local.trustDisk(ProcessClaim.VOUCHED);
+    local.vouchForDisk(election.getLatestKnownPosition());
     if (leader != null) {
       leader.advanceCommitIndex();
     }

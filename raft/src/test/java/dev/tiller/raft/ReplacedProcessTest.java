@@ -100,6 +100,45 @@ class ReplacedProcessTest {
     replacedProcessFormsNoMajority(false);
   }
 
+  /** The uncommitted entries have higher indexes than the replacement's barrier entry. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20})
+  void vouchedProcessThatReachedNoPeerIsSuperseded(int uncommittedEntryCount) {
+    cluster.transferLeadership(3);
+    cluster.partitionNetwork(3);
+    for (int count = 0; count < uncommittedEntryCount; count++) {
+      replaced.proposeEntry("uncommitted");
+    }
+    cluster.advanceTime(CONVERGENCE_MS);
+    if (cluster.waitForLeader().id != 1) {
+      cluster.transferLeadership(1);
+    }
+    replaced.restart();
+    replaced.node.vouchForDisk();
+    cluster.healNetwork();
+
+    replacedProcessFormsNoMajority(true);
+  }
+
+  @Test
+  void vouchCoversABarrierEntryThatAnEarlierProcessNeverReceived() {
+    cluster.getReplica(2).crash();
+    long lastIndex = cluster.getNode(1).getLastIndex();
+    cluster.dropFilter = Envelope::hasEntries;
+    replaced.restart();
+    cluster.waitUntil(() -> cluster.getNode(1).getLastIndex() > lastIndex);
+    replaced.crash();
+    cluster.advanceTime(CONVERGENCE_MS);
+    cluster.healNetwork();
+    replaced.restart();
+    cluster.advanceTime(CONVERGENCE_MS);
+
+    replaced.node.vouchForDisk();
+    cluster.commitEntry("x");
+
+    assertThat(replaced.getAppliedPayloads()).containsExactly("x");
+  }
+
   private void replaceProcess() {
     replaced.setPaused(true);
     cluster.replaceProcess(3, new TestDisk());

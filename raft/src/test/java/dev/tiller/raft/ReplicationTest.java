@@ -144,6 +144,15 @@ class ReplicationTest {
   }
 
   @Test
+  void removalDoesNotCountAVoterWhoseConnectionWasJustReset() {
+    cluster.getReplica(3).crash();
+    cluster.resetConnections(3);
+    cluster.advanceTime(3 * TICK_MS);
+
+    assertThat(leader.node.removeMember(2)).isFalse();
+  }
+
+  @Test
   void followerRefusesProposals() {
     assertThatIllegalStateException()
         .isThrownBy(() -> cluster.getNode(2).proposeEntry(SharedBuffer.EMPTY))

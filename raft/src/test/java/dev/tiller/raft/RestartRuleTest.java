@@ -171,7 +171,7 @@ class RestartRuleTest {
   @Test
   void restartedReplicaDoesNotVoteAgainInItsRecoveredTerm() {
     List<Envelope> messages = cluster.recordMessages();
-    VoteRequest request = new VoteRequest(false, 9, 8);
+    VoteRequest request = new VoteRequest(false, 9, 8, 0);
     cluster.partitionNetwork(3);
 
     for (int candidateId = 1; candidateId <= 2; candidateId++) {

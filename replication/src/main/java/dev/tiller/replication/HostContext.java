@@ -11,6 +11,7 @@ import dev.tiller.storage.CorruptionException;
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -32,6 +33,9 @@ final class HostContext {
 
   /** Constant after construction. */
   final List<ReplicaLoop> loops = new ArrayList<>();
+
+  /** By shard ID, the index of a committed membership in which this broker is no voter. */
+  volatile Map<Integer, Long> exclusionIndexes = Map.of();
 
   HostContext(HostEnvironment environment, Recovery.Result recovered) {
     this.environment = environment;

@@ -259,7 +259,18 @@ final class LocalShard {
     return true;
   }
 
+  /** See {@link ReplicaManager#setExclusionIndexes}. */
+  private boolean isBeforeExclusion(RaftMessage.Body body) {
+    long exclusionIndex = host.exclusionIndexes.getOrDefault(shardId, 0L);
+    return (body instanceof VoteRequest vote && vote.commitIndex() < exclusionIndex)
+        || (body instanceof RaftMessage.AppendRequest append
+            && append.commitIndex() < exclusionIndex);
+  }
+
   void onRaftMessage(RaftMessage message) {
+    if (!hasRows() && isBeforeExclusion(message.body())) {
+      return;
+    }
     if (isAwaitingCreation()) {
       if (deferredMessage != null) {
         deferredMessage.releasePayloads();

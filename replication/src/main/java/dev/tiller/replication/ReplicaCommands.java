@@ -166,6 +166,11 @@ final class ReplicaCommands implements ReplicaManager {
   }
 
   @Override
+  public void setExclusionIndexes(Map<Integer, Long> membershipIndexes) {
+    host.exclusionIndexes = Map.copyOf(membershipIndexes);
+  }
+
+  @Override
   public long getFreeDiskBytes() {
     return host.disk.getBytesAboveReserve();
   }

@@ -99,6 +99,32 @@ class MissingReplicaTest {
     assertFormerMembersElectNoLeader(SHARD_ID);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerMemberWithANewDiskSupportsNoStaleCandidateOrLeader(boolean isStaleLeader) {
+    TestBroker stale = isStaleLeader ? first : third;
+    TestBroker erased = isStaleLeader ? third : first;
+    cluster.assertStoresConverge();
+    Disk backup = second.disk.copyDurableState();
+    stale.pause();
+    stale.isIsolated = true;
+    cluster.incrementCounters(1);
+    moveShard(SHARD_ID, List.of(stale.id, 4, 5));
+    long membershipIndex = getMembers(SHARD_ID).index();
+    List.of(4, 5).forEach(id -> cluster.getBroker(id).crash());
+    startEmpty(erased);
+    erased.getManager().setExclusionIndexes(Map.of(SHARD_ID, membershipIndex));
+
+    restoreDisk(second, backup);
+    stale.isIsolated = false;
+    stale.resume();
+
+    assertShardWaits(SHARD_ID);
+    List.of(4, 5).forEach(id -> cluster.getBroker(id).start());
+    cluster.incrementCounters(1);
+    moveShard(SHARD_ID, List.of(erased.id, 4, 5));
+  }
+
   @Test
   void formerMemberThatSkipsASplitAfterARestoreDoesNotElectAStaleVoter() {
     cluster.assertStoresConverge();

@@ -189,7 +189,7 @@ class SplitAndMoveTest {
             0,
             Verification.UNVERIFIED,
             new ProcessClaim(-3, 0),
-            new VoteRequest(true, 0, 0));
+            new VoteRequest(true, 0, 0, 0));
     ByteString offers =
         TestBroker.encodeFrame(
             new ShardMessage.Raft(CHILD_ID, preVote),

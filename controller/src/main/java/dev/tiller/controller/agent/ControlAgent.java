@@ -257,6 +257,7 @@ public final class ControlAgent implements AutoCloseable {
   private void onJoined() {
     LOGGER.info("Running as broker {} of cluster {}", getBrokerId(), getClusterId());
     context.environment().listener().onJoined(getClusterId(), getBrokerId());
+    localView.publishExclusions();
     context.environment().replicas().start(getBrokerId());
     onTopologyChanged();
     heartbeats.start();
@@ -264,6 +265,7 @@ public final class ControlAgent implements AutoCloseable {
   }
 
   private void onTopologyChanged() {
+    localView.publishExclusions();
     localView.publishRouting();
     int brokerId = getBrokerId();
     if (brokerId != 0 && metadata.findBroker(brokerId) == null && !removed) {

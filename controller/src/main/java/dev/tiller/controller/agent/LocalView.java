@@ -7,7 +7,9 @@ import dev.tiller.protocol.wire.BrokerRoute;
 import dev.tiller.protocol.wire.Routing;
 import dev.tiller.protocol.wire.ShardRoute;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * The status of the local replicas, and the routing that results from laying it over the metadata
@@ -44,6 +46,18 @@ final class LocalView {
           }
           action.accept(reports);
         });
+  }
+
+  /** Tells the replicas which shards do not have this broker as a voter. */
+  void publishExclusions() {
+    int brokerId = context.membership().getBrokerId();
+    Map<Integer, Long> membershipIndexes =
+        context.metadata().getShards().stream()
+            .filter(shard -> !shard.getRoute().getReplicaIdsList().contains(brokerId))
+            .collect(
+                Collectors.toUnmodifiableMap(
+                    shard -> shard.getRoute().getShardId(), ShardRecord::getMembershipIndex));
+    context.environment().replicas().setExclusionIndexes(membershipIndexes);
   }
 
   void publishRouting() {

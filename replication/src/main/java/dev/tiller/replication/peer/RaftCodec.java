@@ -49,6 +49,7 @@ final class RaftCodec {
     writer.writeByte(message.verification().getNumber());
     writer.writeLong(message.claim().processId());
     writer.writeVarlong(message.claim().barrierIndex());
+    writer.writeVarlong(message.claim().vouchedTerm());
     RaftMessage.Body body = message.body();
     if (body instanceof AppendRequest request) {
       writer.writeByte(APPEND_REQUEST);
@@ -65,6 +66,7 @@ final class RaftCodec {
       writer.writeByte(request.preVote() ? 1 : 0);
       writer.writeVarlong(request.lastIndex());
       writer.writeVarlong(request.lastTerm());
+      writer.writeVarlong(request.commitIndex());
     } else if (body instanceof VoteResponse response) {
       writer.writeByte(VOTE_RESPONSE);
       writer.writeByte(response.preVote() ? 1 : 0);
@@ -86,7 +88,7 @@ final class RaftCodec {
         reader.readVarlong(),
         reader.readLong(),
         reader.readElement(VERIFICATIONS),
-        new ProcessClaim(reader.readLong(), reader.readVarlong()),
+        new ProcessClaim(reader.readLong(), reader.readVarlong(), reader.readVarlong()),
         readBody(reader));
   }
 
@@ -102,7 +104,11 @@ final class RaftCodec {
               reader.readVarlong(),
               reader.readVarlong());
       case VOTE_REQUEST ->
-          new VoteRequest(reader.readElement(FLAGS), reader.readVarlong(), reader.readVarlong());
+          new VoteRequest(
+              reader.readElement(FLAGS),
+              reader.readVarlong(),
+              reader.readVarlong(),
+              reader.readVarlong());
       case VOTE_RESPONSE ->
           new VoteResponse(
               reader.readElement(FLAGS),

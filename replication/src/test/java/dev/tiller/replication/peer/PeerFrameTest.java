@@ -102,7 +102,7 @@ class PeerFrameTest {
         createMessage(new HistoryConflict()),
         createMessage(new AppendResponse(1, 2, 3, 4, 5)),
         new ShardMessage.Control(PeerMessage.newBuilder().setShardId(9).build()),
-        createMessage(new VoteRequest(true, 1L << 40, 6)),
+        createMessage(new VoteRequest(true, 1L << 40, 6, 5)),
         createMessage(new VoteResponse(false, true, 7, Long.MIN_VALUE)),
         createMessage(new TimeoutNow()));
   }
@@ -110,7 +110,8 @@ class PeerFrameTest {
   private static ShardMessage createMessage(RaftMessage.Body body) {
     return new ShardMessage.Raft(
         300,
-        new RaftMessage(2, 8, -1, Verification.EMPTY, new ProcessClaim(-3, Long.MAX_VALUE), body));
+        new RaftMessage(
+            2, 8, -1, Verification.EMPTY, new ProcessClaim(-3, Long.MAX_VALUE, 7), body));
   }
 
   private PeerFrame decodeWrittenFrame() {

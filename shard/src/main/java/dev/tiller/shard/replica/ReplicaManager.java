@@ -81,6 +81,14 @@ public interface ReplicaManager {
    */
   void setShardLoads(List<ShardLoad> loads);
 
+  /**
+   * Sets, by shard ID, the index of a committed membership in which this broker is no voter.
+   * Without rows of that shard, it ignores candidates and leaders that have not committed that
+   * index: its disk may have been replaced after it left the shard. Also call it before {@link
+   * #start}.
+   */
+  void setExclusionIndexes(Map<Integer, Long> membershipIndexes);
+
   /** Returns the free space of the data volume above its reserve. */
   long getFreeDiskBytes();
 

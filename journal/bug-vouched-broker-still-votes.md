@@ -1,0 +1,16 @@
+# A vouched broker still voted after its replacement
+
+**Found by** a model tester. It vouched truthfully for a broker that reached no peer, replaced that broker, and let the first process reach one peer.
+Both sides of a partition saved 100 sends, and the shard ended as `DIVERGED`.
+
+**Cause.** No barrier entry superseded a vouch, not even a later one.
+
+**Fix.** A vouch claims the latest log position that the replica holds or has seen in a vote request. A barrier entry for another process at a later position
+supersedes it. Every entry that is created afterwards and commits has a later position.
+
+**Rejected.** The log's last index alone: uncommitted entries can have higher indexes than a later barrier entry. The replica's own position alone: a peer can
+hold a barrier entry for an earlier process that never received it, and a true vouch would then be refused for good.
+
+**Cost.** One byte per Raft message, and two terms per barrier entry. A vouch that is made while such a peer is unreachable must be repeated after a restart.
+
+**Tests.** `ReplacedProcessTest.vouchedProcessThatReachedNoPeerIsSuperseded` and `vouchCoversABarrierEntryThatAnEarlierProcessNeverReceived`. The Spin models have no vouch.
