@@ -127,6 +127,49 @@ class ClusterOperationsTest {
   }
 
   @Test
+  void controllerOfAnUnreplicatedClusterShrinksToOneVoter() {
+    FakeCluster unreplicated = new FakeCluster(ControlSettings.DEFAULT, 3);
+    unreplicated.addBrokers(6);
+    assertThat(unreplicated.initialize(unreplicated.brokers, 1).hasFailure()).isFalse();
+    unreplicated.loop.advanceMs(10_000);
+    assertThat(unreplicated.shards.get(0).voterIds).hasSize(5);
+
+    unreplicated.executeRequest(
+        ControllerRequest.newBuilder()
+            .setConfigureCluster(ConfigureCluster.newBuilder().setControllerReplicaCount(1)));
+    unreplicated.loop.advanceMs(10_000);
+
+    ShardReport controller = unreplicated.getStatus().getShards(0);
+    assertThat(controller.getRoute().getReplicaIdsCount()).isEqualTo(1);
+    assertThat(controller.getHealth()).isEqualTo(ShardReport.Health.HEALTHY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void controllerDoesNotGrowForABrokerThatIsSlowOrUnreachable(boolean isSlow) {
+    FakeCluster growing = FakeCluster.startCluster(3, 3);
+    growing.executeRequest(
+        ControllerRequest.newBuilder()
+            .setConfigureCluster(ConfigureCluster.newBuilder().setBalancingEnabled(false)));
+    growing.addBrokers(1);
+    growing.loop.advanceMs(2000);
+    if (isSlow) {
+      growing.getBroker(4).flushDelayMs = 4000;
+    } else {
+      growing.movesPaused = true;
+      growing.executeRequest(createMoveRequest(1, 1, 4));
+    }
+    growing.loop.advanceMs(20_000);
+    growing.movesPaused = false;
+
+    new FakeBroker(growing, "broker5:7400", "zone1").startProcess();
+    new FakeBroker(growing, "broker6:7400", "zone1").startProcess();
+    growing.loop.advanceMs(20_000);
+
+    assertThat(growing.shards.get(0).voterIds).containsExactly(1, 2, 3);
+  }
+
+  @Test
   void controllerNeverHasFewerReplicasThanTheOtherShards() {
     ControllerRequest.Builder request =
         ControllerRequest.newBuilder()
@@ -349,8 +392,7 @@ class ClusterOperationsTest {
                 .setIncarnation(description.getAgent().getBrokerDescription().getIncarnation()));
   }
 
-  private static ControllerRequest.Builder createMoveRequest(
-      int shardId, int sourceId, int targetId) {
+  static ControllerRequest.Builder createMoveRequest(int shardId, int sourceId, int targetId) {
     return ControllerRequest.newBuilder()
         .setMoveReplica(
             MoveReplica.newBuilder()

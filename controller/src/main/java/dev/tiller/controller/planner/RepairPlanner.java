@@ -49,12 +49,20 @@ final class RepairPlanner {
   private static boolean needsRepair(ProjectedShard shard) {
     if (shard.isMoving()) {
       return shard.voters.stream()
-          .filter(voter -> !shard.currentVoters.contains(voter))
-          .anyMatch(voter -> voter.view.isUnfitAsTarget());
+              .filter(voter -> !shard.currentVoters.contains(voter))
+              .anyMatch(voter -> voter.view.isUnfitAsTarget())
+          || removesWrongVoter(shard);
     }
     return shard.voters.size() != shard.view.replicaCount()
         || shard.view.record().getLearnerIdsCount() > 0
         || shard.voters.stream().anyMatch(voter -> voter.view.isLeaving());
+  }
+
+  /** Such a move never ends if the voters that it retains have no quorum. */
+  private static boolean removesWrongVoter(ProjectedShard shard) {
+    return shard.voters.stream().anyMatch(voter -> voter.view.state() == BrokerView.State.FAILED)
+        && shard.currentVoters.stream()
+            .anyMatch(voter -> !shard.voters.contains(voter) && !voter.view.isLeaving());
   }
 
   private static long countFailedVoters(ProjectedShard shard) {

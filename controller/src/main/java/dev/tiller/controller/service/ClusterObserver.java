@@ -133,6 +133,7 @@ final class ClusterObserver {
     }
     // A voter counts until it would be replaced, so that a restart changes nothing.
     List<Integer> voterIds = shard.getRoute().getReplicaIdsList();
+    Set<Integer> refusedIds = moveTargets.listRefusals().keySet();
     List<BrokerRecord> usableBrokers =
         metadata.getBrokers().stream()
             .filter(broker -> !broker.getDraining())
@@ -140,7 +141,9 @@ final class ClusterObserver {
                 broker ->
                     voterIds.contains(broker.getBrokerId())
                         ? !hasFailed(broker.getBrokerId())
-                        : isUp(broker.getBrokerId()))
+                        : isUp(broker.getBrokerId())
+                            && !refusedIds.contains(broker.getBrokerId())
+                            && !slowBrokers.isSlow(broker.getBrokerId()))
             .toList();
     return ClusterMetadata.chooseControllerReplicaCount(cluster, usableBrokers);
   }

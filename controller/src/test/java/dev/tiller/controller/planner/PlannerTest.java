@@ -30,6 +30,7 @@ class PlannerTest {
   private final List<BrokerView> brokers = new ArrayList<>();
   private final Map<Integer, ShardRoute> routes = new HashMap<>();
   private final Map<Integer, Double> loads = new HashMap<>();
+  private final Map<Integer, List<Integer>> moveTargets = new HashMap<>();
   private Plan plan = Plan.EMPTY;
   private long nowMs;
   private long shardBytes;
@@ -140,6 +141,24 @@ class PlannerTest {
     assertThat(countReplicas(brokerId -> brokerId == newBrokerId)).isPositive();
   }
 
+  @Test
+  void replansAShrinkWhoseRetainedVotersHaveFailed() {
+    routes.put(
+        0,
+        routes.get(0).toBuilder()
+            .clearReplicaIds()
+            .addAllReplicaIds(List.of(1, 2, 3, 4, 5))
+            .setLeaderId(1)
+            .build());
+    moveTargets.put(0, List.of(1, 4, 5));
+    setBroker(4, BrokerView.State.FAILED, false, FREE_DISK_BYTES);
+    setBroker(5, BrokerView.State.FAILED, false, FREE_DISK_BYTES);
+
+    runRounds(1);
+
+    assertThat(routes.get(0).getReplicaIdsList()).containsExactly(1, 2, 3);
+  }
+
   /** Plans and applies rounds, and returns the number of actions. */
   private int runRounds(int roundCount) {
     int actionCount = 0;
@@ -160,7 +179,10 @@ class PlannerTest {
   private ShardView createView(ShardRoute route) {
     double load = loads.getOrDefault(route.getShardId(), 0.0);
     return new ShardView(
-        ShardRecord.newBuilder().setRoute(route).build(),
+        ShardRecord.newBuilder()
+            .setRoute(route)
+            .addAllTargetVoterIds(moveTargets.getOrDefault(route.getShardId(), List.of()))
+            .build(),
         3,
         ShardView.State.STABLE,
         List.of(),
@@ -175,6 +197,7 @@ class PlannerTest {
   private void applyAction(Action action) {
     ShardRoute.Builder route = routes.get(action.shardId()).toBuilder();
     if (action instanceof Action.Move move) {
+      moveTargets.remove(move.shardId());
       route.clearReplicaIds().addAllReplicaIds(move.targetVoterIds());
       route.setLeaderId(move.targetLeaderId() == 0 ? route.getLeaderId() : move.targetLeaderId());
     } else if (action instanceof Action.Transfer transfer) {
