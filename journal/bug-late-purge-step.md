@@ -15,7 +15,14 @@ Its wait for another shard ends after 5 s. The client starts no further step onc
 A ticket alone is not enough: a step that waits for 9 s, with no second purge, still has a valid one. One cutoff for a whole shard would
 miss delayed messages that become due between the two passes.
 
-**Cost.** A key's row does not say when its last message arrived. `RecentArrivals` bounds that in memory, and a step reads the messages of
+**The first fix was incomplete.** Another model tester found two faults in it:
+
+| Fault | Correction |
+|---|---|
+| A purge of a busy key never ended. Each step had a new cutoff, and one earlier message of 1 MB limited its reads to 9 messages. | The steps at one key share a cutoff, which a step finds by bisection. |
+| A proxy delivered a purge 9 s late. The gateway ran steps for 7 s more, and deleted messages that were saved after the caller's ticket had expired. | A purge starts only with a ticket that has 7 s left. |
+
+**Cost.** A key's row does not say when its last message arrived. `RecentArrivals` bounds that in memory, and a step reads messages of
 only those keys that may have got one since its cutoff. Cursors have two more fields.
 
 **Test.** `PurgeStepTest`

@@ -41,6 +41,9 @@ public final class Limits {
   /** A nack's error text is truncated to this length. */
   public static final int MAX_ERROR_LENGTH = 1024;
 
+  /** An HTTP request starts no later step of a purge. */
+  public static final long LAST_HTTP_PURGE_STEP_MS = 7000;
+
   private Limits() {}
 
   /** The queues of one ranking. */

@@ -17,6 +17,7 @@ import dev.tiller.shard.Call;
 import dev.tiller.shard.TicketIssuer;
 import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -127,6 +128,40 @@ class PurgeStepTest extends PreparedCommitFixture {
         .isEqualTo(3);
     cluster.loop.advanceMs(3 * TestCluster.TIMING.revocationRetentionMs());
     assertThat(source.countRows(Tables.REVOCATION)).isZero();
+  }
+
+  @Test
+  void purgeStartsOnlyWithATicketThatOutlastsAnHttpRequest() {
+    Request.Builder start = Request.newBuilder().setShardAdmin(createPurge());
+    start.getShardAdminBuilder().getCursorBuilder().setRouteKey(QUEUE_START);
+    start.setTicket(submitOnce(start).getFinalResponse().getFailure().getTicket());
+
+    cluster.loop.advanceMs(3000);
+
+    assertThat(getFailureCode(submitOnce(start))).isEqualTo(FailureCode.STALE_TICKET);
+  }
+
+  @Test
+  void purgeOfABusyKeyWithOneLargeMessageEndsInFewSteps() {
+    String[] bodies = Collections.nCopies(3000, "small").toArray(String[]::new);
+    cluster.sendMessages(DISPATCH, "k", "x".repeat(1_000_000));
+    cluster.sendMessages(DISPATCH, "k", bodies);
+    Request.Builder step = prepareStep(/* forKeys= */ true);
+
+    ShardAdminResponse response;
+    int stepCount = 0;
+    long purgedCount = 0;
+    do {
+      cluster.sendMessages(DISPATCH, "k", bodies);
+      response = submitOnce(step).getFinalResponse().getShardAdmin();
+      purgedCount += response.getPurgedCount();
+      step.setTicket(response.getNextTicket())
+          .getShardAdminBuilder()
+          .setCursor(response.getNextCursor());
+    } while (response.hasNextCursor() && ++stepCount < 10);
+
+    assertThat(response.hasNextCursor()).isFalse();
+    assertThat(purgedCount).as("all that preceded the first step at the key").isEqualTo(6001);
   }
 
   /** Starts a purge, and returns its first step for delayed messages or keys without sending it. */

@@ -54,9 +54,14 @@ public final class TicketIssuer<K> {
    * permits a write must be in the same task as the write.
    */
   public @Nullable Failure checkTicket(Ticket ticket, K object) {
+    return checkTicket(ticket, object, 0);
+  }
+
+  /** Also refuses a ticket that expires within {@code minRemainingMs}. */
+  public @Nullable Failure checkTicket(Ticket ticket, K object, long minRemainingMs) {
     if (ticket.getIssuerId() == issuerId
         && ticket.getWriteCount() >= lastWrites.getOrDefault(object, lastEvictedWrite)
-        && ticket.getExpiresAtMs() > loop.getMonotonicMs()) {
+        && ticket.getExpiresAtMs() > loop.getMonotonicMs() + minRemainingMs) {
       return null;
     }
     return Failure.newBuilder()

@@ -2,6 +2,7 @@ package dev.tiller.queue.admin;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.AdminCursor;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Handles the steps of a purge. It visits the delayed messages of all shards before any key, so a
  * message that becomes due meanwhile cannot escape it.
  *
- * <p>A step's cutoff is the shard's counter at the previous response. Its caller was still waiting
+ * <p>A step's cutoff is the shard's counter at an earlier response. Its caller was still waiting
  * then, so no step deletes a message that was saved after the purge had ended.
  */
 public final class PurgeHandler {
@@ -57,7 +58,9 @@ public final class PurgeHandler {
   }
 
   void purgeQueue(AdminCall call) {
-    Failure failure = tickets.checkTicket(call.ticket, call.getQueueId());
+    // A gateway's caller has only the first ticket, which must outlast the gateway's steps.
+    long minRemainingMs = call.cursor.getPurgeToken() == 0 ? Limits.LAST_HTTP_PURGE_STEP_MS : 0;
+    Failure failure = tickets.checkTicket(call.ticket, call.getQueueId(), minRemainingMs);
     if (failure != null) {
       call.call.fail(failure);
       return;
@@ -97,11 +100,21 @@ public final class PurgeHandler {
       if (runtime.range.contains(cursor.getRouteKey())) {
         cursor
             .setPurgeToken(metadata.allocateTokens(1))
-            .setPurgeCutoff(metadata.getRow().getNextNumber());
+            .setPurgeCutoff(computeNextCutoff(call, nextKey));
         call.response.setNextTicket(tickets.issueTicket());
       }
     }
     call.respond();
+  }
+
+  /**
+   * Keeps the cutoff while the steps stay at one key, or they could follow its arrivals forever.
+   */
+  private long computeNextCutoff(AdminCall call, @Nullable RowKey nextKey) {
+    long cutoff = call.cursor.getPurgeCutoff();
+    return cutoff != 0 && call.getCursorKey(Tables.KEY).equals(nextKey)
+        ? cutoff
+        : metadata.getRow().getNextNumber();
   }
 
   private final class RequestedStep implements QueuePurger.Step {

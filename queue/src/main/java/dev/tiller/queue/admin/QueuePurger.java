@@ -1,6 +1,5 @@
 package dev.tiller.queue.admin;
 
-import com.google.common.primitives.Longs;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.queue.enqueue.DelayedMessages;
 import dev.tiller.queue.enqueue.GrowthLimiter;
@@ -98,18 +97,21 @@ public final class QueuePurger {
     long remainingCount = (long) runtime.sizes.pageRows() * PAGES_PER_STEP;
     long remainingBytes = (long) runtime.sizes.pageBytes() * PAGES_PER_STEP;
     for (KeyEntry entry : page.entries()) {
-      boolean needsRead =
-          entry.hasBodyRows() || editor.getRecentArrivals().mayHaveArrivalSince(entry, cutoff);
-      long readBytes = needsRead ? entry.getMaxMessageBytes() : 0;
-      long fittingCount = remainingBytes <= 0 ? 0 : 1 + remainingBytes / (1 + readBytes);
-      int count = (int) Longs.min(entry.getMessageCount(), remainingCount, fittingCount);
+      int count = (int) Math.min(entry.getMessageCount(), remainingBytes > 0 ? remainingCount : 0);
+      long messageBytes = entry.getMaxMessageBytes();
+      if (entry.hasBodyRows() && count > 0) {
+        count = (int) Math.min(count, 1 + remainingBytes / (1 + messageBytes));
+      }
       KeyDeletion deletion = new KeyDeletion(entry, count);
-      if (needsRead) {
+      if (entry.hasBodyRows()) {
         deletion.readMessages(count, cutoff, operation);
+        remainingBytes -= count * messageBytes;
+      } else if (editor.getRecentArrivals().mayHaveArrivalSince(entry, cutoff)) {
+        deletion.searchCutoff(0, deletion.endSequence - 1, cutoff, operation);
+        remainingBytes -= messageBytes;
       }
       deletions.add(deletion);
       remainingCount -= count;
-      remainingBytes -= count * readBytes;
     }
     operation.start(() -> deleteMessages(page, deletions, step));
   }
@@ -162,6 +164,33 @@ public final class QueuePurger {
                 result.stream().takeWhile(message -> message.getArrivalNumber() < cutoff).toList();
             endSequence -= result.size() - messages.size();
             reachedCutoff = messages.size() < result.size();
+            operation.resolveDependency();
+          });
+    }
+
+    /**
+     * Lowers {@link #endSequence} to the first message from {@code cutoff} on, by bisection. Those
+     * below {@code minSequence} are known to precede it, and {@code probeSequence} is read next.
+     */
+    void searchCutoff(long minSequence, long probeSequence, long cutoff, Operation operation) {
+      if (Math.max(minSequence, entry.getHeadSequence()) >= endSequence) {
+        return;
+      }
+      long sequence = Math.max(probeSequence, entry.getHeadSequence());
+      long startSequence = Math.max(minSequence, entry.getHeadSequence());
+      operation.addDependency();
+      reader.readRemainingMessages(
+          entry,
+          sequence - entry.getHeadSequence(),
+          1,
+          result -> {
+            boolean precedesCutoff = result.isEmpty() || result.get(0).getArrivalNumber() < cutoff;
+            if (!precedesCutoff) {
+              endSequence = sequence;
+              reachedCutoff = true;
+            }
+            long nextMinSequence = precedesCutoff ? sequence + 1 : startSequence;
+            searchCutoff(nextMinSequence, (nextMinSequence + endSequence) / 2, cutoff, operation);
             operation.resolveDependency();
           });
     }
