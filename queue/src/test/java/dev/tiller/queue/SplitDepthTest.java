@@ -1,5 +1,6 @@
 package dev.tiller.queue;
 
+import static com.google.common.base.Preconditions.checkState;
 import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.TINY_SIZES;
 import static dev.tiller.queue.TestCluster.createMessage;
@@ -17,8 +18,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A split divides a queue's count by key range, wherever its messages are. */
 class SplitDepthTest {
@@ -58,6 +61,23 @@ class SplitDepthTest {
     assertThat(depth + sequence - 1).isEqualTo(MAX_DEPTH / 2);
     assertThat(cluster.sumStatistic(DISPATCH, ShardQueueStats::getReadyCount))
         .isEqualTo(MAX_DEPTH / 2 + (backlogInUpperPart ? 0 : 80));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A shard knows only its own depth, and its share of the limit follows its key range",
+      withExceptions = AssertionError.class)
+  void keyInANarrowShardAcceptsSendsFarBelowMaxDepth() {
+    long routeKey = getRouteKey(DISPATCH, "busy");
+    checkState(cluster.splitShard(routeKey) && cluster.splitShard(routeKey + 1));
+    cluster.catalog.editSettings(DISPATCH, settings -> settings.setMaxDepth(MAX_DEPTH));
+    TestProducer producer = new TestProducer(cluster, SessionId.newBuilder().setRouteKey(routeKey));
+
+    for (int sequence = 1; sequence <= MAX_DEPTH / 10; sequence++) {
+      RecordingCall call = producer.send(sequence, createMessage(DISPATCH, "busy", "x"));
+      assertThat(call.getFinalResponse().getFailure().getDetail()).doesNotContain("max_depth");
+      cluster.loop.advanceMs(10);
+    }
   }
 
   private void sendInSuccessiveTasks(
