@@ -1,10 +1,13 @@
 package dev.tiller.client;
 
 import static dev.tiller.client.ScriptedCluster.QUEUE_A;
+import static dev.tiller.protocol.wire.Request.BodyCase.NACK;
 import static dev.tiller.protocol.wire.Request.BodyCase.SUBSCRIBE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.RequestType;
+import dev.tiller.protocol.packed.SubscriptionUpdate;
 import dev.tiller.protocol.wire.Deliveries;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.shard.Call;
@@ -58,28 +61,106 @@ class ReceiveBacklogTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 10})
   void givesItsCreditToTheShardWhoseBacklogWasOldest(int maxMessages) {
-    cluster.splitAtKey(RouteKeys.getQueueStart(QUEUE_A) + (1L << 31));
-    operations.receive("a", ReceiveOptions.DEFAULT);
-    cluster.refuseCall(cluster.takeCall(SUBSCRIBE), FailureCode.WRONG_SHARD);
-    cluster.loop.advanceMs(2L * ScriptedCluster.REQUEST_TIMEOUT_MS);
-    cluster.takeCalls(SUBSCRIBE).forEach(cluster::acceptCall);
+    splitQueue();
     ReceiveOptions options = ReceiveOptions.DEFAULT.withMaxMessages(maxMessages);
     for (int round = 0; round < 10; round++) {
-      operations.receive("a", options);
+      var received = operations.receive("a", options);
       Map<Integer, Call> subscriptions = cluster.takeCallsByShard(SUBSCRIBE);
       if (round > 0) {
         assertThat(subscriptions.get(3).getRequest().getSubscribe().getCredit())
             .isEqualTo(maxMessages);
       }
-      subscriptions.forEach(
-          (shardId, call) ->
-              PackedForms.sendDeliveries(
-                  call,
-                  Deliveries.newBuilder()
-                      .setBacklog(50)
-                      .setBacklogAgeMs(shardId == 3 ? 60_000 : 1000)));
+      reportBacklogs(subscriptions);
+      received.cancel(false);
       cluster.loop.advanceMs(ScriptedCluster.REQUEST_TIMEOUT_MS - 1000);
       subscriptions.values().forEach(cluster::acceptCall);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10})
+  void bypassesAShardThatHoldsAllCreditWithoutGranting(int maxMessages) {
+    ReceiveOptions options = ReceiveOptions.DEFAULT.withMaxMessages(maxMessages);
+    recordOldestBacklogOnShard3();
+    var received = operations.receive("a", options);
+    Map<Integer, Call> subscriptions = stallShard3();
+
+    assertThat(takeAddedCredit(1)).isEqualTo(maxMessages);
+    cluster.deliverGrants(subscriptions.get(1), 49, ScriptedCluster.createGrant(QUEUE_A, 5, "x"));
+    reportBacklogs(subscriptions);
+    cluster.loop.advanceMs(500);
+    subscriptions.values().forEach(cluster::acceptCall);
+    assertThat(received.getNow(null)).hasSize(1);
+
+    operations.receive("a", options);
+    assertThat(takeInitialCredit(1)).isEqualTo(maxMessages);
+    cluster.loop.advanceMs(10_000);
+    operations.receive("a", options);
+    assertThat(takeInitialCredit(3)).as("after the backoff").isEqualTo(maxMessages);
+  }
+
+  @Test
+  void returnsTheGrantOfABypassedShardThatExceedsMaxMessages() {
+    recordOldestBacklogOnShard3();
+    var received = operations.receive("a", ONE_MESSAGE);
+    Map<Integer, Call> subscriptions = stallShard3();
+
+    cluster.deliverGrants(subscriptions.get(1), 49, ScriptedCluster.createGrant(QUEUE_A, 5, "x"));
+    cluster.deliverGrants(subscriptions.get(3), 49, ScriptedCluster.createGrant(QUEUE_A, 6, "y"));
+    subscriptions.values().forEach(cluster::acceptCall);
+
+    Call nack = cluster.takeCall(NACK);
+    assertThat(nack.getRequest().getNack().getLease().getFirstToken()).isEqualTo(6);
+    cluster.acceptCall(nack);
+    assertThat(received.getNow(null)).hasSize(1);
+  }
+
+  private void splitQueue() {
+    cluster.splitAtKey(RouteKeys.getQueueStart(QUEUE_A) + (1L << 31));
+    operations.receive("a", ReceiveOptions.DEFAULT);
+    cluster.refuseCall(cluster.takeCall(SUBSCRIBE), FailureCode.WRONG_SHARD);
+    cluster.loop.advanceMs(2L * ScriptedCluster.REQUEST_TIMEOUT_MS);
+    cluster.takeCalls(SUBSCRIBE).forEach(cluster::acceptCall);
+  }
+
+  private void recordOldestBacklogOnShard3() {
+    splitQueue();
+    var received = operations.receive("a", ONE_MESSAGE);
+    Map<Integer, Call> subscriptions = cluster.takeCallsByShard(SUBSCRIBE);
+    reportBacklogs(subscriptions);
+    received.cancel(false);
+    cluster.loop.runUntilIdle();
+    subscriptions.values().forEach(cluster::acceptCall);
+    cluster.takeCalls(RequestType.UPDATE_SUBSCRIPTION);
+  }
+
+  /** Lets shard 3 keep the credit of the pending receive for 600 ms. */
+  private Map<Integer, Call> stallShard3() {
+    Map<Integer, Call> subscriptions = cluster.takeCallsByShard(SUBSCRIBE);
+    reportBacklogs(subscriptions);
+    cluster.loop.advanceMs(600);
+    return subscriptions;
+  }
+
+  private void reportBacklogs(Map<Integer, Call> subscriptions) {
+    subscriptions.forEach(
+        (shardId, call) ->
+            PackedForms.sendDeliveries(
+                call,
+                Deliveries.newBuilder()
+                    .setBacklog(50)
+                    .setBacklogAgeMs(shardId == 3 ? 60_000 : 1000)));
+    cluster.loop.runUntilIdle();
+  }
+
+  private int takeInitialCredit(int shardId) {
+    return cluster.takeCallsByShard(SUBSCRIBE).get(shardId).getRequest().getSubscribe().getCredit();
+  }
+
+  private int takeAddedCredit(int shardId) {
+    return cluster.takeCalls(RequestType.UPDATE_SUBSCRIPTION).stream()
+        .filter(call -> call.getShardId() == shardId)
+        .mapToInt(call -> ((SubscriptionUpdate) call.getBody()).addedCredit())
+        .sum();
   }
 }

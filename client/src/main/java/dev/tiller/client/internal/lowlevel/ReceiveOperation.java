@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One receive: subscribes to all shards of a queue, collects what they have ready, and
@@ -52,6 +53,7 @@ final class ReceiveOperation implements SubscriptionListener, Resource {
       Limits.MAX_RECEIVE_BYTES + Limits.MAX_BODY_BYTES + 2 * Limits.MAX_STATE_BYTES;
 
   private static final int OBJECTS_PER_SUBSCRIPTION = 2;
+  private static final long INITIAL_STALL_TIMEOUT_MS = 500;
 
   private final ClientContext context;
   private final Operation<List<Delivery>> operation;
@@ -71,6 +73,14 @@ final class ReceiveOperation implements SubscriptionListener, Resource {
   private boolean full;
   private int reservedShardCount;
   private int pendingReturnCount;
+
+  /** Runs while a backlog is reported and no grant has arrived. */
+  private EventLoop.@Nullable Timer stallTimer;
+
+  /**
+   * Doubles with each bypass, which limits the surplus grants of a cluster that is slow overall.
+   */
+  private long stallTimeoutMs = INITIAL_STALL_TIMEOUT_MS;
 
   /** The caller has the result, or the return of its grants has started. */
   private boolean resultHandled;
@@ -108,7 +118,8 @@ final class ReceiveOperation implements SubscriptionListener, Resource {
   public void onGrant(String grantQueue, GrantView grant, CreditAccount origin) {
     long grantBytes = DeliverySize.measureGrant(grant);
     full |= keptBytes + grantBytes >= Limits.MAX_RECEIVE_BYTES;
-    if (phase == Phase.FINISHED || keptBytes + grantBytes > MAX_KEPT_BYTES) {
+    boolean isSurplus = grants.size() >= maxGrantCount && !grants.containsKey(createKeyId(grant));
+    if (phase == Phase.FINISHED || isSurplus || keptBytes + grantBytes > MAX_KEPT_BYTES) {
       returnGrant(grant);
       return;
     }
@@ -122,6 +133,10 @@ final class ReceiveOperation implements SubscriptionListener, Resource {
     }
   }
 
+  private static KeyId createKeyId(GrantView grant) {
+    return new KeyId(grant.lease().routeKey(), grant.lease().key().copyToByteString());
+  }
+
   private void keepGrant(GrantView grant) {
     int maxLingerMs = grant.leaseMs() / LINGER_TIMES_PER_LEASE;
     if (grants.isEmpty() && maxLingerMs < context.getTuning().receiveLingerMs()) {
@@ -130,7 +145,7 @@ final class ReceiveOperation implements SubscriptionListener, Resource {
     }
     // A key has one live lease, so of two grants the one with the lower token has ended.
     grants.merge(
-        new KeyId(grant.lease().routeKey(), grant.lease().key().copyToByteString()),
+        createKeyId(grant),
         grant,
         BinaryOperator.maxBy(Comparator.comparingLong(value -> value.lease().firstToken())));
   }
@@ -209,6 +224,7 @@ final class ReceiveOperation implements SubscriptionListener, Resource {
     if (!tryReserveSubscriptions()) {
       return;
     }
+    updateStallTimer();
     boolean answered = subscriptions.isAnswered();
     if (grants.isEmpty() && !(waitElapsed && answered)) {
       return;
@@ -238,6 +254,25 @@ final class ReceiveOperation implements SubscriptionListener, Resource {
     }
   }
 
+  private void updateStallTimer() {
+    boolean isNeeded =
+        phase == Phase.COLLECTING && grants.isEmpty() && subscriptions.isBacklogReported();
+    if (isNeeded && stallTimer == null) {
+      stallTimer = context.getLoop().schedule(stallTimeoutMs, this::onStallTimeout);
+    } else if (!isNeeded && stallTimer != null) {
+      stallTimer.cancel();
+      stallTimer = null;
+    }
+  }
+
+  private void onStallTimeout() {
+    stallTimer = null;
+    if (subscriptions.bypassStalledShards()) {
+      stallTimeoutMs *= 2;
+    }
+    updateStallTimer();
+  }
+
   private void onFirstGrantOverdue() {
     firstGrantOverdue = true;
     onSubscriptionResponse();
@@ -246,6 +281,7 @@ final class ReceiveOperation implements SubscriptionListener, Resource {
   private void stopCollecting() {
     if (phase == Phase.COLLECTING) {
       phase = Phase.UNSUBSCRIBING;
+      updateStallTimer();
       subscriptions.cancelAll();
       startTimer(context.getTuning().receiveLingerMs(), this::deliverGrants);
       onSubscriptionResponse();

@@ -1,5 +1,6 @@
 package dev.tiller.client.internal.subscription;
 
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,11 +12,19 @@ import java.util.Map;
  */
 public final class BacklogHistory {
   private static final int MAX_ENTRY_COUNT = 10_000;
+  private static final long STALL_BACKOFF_MS = 10_000;
 
   private record Source(int shardId, List<Integer> queueIds) {}
 
   /** The least recently used comes first. */
   private final Map<Source, Long> startTimesMs = new LinkedHashMap<>(16, 0.75f, true);
+
+  private final Map<Integer, Long> backoffEndTimesMsByShardId = new HashMap<>();
+
+  /** Hides the backlogs of a shard for {@link #STALL_BACKOFF_MS}. */
+  void recordStall(int shardId, long nowMs) {
+    backoffEndTimesMsByShardId.put(shardId, nowMs + STALL_BACKOFF_MS);
+  }
 
   void recordBacklog(int shardId, List<Integer> queueIds, long startMs) {
     startTimesMs.put(new Source(shardId, queueIds), startMs);
@@ -28,8 +37,11 @@ public final class BacklogHistory {
     startTimesMs.remove(new Source(shardId, queueIds));
   }
 
-  /** Returns 0 if no backlog is known. */
+  /** Returns 0 if no backlog is known or the shard has stalled recently. */
   long getAgeMs(int shardId, List<Integer> queueIds, long nowMs) {
+    if (nowMs < backoffEndTimesMsByShardId.getOrDefault(shardId, nowMs)) {
+      return 0;
+    }
     return nowMs - startTimesMs.getOrDefault(new Source(shardId, queueIds), nowMs);
   }
 }

@@ -4,11 +4,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a consumer's capacity among shards, so that credit and occupied slots together never
- * exceed it. It does no I/O. Owned by the loop.
+ * exceed it, except by {@link #overcommitCredit}. It does no I/O. Owned by the loop.
  *
  * <p>Free capacity goes first to shards that report a backlog, in turn. The rest returns to the
  * shard that released it, where the update shares a frame with the commit. Credit is recalled, from
@@ -179,6 +180,26 @@ final class CreditAllocator {
     }
     unsentAccounts.clear();
     return recallIdleCredit(nowMs);
+  }
+
+  /**
+   * Gives up to {@code capacity} more credit to the accounts that have demand but no credit, and
+   * returns whether there are any. The consumer must return the grants that exceed its capacity.
+   * Call {@link #allocateCredit} afterwards.
+   */
+  boolean overcommitCredit() {
+    List<CreditAccount> starvedAccounts =
+        Stream.concat(backloggedAccounts.stream(), deferredAccounts.stream())
+            .filter(account -> account.credit == 0)
+            .limit(capacity)
+            .toList();
+    for (CreditAccount account : starvedAccounts) {
+      int amount = Math.min(account.demand, capacity / starvedAccounts.size());
+      freeCapacity += amount;
+      addCredit(account, amount);
+      setDemand(account, account.demand - amount);
+    }
+    return !starvedAccounts.isEmpty();
   }
 
   private void serveBacklogs(Set<CreditAccount> accounts) {

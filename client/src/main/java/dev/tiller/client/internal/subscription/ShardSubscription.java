@@ -71,6 +71,14 @@ final class ShardSubscription implements ResponseHandler {
     return backlogReported;
   }
 
+  boolean hasCredit() {
+    return account.credit > 0;
+  }
+
+  void recordStall() {
+    context.getBacklogHistory().recordStall(shard.getShardId(), context.getMonotonicMs());
+  }
+
   /** Returns whether grants for {@code routeKey} can still arrive through this subscription. */
   boolean isOpenFor(long routeKey) {
     return (state == State.SUBSCRIBED || state == State.CANCELLING)

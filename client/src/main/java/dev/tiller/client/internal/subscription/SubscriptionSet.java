@@ -170,6 +170,23 @@ public final class SubscriptionSet {
     }
   }
 
+  /**
+   * Regards the shards that hold credit as stalled, and gives new credit to the others that report
+   * a backlog. A shard cannot return credit for which it has started a read.
+   *
+   * @return whether any shard got credit
+   */
+  public boolean bypassStalledShards() {
+    List<ShardSubscription> stalledSubscriptions =
+        subscriptionsByShardId.values().stream().filter(ShardSubscription::hasCredit).toList();
+    if (!allocator.overcommitCredit()) {
+      return false;
+    }
+    stalledSubscriptions.forEach(ShardSubscription::recordStall);
+    allocateCredit();
+    return true;
+  }
+
   /** Calls {@link #allocateCredit} after the tasks that are already queued. */
   public void scheduleAllocation() {
     if (!allocationScheduled && !cancelled) {
