@@ -57,13 +57,20 @@ final class OpenBatch {
     return recordPosition;
   }
 
-  /** Writes the header and the padding of the batch. Call {@link #finishWriter} next. */
-  Batch seal(RecordWriter writer) {
+  /**
+   * Writes the header and pads to at least {@code minBlockCount} blocks. Call {@link #finishWriter}
+   * next.
+   */
+  Batch seal(RecordWriter writer, int minBlockCount) {
     reserveHeader();
     long dataEndPosition = position;
     position = WalFormat.alignUp(position, settings.blockBytes());
-    writer.writeHeaderAndPadding(this, dataEndPosition, position);
-    return new Batch(startPosition, position, Arrays.asList(buffers).subList(0, bufferCount));
+    long writeEndPosition =
+        Math.max(position, startPosition + (long) minBlockCount * settings.blockBytes());
+    reserveBuffers(writeEndPosition);
+    writer.writeHeaderAndPadding(this, dataEndPosition, writeEndPosition);
+    return new Batch(
+        startPosition, position, writeEndPosition, Arrays.asList(buffers).subList(0, bufferCount));
   }
 
   /** Returns whether the caller has completed the batch. Callable without the lock. */
@@ -83,7 +90,11 @@ final class OpenBatch {
     long stampCount =
         ((long) byteCount - sectorRemainderBytes + sectorDataBytes - 1) / sectorDataBytes;
     position += byteCount + stampCount * WalFormat.STAMP_BYTES;
-    while ((long) bufferCount * settings.bufferBytes() < position - startPosition) {
+    reserveBuffers(position);
+  }
+
+  private void reserveBuffers(long endPosition) {
+    while ((long) bufferCount * settings.bufferBytes() < endPosition - startPosition) {
       if (bufferCount == buffers.length) {
         ByteBuffer[] largerArray = Arrays.copyOf(buffers, 2 * bufferCount);
         buffers = largerArray;

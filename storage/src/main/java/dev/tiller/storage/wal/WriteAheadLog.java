@@ -293,7 +293,9 @@ public final class WriteAheadLog implements AutoCloseable {
         return;
       }
       sealedBatch = openBatch;
-      batch = sealedBatch.seal(sealingWriter);
+      batch =
+          sealedBatch.seal(
+              sealingWriter, awaitingBatch == null ? 1 : WalFormat.SUCCESSOR_BLOCK_COUNT);
       openBatch = new OpenBatch(settings, buffers, batch.endPosition());
       appendPosition = batch.endPosition();
       for (WalAppender appender : appenders) {
@@ -305,7 +307,7 @@ public final class WriteAheadLog implements AutoCloseable {
     Runnable write = () -> writeBatch(batch, batchAppenders);
     sealedBatchWrite =
         () -> {
-          if (allocator.reserveCapacity(batch.endPosition(), write)) {
+          if (allocator.reserveCapacity(batch.writeEndPosition(), write)) {
             write.run();
           }
         };

@@ -8,9 +8,11 @@ import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.wal.FakeFileSystem.FakeFile;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WalRecoveryTest {
-  private final WalFixture fixture = new WalFixture(1);
+  private WalFixture fixture = new WalFixture(1);
 
   @Test
   void tornBatchIsDiscardedAsAWhole() {
@@ -46,6 +48,29 @@ class WalRecoveryTest {
     zeroSector(position + SETTINGS.sectorBytes());
 
     assertThatThrownBy(fixture::reopenLog).isInstanceOf(CorruptionException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void lostAdjacentBlocksEraseNoDurableRecordIfASuccessorIsRequired(int blockCount) {
+    // The last batches take each position relative to the ends of the first segments.
+    for (int recordCount = 1; recordCount <= 20; recordCount++) {
+      fixture = new WalFixture(recordCount);
+      fixture.log.setSuccessorRequired(true);
+      long position = 0;
+      for (int index = 0; index < recordCount; index++) {
+        position = fixture.appendDurableRecord(index % 3 == 1 ? 50 : 10);
+      }
+      long startPosition = WalFormat.alignDown(position, SETTINGS.blockBytes());
+      for (int offset = 0;
+          offset < blockCount * SETTINGS.blockBytes();
+          offset += SETTINGS.sectorBytes()) {
+        zeroSector(startPosition + offset);
+      }
+
+      assertThatThrownBy(fixture::reopenLog, "recordCount=%d", recordCount)
+          .isInstanceOf(CorruptionException.class);
+    }
   }
 
   @Test
