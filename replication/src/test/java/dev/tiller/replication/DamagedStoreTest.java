@@ -82,6 +82,16 @@ class DamagedStoreTest {
   }
 
   @Test
+  void repairCompletesIfTheVolumeFillsBeforeTheCopyOpens() {
+    cluster.getBroker(1).lacksSpaceAfterReplacement = true;
+    damageRow(1, 5);
+
+    awaitRepairs();
+
+    assertThat(cluster.getBroker(1).getMetric("stores.replaced")).isEqualTo(1);
+  }
+
+  @Test
   void twoDamagedReplicasAreRebuiltOneAtATime() {
     damageRow(1, 5);
     damageRow(2, 9);

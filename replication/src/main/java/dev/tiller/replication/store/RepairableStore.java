@@ -3,6 +3,8 @@ package dev.tiller.replication.store;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.OutOfSpaceException;
+import dev.tiller.storage.StorageException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.checkpoint.CheckpointReader;
 import dev.tiller.storage.checkpoint.CheckpointSnapshot;
@@ -82,10 +84,25 @@ public final class RepairableStore implements CheckpointStore {
       }
       closeStores();
       source.installReplacementStore();
-      current = source.openCheckpointStore();
+      current = openInstalledStore();
       return true;
     } finally {
       lock.writeLock().unlock();
+    }
+  }
+
+  /** Throws no {@link OutOfSpaceException}, after which the writer would use the closed stores. */
+  private CheckpointStore openInstalledStore() {
+    try {
+      return source.openCheckpointStore();
+    } catch (OutOfSpaceException e) {
+      LOG.warn("Deleting the replaced checkpoint store to make space for opening its copy", e);
+      source.deleteReplacedStore();
+    }
+    try {
+      return source.openCheckpointStore();
+    } catch (OutOfSpaceException e) {
+      throw new StorageException("the volume lacks space to open the repaired checkpoint store", e);
     }
   }
 
