@@ -282,6 +282,8 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   }
 
   private void reopenDatabase() {
+    // A manual compaction holds the read lock, and all reads queue behind a waiting writer.
+    runUpdate("cancellation", () -> database.cancelAllBackgroundWork(/* wait= */ false));
     lifecycleLock.writeLock().lock();
     try {
       requireOpen();
@@ -409,6 +411,11 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
                 startKey.toByteArray(),
                 endKey.toByteArray(),
                 compaction.setExclusiveManualCompaction(false));
+          } catch (RocksDBException e) {
+            if (RocksDbErrors.hasCode(e, Status.Code.ShutdownInProgress)) {
+              return;
+            }
+            throw e;
           }
           blobCollectionPolicy.updateCollection(getFreeDiskBytes());
         });

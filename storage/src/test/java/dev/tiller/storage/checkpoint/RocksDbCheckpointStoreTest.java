@@ -336,6 +336,41 @@ class RocksDbCheckpointStoreTest {
     assertDamagedStoreTakesWrites();
   }
 
+  /** Reads queue behind a reopening that waits. The whole compaction would take 45 s. */
+  @Test
+  void reopeningCancelsAManualCompaction() throws IOException {
+    int rowCount = 50_000;
+    for (int fileIndex = 0; fileIndex < 2; fileIndex++) {
+      CheckpointBatch batch = new CheckpointBatch();
+      for (int index = fileIndex; index < rowCount; index += 2) {
+        batch.put(createKey(index), BLOB_VALUE.substring(0, 900));
+      }
+      store.write(batch);
+      store.flush();
+    }
+    store.close();
+    store =
+        RocksDbCheckpointStore.open(
+            directory, new RocksDbSettings(1 << 20, 64 << 20, 1024, 4, 1 << 20), registry);
+    List<File> inputFiles = listTableFiles();
+    CompletableFuture<Void> compaction =
+        CompletableFuture.runAsync(() -> store.reclaimSpace(START_KEY, createKey(rowCount)));
+    await().atMost(Duration.ofMinutes(1)).until(() -> listTableFiles().size() > inputFiles.size());
+    // A flush that cannot find its file reports corruption.
+    for (Path link : linkTableFilesToFullDevice()) {
+      Files.delete(link);
+      Files.createSymbolicLink(link, directory.resolve("missing/file"));
+    }
+    putRows(SMALL_VALUE);
+
+    store.flush();
+
+    compaction.join();
+    assertThat(store.isDamaged()).isTrue();
+    assertThat(listTableFiles()).containsAll(inputFiles);
+    assertThat(store.multiGet(createKeys(ROW_COUNT))).containsOnly(SMALL_VALUE);
+  }
+
   @Test
   void flushThatLackedSpaceSucceedsWhileItIsRetriedContinuously() throws IOException {
     List<Path> nextTableFiles = linkTableFilesToFullDevice();
@@ -424,6 +459,7 @@ class RocksDbCheckpointStoreTest {
     List<Path> nextTableFiles =
         IntStream.range(0, 30)
             .mapToObj(number -> directory.resolve("%06d.sst".formatted(number)))
+            .filter(Files::notExists)
             .toList();
     for (Path file : nextTableFiles) {
       Files.createSymbolicLink(file, Path.of("/dev/full"));
@@ -469,6 +505,10 @@ class RocksDbCheckpointStoreTest {
     store.flush();
     store.close();
     return directory.toFile().listFiles((parent, name) -> name.contains(nameFragment))[0].toPath();
+  }
+
+  private List<File> listTableFiles() {
+    return List.of(directory.toFile().listFiles((parent, name) -> name.endsWith(".sst")));
   }
 
   private long getDirectoryBytes() {
