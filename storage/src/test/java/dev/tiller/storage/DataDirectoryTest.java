@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.storage.checkpoint.CheckpointBatch;
+import dev.tiller.storage.checkpoint.CheckpointStore;
+import dev.tiller.storage.checkpoint.RocksDbCheckpointStore;
 import dev.tiller.storage.checkpoint.RocksDbSettings;
 import dev.tiller.storage.wal.FlushPacer;
 import dev.tiller.storage.wal.WalAppender;
@@ -34,6 +37,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
+  private static final ByteString KEY = ByteString.copyFromUtf8("key");
+
   @TempDir Path root;
 
   @Test
@@ -70,7 +75,7 @@ class DataDirectoryTest {
           .isExactlyInstanceOf(StorageException.class)
           .hasMessageContaining("format version 4");
 
-      Files.writeString(formatFile, DataDirectory.formatVersionLine(1).replace(" 1 ", " 3 "));
+      Files.writeString(formatFile, DataDirectory.formatVersionLine(1).replace(" 1 ", " 4 "));
       assertThatThrownBy(directory::openReadOnlyStore).isInstanceOf(CorruptionException.class);
     }
   }
@@ -132,16 +137,21 @@ class DataDirectoryTest {
   void crashWhileAStoreIsReplacedLeavesOneStore(
       String originalName, String replacementName, String expectedContent) throws IOException {
     Path store = root.resolve("store");
-    Files.createDirectories(store.resolve(originalName).resolve("original"));
-    Files.createDirectories(store.resolve(replacementName).resolve("replacement"));
+    DataDirectory.open(root).close();
+    DataDirectory.deleteRecursively(store.resolve("checkpoint"));
+    createStore(store.resolve(originalName), "original");
+    createStore(store.resolve(replacementName), "replacement");
 
     try (DataDirectory directory = DataDirectory.open(root)) {
-      assertThat(store.toFile().list()).hasSize(2);
-      directory.getStoreReplacement().deleteUnusedStores();
+      assertThat(store.toFile().list()).hasSize(4);
+      try (CheckpointStore opened =
+          directory.openCheckpointStore(RocksDbSettings.DEFAULTS, new SimpleMeterRegistry())) {
+        assertThat(opened.multiGet(List.of(KEY)))
+            .containsExactly(ByteString.copyFromUtf8(expectedContent));
+      }
     }
 
-    assertThat(store.toFile().list()).containsExactly("checkpoint");
-    assertThat(store.resolve("checkpoint").toFile().list()).containsExactly(expectedContent);
+    assertThat(store.toFile().list()).containsExactlyInAnyOrder("checkpoint", "format", "wal");
   }
 
   @Test
@@ -178,6 +188,18 @@ class DataDirectoryTest {
 
     assertThat(fatalErrors).isEmpty();
     assertThat(replayed).hasSize(800).isEqualTo(appended);
+  }
+
+  private static void createStore(Path directory, String value) {
+    RocksDbCheckpointStore.create(directory);
+    try (CheckpointStore store =
+        RocksDbCheckpointStore.open(
+            directory, RocksDbSettings.DEFAULTS, new SimpleMeterRegistry())) {
+      CheckpointBatch batch = new CheckpointBatch();
+      batch.put(KEY, ByteString.copyFromUtf8(value));
+      store.write(batch);
+      store.flush();
+    }
   }
 
   private static void appendRecords(WriteAheadLog log, Map<Long, ByteString> appended) {
