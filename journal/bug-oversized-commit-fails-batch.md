@@ -8,8 +8,8 @@
 
 **Fix.** The parser skips to the end of a commit that it refuses, and that commit gets its own problem.
 
-**Not fixed.** One string above 2 MiB, twice the largest body, still fails the batch, without any effect. Jackson stops in the middle of that string and
-cannot continue. A second pass needs the body, whose chunks are freed as they are parsed, and a higher limit would allow 64 MiB of characters
-that no pool counts.
+**Long strings.** Jackson stops in the middle of a string above its limit of 2 MiB, or of invalid Base64, and cannot continue. A second pass needs the
+body, whose chunks are freed as they are parsed, and a higher limit would allow 64 MiB of characters that no pool counts. `BoundedJsonFactory`
+gives the parser a text buffer that drops the excess and throws at the string's end. Base64 is decoded after its string is read, which costs one copy.
 
-**Test.** `HttpCommitBatchTest`, in which the remaining case is expected to fail.
+**Tests.** `HttpCommitBatchTest`, `BoundedJsonFactoryTest`.

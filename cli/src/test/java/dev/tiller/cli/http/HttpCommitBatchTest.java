@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A commit that the parser refuses does not fail the others of its batch. */
 class HttpCommitBatchTest extends HttpFixture {
@@ -41,15 +40,24 @@ class HttpCommitBatchTest extends HttpFixture {
             "INVALID_REQUEST");
   }
 
-  @ExpectedToFail(
-      value = "the parser cannot continue after a string above its limit",
-      withExceptions = AssertionError.class)
   @Test
   void stringAboveTheParsersLimitFailsOnlyItsCommit() {
+    String text = "'" + "x".repeat(3 * Limits.MAX_BODY_BYTES) + "'";
+
     assertThat(
             postBeforeValidCommit(
-                List.of("'state':'" + "x".repeat(3 * Limits.MAX_BODY_BYTES) + "'")))
-        .containsExactly("TOO_LARGE");
+                List.of(
+                    "'state':" + text,
+                    "'state':[" + text + "]",
+                    "'state_base64':" + text,
+                    "'outputs':[{'key':" + text + "}]")))
+        .containsExactly("TOO_LARGE", "TOO_LARGE", "TOO_LARGE", "TOO_LARGE");
+  }
+
+  @Test
+  void invalidBase64FailsOnlyItsCommit() {
+    assertThat(postBeforeValidCommit(List.of("'state_base64':'AA!AAAAA'")))
+        .containsExactly("INVALID_REQUEST");
   }
 
   /** Returns the codes of the commits with {@code invalidFields}. */

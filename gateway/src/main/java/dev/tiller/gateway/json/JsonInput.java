@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
@@ -39,12 +40,15 @@ public final class JsonInput {
 
   /** Creates parsers that refuse repeated fields and unreasonably long strings. */
   public static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-          .streamReadConstraints(
-              StreamReadConstraints.builder().maxStringLength(2 * Limits.MAX_BODY_BYTES).build())
-          .build();
+      new BoundedJsonFactory(
+          JsonFactory.builder()
+              .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+              .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+              .streamReadConstraints(
+                  StreamReadConstraints.builder()
+                      .maxStringLength(2 * Limits.MAX_BODY_BYTES)
+                      .build())
+              .build());
 
   /** Above the messages and headers of the largest send. */
   private static final int MAX_OBJECT_COUNT = 80_000;
@@ -126,7 +130,13 @@ public final class JsonInput {
 
   public byte[] readBase64() throws IOException {
     requireToken(JsonToken.VALUE_STRING, "a Base64 string");
-    return parser.getBinaryValue();
+    // Otherwise a refusal would leave the parser within the string.
+    parser.finishToken();
+    try {
+      return parser.getBinaryValue();
+    } catch (JsonParseException exception) {
+      throw createError("\"" + parser.currentName() + "\": " + exception.getOriginalMessage());
+    }
   }
 
   /** Returns a string's text, or any other value as compact JSON with its numbers as written. */
@@ -192,7 +202,9 @@ public final class JsonInput {
     int previousObjectCount = objectCount;
     try {
       return elementParser.parseFields(this);
-    } catch (TillerException | InputCoercionException refusal) {
+    } catch (TillerException
+        | InputCoercionException
+        | BoundedJsonFactory.StringLengthException refusal) {
       if (objectCount > MAX_OBJECT_COUNT || !trySkipToContext(array)) {
         throw refusal;
       }
