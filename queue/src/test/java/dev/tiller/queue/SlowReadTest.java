@@ -8,8 +8,11 @@ import static dev.tiller.queue.TestCluster.getFailureCode;
 import static dev.tiller.queue.TestWorker.createCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.RedriveProgress;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.ShardAdminRequest;
@@ -149,6 +152,36 @@ class SlowReadTest {
 
     assertThat(getFailureCode(open)).isEqualTo(FailureCode.UNAVAILABLE);
     assertThat(shard.countRows(Tables.ANONYMOUS_SESSION)).isZero();
+  }
+
+  @Test
+  void unkeyedMessageIsIndependentOfAKeyThatIsBeingDescribed() {
+
+    long routeKey = RouteKeys.ofHash(AUDIT, 7);
+    TestProducer producer = cluster.openProducer(AUDIT);
+    OutgoingMessage message = OutgoingMessage.newBuilder().setRouteKey(routeKey).build();
+    producer.send(1, message);
+    TestWorker worker = cluster.subscribeWorker(AUDIT, 3);
+    long firstNumber =
+        Longs.fromByteArray(worker.takeOnlyGrant().getLease().getKey().toByteArray());
+    shard.store.pauseScans(key -> key.routeKey() == routeKey);
+    for (long number = firstNumber + 1; number < firstNumber + 10; number++) {
+      ShardAdminRequest.Builder request = ShardAdminRequest.newBuilder();
+      request.getCursorBuilder().setRouteKey(routeKey);
+      request
+          .getDescribeKeyBuilder()
+          .setUnkeyed(true)
+          .setKey(ByteString.copyFrom(Longs.toByteArray(number)));
+      submitStep(request);
+    }
+    producer.send(2, message);
+
+    RecordingCall commit = worker.commit(worker.takeOnlyGrant());
+    resumeReads();
+
+    assertThat(commit.getFinalResponse().hasCommit()).isTrue();
+    assertThat(commit.getFinalResponse().getCommit().getDuplicate()).isFalse();
+    assertThat(worker.takeGrants()).isEmpty();
   }
 
   private void pauseReads(int queueId) {

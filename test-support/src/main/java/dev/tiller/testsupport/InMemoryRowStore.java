@@ -50,6 +50,7 @@ public final class InMemoryRowStore extends AbstractRowStore {
   private long largestBatchBytes;
   private boolean sealScheduled;
   private boolean commitsPaused;
+  private Predicate<RowKey> pausedScanFilter = key -> false;
   private Predicate<RowKey> pausedReadFilter = key -> false;
   private boolean inlineReads;
   private boolean overloaded;
@@ -92,10 +93,16 @@ public final class InMemoryRowStore extends AbstractRowStore {
     pausedReadFilter = filter;
   }
 
+  /** Delays the scans whose first key matches {@code filter} until {@link #resumeReads}. */
+  public void pauseScans(Predicate<RowKey> filter) {
+    pausedScanFilter = filter;
+  }
+
   /** Completes the delayed reads in one task, and returns their number. */
   public int resumeReads() {
     List<Runnable> reads = List.copyOf(pausedReads);
     pausedReads.clear();
+    pausedScanFilter = key -> false;
     pausedReadFilter = key -> false;
     runLater(() -> reads.forEach(Runnable::run));
     return reads.size();
@@ -192,7 +199,12 @@ public final class InMemoryRowStore extends AbstractRowStore {
       byteCount += entry.getValue().size();
     }
     ScanResult result = new ScanResult(rows, nextKey);
-    runLater(() -> callback.accept(result));
+    Runnable completion = () -> callback.accept(result);
+    if (pausedScanFilter.test(from)) {
+      pausedReads.add(completion);
+    } else {
+      runLater(completion);
+    }
   }
 
   @Override

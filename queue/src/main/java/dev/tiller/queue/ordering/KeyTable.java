@@ -123,11 +123,14 @@ public final class KeyTable {
   public KeyEntry acquireSyntheticKey(long routeKey) {
     int queueId = RouteKeys.getQueueId(routeKey);
     byte[] key;
+    int hash;
+    // A request can pin any key, even a synthetic one that is not yet assigned.
     do {
       key = Longs.toByteArray(metadata.allocateNumber());
-    } while (RouteKeys.ofKey(queueId, UnsafeByteOperations.unsafeWrap(key)) == routeKey);
-
-    KeyEntry entry = addEntry(routeKey, key, index.computeHash(routeKey, key));
+      hash = index.computeHash(routeKey, key);
+    } while (RouteKeys.ofKey(queueId, UnsafeByteOperations.unsafeWrap(key)) == routeKey
+        || index.findEntry(routeKey, key, hash) != null);
+    KeyEntry entry = addEntry(routeKey, key, hash);
     entry.unkeyed = true;
     entry.pinCount++;
     return entry;
