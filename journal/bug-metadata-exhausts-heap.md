@@ -7,7 +7,7 @@
 **Fix.** `ClusterMetadata` sums an estimate of each record's heap on the leader, fitted to that tester's measurements. `MetadataStore` refuses a new queue or token with
 `QUOTA_EXCEEDED` above an eighth of the heap. Updates, deletions and starts never check the limit, so a cluster that is already above it keeps working.
 
-**Limit.** The estimate is not subtracted from the other budgets. A broker with this one and all others full at once would exceed its heap.
+The estimate is [subtracted from the memory of clients](bug-heap-bound.md).
 
 **Cost.** 250,000 queues need a heap of about 3 GiB.
 

@@ -33,8 +33,11 @@ import dev.tiller.queue.runtime.QueueMetrics;
 import dev.tiller.replication.HostEnvironment;
 import dev.tiller.replication.ReplicaHost;
 import dev.tiller.shard.Call;
+import dev.tiller.shard.Catalog;
 import dev.tiller.shard.ShardContext;
 import dev.tiller.shard.ShardService;
+import dev.tiller.transport.ClientHeap;
+import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,11 +52,15 @@ import org.jspecify.annotations.Nullable;
  * creates no thread, so it runs the same on real and simulated environments. Thread-safe.
  */
 public final class Broker {
+  /** The counts of one queue on one shard's leader, and its lists of keys and workers. */
+  private static final int LOADED_QUEUE_BYTES = 1024;
+
   private final BrokerIdentity identity;
   private final BrokerSettings settings;
   private final BrokerEnvironment environment;
   private final ReplicaHost host;
   private final ControlAgent agent;
+  private final ClientHeap clientHeap;
   private final Map<EventLoop, QueueDependencies> queueDependencies = new LinkedHashMap<>();
 
   private Broker(BrokerIdentity identity, BrokerSettings settings, BrokerEnvironment environment) {
@@ -93,6 +100,7 @@ public final class Broker {
                 host.getReplicaManager(),
                 host.getLocalRecords(),
                 new AgentEvents()));
+    clientHeap = createClientHeap();
   }
 
   /** Recovers the stored data, which blocks, then listens and joins the cluster. */
@@ -112,6 +120,10 @@ public final class Broker {
     return agent;
   }
 
+  public ClientHeap getClientHeap() {
+    return clientHeap;
+  }
+
   /** Returns why the broker refuses a client's token, if it does. A cached token needs no wait. */
   public CompletableFuture<Optional<Failure>> checkToken(String token) {
     CompletableFuture<Optional<Failure>> refusal = new CompletableFuture<>();
@@ -126,11 +138,34 @@ public final class Broker {
     return refusal;
   }
 
+  private ClientHeap createClientHeap() {
+    ClientLimits limits = environment.clientLimits();
+    long maxMetadataBytes = settings.control().maxMetadataBytes();
+    ClientHeap heap =
+        new ClientHeap(
+            HeapBudgets.getClientHeapBytes(
+                settings.queueMemoryBytes(),
+                settings.replication().checkpoints().maxBufferBytes(),
+                limits),
+            maxMetadataBytes + limits.getGatewayCacheBytes(),
+            (name, pool) ->
+                ClientResources.registerPoolMeters(name, pool, environment.meterRegistry()));
+    Catalog catalog = agent.getCatalog();
+    // A cluster that an earlier release filled beyond the limit must still serve requests.
+    heap.addCache(() -> Math.min(maxMetadataBytes, catalog.getHeapBytes()));
+    return heap;
+  }
+
   private void startServing() {
     List<EventLoop> loops = environment.loops();
     QueueMetrics metrics = new QueueMetrics(environment.meterRegistry());
+    clientHeap.addCache(() -> metrics.loadedQueueCount.get() * LOADED_QUEUE_BYTES);
     List<QueueMemory> memory =
-        QueueMemory.createForLoops(settings.queueMemoryBytes(), loops.size());
+        QueueMemory.createForLoops(
+            settings.queueMemoryBytes(),
+            loops.size(),
+            clientHeap.createPool(
+                "subscriptions", QueueMemory.getSubscriptionBytes(settings.queueMemoryBytes())));
     PoolGroup pools =
         new PoolGroup(loops, environment.network(), this::createHello, settings.router());
     for (int index = 0; index < loops.size(); index++) {
@@ -140,7 +175,7 @@ public final class Broker {
               loops.get(index), pools.getPool(index), metrics, memory.get(index)));
     }
     ClientResources resources =
-        ClientResources.create(environment.clientLimits(), environment.meterRegistry());
+        ClientResources.create(environment.clientLimits(), clientHeap, environment.meterRegistry());
     RequestDispatcher dispatcher =
         new RequestDispatcher(
             environment.loops(),

@@ -14,6 +14,7 @@ import dev.tiller.gateway.Gateway;
 import dev.tiller.gateway.GatewayConfiguration;
 import dev.tiller.junit.EmbeddedBroker;
 import dev.tiller.junit.TillerExtension;
+import dev.tiller.transport.ClientHeap;
 import dev.tiller.verifier.cluster.ChildProcess;
 import dev.tiller.verifier.cluster.Ports;
 import java.io.File;
@@ -59,7 +60,8 @@ class PythonWorkerTest {
             new Gateway(
                 new GatewayConfiguration(address, broker.getBootstrap(), null),
                 probes,
-                token -> new CompletableFuture<>());
+                token -> new CompletableFuture<>(),
+                ClientHeap.createUnlimited());
         ChildProcess worker =
             ChildProcess.start(
                 command,

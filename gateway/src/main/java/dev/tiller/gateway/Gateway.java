@@ -16,6 +16,7 @@ import dev.tiller.gateway.http.Problems;
 import dev.tiller.gateway.http.TokenVerifier;
 import dev.tiller.gateway.http.UriGuard;
 import dev.tiller.transport.Addresses;
+import dev.tiller.transport.ClientHeap;
 import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.MemoryPool;
 import dev.tiller.transport.netty.TlsContexts;
@@ -51,8 +52,8 @@ public final class Gateway implements AutoCloseable {
 
   private static final ClientLimits LIMITS = ClientLimits.forThisProcess();
 
-  private final MemoryPool outputPool = new MemoryPool(LIMITS.outputBytes() / 2);
-  private final MemoryPool requestPool = new MemoryPool(LIMITS.httpRequestBytes());
+  private final MemoryPool outputPool;
+  private final MemoryPool requestPool;
   private final Vertx vertx;
   private final ClientCache clients;
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
@@ -62,16 +63,26 @@ public final class Gateway implements AutoCloseable {
    *
    * @throws IllegalStateException if the address cannot be bound
    */
-  public Gateway(GatewayConfiguration configuration, BrokerProbes probes, TokenVerifier verifier) {
+  public Gateway(
+      GatewayConfiguration configuration,
+      BrokerProbes probes,
+      TokenVerifier verifier,
+      ClientHeap heap) {
+    outputPool = heap.createDirectPool("http_output", LIMITS.outputBytes() / 2);
+    requestPool = heap.createPool("http_requests", LIMITS.httpRequestBytes());
     GatewayConfiguration.TlsFiles tls = configuration.tls();
     InetSocketAddress address = Addresses.resolve(configuration.listenAddress());
     clients =
         new ClientCache(
             configuration.brokerAddress(),
-            tls == null ? TlsContexts.DISABLED : TlsContexts.forClient(tls.caFile()));
+            tls == null ? TlsContexts.DISABLED : TlsContexts.forClient(tls.caFile()),
+            heap);
     vertx =
         Vertx.builder()
-            .withTransport(new LimitedTransport(LIMITS.maxHttpConnectionCount()))
+            .withTransport(
+                new LimitedTransport(
+                    heap.createSlots(
+                        LIMITS.maxHttpConnectionCount(), ClientLimits.HTTP_CONNECTION_BYTES)))
             .with(
                 new VertxOptions()
                     .setEventLoopPoolSize(THREAD_COUNT)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.tiller.gateway.http.ClientCache;
+import dev.tiller.transport.ClientHeap;
 import dev.tiller.transport.MemoryPool;
 import dev.tiller.transport.netty.TlsContexts;
 import io.vertx.core.Vertx;
@@ -36,7 +37,9 @@ class AbandonedRequestTest {
     BrokerProbes probes =
         new BrokerProbes(() -> "", () -> result.join().orElse(""), result::copy, result::copy);
     Vertx vertx = Vertx.vertx();
-    try (ClientCache clients = new ClientCache("unused.invalid:7400", TlsContexts.DISABLED)) {
+    try (ClientCache clients =
+        new ClientCache(
+            "unused.invalid:7400", TlsContexts.DISABLED, ClientHeap.createUnlimited())) {
       int port =
           startServer(
               vertx, Gateway.createRouter(vertx, clients, new MemoryPool(0), probes, null, true));

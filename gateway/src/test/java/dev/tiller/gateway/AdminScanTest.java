@@ -12,6 +12,7 @@ import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Routing;
 import dev.tiller.shard.Call;
 import dev.tiller.testsupport.MockBroker;
+import dev.tiller.transport.ClientHeap;
 import dev.tiller.transport.netty.NettyTransport;
 import dev.tiller.transport.netty.TlsContexts;
 import java.io.IOException;
@@ -49,7 +50,8 @@ class AdminScanTest {
         new Gateway(
             new GatewayConfiguration(HOST + ":" + httpPort, brokerAddress, null),
             new BrokerProbes(() -> "", () -> "", CompletableFuture::new, CompletableFuture::new),
-            null);
+            null,
+            ClientHeap.createUnlimited());
   }
 
   @AfterEach

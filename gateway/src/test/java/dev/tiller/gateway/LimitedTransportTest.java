@@ -3,6 +3,7 @@ package dev.tiller.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.gateway.http.LimitedTransport;
+import dev.tiller.transport.ConnectionSlots;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,7 +14,8 @@ class LimitedTransportTest {
   @Test
   void evictsASocketThatNoConnectionHandlerHasSeen() throws IOException {
     InetAddress host = InetAddress.getLoopbackAddress();
-    Vertx vertx = Vertx.builder().withTransport(new LimitedTransport(1)).build();
+    Vertx vertx =
+        Vertx.builder().withTransport(new LimitedTransport(new ConnectionSlots(1))).build();
     int port =
         vertx
             .createHttpServer()

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.gateway.http.ClientCache;
+import dev.tiller.transport.ClientHeap;
 import dev.tiller.transport.MemoryPool;
 import dev.tiller.transport.netty.TlsContexts;
 import io.vertx.core.Vertx;
@@ -75,7 +76,9 @@ class OpenApiTest {
 
   private static List<String> listRoutes() {
     Vertx vertx = Vertx.vertx();
-    try (ClientCache clients = new ClientCache("unused.invalid:7400", TlsContexts.DISABLED)) {
+    try (ClientCache clients =
+        new ClientCache(
+            "unused.invalid:7400", TlsContexts.DISABLED, ClientHeap.createUnlimited())) {
       BrokerProbes probes =
           new BrokerProbes(() -> "", () -> "", CompletableFuture::new, CompletableFuture::new);
       return Gateway.createRouter(vertx, clients, new MemoryPool(0), probes, null, true)

@@ -47,6 +47,14 @@ public interface Call {
    */
   default void releaseRequest() {}
 
+  /**
+   * Moves the memory that is reserved for the response to the pool for reads that wait, where it
+   * delays no other read. If that pool is full, it returns false, and the wait must be short.
+   */
+  default boolean tryReserveWait() {
+    return true;
+  }
+
   /** Returns who made the request. */
   Principal getPrincipal();
 

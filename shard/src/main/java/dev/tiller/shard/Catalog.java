@@ -56,4 +56,9 @@ public interface Catalog {
 
   /** Returns a fencing token above those of each deleted queue whose name may be in use again. */
   long getMinFencingToken();
+
+  /** Returns an estimate of the heap that the cluster's metadata takes. */
+  default long getHeapBytes() {
+    return 0;
+  }
 }

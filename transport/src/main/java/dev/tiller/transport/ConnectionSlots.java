@@ -1,13 +1,15 @@
 package dev.tiller.transport;
 
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A bound on a number of connections. At the limit, a new connection replaces an old one that is
- * idle, so idle connections lock nobody out. Thread-safe.
+ * A bound on the number and the heap of one kind of connection. At the limit, a new connection
+ * replaces an old one that is idle, so idle connections lock nobody out. Thread-safe.
  */
 public final class ConnectionSlots {
   /** Above the interval at which a client with an unanswered request pings. */
@@ -15,19 +17,37 @@ public final class ConnectionSlots {
 
   private static final int MAX_INSPECTED_SLOTS = 64;
 
+  /** Each kind may have this many, however much heap the others use. */
+  private static final int GUARANTEED_COUNT = 64;
+
   private final int maxCount;
+  private final int connectionBytes;
+  private final ConnectionMemory memory;
   private final Set<Slot> slots = new LinkedHashSet<>();
 
   public ConnectionSlots(int maxCount) {
+    this(maxCount, 0, new ConnectionMemory(() -> 0));
+  }
+
+  ConnectionSlots(int maxCount, int connectionBytes, ConnectionMemory memory) {
     this.maxCount = maxCount;
+    this.connectionBytes = connectionBytes;
+    this.memory = memory;
+    memory.addKind(this);
   }
 
   public int getMaxCount() {
     return maxCount;
   }
 
-  public synchronized int getCount() {
-    return slots.size();
+  public int getCount() {
+    synchronized (memory) {
+      return slots.size();
+    }
+  }
+
+  long getUsedBytes() {
+    return (long) getCount() * connectionBytes;
   }
 
   /**
@@ -37,31 +57,47 @@ public final class ConnectionSlots {
    */
   public @Nullable Slot tryAcquire(long nowMs, Consumer<Slot> evictionHandler) {
     Slot slot = new Slot(evictionHandler);
-    Slot evicted = null;
-    synchronized (this) {
-      if (slots.size() >= maxCount) {
-        evicted = removeIdleSlot(nowMs);
-        if (evicted == null) {
-          return null;
-        }
+    List<Slot> evictedSlots = new ArrayList<>(0);
+    boolean admitted;
+    synchronized (memory) {
+      admitted = tryMakeRoom(nowMs, evictedSlots);
+      if (admitted) {
+        slots.add(slot);
+        memory.addBytes(connectionBytes);
       }
-      slots.add(slot);
     }
-    if (evicted != null) {
-      evicted.evictionHandler.accept(evicted);
+    evictedSlots.forEach(evicted -> evicted.evictionHandler.accept(evicted));
+    return admitted ? slot : null;
+  }
+
+  /** For lack of heap, it also evicts from the kinds that use more than this one. */
+  private boolean tryMakeRoom(long nowMs, List<Slot> evictedSlots) {
+    while (slots.size() >= maxCount
+        || (slots.size() >= GUARANTEED_COUNT && !memory.hasRoom(connectionBytes))) {
+      List<ConnectionSlots> kinds =
+          slots.size() >= maxCount ? List.of(this) : memory.listKinds(getUsedBytes());
+      Slot idle = null;
+      for (int index = 0; idle == null && index < kinds.size(); index++) {
+        idle = kinds.get(index).findIdleSlot(nowMs);
+      }
+      if (idle == null) {
+        return false;
+      }
+      idle.release();
+      evictedSlots.add(idle);
     }
-    return slot;
+    return true;
   }
 
   /** Moves active slots to the end, so that the next search continues after them. */
-  private @Nullable Slot removeIdleSlot(long nowMs) {
+  private @Nullable Slot findIdleSlot(long nowMs) {
     for (int count = Math.min(slots.size(), MAX_INSPECTED_SLOTS); count > 0; count--) {
       Slot slot = slots.iterator().next();
       slots.remove(slot);
+      slots.add(slot);
       if (slot.idleFromMs <= nowMs) {
         return slot;
       }
-      slots.add(slot);
     }
     return null;
   }
@@ -87,8 +123,10 @@ public final class ConnectionSlots {
 
     /** Frees the slot, unless it was already freed or evicted. */
     public void release() {
-      synchronized (ConnectionSlots.this) {
-        slots.remove(this);
+      synchronized (memory) {
+        if (slots.remove(this)) {
+          memory.addBytes(-connectionBytes);
+        }
       }
     }
   }

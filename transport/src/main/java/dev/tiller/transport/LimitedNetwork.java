@@ -13,9 +13,9 @@ public final class LimitedNetwork implements Network {
   private final Network network;
   private final ConnectionSlots slots;
 
-  public LimitedNetwork(Network network, int maxConnectionCount) {
+  public LimitedNetwork(Network network, ConnectionSlots slots) {
     this.network = network;
-    slots = new ConnectionSlots(maxConnectionCount);
+    this.slots = slots;
   }
 
   @Override

@@ -1,6 +1,8 @@
 package dev.tiller.transport;
 
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bound on memory that clients share. Each doubling of an account's size makes another 1/32 of
@@ -13,13 +15,22 @@ public final class MemoryPool {
 
   private static final int SLICE_COUNT = 32;
 
-  private final long capacityBytes;
+  private final LongSupplier capacity;
+
+  /** A pool that is charged too, and that other pools share. */
+  private final @Nullable MemoryPool parent;
+
   private final AtomicLong chargedBytes = new AtomicLong();
   private final AtomicLong refusalCount = new AtomicLong();
 
   /** Creates a pool of which one account can always get half while the others are empty. */
   public MemoryPool(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
+    this(() -> capacityBytes, null);
+  }
+
+  MemoryPool(LongSupplier capacity, @Nullable MemoryPool parent) {
+    this.capacity = capacity;
+    this.parent = parent;
   }
 
   /** Returns how often {@link #STEP_BYTES} doubles within {@code byteCount}, from 0 to 16. */
@@ -28,7 +39,12 @@ public final class MemoryPool {
   }
 
   public Account openAccount() {
-    return new Account();
+    return new Account(STEP_BYTES);
+  }
+
+  /** Opens an account that is charged for every byte, for an owner that has no fixed cost. */
+  public Account openExactAccount() {
+    return new Account(1);
   }
 
   public long getChargedBytes() {
@@ -40,10 +56,12 @@ public final class MemoryPool {
   }
 
   public boolean isHalfFull() {
-    return chargedBytes.get() >= capacityBytes / 2;
+    return chargedBytes.get() >= capacity.getAsLong() / 2
+        || (parent != null && parent.isHalfFull());
   }
 
   private boolean tryCharge(long byteCount, long accountBytes) {
+    long capacityBytes = capacity.getAsLong();
     long limitBytes = capacityBytes - capacityBytes / SLICE_COUNT * getSizeClass(accountBytes);
     long previousBytes;
     do {
@@ -53,18 +71,29 @@ public final class MemoryPool {
         return false;
       }
     } while (!chargedBytes.compareAndSet(previousBytes, previousBytes + byteCount));
+    if (parent != null && !parent.tryCharge(byteCount, accountBytes)) {
+      chargedBytes.addAndGet(-byteCount);
+      refusalCount.incrementAndGet();
+      return false;
+    }
     return true;
   }
 
-  private static long roundDown(long byteCount) {
-    return byteCount & -STEP_BYTES;
+  private void refundBytes(long byteCount) {
+    chargedBytes.addAndGet(-byteCount);
+    if (parent != null) {
+      parent.refundBytes(byteCount);
+    }
   }
 
   /** The usage of one connection or request. Not thread-safe. */
   public final class Account {
+    private final int stepBytes;
     private long usedBytes;
 
-    private Account() {}
+    private Account(int stepBytes) {
+      this.stepBytes = stepBytes;
+    }
 
     public long getUsedBytes() {
       return usedBytes;
@@ -95,12 +124,16 @@ public final class MemoryPool {
       long refund = roundDown(usedBytes) - roundDown(usedBytes - byteCount);
       usedBytes -= byteCount;
       if (refund > 0) {
-        chargedBytes.addAndGet(-refund);
+        refundBytes(refund);
       }
     }
 
     public void releaseAll() {
       releaseBytes(usedBytes);
+    }
+
+    private long roundDown(long byteCount) {
+      return byteCount & -stepBytes;
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.tiller.broker.connection;
 
+import dev.tiller.transport.ClientHeap;
 import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.ConnectionSlots;
 import dev.tiller.transport.MemoryPool;
@@ -10,27 +11,29 @@ import io.micrometer.core.instrument.Tags;
 public record ClientResources(
     MemoryPool requests,
     MemoryPool reads,
+    MemoryPool waitingReads,
     MemoryPool output,
     ConnectionSlots handshakes,
     ConnectionSlots connections) {
 
   /** Creates the resources and registers their meters. */
-  public static ClientResources create(ClientLimits limits, MeterRegistry meters) {
-    ConnectionSlots connections = new ConnectionSlots(limits.maxConnectionCount());
+  public static ClientResources create(ClientLimits limits, ClientHeap heap, MeterRegistry meters) {
+    ConnectionSlots connections =
+        heap.createSlots(limits.maxConnectionCount(), ClientLimits.CONNECTION_BYTES);
     meters.gauge("tiller.client.connections", connections, ConnectionSlots::getCount);
     return new ClientResources(
-        createPool("requests", limits.requestBytes(), meters),
-        createPool("reads", limits.readBytes(), meters),
-        createPool("output", limits.outputBytes(), meters),
-        new ConnectionSlots(limits.maxHandshakeCount()),
+        heap.createPool("requests", limits.requestBytes()),
+        heap.createPool("reads", limits.readBytes()),
+        heap.createPool("waiting_reads", limits.readBytes()),
+        heap.createDirectPool("output", limits.outputBytes()),
+        heap.createSlots(limits.maxHandshakeCount(), ClientLimits.HANDSHAKE_BYTES),
         connections);
   }
 
-  private static MemoryPool createPool(String name, long capacityBytes, MeterRegistry meters) {
-    MemoryPool pool = new MemoryPool(capacityBytes);
+  /** Registers the meters of one pool of a {@link ClientHeap}. */
+  public static void registerPoolMeters(String name, MemoryPool pool, MeterRegistry meters) {
     Tags tags = Tags.of("pool", name);
     meters.gauge("tiller.client.memory.bytes", tags, pool, MemoryPool::getChargedBytes);
     meters.more().counter("tiller.client.memory.refusals", tags, pool, MemoryPool::getRefusalCount);
-    return pool;
   }
 }

@@ -30,7 +30,8 @@ public final class Relays {
   private final IntFunction<@Nullable String> addressFinder;
   private final int connectTimeoutMs;
   private final Counter startedRelays;
-  private final Semaphore permits = new Semaphore(MAX_RELAY_COUNT);
+  private final Semaphore clientPermits = new Semaphore(MAX_RELAY_COUNT);
+  private final Semaphore brokerPermits = new Semaphore(MAX_RELAY_COUNT);
   private final MemoryPool brokerBuffers = new MemoryPool(BROKER_BUFFER_BYTES);
 
   /** {@code addressFinder} maps the ID of a broker of this cluster to its address. */
@@ -52,13 +53,17 @@ public final class Relays {
       caller.closeWithFailure(
           FailureCode.UNAVAILABLE,
           "relay_target_id " + hello.getRelayTargetId() + " is not a known broker");
-    } else if (!permits.tryAcquire()) {
+    } else if (!getPermits(caller).tryAcquire()) {
       caller.closeWithFailure(
           FailureCode.UNAVAILABLE, "the broker already relays " + MAX_RELAY_COUNT + " connections");
     } else {
       startedRelays.increment();
       caller.attachReceiver(new Relay(caller, address, hello), maxFrameBytes);
     }
+  }
+
+  private Semaphore getPermits(AcceptedConnection caller) {
+    return caller.isFromClient() ? clientPermits : brokerPermits;
   }
 
   /** One relayed connection. Owned by the loop of the caller's connection. */
@@ -98,7 +103,7 @@ public final class Relays {
     public void onClosed() {
       connectTimer.cancel();
       target.close();
-      permits.release();
+      getPermits(caller).release();
     }
 
     private final class TargetHandler implements ConnectionHandler {

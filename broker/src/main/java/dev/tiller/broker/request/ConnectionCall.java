@@ -6,6 +6,7 @@ import dev.tiller.protocol.packed.SubscriptionStatus;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
+import dev.tiller.transport.MemoryPool;
 import dev.tiller.transport.buffer.SharedBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,11 @@ final class ConnectionCall implements Call {
 
   /** The memory that {@link ReadAdmission} has reserved for the response. */
   private int responseBytes;
+
+  private @Nullable ReadAdmission admission;
+
+  /** Has replaced that reservation, if the call has waited. */
+  private MemoryPool.@Nullable Account waitMemory;
 
   /** The budget in which the request's size is reserved until it is released or answered. */
   private @Nullable ByteBudget budget;
@@ -68,6 +74,21 @@ final class ConnectionCall implements Call {
   public void releaseRequest() {
     releaseMemory();
     body = null;
+  }
+
+  @Override
+  public boolean tryReserveWait() {
+    if (admission == null || ended) {
+      return true;
+    }
+    MemoryPool.Account account = connection.getWaitingReadPool().openExactAccount();
+    if (!account.tryReserve(responseBytes)) {
+      return false;
+    }
+    waitMemory = account;
+    admission.releaseResponseLater(responseBytes);
+    admission = null;
+    return true;
   }
 
   @Override
@@ -136,7 +157,8 @@ final class ConnectionCall implements Call {
     return arrivalNanos;
   }
 
-  void setResponseBytes(int responseBytes) {
+  void setResponseBytes(ReadAdmission admission, int responseBytes) {
+    this.admission = admission;
     this.responseBytes = responseBytes;
   }
 
@@ -161,8 +183,10 @@ final class ConnectionCall implements Call {
     // One small response releases all the commits of a large transfer.
     connection.sendResponse(requestId, response, response.hasTransfer() ? bodyBytes : 0);
     frame.releaseBytes(callBytes);
-    if (responseBytes > 0) {
-      connection.getReads().releaseResponse(responseBytes);
+    if (admission != null) {
+      admission.releaseResponse(responseBytes);
+    } else if (waitMemory != null) {
+      waitMemory.releaseAll();
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.tiller.broker.request;
 
 import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request;
@@ -8,11 +9,16 @@ import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.MemoryPool;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
  * Delays one connection's requests whose response can be much larger than they are, until there is
- * memory for the largest response and the caller is reading. Owned by the connection's loop.
+ * memory for the largest response and the caller is reading. The queues that they read take turns,
+ * since the connection of a gateway serves many callers. Owned by the connection's loop.
  */
 final class ReadAdmission {
   private static final long MAX_WAIT_NANOS = 1_000_000_000;
@@ -33,7 +39,11 @@ final class ReadAdmission {
   private final MemoryPool pool;
   private final MemoryPool.Account account;
   private final Consumer<ConnectionCall> dispatcher;
-  private final ArrayDeque<ConnectionCall> waitingCalls = new ArrayDeque<>(0);
+
+  /** In the order of their turns. No value is empty. */
+  private final Map<Integer, ArrayDeque<ConnectionCall>> waitingCallsByQueue =
+      new LinkedHashMap<>();
+
   private boolean retryScheduled;
   private boolean admitting;
 
@@ -80,10 +90,21 @@ final class ReadAdmission {
   }
 
   void addCall(ConnectionCall call) {
-    waitingCalls.add(call);
-    if (waitingCalls.size() == 1) {
+    boolean isFirst = waitingCallsByQueue.isEmpty();
+    waitingCallsByQueue
+        .computeIfAbsent(getQueueId(call.getRequest()), unused -> new ArrayDeque<>(1))
+        .add(call);
+    if (isFirst) {
       admitCalls();
     }
+  }
+
+  /**
+   * For a service in the middle of a call, which must not be given the next call inline. Callable
+   * on any loop.
+   */
+  void releaseResponseLater(int responseBytes) {
+    loop.execute(() -> releaseResponse(responseBytes));
   }
 
   void releaseResponse(int responseBytes) {
@@ -100,39 +121,73 @@ final class ReadAdmission {
       return;
     }
     admitting = true;
-    while (!waitingCalls.isEmpty() && tryEndWait(waitingCalls.getFirst())) {
-      waitingCalls.remove();
+    boolean admitted = true;
+    while (admitted && !waitingCallsByQueue.isEmpty()) {
+      admitted = tryAdmitCall(waitingCallsByQueue.keySet().iterator().next());
     }
     admitting = false;
-    if (!waitingCalls.isEmpty() && !retryScheduled) {
+    if (!waitingCallsByQueue.isEmpty() && !retryScheduled) {
       retryScheduled = true;
-      loop.schedule(
-          RETRY_DELAY_MS,
-          () -> {
-            retryScheduled = false;
-            admitCalls();
-          });
+      loop.schedule(RETRY_DELAY_MS, this::retryCalls);
     }
   }
 
-  /** Dispatches or refuses {@code call}, or returns false if it must go on waiting. */
-  private boolean tryEndWait(ConnectionCall call) {
+  /** Tries every queue, because a small read may fit when a page before it does not. */
+  private void retryCalls() {
+    retryScheduled = false;
+    admitting = true;
+    for (int queueId : List.copyOf(waitingCallsByQueue.keySet())) {
+      tryAdmitCall(queueId);
+      refuseOverdueCalls(queueId);
+    }
+    admitting = false;
+    admitCalls();
+  }
+
+  /** Returns 0 for a request that reads no single queue. */
+  private static int getQueueId(Request request) {
+    return RouteKeys.getQueueId(
+        request.hasReadState()
+            ? request.getReadState().getRouteKey()
+            : request.getShardAdmin().getCursor().getRouteKey());
+  }
+
+  /** Dispatches the oldest call for a queue, whose next turn is then the last, or returns false. */
+  private boolean tryAdmitCall(int queueId) {
+    ArrayDeque<ConnectionCall> calls = Objects.requireNonNull(waitingCallsByQueue.get(queueId));
+    ConnectionCall call = calls.getFirst();
     int responseBytes = getResponseBytes(call.getRequest());
     // Half the pool is for connections with one read, which many smaller reads would starve.
     boolean hasTurn = account.getUsedBytes() == 0 || !pool.isHalfFull();
-    if (hasTurn && !call.isBackPressured() && account.tryReserve(responseBytes)) {
-      call.setResponseBytes(responseBytes);
-      dispatcher.accept(call);
-      return true;
-    }
-    if (loop.getMonotonicNanos() - call.getArrivalNanos() < MAX_WAIT_NANOS) {
+    if (!hasTurn || call.isBackPressured() || !account.tryReserve(responseBytes)) {
       return false;
     }
-    call.fail(
-        FailureCode.OVERLOADED,
-        call.isBackPressured()
-            ? "the connection has too many unread responses"
-            : "the broker's memory for reads is full");
+    calls.remove();
+    waitingCallsByQueue.remove(queueId);
+    if (!calls.isEmpty()) {
+      waitingCallsByQueue.put(queueId, calls);
+    }
+    call.setResponseBytes(this, responseBytes);
+    dispatcher.accept(call);
     return true;
+  }
+
+  private void refuseOverdueCalls(int queueId) {
+    ArrayDeque<ConnectionCall> calls = waitingCallsByQueue.get(queueId);
+    if (calls == null) {
+      return;
+    }
+    while (!calls.isEmpty()
+        && loop.getMonotonicNanos() - calls.getFirst().getArrivalNanos() >= MAX_WAIT_NANOS) {
+      ConnectionCall call = calls.remove();
+      call.fail(
+          FailureCode.OVERLOADED,
+          call.isBackPressured()
+              ? "the connection has too many unread responses"
+              : "the broker's memory for reads is full");
+    }
+    if (calls.isEmpty()) {
+      waitingCallsByQueue.remove(queueId);
+    }
   }
 }

@@ -48,6 +48,7 @@ final class RequestConnection implements FrameReceiver {
   private final MemoryPool.Account oneWayMemory;
 
   private final ReadAdmission reads;
+  private final MemoryPool waitingReadPool;
   private long lastFrameNanos;
   private volatile boolean backPressured;
   private volatile boolean closed;
@@ -65,6 +66,7 @@ final class RequestConnection implements FrameReceiver {
     this.dispatcher = dispatcher;
     requestMemory = resources.requests().openAccount();
     oneWayMemory = resources.requests().openAccount();
+    waitingReadPool = resources.waitingReads();
     reads = new ReadAdmission(loop.getEventLoop(), resources.reads(), dispatcher::dispatchCall);
     batcher = new FrameBatcher(loop.getEventLoop(), dispatcher.getFrameSpacing(), this::writeFrame);
     dispatcher.getLoops().forEach(unused -> disconnectListeners.add(new LinkedHashSet<>()));
@@ -100,8 +102,9 @@ final class RequestConnection implements FrameReceiver {
     return loop;
   }
 
-  ReadAdmission getReads() {
-    return reads;
+  /** Callable on any loop. */
+  MemoryPool getWaitingReadPool() {
+    return waitingReadPool;
   }
 
   String getRemoteHost() {

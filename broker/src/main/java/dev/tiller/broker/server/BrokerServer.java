@@ -8,6 +8,7 @@ import dev.tiller.controller.agent.AvailabilityProbes;
 import dev.tiller.controller.agent.ControlAgent;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.storage.DataDirectory;
+import dev.tiller.transport.ClientHeap;
 import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.netty.NettyTransport;
 import dev.tiller.transport.netty.TlsContexts;
@@ -88,6 +89,10 @@ public final class BrokerServer implements AutoCloseable {
   /** See {@link ControlAgent#monitorLogOutput}. */
   public void monitorLogOutput(LongSupplier logDelayMs) {
     broker.getControlAgent().monitorLogOutput(logDelayMs);
+  }
+
+  public ClientHeap getClientHeap() {
+    return broker.getClientHeap();
   }
 
   /** Returns the empty string until the broker has a cluster. */

@@ -9,6 +9,7 @@ import dev.tiller.protocol.wire.ConnectionStatus;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.testsupport.InMemoryNetwork;
 import dev.tiller.testsupport.ManualEventLoop;
+import dev.tiller.transport.ClientHeap;
 import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
@@ -35,7 +36,10 @@ class RelaysTest {
   @BeforeEach
   void startListeners() {
     ClientResources resources =
-        ClientResources.create(ClientLimits.forResources(0, 65_536), new SimpleMeterRegistry());
+        ClientResources.create(
+            ClientLimits.forResources(0, 65_536),
+            ClientHeap.createUnlimited(),
+            new SimpleMeterRegistry());
     Relays relays =
         new Relays(
             network,
@@ -47,7 +51,13 @@ class RelaysTest {
         List.of(loop),
         connection ->
             new AcceptedConnection(
-                connection, resources, (caller, hello) -> relays.startRelay(caller, hello, 1000)));
+                connection,
+                resources,
+                (caller, hello) -> {
+                  if (hello.getFromBroker() || caller.admitClient(true)) {
+                    relays.startRelay(caller, hello, 1000);
+                  }
+                }));
     network.listen(
         "target",
         List.of(loop),
@@ -102,9 +112,22 @@ class RelaysTest {
     assertThat(connectCaller(TARGET_ID).closed).isFalse();
   }
 
+  @Test
+  void clientsCannotTakeTheRelaysOfBrokers() {
+    for (int count = 0; count < Relays.MAX_RELAY_COUNT; count++) {
+      connectCaller(TARGET_ID);
+    }
+
+    assertThat(connectCaller(TARGET_ID, HELLO.toBuilder().setFromBroker(true)).closed).isFalse();
+  }
+
   private Endpoint connectCaller(int targetId) {
+    return connectCaller(targetId, HELLO.toBuilder());
+  }
+
+  private Endpoint connectCaller(int targetId, Hello.Builder hello) {
     Endpoint caller = new Endpoint(handler -> network.connect(loop, "relay", handler));
-    caller.connection.send(HELLO.toBuilder().setRelayTargetId(targetId).build());
+    caller.connection.send(hello.setRelayTargetId(targetId).build());
     loop.runUntilIdle();
     return caller;
   }

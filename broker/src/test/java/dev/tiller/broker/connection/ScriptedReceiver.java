@@ -3,6 +3,7 @@ package dev.tiller.broker.connection;
 import dev.tiller.shard.Call;
 import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
+import dev.tiller.transport.ClientHeap;
 import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.buffer.SharedBuffer;
@@ -13,7 +14,10 @@ import java.util.function.Consumer;
 record ScriptedReceiver(Connection connection, Consumer<Call> callHandler)
     implements FrameReceiver {
   static ClientResources createResources() {
-    return ClientResources.create(ClientLimits.forResources(0, 65_536), new SimpleMeterRegistry());
+    return ClientResources.create(
+        ClientLimits.forResources(0, 65_536),
+        ClientHeap.createUnlimited(),
+        new SimpleMeterRegistry());
   }
 
   static AcceptedConnection acceptConnection(

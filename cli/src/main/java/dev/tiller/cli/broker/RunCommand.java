@@ -142,7 +142,8 @@ final class RunCommand implements Callable<Integer> {
                 registry::scrape,
                 server.getProbes()::checkCanServe,
                 server.getProbes()::checkSafeToStop),
-            server::checkToken);
+            server::checkToken,
+            server.getClientHeap());
     Runnable shutDown =
         () -> {
           log.info("Handing over leadership and stopping");

@@ -1,14 +1,17 @@
 package dev.tiller.cli.flood;
 
+import dev.tiller.verifier.cluster.LocalBroker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
+import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -27,15 +30,24 @@ final class Flood implements AutoCloseable {
       return new Payload(
           type, port, hello, ByteBuffer.allocateDirect(request.length).put(request).flip());
     }
+
+    Payload withTarget(LocalBroker broker) {
+      int targetPort =
+          hello.length == 0 ? URI.create(broker.getHttpUrl()).getPort() : broker.getPort();
+      return new Payload(type, targetPort, hello, request);
+    }
   }
 
   enum Behavior {
     NEVER_READS,
     READS_SLOWLY,
-    STALLS_UPLOAD
+    STALLS_UPLOAD,
+    /** Closes the connection shortly after each request, whether or not it was answered. */
+    DISCONNECTS
   }
 
   private static final int ROUND_MS = 20;
+  private static final int ROUNDS_BEFORE_DISCONNECT = 3;
   private static final int READ_BYTES_PER_ROUND = 32 << 10;
   private static final int WRITE_BYTES_PER_ROUND = 1 << 20;
 
@@ -45,9 +57,9 @@ final class Flood implements AutoCloseable {
   private volatile boolean closed;
 
   /** Opens {@code copyCount} connections per payload and behavior. */
-  Flood(List<Payload> payloads, int copyCount) {
+  Flood(List<Payload> payloads, Set<Behavior> behaviors, int copyCount) {
     for (int copy = 0; copy < copyCount; copy++) {
-      for (Behavior behavior : Behavior.values()) {
+      for (Behavior behavior : behaviors) {
         payloads.forEach(payload -> callers.add(new Caller(payload, behavior)));
       }
     }
@@ -81,6 +93,7 @@ final class Flood implements AutoCloseable {
     private final ByteBuffer request;
     private @Nullable SocketChannel channel;
     private boolean established;
+    private int waitedRoundCount;
 
     Caller(Payload payload, Behavior behavior) {
       this.payload = payload;
@@ -114,8 +127,16 @@ final class Flood implements AutoCloseable {
         int end = request.capacity() - (behavior == Behavior.STALLS_UPLOAD ? 1 : 0);
         channel.write(request.limit(Math.min(end, request.position() + WRITE_BYTES_PER_ROUND)));
         if (request.position() == request.capacity()) {
-          request.clear();
+          finishRequest();
         }
+      }
+    }
+
+    private void finishRequest() {
+      if (behavior != Behavior.DISCONNECTS) {
+        request.clear();
+      } else if (++waitedRoundCount % ROUNDS_BEFORE_DISCONNECT == 0) {
+        disconnect();
       }
     }
 

@@ -51,7 +51,7 @@ final class FloodData {
     QueueOptions options = QueueOptions.DEFAULT.withMaxAttempts(0);
     for (String queue :
         List.of(LARGE_BODIES, LARGE_STATES, LARGE_KEYS, MANY_HEADERS, SINK, LEASED)) {
-      client.getAdminClient().createQueue(queue, options).join();
+      client.getAdminClient().putQueue(queue, options).join();
     }
     IntFunction<Message> stateMessages =
         index -> Message.of(LARGE_STATES, "k" + index % STATE_COUNT, new byte[1]);
@@ -75,8 +75,12 @@ final class FloodData {
 
   /** Returns a lease that outlasts the flood. */
   String createLease() {
-    producer.send(LEASED, formatLargestKey(leaseCount++), new byte[1]).join();
-    return receiveMessage(LEASED).lease();
+    return createLease(LEASED, formatLargestKey(leaseCount++));
+  }
+
+  String createLease(String queue, String key) {
+    producer.send(queue, key, new byte[1]).join();
+    return receiveMessage(queue).lease();
   }
 
   private Delivery receiveMessage(String queue) {

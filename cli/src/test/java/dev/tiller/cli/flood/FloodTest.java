@@ -1,22 +1,13 @@
 package dev.tiller.cli.flood;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tiller.cli.SharedCluster;
 import dev.tiller.cli.http.HttpCaller;
-import dev.tiller.client.Delivery;
-import dev.tiller.client.LowLevelClient;
-import dev.tiller.client.Producer;
-import dev.tiller.client.ReceiveOptions;
-import dev.tiller.client.StateChange;
 import dev.tiller.client.TillerClient;
-import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.protocol.ProtocolVersion;
-import dev.tiller.protocol.packed.RequestType;
-import dev.tiller.protocol.wire.Request;
 import dev.tiller.verifier.cluster.Leaders;
 import dev.tiller.verifier.cluster.LocalBroker;
 import dev.tiller.verifier.cluster.LocalCluster;
@@ -50,7 +41,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 class FloodTest {
   private static final Duration FLOOD_DURATION =
       Duration.ofSeconds(Long.getLong("flood.seconds", 5));
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration TIMEOUT = SmallClient.TIMEOUT;
   private static final int DESCRIPTOR_LIMIT = 2048;
   private static final String SMALL_QUEUE = "small";
 
@@ -59,7 +50,7 @@ class FloodTest {
   private TillerClient client;
   private List<Flood.Payload> framePayloads;
   private List<Flood.Payload> httpPayloads;
-  private int smallMessageCount;
+  private SmallClient smallClient;
 
   @BeforeAll
   void startCluster() throws IOException {
@@ -76,8 +67,8 @@ class FloodTest {
             .start();
     leader = cluster.getBroker(0);
     client = cluster.createClientBuilder().requestTimeout(TIMEOUT).build();
-    QueueOptions options = QueueOptions.DEFAULT.withLeaseDuration(TIMEOUT);
-    client.getAdminClient().createQueue(SMALL_QUEUE, options).join();
+    client.getAdminClient().createQueue(SMALL_QUEUE, SmallClient.QUEUE_OPTIONS).join();
+    smallClient = new SmallClient(cluster, leader, SMALL_QUEUE);
     Leaders.moveAllLeaders(client, leader);
     FloodData data = new FloodData(client);
     framePayloads = FramePayloads.createPayloads(client, data, leader, cluster.getBroker(1));
@@ -86,9 +77,7 @@ class FloodTest {
 
   @AfterEach
   void verifyThatNoBrokerExited() {
-    for (LocalBroker broker : cluster.getBrokers()) {
-      assertThat(broker.isAlive()).as(broker::readLogTail).isTrue();
-    }
+    smallClient.verifyThatNoBrokerExited();
   }
 
   @AfterAll
@@ -100,27 +89,8 @@ class FloodTest {
   @Test
   @Order(1)
   void coversEveryRequestType() {
-    List<String> routes = new ArrayList<>();
-    JsonNode paths = HttpCaller.forBroker(leader).get("/openapi.json").expectSuccess().get("paths");
-    for (Map.Entry<String, JsonNode> path : paths.properties()) {
-      path.getValue()
-          .propertyStream()
-          .map(Map.Entry::getKey)
-          .filter(name -> !name.equals("parameters"))
-          .forEach(method -> routes.add(method + " " + path.getKey()));
-    }
-
-    assertThat(httpPayloads)
-        .map(Flood.Payload::type)
-        .usingElementComparator(String.CASE_INSENSITIVE_ORDER)
-        .containsAll(routes);
-    assertThat(framePayloads)
-        .map(Flood.Payload::type)
-        .containsAll(FramePayloads.listTypes(Request.getDescriptor()).toList())
-        .containsAll(
-            EnumSet.complementOf(EnumSet.of(RequestType.PROTOBUF)).stream()
-                .map(RequestType::name)
-                .toList());
+    RequestTypes.assertAllCovered(
+        Stream.concat(framePayloads.stream(), httpPayloads.stream()).toList(), leader);
   }
 
   /** It precedes the floods, after which these messages have failed and travel alone. */
@@ -193,7 +163,7 @@ class FloodTest {
       }
 
       cluster.awaitReady(cluster.addBroker());
-      serveSmallClient(Duration.ZERO);
+      smallClient.processMessages(Duration.ZERO);
     } finally {
       for (Socket socket : sockets) {
         socket.close();
@@ -205,8 +175,10 @@ class FloodTest {
   private void runFlood(String name, List<Flood.Payload> payloads, int copyCount)
       throws InterruptedException {
     Leaders.moveAllLeaders(client, leader);
-    try (Flood flood = new Flood(payloads, copyCount)) {
-      String summary = serveSmallClient(FLOOD_DURATION);
+    try (Flood flood =
+        new Flood(
+            payloads, EnumSet.complementOf(EnumSet.of(Flood.Behavior.DISCONNECTS)), copyCount)) {
+      String summary = smallClient.processMessages(FLOOD_DURATION);
       if (System.getProperty("flood.seconds") != null) {
         System.out.println(name + ": " + summary);
       }
@@ -224,46 +196,5 @@ class FloodTest {
         .join()
         .values()
         .get("tiller.client.memory.bytes");
-  }
-
-  /**
-   * Sends, receives, commits and reads over new connections, the last time after {@code duration}.
-   */
-  private String serveSmallClient(Duration duration) {
-    long endNanos = System.nanoTime() + duration.toNanos();
-    HttpCaller http = HttpCaller.forBroker(leader);
-    List<Long> roundsMs = new ArrayList<>();
-    try (TillerClient smallClient = cluster.createClientBuilder().requestTimeout(TIMEOUT).build()) {
-      Producer producer = smallClient.openProducer();
-      long startNanos;
-      do {
-        startNanos = System.nanoTime();
-        processMessage(producer, smallClient.getLowLevelClient(), http);
-        roundsMs.add((System.nanoTime() - startNanos) / 1_000_000);
-      } while (startNanos < endNanos);
-    }
-    roundsMs.sort(null);
-    return "%d rounds, median %d ms, slowest %d ms"
-        .formatted(
-            roundsMs.size(), roundsMs.get(roundsMs.size() / 2), roundsMs.get(roundsMs.size() - 1));
-  }
-
-  private void processMessage(Producer producer, LowLevelClient operations, HttpCaller http) {
-    String text = "message " + smallMessageCount++;
-    producer.send(SMALL_QUEUE, "key", text.getBytes(UTF_8)).join();
-    Delivery delivery =
-        operations.receive(SMALL_QUEUE, ReceiveOptions.DEFAULT.withWaitTime(TIMEOUT)).join().get(0);
-    operations.commit(delivery.lease(), StateChange.set(delivery.body()), List.of()).join();
-    JsonNode reply =
-        await()
-            .atMost(TIMEOUT)
-            .pollDelay(Duration.ZERO)
-            .failFast(this::verifyThatNoBrokerExited)
-            .ignoreExceptions()
-            .until(
-                () -> http.get("/v1/queues/" + SMALL_QUEUE + "/keys/key/state"),
-                response -> response.status() == 200)
-            .expectSuccess();
-    assertThat(reply.get("state").asText()).isEqualTo(text);
   }
 }

@@ -33,6 +33,7 @@ import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.SessionId;
+import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.testsupport.PackedForms;
 import dev.tiller.verifier.cluster.Leaders;
@@ -88,6 +89,14 @@ final class FramePayloads {
     builder.addSubscriptions();
     builder.addReads(relay);
     builder.addExpandingFrames();
+    return builder.payloads;
+  }
+
+  /** Returns requests for the key, the queues and the producer of {@link BlockedWrites}. */
+  static List<Flood.Payload> createWaitingPayloads(TillerClient client, LocalBroker leader) {
+    FramePayloads builder = new FramePayloads(client, leader);
+    BlockedWrites.QUEUES.forEach(builder::addWaitingQueueRequests);
+    builder.addWaitingProducerRequests();
     return builder.payloads;
   }
 
@@ -238,15 +247,42 @@ final class FramePayloads {
     request.getControllerBuilder().getListQueuesBuilder().setPageSize(10_000);
     addFrame(request, REQUESTS_PER_FRAME);
 
-    ByteString key = ByteString.copyFromUtf8("k0");
-    long routeKey =
-        RouteKeys.ofKey(RouteKeys.getQueueId(getQueueStart(FloodData.LARGE_STATES)), key);
-    request =
-        createRequest(routeKey)
-            .setReadState(ReadState.newBuilder().setRouteKey(routeKey).setKey(key));
-    ByteString frame = addFrame(request, 1000);
+    ByteString frame = addFrame(createStateRead(FloodData.LARGE_STATES, "k0"), 1000);
     int leaderId = client.getAdminClient().getBrokerMetrics(leader.getAddress()).join().brokerId();
     addPayload("relay", relay, ProtocolVersion.createHello("").setRelayTargetId(leaderId), frame);
+  }
+
+  private void addWaitingQueueRequests(String queue) {
+    for (String type : listTypes(ShardAdminRequest.getDescriptor()).toList()) {
+      Request.Builder request = createRequest("shard_admin." + type, queue);
+      if (request.getShardAdmin().hasRedriveMessages()) {
+        int sinkId = RouteKeys.getQueueId(getQueueStart(FloodData.SINK));
+        request.getShardAdminBuilder().getRedriveMessagesBuilder().setTargetQueueId(sinkId);
+      }
+      addFrame(request, 1);
+    }
+    addFrame(createStateRead(queue, BlockedWrites.KEY), REQUESTS_PER_FRAME);
+  }
+
+  private void addWaitingProducerRequests() {
+    long routeKey = RouteKeys.ofProducerName(BlockedWrites.PRODUCER);
+    Request.Builder request = createRequest(routeKey);
+    request.getShardAdminBuilder().getCursorBuilder().setRouteKey(routeKey);
+    request.getShardAdminBuilder().getDescribeProducerBuilder().setName(BlockedWrites.PRODUCER);
+    addFrame(request, 1);
+    request
+        .getOpenSessionBuilder()
+        .getSessionBuilder()
+        .setRouteKey(routeKey)
+        .setName(BlockedWrites.PRODUCER);
+    addFrame(request, REQUESTS_PER_FRAME);
+  }
+
+  private Request.Builder createStateRead(String queue, String keyText) {
+    ByteString key = ByteString.copyFromUtf8(keyText);
+    long routeKey = RouteKeys.ofKey(RouteKeys.getQueueId(getQueueStart(queue)), key);
+    return createRequest(routeKey)
+        .setReadState(ReadState.newBuilder().setRouteKey(routeKey).setKey(key));
   }
 
   /** Adds frames that are almost only empty items, below and above the limit on decoded size. */

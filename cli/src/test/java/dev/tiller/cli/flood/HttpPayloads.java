@@ -3,6 +3,7 @@ package dev.tiller.cli.flood;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.protocol.Limits;
 import dev.tiller.verifier.cluster.LocalBroker;
 import java.net.URI;
@@ -70,6 +71,43 @@ final class HttpPayloads {
     builder.addWrites(client, data);
     builder.addReads();
     return builder.payloads;
+  }
+
+  /** Returns requests that wait for {@link BlockedWrites}, or for the sink's shard itself. */
+  static List<Flood.Payload> createWaitingPayloads(
+      TillerClient client, FloodData data, LocalBroker broker) {
+    HttpPayloads builder = new HttpPayloads(broker);
+    builder.parameters.put("id", BlockedWrites.PRODUCER);
+    builder.parameters.put("key", BlockedWrites.KEY);
+    builder.addSmallRoutes("{id}");
+    BlockedWrites.QUEUES.forEach(builder::addWaitingQueueRequests);
+
+    QueueOptions options = QueueOptions.DEFAULT.withDeadLetterQueue(FloodData.SINK);
+    client.getAdminClient().createQueue("failing", options).join();
+    builder.parameters.put("lease", data.createLease("failing", "key"));
+    builder.addRequest("POST /v1/leases/{lease}/nack", "{'action':'dead_letter'}");
+    builder.parameters.put("queue", "failing");
+    builder.addRequest("PUT /v1/queues/{queue}", "{'max_depth':10}");
+    client.getAdminClient().createQueue("deleted", QueueOptions.DEFAULT).join();
+    builder.parameters.put("queue", "deleted");
+    builder.addRequest("DELETE /v1/queues/{queue}", "");
+    return builder.payloads;
+  }
+
+  private void addSmallRoutes(String parameter) {
+    SMALL_ROUTES.stream()
+        .filter(route -> route.contains(parameter))
+        .forEach(route -> addRequest(route, ""));
+  }
+
+  private void addWaitingQueueRequests(String queue) {
+    parameters.put("queue", queue);
+    addSmallRoutes("{queue}");
+    for (String path : List.of("messages", "keys", "states", "keys/{key}/state")) {
+      addRequest("GET /v1/queues/{queue}/" + path, "");
+    }
+    addRequest("POST /v1/queues/{queue}/receive", "{'wait_ms':60000}");
+    addRequest("POST /v1/queues/{queue}/redrive", "{'target_queue':'" + FloodData.SINK + "'}");
   }
 
   private void addWrites(TillerClient client, FloodData data) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.gateway.BrokerProbes;
 import dev.tiller.gateway.Gateway;
 import dev.tiller.gateway.GatewayConfiguration;
+import dev.tiller.transport.ClientHeap;
 import dev.tiller.verifier.cluster.Ports;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpClient;
@@ -55,7 +56,8 @@ class KeyAlgorithmTest {
         new Gateway(
             new GatewayConfiguration("127.0.0.1:" + port, "127.0.0.1:" + (port + 1), files),
             new BrokerProbes(() -> "", () -> "", CompletableFuture::new, CompletableFuture::new),
-            token -> new CompletableFuture<>())) {
+            token -> new CompletableFuture<>(),
+            ClientHeap.createUnlimited())) {
       assertThat(
               client
                   .request(HttpMethod.GET, port, "127.0.0.1", "/healthz")

@@ -25,6 +25,8 @@ public final class DefaultClient extends ClosingResource implements TillerClient
   /** The mean time between routing refreshes, in connect timeouts: 30 s by default. */
   private static final int REFRESH_INTERVAL_FACTOR = 6;
 
+  private static final int FIXED_HEAP_BYTES = 16 << 10;
+
   private final SendBuffer sendBuffer;
   private final DefaultLowLevelClient lowLevelClient;
   private final AdminClient adminClient;
@@ -132,6 +134,18 @@ public final class DefaultClient extends ClosingResource implements TillerClient
   }
 
   /** Without it, an idle client would be cut off once every broker that it knows is replaced. */
+  /**
+   * Estimates the heap that the client keeps between operations, without connections and queue IDs.
+   */
+  public long estimateHeapBytes() {
+    return FIXED_HEAP_BYTES + context.getRouter().getTable().estimateHeapBytes();
+  }
+
+  /** Stops caching queue IDs, which only producers and workers reuse. */
+  public void disableQueueCache() {
+    context.getQueues().disableCache();
+  }
+
   private void refreshRouting() {
     if (!closing) {
       context.getRouter().refreshRouting();

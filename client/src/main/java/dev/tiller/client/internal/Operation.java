@@ -359,6 +359,11 @@ public final class Operation<T> implements Resource {
     }
 
     @Override
+    public boolean isAbandoned() {
+      return retention.isAbandoned();
+    }
+
+    @Override
     public boolean acceptsTicket() {
       return proxiedTicket == null && !ended && !future.isDone();
     }

@@ -33,6 +33,8 @@ public final class QueueDirectory {
   private final Map<String, Lookup> resolvedLookups = new HashMap<>();
   private final Map<String, Lookup> pendingLookups = new HashMap<>();
 
+  private volatile boolean cacheEnabled = true;
+
   /** The pending or finished resolution of one name. */
   public static final class Lookup {
     private final boolean verified;
@@ -153,6 +155,11 @@ public final class QueueDirectory {
             || failure.getCode() == ErrorCode.OVERLOADED);
   }
 
+  /** Keeps at most the latest ID from now on. Callable on any thread. */
+  void disableCache() {
+    cacheEnabled = false;
+  }
+
   /** Drops a cached ID, because its queue was or may have been deleted. */
   public void invalidateName(String name) {
     resolvedLookups.remove(name);
@@ -194,7 +201,7 @@ public final class QueueDirectory {
         invalidateName(name);
       }
     } else {
-      if (resolvedLookups.size() >= MAX_CACHED_QUEUES) {
+      if (!cacheEnabled || resolvedLookups.size() >= MAX_CACHED_QUEUES) {
         resolvedLookups.clear();
       }
       lookup.queueId = response.getQueue().getQueueId();

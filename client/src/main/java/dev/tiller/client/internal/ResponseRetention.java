@@ -49,6 +49,10 @@ public final class ResponseRetention {
     return budget != null && budget.isFull();
   }
 
+  boolean isAbandoned() {
+    return budget != null && budget.isAbandoned();
+  }
+
   /** Charges for objects that are not part of a response. */
   public void reserveObjects(long objectCount) {
     if (budget != null) {

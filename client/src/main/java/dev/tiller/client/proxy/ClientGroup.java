@@ -9,6 +9,7 @@ import dev.tiller.client.internal.DefaultClient;
 import dev.tiller.client.internal.ProxiedTickets;
 import dev.tiller.client.internal.ResponseRetention;
 import dev.tiller.client.internal.lowlevel.DefaultLowLevelClient;
+import dev.tiller.transport.ConnectionSlots;
 import dev.tiller.transport.LimitedNetwork;
 import dev.tiller.transport.Network;
 import dev.tiller.transport.netty.NettyTransport;
@@ -34,15 +35,15 @@ public final class ClientGroup implements AutoCloseable {
   private final SecureRandom seeds = new SecureRandom();
 
   /**
-   * Starts the thread of clients that first connect to {@code brokerAddress}, and have up to {@code
-   * maxConnectionCount} connections together.
+   * Starts the thread of clients that first connect to {@code brokerAddress}, and whose connections
+   * share {@code slots}.
    */
   public ClientGroup(
-      String threadName, String brokerAddress, TlsContexts tls, int maxConnectionCount) {
+      String threadName, String brokerAddress, TlsContexts tls, ConnectionSlots slots) {
     settings = ClientSettings.createDefault(List.of(brokerAddress));
     transport =
         new NettyTransport(threadName, 1, tls, error -> LOGGER.error("Client task failed", error));
-    network = new LimitedNetwork(transport, maxConnectionCount);
+    network = new LimitedNetwork(transport, slots);
   }
 
   /** Creates a client with connections of its own. Closing it leaves the thread running. */
@@ -55,7 +56,15 @@ public final class ClientGroup implements AutoCloseable {
             Runnable::run,
             transport::isLoopThread,
             () -> {});
-    return new DefaultClient(environment, settings.withToken(token));
+    DefaultClient client = new DefaultClient(environment, settings.withToken(token));
+    // Each client would otherwise keep the name of every queue that it has used.
+    client.disableQueueCache();
+    return client;
+  }
+
+  /** Estimates the heap that a client of a group keeps between operations, without connections. */
+  public static long estimateHeapBytes(TillerClient client) {
+    return ((DefaultClient) client).estimateHeapBytes();
   }
 
   /** Charges {@code budget} for the operations that {@code starter} starts on this thread. */

@@ -13,4 +13,9 @@ public interface ResponseBudget {
 
   /** Returns whether a list should end before its next page. */
   boolean isFull();
+
+  /** Returns whether the request only reads and its caller has left, so that it needs no retry. */
+  default boolean isAbandoned() {
+    return false;
+  }
 }

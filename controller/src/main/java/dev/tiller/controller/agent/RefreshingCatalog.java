@@ -61,4 +61,9 @@ record RefreshingCatalog(Catalog cache, MetadataSynchronizer synchronizer) imple
   public long getDeletionCount() {
     return cache.getDeletionCount();
   }
+
+  @Override
+  public long getHeapBytes() {
+    return cache.getHeapBytes();
+  }
 }

@@ -64,7 +64,7 @@ public final class ClusterMetadata implements Catalog {
   private volatile ClusterRecord cluster = ClusterRecord.getDefaultInstance();
   private volatile long version;
   private volatile long minFencingToken;
-  private long heapBytes;
+  private final AtomicLong heapBytes = new AtomicLong();
 
   /** Creates a copy from all records of another, in order of version. */
   public static ClusterMetadata fromRecords(List<MetadataRecord> records) {
@@ -128,8 +128,9 @@ public final class ClusterMetadata implements Catalog {
   }
 
   /** Returns the sum of {@link #estimateHeapBytes} over all records. */
+  @Override
   public long getHeapBytes() {
-    return heapBytes;
+    return heapBytes.get();
   }
 
   /**
@@ -310,9 +311,9 @@ public final class ClusterMetadata implements Catalog {
     MetadataRecord previous = recordsByKey.put(RecordKeys.getKey(record), record);
     if (previous != null) {
       recordsByVersion.remove(previous.getVersion());
-      heapBytes -= estimateHeapBytes(previous);
+      heapBytes.addAndGet(-estimateHeapBytes(previous));
     }
-    heapBytes += estimateHeapBytes(record);
+    heapBytes.addAndGet(estimateHeapBytes(record));
     recordsByVersion.put(record.getVersion(), record);
     if (!record.getDeleted()) {
       addToIndexes(record);
@@ -326,7 +327,7 @@ public final class ClusterMetadata implements Catalog {
 
   private void removeRecord(MetadataRecord record) {
     if (recordsByKey.remove(RecordKeys.getKey(record), record)) {
-      heapBytes -= estimateHeapBytes(record);
+      heapBytes.addAndGet(-estimateHeapBytes(record));
     }
     recordsByVersion.remove(record.getVersion());
     removeFromIndexes(record);

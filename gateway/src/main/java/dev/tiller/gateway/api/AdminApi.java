@@ -65,6 +65,7 @@ public final class AdminApi {
 
   private static CompletableFuture<Object> formatPage(
       ApiRequest request, QueuePage page, boolean includeCounts) {
+    OperationMemory.reserveOperations(request, includeCounts ? page.queues().size() : 0);
     List<CompletableFuture<Optional<ObjectNode>>> queues =
         page.queues().stream().map(queue -> formatQueue(request, queue, includeCounts)).toList();
     return CompletableFuture.allOf(queues.toArray(CompletableFuture[]::new))

@@ -6,6 +6,7 @@ import static io.vertx.core.http.HttpMethod.POST;
 import dev.tiller.client.CommitReceipt;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.LowLevelClient;
+import dev.tiller.client.Message;
 import dev.tiller.client.SendReceipt;
 import dev.tiller.client.proxy.ClientGroup;
 import dev.tiller.gateway.http.ApiRequest;
@@ -17,9 +18,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** The routes of producers and workers. */
 public final class MessageApi {
+
   private MessageApi() {}
 
   public static void addRoutes(ApiRouter api) {
@@ -36,6 +39,7 @@ public final class MessageApi {
 
   private static CompletableFuture<?> sendMessages(ApiRequest request) throws IOException {
     RequestBodies.Send send = request.parseBody(RequestBodies::parseSend);
+    OperationMemory.reserveLookups(request, send.messages().stream());
     return getOperations(request)
         .send(request.getPathParameter("id"), send.epoch(), send.firstSequence(), send.messages())
         .thenApply(
@@ -74,8 +78,18 @@ public final class MessageApi {
 
   /** Starts independent commits together, so that they share one round trip and one flush. */
   private static CompletableFuture<?> commitLeases(ApiRequest request) throws IOException {
+    List<RequestBodies.BatchElement> elements = request.parseBody(RequestBodies::parseCommits);
+    Stream<Message> outputs =
+        elements.stream()
+            .flatMap(
+                element ->
+                    element instanceof RequestBodies.Commit commit
+                        ? commit.outputs().stream()
+                        : Stream.empty());
+    OperationMemory.reserveOperations(request, elements.size());
+    OperationMemory.reserveLookups(request, outputs);
     List<CompletableFuture<Object>> results = new ArrayList<>();
-    for (RequestBodies.BatchElement element : request.parseBody(RequestBodies::parseCommits)) {
+    for (RequestBodies.BatchElement element : elements) {
       CompletableFuture<CommitReceipt> result =
           element instanceof RequestBodies.RefusedCommit refused
               ? CompletableFuture.failedFuture(refused.refusal())
@@ -106,8 +120,10 @@ public final class MessageApi {
 
   /** Starts all renewals at once, so that one on an unavailable shard delays no other. */
   private static CompletableFuture<?> renewLeases(ApiRequest request) throws IOException {
+    List<RequestBodies.Renewal> renewals = request.parseBody(RequestBodies::parseRenewals);
+    OperationMemory.reserveOperations(request, renewals.size());
     List<CompletableFuture<Object>> results = new ArrayList<>();
-    for (RequestBodies.Renewal renewal : request.parseBody(RequestBodies::parseRenewals)) {
+    for (RequestBodies.Renewal renewal : renewals) {
       results.add(
           getOperations(request)
               .renew(renewal.lease(), renewal.leaseDuration())

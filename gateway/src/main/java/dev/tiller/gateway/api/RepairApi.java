@@ -81,16 +81,17 @@ public final class RepairApi {
                 true,
                 request.findQueryParameter("after"),
                 RETRY_PAGE_SIZE))
-        .thenCompose(page -> retryPage(admin, page));
+        .thenCompose(page -> retryPage(request, page));
   }
 
-  private static CompletableFuture<ObjectNode> retryPage(MessageAdmin admin, Page<KeyInfo> page) {
+  private static CompletableFuture<ObjectNode> retryPage(ApiRequest request, Page<KeyInfo> page) {
     List<String> headReferences =
         page.items().stream()
             .filter(key -> key.status() == KeyInfo.Status.PARKED)
             .map(KeyInfo::headReference)
             .toList();
-    return BulkResult.applyAction(headReferences, admin::retryHead)
+    OperationMemory.reserveOperations(request, headReferences.size());
+    return BulkResult.applyAction(headReferences, request.getMessageAdmin()::retryHead)
         .thenApply(
             result -> {
               ObjectNode reply = JsonOutput.createObject().put("key_count", result.appliedCount());

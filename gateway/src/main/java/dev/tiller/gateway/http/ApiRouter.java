@@ -71,11 +71,14 @@ public final class ApiRouter {
   private void serveRequest(RoutingContext context, Operation operation, String token) {
     LimitedConnection connection = LimitedConnection.of(context.request().connection());
     RequestMemory memory = new RequestMemory(pool);
+    if (context.request().method().equals(HttpMethod.GET)) {
+      context.addEndHandler(unused -> memory.markAbandoned());
+    }
     new BodyCollector(context, connection, pool, memory)
         .collectBody(
             body -> {
               connection.markBusy();
-              ClientCache.Entry entry = clients.acquireClient(token);
+              ClientCache.Entry entry = clients.acquireClient(token, memory.getUsedBytes());
               CompletableFuture<?> result =
                   ClientGroup.startWithBudget(
                       memory,

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class LimitedTransport implements Transport {
   private final ConnectionSlots slots;
 
-  public LimitedTransport(int maxConnectionCount) {
-    slots = new ConnectionSlots(maxConnectionCount);
+  public LimitedTransport(ConnectionSlots slots) {
+    this.slots = slots;
   }
 
   @Override

@@ -17,9 +17,14 @@ final class RequestMemory implements ResponseBudget {
   private final MemoryPool.Account account;
   private boolean full;
   private boolean released;
+  private volatile boolean abandoned;
 
   RequestMemory(MemoryPool pool) {
     account = pool.openAccount();
+  }
+
+  synchronized long getUsedBytes() {
+    return account.getUsedBytes();
   }
 
   /** Adds {@code byteCount}, or throws the request's refusal. */
@@ -46,6 +51,15 @@ final class RequestMemory implements ResponseBudget {
   @Override
   public synchronized boolean isFull() {
     return full;
+  }
+
+  @Override
+  public boolean isAbandoned() {
+    return abandoned;
+  }
+
+  void markAbandoned() {
+    abandoned = true;
   }
 
   /** Releases everything. An operation that outlives the request can reserve no more. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tiller.transport.ConnectionSlots;
 import dev.tiller.transport.MemoryPool;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -31,7 +32,8 @@ class PipelinedRequestTest {
   private final MemoryPool pool = new MemoryPool(POOL_BYTES);
   private final Promise<Void> responsesAllowed = Promise.promise();
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
-  private final Vertx vertx = Vertx.builder().withTransport(new LimitedTransport(1)).build();
+  private final Vertx vertx =
+      Vertx.builder().withTransport(new LimitedTransport(new ConnectionSlots(1))).build();
   private final CompletableFuture<LimitedConnection> accepted = new CompletableFuture<>();
   private Socket socket;
 

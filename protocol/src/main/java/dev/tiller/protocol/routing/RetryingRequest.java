@@ -33,6 +33,11 @@ public final class RetryingRequest implements ResponseHandler {
     default boolean acceptsTicket() {
       return true;
     }
+
+    /** Returns whether nobody needs the outcome any more, so that no failed attempt is repeated. */
+    default boolean isAbandoned() {
+      return false;
+    }
   }
 
   private final ConnectionPool pool;
@@ -98,6 +103,8 @@ public final class RetryingRequest implements ResponseHandler {
     outcomeUnknown |= lastFailure.getCode() == FailureCode.OUTCOME_UNKNOWN;
     if (pool.isClosed()) {
       abandonRequest("the client was closed");
+    } else if (callback.isAbandoned()) {
+      abandonRequest("the caller has disconnected");
     } else {
       pool.getLoop()
           .schedule(pool.getSettings().getRetryDelayMs(++failureCount), this::makeAttempt);

@@ -17,10 +17,18 @@ import org.jspecify.annotations.Nullable;
  * shard keeps its start key for ever and its end key only decreases. Owned by one loop.
  */
 public final class RoutingTable {
+  /** The objects and index entries of one shard or broker. */
+  private static final int ENTRY_BYTES = 200;
+
   private final Map<Integer, String> addresses = new HashMap<>();
   private final Map<Integer, ShardLocation> shardsById = new HashMap<>();
   private ShardLocation[] sortedShards = {};
   private long[] startKeys = {};
+
+  /** Estimates the table's heap. Another thread may call it, and then gets an earlier value. */
+  public long estimateHeapBytes() {
+    return (long) ENTRY_BYTES * (addresses.size() + shardsById.size());
+  }
 
   /** Returns the shard that holds {@code routeKey}, or null if it is not known. */
   public @Nullable ShardLocation findShard(long routeKey) {

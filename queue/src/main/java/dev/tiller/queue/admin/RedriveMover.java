@@ -151,7 +151,7 @@ public final class RedriveMover {
       outbox
           .getWaitingReplies()
           .runWhenFinishedOrOverdue(
-              holds.requestReleases(pendingHolds), this::refreshCatalogIfNeeded);
+              call.call, holds.requestReleases(pendingHolds), this::refreshCatalogIfNeeded);
     }
 
     /** A source that the catalog lacks may have been created a moment ago. */

@@ -32,7 +32,7 @@ final class SubscriptionMemory {
         SUBSCRIPTION_BYTES
             + (long) ATTACHMENT_BYTES * request.getQueueIdsCount()
             + (long) HELD_TOKEN_BYTES * request.getHeldTokensCount();
-    MemoryPool.Account account = accountsByQueue.getOrDefault(queueId, pool.openAccount());
+    MemoryPool.Account account = accountsByQueue.getOrDefault(queueId, pool.openExactAccount());
     if (!account.tryReserve(sizeBytes)) {
       return null;
     }

@@ -26,10 +26,12 @@ public final class QueueTable {
   private final Int2ObjectMap<QueueState> queues = QueueMaps.createMap();
   private final RowEncoder encoder = new RowEncoder();
   private final List<QueueState> dirtyQueues = new ArrayList<>();
+  private int reportedQueueCount;
 
   QueueTable(ShardRuntime runtime, Consumer<QueueState> loadListener) {
     this.runtime = runtime;
     this.loadListener = loadListener;
+    runtime.addStopAction(() -> reportQueueCount(0));
   }
 
   /** Returns a queue that overlaps the shard. It starts loading on first use. */
@@ -114,6 +116,7 @@ public final class QueueTable {
     queues
         .values()
         .removeIf(queue -> queue.hasNoKeys() && runtime.catalog.isDeleted(queue.queueId));
+    reportQueueCount(queues.size());
   }
 
   void writeDirtyRows() {
@@ -131,9 +134,15 @@ public final class QueueTable {
     QueueState queue =
         new QueueState(queueId, runtime.getQueueRange(queueId), runtime.loop::getWallClockMs);
     queues.put(queueId, queue);
+    reportQueueCount(queues.size());
     runtime.store.get(
         RowKey.of(Tables.QUEUE, queue.range.start()), value -> onRowRead(queue, value));
     return queue;
+  }
+
+  private void reportQueueCount(int queueCount) {
+    runtime.metrics.loadedQueueCount.addAndGet(queueCount - reportedQueueCount);
+    reportedQueueCount = queueCount;
   }
 
   private void onRowRead(QueueState queue, @Nullable ByteString value) {

@@ -15,6 +15,9 @@ import java.util.List;
 public final class WaitingReplies {
   private static final long TIMEOUT_MS = 5000;
 
+  /** Applies to a call that {@link Call#tryReserveWait} has refused. */
+  private static final long SHORT_TIMEOUT_MS = 20;
+
   private final ShardRuntime runtime;
   private final CoalescingTimer timer;
   private final ArrayDeque<Wait> waits = new ArrayDeque<>();
@@ -49,22 +52,21 @@ public final class WaitingReplies {
       return;
     }
     call.releaseRequest();
-    startWait(
+    startCallWait(
+        call,
         events,
         answer,
         () -> {
           cleanup.run();
           call.fail(
               timeoutCode,
-              "another shard has not stored the messages that the request waits for within "
-                  + TIMEOUT_MS
-                  + " ms");
+              "another shard has not stored the messages that the request waits for in time");
         });
   }
 
   /** Runs {@code action} once all {@code events} have occurred, or else after the timeout. */
-  public void runWhenFinishedOrOverdue(List<WaiterList> events, Runnable action) {
-    startWait(events, action, action);
+  public void runWhenFinishedOrOverdue(Call call, List<WaiterList> events, Runnable action) {
+    startCallWait(call, events, action, action);
   }
 
   /** Runs {@code action} at {@code event} of {@code group}, or after the timeout. */
@@ -78,7 +80,15 @@ public final class WaitingReplies {
         });
   }
 
-  private void startWait(List<WaiterList> events, Runnable onFinished, Runnable onTimeout) {
+  private void startCallWait(
+      Call call, List<WaiterList> events, Runnable onFinished, Runnable onTimeout) {
+    Wait wait = startWait(events, onFinished, onTimeout);
+    if (!wait.isEnded() && !call.tryReserveWait()) {
+      runtime.scheduleTask(SHORT_TIMEOUT_MS, wait::expireWait);
+    }
+  }
+
+  private Wait startWait(List<WaiterList> events, Runnable onFinished, Runnable onTimeout) {
     while (!waits.isEmpty() && waits.getFirst().isEnded()) {
       waits.remove();
     }
@@ -88,6 +98,7 @@ public final class WaitingReplies {
       timer.scheduleWithin(TIMEOUT_MS);
     }
     wait.run();
+    return wait;
   }
 
   private void expireWaits() {

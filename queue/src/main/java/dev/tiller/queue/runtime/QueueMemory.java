@@ -43,19 +43,25 @@ public record QueueMemory(
     return totalBytes * 10 / 100;
   }
 
-  private static long getSubscriptionBytes(long totalBytes) {
+  /** Returns the size of the pool for subscriptions. */
+  public static long getSubscriptionBytes(long totalBytes) {
     return Math.max(MIN_SUBSCRIPTION_BYTES, totalBytes / 8);
   }
 
   /** Divides {@code totalBytes} among the uses, and returns one instance for each loop. */
   public static List<QueueMemory> createForLoops(long totalBytes, int loopCount) {
+    return createForLoops(totalBytes, loopCount, new MemoryPool(getSubscriptionBytes(totalBytes)));
+  }
+
+  /** Does the same with a pool of {@link #getSubscriptionBytes} that the caller has created. */
+  public static List<QueueMemory> createForLoops(
+      long totalBytes, int loopCount, MemoryPool subscriptions) {
     MemoryBudget pinned = new MemoryBudget(totalBytes * 44 / 100);
     MemoryBudget outbox = new MemoryBudget(totalBytes * 11 / 100);
     MemoryBudget cachedKeys = new MemoryBudget(totalBytes * 14 / 100);
     MemoryBudget sends = new MemoryBudget(getSendBytes(totalBytes));
     MemoryBudget deliveries = new MemoryBudget(totalBytes * 10 / 100);
     MemoryBudget sessions = new MemoryBudget(totalBytes * 4 / 100);
-    MemoryPool subscriptions = new MemoryPool(getSubscriptionBytes(totalBytes));
     long cacheBytes = totalBytes * 17 / 100 / loopCount;
     long filterBytes = totalBytes / 100 / loopCount;
     return Stream.generate(() -> new StateCache(cacheBytes))

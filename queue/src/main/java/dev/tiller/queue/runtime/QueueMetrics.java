@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
@@ -38,6 +39,9 @@ public final class QueueMetrics {
   public final LongAdder activeLeases = new LongAdder();
   public final LongAdder currentParkedKeys = new LongAdder();
   public final LongAdder outboxRecords = new LongAdder();
+
+  /** The queues whose state the leaders have in memory. */
+  public final AtomicLong loadedQueueCount = new AtomicLong();
 
   /** Registers the meters. */
   public QueueMetrics(MeterRegistry registry) {

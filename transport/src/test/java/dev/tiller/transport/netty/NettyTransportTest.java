@@ -9,6 +9,7 @@ import com.google.protobuf.BytesValue;
 import dev.tiller.transport.Addresses;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
+import dev.tiller.transport.ConnectionSlots;
 import dev.tiller.transport.EventLoop;
 import dev.tiller.transport.LimitedNetwork;
 import dev.tiller.transport.Network;
@@ -190,7 +191,7 @@ class NettyTransportTest {
   @Test
   void limitedNetworkReplacesAnIdleConnectionButNotAnActiveOne() throws InterruptedException {
     transport.listen(address, transport.getLoops(), connection -> server);
-    Network network = new LimitedNetwork(transport, 1);
+    Network network = new LimitedNetwork(transport, new ConnectionSlots(1));
     EventLoop loop = transport.getLoops().get(0);
     RecordingHandler idle = new RecordingHandler();
     RecordingHandler refused = new RecordingHandler();

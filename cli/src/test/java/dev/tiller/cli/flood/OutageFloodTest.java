@@ -1,0 +1,238 @@
+package dev.tiller.cli.flood;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tiller.cli.SharedCluster;
+import dev.tiller.cli.http.HttpCaller;
+import dev.tiller.client.TillerClient;
+import dev.tiller.client.admin.AdminClient;
+import dev.tiller.client.admin.ClusterOptions;
+import dev.tiller.client.admin.ClusterStatus.Shard;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.verifier.cluster.ChildProcess;
+import dev.tiller.verifier.cluster.Leaders;
+import dev.tiller.verifier.cluster.LocalBroker;
+import dev.tiller.verifier.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/**
+ * While a shard is down, repeated and abandoned requests cannot end a broker with 1 GiB of heap or
+ * stop its other queues, and it keeps nothing of them.
+ */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Isolated("A flood saturates the CPUs")
+class OutageFloodTest {
+  /** Above the timeouts of a shard's waits and of the gateway. */
+  private static final Duration FLOOD_DURATION =
+      Duration.ofSeconds(Long.getLong("flood.seconds", 10));
+
+  private static final List<String> REQUEST_CLASSES =
+      List.of(
+          "dev.tiller.broker.request.ConnectionCall",
+          "dev.tiller.gateway.http.RequestMemory",
+          "dev.tiller.client.internal.StagedMessage");
+
+  private static final String SMALL_MAIN_QUEUE = "small-main";
+  private static final String SMALL_SINK_QUEUE = "small-sink";
+
+  private final List<Flood.Payload> payloads = new ArrayList<>();
+  private LocalCluster cluster;
+  private TillerClient client;
+  private AdminClient admin;
+  private BlockedWrites blockedWrites;
+
+  /** Has the only replicas of the sink and of a small client's queue. */
+  private LocalBroker sinkBroker;
+
+  /** Has those of everything else, including the controller. */
+  private LocalBroker mainBroker;
+
+  @BeforeAll
+  void startCluster() throws IOException {
+    cluster =
+        LocalCluster.builder(2)
+            .clusterOptions(ClusterOptions.DEFAULT.withReplicaCount(1))
+            .configureBrokers(
+                broker ->
+                    broker.addJvmFlags(SharedCluster.JVM_FLAGS).addJvmFlags(List.of("-Xmx1g")))
+            .start();
+    mainBroker = cluster.getBroker(0);
+    sinkBroker = cluster.getBroker(1);
+    Duration outageTimeout = FLOOD_DURATION.plus(SmallClient.TIMEOUT.multipliedBy(3));
+    client = cluster.createClientBuilder().requestTimeout(outageTimeout).build();
+    admin = client.getAdminClient();
+    admin.setBalancingEnabled(false).join();
+    for (String queue : List.of(SMALL_MAIN_QUEUE, SMALL_SINK_QUEUE, FloodData.SINK)) {
+      admin.createQueue(queue, SmallClient.QUEUE_OPTIONS).join();
+    }
+    moveShards(List.of(isolateQueue(FloodData.SINK), isolateQueue(SMALL_SINK_QUEUE)));
+    FloodData data = new FloodData(client);
+    blockedWrites = new BlockedWrites(client, data);
+    payloads.addAll(FramePayloads.createPayloads(client, data, mainBroker, sinkBroker));
+    payloads.addAll(FramePayloads.createWaitingPayloads(client, mainBroker));
+    payloads.addAll(HttpPayloads.createPayloads(client, data, mainBroker));
+    payloads.addAll(HttpPayloads.createWaitingPayloads(client, data, mainBroker));
+  }
+
+  @AfterEach
+  void resumeBrokers() {
+    cluster.getBrokers().forEach(broker -> broker.getProcess().resume());
+  }
+
+  @AfterAll
+  void stopCluster() {
+    client.closeAsync(Duration.ZERO).join();
+    cluster.close();
+  }
+
+  @Test
+  @Order(1)
+  void coversEveryRequestType() {
+    RequestTypes.assertAllCovered(payloads, mainBroker);
+  }
+
+  @Test
+  @Order(2)
+  void releasesRequestsThatWaitForAnotherShard() throws Exception {
+    sinkBroker.getProcess().pause();
+    CompletableFuture<?> commit = blockedWrites.startWrites();
+
+    runFlood(mainBroker, SMALL_MAIN_QUEUE);
+
+    assertThat(commit).isNotDone();
+    resumeBrokers();
+    assertThat(commit).succeedsWithin(SmallClient.TIMEOUT);
+    awaitZero(mainBroker, "tiller_outbox_records");
+  }
+
+  @Test
+  @Order(3)
+  void releasesRequestsWhoseOwnShardIsDown() throws Exception {
+    mainBroker.getProcess().pause();
+
+    runFlood(sinkBroker, SMALL_SINK_QUEUE);
+
+    // The resumed broker reads the abandoned requests from its sockets.
+    resumeBrokers();
+    new SmallClient(cluster, mainBroker, SMALL_MAIN_QUEUE).processMessages(Duration.ZERO);
+    awaitIdleMemory(mainBroker);
+  }
+
+  private void runFlood(LocalBroker broker, String smallQueue) throws Exception {
+    SmallClient smallClient = new SmallClient(cluster, broker, smallQueue);
+    List<Flood.Payload> redirected =
+        payloads.stream().map(payload -> payload.withTarget(broker)).toList();
+    // The gateway sees a close behind pipelined requests only once a long poll before them ends.
+    List<Flood.Payload> pipelined =
+        redirected.stream().filter(payload -> !payload.type().endsWith("/receive")).toList();
+    int copyCount = Integer.getInteger("flood.copies", 1);
+    try (Flood abandoning =
+            new Flood(redirected, EnumSet.of(Flood.Behavior.DISCONNECTS), copyCount);
+        Flood repeating =
+            new Flood(pipelined, EnumSet.of(Flood.Behavior.READS_SLOWLY), copyCount)) {
+      String summary = smallClient.processMessages(FLOOD_DURATION);
+      if (System.getProperty("flood.seconds") != null) {
+        System.out.println(broker + ": " + summary);
+      }
+    } finally {
+      smallClient.verifyThatNoBrokerExited();
+    }
+    awaitIdleMemory(broker);
+  }
+
+  /** Counts objects too, since a pool does not show what is kept without being charged. */
+  private static void awaitIdleMemory(LocalBroker broker) throws ClassNotFoundException {
+    awaitZero(broker, "tiller_client_memory_bytes");
+    for (String className : REQUEST_CLASSES) {
+      Class.forName(className);
+    }
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    String pid = Long.toString(broker.getProcess().getPid());
+    await()
+        .atMost(SmallClient.TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .pollInterval(Duration.ofSeconds(1))
+        .untilAsserted(
+            () -> assertFewRequests(ChildProcess.runUtility(jcmd, pid, "GC.class_histogram")));
+  }
+
+  /** An idle broker has only the calls of heartbeats and transfers. */
+  private static void assertFewRequests(String histogram) {
+    assertThat(histogram).contains("dev.tiller.broker.Broker");
+
+    // The columns are rank, instance count, size and class.
+    histogram
+        .lines()
+        .map(line -> List.of(line.strip().split(" +")))
+        .filter(columns -> columns.size() > 3 && REQUEST_CLASSES.contains(columns.get(3)))
+        .forEach(
+            columns -> assertThat(Long.parseLong(columns.get(1))).as(columns.get(3)).isLessThan(8));
+  }
+
+  private static void awaitZero(LocalBroker broker, String metricName) {
+    HttpCaller http = HttpCaller.forBroker(broker);
+    await()
+        .atMost(SmallClient.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(http.get("/metrics").body().lines())
+                    .filteredOn(line -> line.startsWith(metricName))
+                    .isNotEmpty()
+                    .allMatch(line -> line.endsWith(" 0.0")));
+  }
+
+  /** Gives a queue a shard of its own, and returns its first route key. */
+  private long isolateQueue(String queue) {
+    int queueId = admin.getQueue(queue).join().id();
+    for (long key : List.of(RouteKeys.getQueueStart(queueId), RouteKeys.getQueueEnd(queueId))) {
+      await()
+          .atMost(SmallClient.TIMEOUT)
+          .ignoreExceptions()
+          .until(
+              () -> {
+                Shard shard = Leaders.awaitLedShard(client, key);
+                if (shard.startKey() != key) {
+                  admin.splitShard(shard.shardId(), key).join();
+                }
+                return shard.startKey() == key;
+              });
+    }
+    return RouteKeys.getQueueStart(queueId);
+  }
+
+  private void moveShards(List<Long> sinkBrokerKeys) {
+    int mainId = admin.getBrokerMetrics(mainBroker.getAddress()).join().brokerId();
+    int sinkId = admin.getBrokerMetrics(sinkBroker.getAddress()).join().brokerId();
+    for (Shard initial : admin.getClusterStatus(true).join().shards()) {
+      int targetId = sinkBrokerKeys.contains(initial.startKey()) ? sinkId : mainId;
+      await()
+          .atMost(SmallClient.TIMEOUT)
+          .ignoreExceptions()
+          .until(
+              () -> {
+                Shard shard = Leaders.awaitLedShard(client, initial.startKey());
+                if (!shard.replicaIds().contains(targetId)) {
+                  admin.moveReplica(shard.shardId(), shard.leaderId(), targetId).join();
+                }
+                return shard.replicaIds().equals(List.of(targetId));
+              });
+    }
+  }
+}
