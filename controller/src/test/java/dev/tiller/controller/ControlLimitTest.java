@@ -7,6 +7,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.GetQueue;
 import dev.tiller.protocol.wire.QueueChanges;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.shard.ShardContext;
@@ -54,6 +55,21 @@ class ControlLimitTest {
     assertThat(cluster.createQueue("orders")).isEqualTo(queueId);
   }
 
+  @Test
+  void queueIsReportedAsAbsentOnlyOnceItsDeletionIsConfirmed() {
+    FakeCluster cluster = FakeCluster.startCluster(3, 1);
+    int queueId = cluster.createQueue("orders");
+    cluster.setLeader(cluster.shards.get(1), 0);
+    cluster.callController(FakeCluster.createDeleteRequest("orders", queueId));
+
+    assertThat(getLookupFailure(cluster, "orders")).isEqualTo(FailureCode.UNAVAILABLE);
+    assertThat(getLookupFailure(cluster, "other")).isEqualTo(FailureCode.QUEUE_NOT_FOUND);
+
+    cluster.setLeader(cluster.shards.get(1), 1);
+    cluster.loop.advanceMs(5000);
+    assertThat(getLookupFailure(cluster, "orders")).isEqualTo(FailureCode.QUEUE_NOT_FOUND);
+  }
+
   /** Such a shard may be cut off, and still commit outputs to the queue. */
   @Test
   void deletionTakesEffectButIsConfirmedOnlyOnceAShardWithoutItsKeysHasALeader() {
@@ -89,6 +105,14 @@ class ControlLimitTest {
     }
 
     assertThat(createAndDeleteWideQueue(cluster)).isEqualTo(firstShardCount);
+  }
+
+  private static FailureCode getLookupFailure(FakeCluster cluster, String name) {
+    return cluster
+        .callController(
+            ControllerRequest.newBuilder().setGetQueue(GetQueue.newBuilder().setName(name)))
+        .getFailure()
+        .getCode();
   }
 
   /** Returns the number of shards that the queue had. */

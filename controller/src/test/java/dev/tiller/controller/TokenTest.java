@@ -89,6 +89,22 @@ class TokenTest {
   }
 
   @Test
+  void tokenIsReportedAsAbsentOnlyOnceItsRevocationIsConfirmed() {
+    createToken(SECRET, SEND_TO_BILLING);
+    cluster.setLeader(cluster.shards.get(1), 0);
+    assertThat(getFailureCode(createRevokeRequest(getTokenId())))
+        .isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+    cluster.setLeader(cluster.shards.get(0), 2);
+
+    assertThat(getFailureCode(createGetRequest("invoicer"))).isEqualTo(FailureCode.UNAVAILABLE);
+    assertThat(getFailureCode(createGetRequest("other"))).isEqualTo(FailureCode.NOT_FOUND);
+
+    cluster.setLeader(cluster.shards.get(1), 1);
+    cluster.loop.advanceMs(5000);
+    assertThat(getFailureCode(createGetRequest("invoicer"))).isEqualTo(FailureCode.NOT_FOUND);
+  }
+
+  @Test
   void refusesARevocationWithoutAnIssuedTokenId() {
     createToken(SECRET, SEND_TO_BILLING);
 
@@ -156,11 +172,15 @@ class TokenTest {
   }
 
   private long getTokenId() {
-    return cluster
-        .executeRequest(
-            ControllerRequest.newBuilder().setGetToken(GetToken.newBuilder().setName("invoicer")))
-        .getToken()
-        .getTokenId();
+    return cluster.executeRequest(createGetRequest("invoicer")).getToken().getTokenId();
+  }
+
+  private FailureCode getFailureCode(ControllerRequest.Builder request) {
+    return cluster.callController(request).getFailure().getCode();
+  }
+
+  private static ControllerRequest.Builder createGetRequest(String name) {
+    return ControllerRequest.newBuilder().setGetToken(GetToken.newBuilder().setName(name));
   }
 
   private static ControllerRequest.Builder createRevokeRequest(long tokenId) {

@@ -3,6 +3,7 @@ package dev.tiller.controller.service;
 import dev.tiller.controller.RefusalException;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.wire.ClusterRecord;
+import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.controller.wire.QueueRecord;
 import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.protocol.RouteKeys;
@@ -12,6 +13,7 @@ import dev.tiller.transport.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,17 +74,42 @@ final class MetadataBarrier {
    * messages under the old ID, or issue a fencing token above those of the new queue.
    */
   void checkNameReusable(String name) {
+    checkDeletionsConfirmed(
+        tombstone -> hasQueueName(tombstone, name), "queue \"" + name + "\" cannot be created");
+  }
+
+  /** Call it before reporting a queue as absent, which a repeated deletion takes as its success. */
+  void checkQueueAbsent(String name) {
+    checkDeletionsConfirmed(
+        tombstone -> hasQueueName(tombstone, name), "queue \"" + name + "\" may remain usable");
+  }
+
+  /** The same for a token. A tombstone of an earlier release has no name, so it matches any. */
+  void checkTokenAbsent(String name) {
+    checkDeletionsConfirmed(
+        tombstone ->
+            tombstone.hasToken()
+                && (!tombstone.getToken().hasEntry()
+                    || tombstone.getToken().getEntry().getName().equals(name)),
+        "token \"" + name + "\" may remain usable");
+  }
+
+  private static boolean hasQueueName(MetadataRecord record, String name) {
+    return record.getQueue().getQueue().getName().equals(name);
+  }
+
+  private void checkDeletionsConfirmed(Predicate<MetadataRecord> filter, String consequence) {
     long confirmedVersion = getConfirmedVersion();
     if (metadata.getCluster().getTombstoneHorizon() > confirmedVersion
         || metadata.getTombstones().tailMap(confirmedVersion, false).values().stream()
-            .anyMatch(tombstone -> tombstone.getQueue().getQueue().getName().equals(name))) {
+            .anyMatch(filter)) {
       // The removal of a broker can raise the horizon, and starts no round itself.
       requestedVersion = Math.max(requestedVersion, metadata.getCluster().getTombstoneHorizon());
       startRoundIfNeeded();
       throw new RefusalException(
           FailureCode.UNAVAILABLE,
-          "queue \"%s\" cannot be created until %s confirms an earlier deletion"
-              .formatted(name, describePendingShard()));
+          "%s until %s confirms an earlier deletion"
+              .formatted(consequence, describePendingShard()));
     }
   }
 

@@ -300,6 +300,7 @@ final class QueueCatalog {
   private QueueRecord requireQueue(String name) {
     QueueRecord queue = metadata.getQueues().get(name);
     if (queue == null) {
+      barrier.checkQueueAbsent(name);
       throw RequestChecks.createQueueNotFoundRefusal(name);
     }
     return queue;

@@ -54,7 +54,7 @@ final class RequestDispatcher {
     barrier = new MetadataBarrier(store, shards, loop, settings.brokerTimeoutMs());
     guard = new WriteGuard(metadata, new TicketIssuer<>(loop, random));
     queues = new QueueCatalog(store, barrier, guard, loop, settings);
-    tokens = new TokenRegistry(store, loop);
+    tokens = new TokenRegistry(store, barrier, loop);
     heartbeats = new HeartbeatResponder(store, observer, operations, loop, settings);
     administration = new ClusterAdministration(store, observer, operations, heartbeats);
     reporter = new ClusterReporter(metadata, observer);

@@ -27,11 +27,13 @@ final class TokenRegistry {
 
   private final MetadataStore store;
   private final ClusterMetadata metadata;
+  private final MetadataBarrier barrier;
   private final EventLoop loop;
 
-  TokenRegistry(MetadataStore store, EventLoop loop) {
+  TokenRegistry(MetadataStore store, MetadataBarrier barrier, EventLoop loop) {
     this.store = store;
     this.metadata = store.getMetadata();
+    this.barrier = barrier;
     this.loop = loop;
   }
 
@@ -72,6 +74,7 @@ final class TokenRegistry {
     RefusalException.throwIfPresent(Validation.checkName("token", name));
     TokenRecord token = metadata.getTokens().get(name);
     if (token == null) {
+      barrier.checkTokenAbsent(name);
       throw new RefusalException(FailureCode.NOT_FOUND, "token \"" + name + "\" does not exist");
     }
     return token.getEntry();
@@ -83,7 +86,8 @@ final class TokenRegistry {
         Validation.checkRange("token_id", request.getTokenId(), 1, metadata.getVersion()));
     TokenRecord token = metadata.getTokens().get(request.getName());
     if (token != null && token.getEntry().getTokenId() == request.getTokenId()) {
-      store.deleteRecord(MetadataRecord.newBuilder().setToken(token.toBuilder().clearEntry()));
+      TokenEntry.Builder entry = TokenEntry.newBuilder().setName(request.getName());
+      store.deleteRecord(MetadataRecord.newBuilder().setToken(token.toBuilder().setEntry(entry)));
     }
   }
 
