@@ -52,6 +52,9 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   boolean running;
   boolean removed;
 
+  /** The listen address that this broker reaches instead of an advertised address. */
+  final Map<String, String> resolvedAddresses = new HashMap<>();
+
   /** Records become durable only once this completes. */
   CompletableFuture<Void> diskWritable = CompletableFuture.completedFuture(null);
 
@@ -79,7 +82,13 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
                 "",
                 cluster.settings,
                 RouterSettings.DEFAULT),
-            new AgentEnvironment(cluster.loop, cluster.network, cluster.random, this, this, this));
+            new AgentEnvironment(
+                cluster.loop,
+                new ResolvingNetwork(cluster.network, resolvedAddresses),
+                cluster.random,
+                this,
+                this,
+                this));
     openListener(listenAddress);
     agent.start();
   }
@@ -192,6 +201,7 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
         leading
             ? shard.voterIds.stream().filter(id -> !cluster.isUsable(shard, id)).toList()
             : List.of(),
+        leading ? shard.inactiveLearnerIds : List.of(),
         shard.awaitedBrokers,
         leading ? shard.countOperations(cluster.loop.getMonotonicMs(), cluster.random) : 0,
         shard.waitingSendCount,

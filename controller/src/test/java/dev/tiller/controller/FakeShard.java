@@ -19,6 +19,7 @@ final class FakeShard {
   KeyRange range;
   List<Integer> voterIds;
   List<Integer> targetVoterIds = List.of();
+  List<Integer> inactiveLearnerIds = List.of();
   long membershipIndex = 1;
   long term;
   int leaderId;

@@ -50,6 +50,11 @@ final class ReplicaStatuses {
         role == Role.LEADER ? findStall(replica) : Stall.NONE,
         replica.node.getAppliedIndex(),
         replica.membershipDriver.listLaggingFollowers(),
+        status.followers().stream()
+            .filter(follower -> !follower.active())
+            .map(RaftStatus.FollowerStatus::replicaId)
+            .filter(membership.getLearnersList()::contains)
+            .toList(),
         status.awaitedVoters().stream().map(ReplicaStatuses::describeAwaitedVoter).toList(),
         replica.getOperationCount(),
         session == null ? 0 : session.getWaitingSendCount(),

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +49,10 @@ final class HeartbeatSender {
   private long newestSequence;
 
   private final List<SplitFailure> unreportedFailures = new ArrayList<>();
+
+  /** By shard ID: the retarget version of the last move that the replica has received, if any. */
+  private final Map<Integer, Long> retargetVersions = new TreeMap<>();
+
   private List<ShardRoute> reportedRoutes = List.of();
   private boolean controllerReachable = true;
   private boolean receivedReply;
@@ -98,7 +103,7 @@ final class HeartbeatSender {
    * failed.
    */
   void reportChanges() {
-    localView.pollReplicas(
+    pollReplicas(
         reports -> {
           if (controllerReachable
               && (!extractRoutes(reports).equals(reportedRoutes)
@@ -120,7 +125,7 @@ final class HeartbeatSender {
   }
 
   private void sendHeartbeat() {
-    localView.pollReplicas(this::sendReports);
+    pollReplicas(this::sendReports);
   }
 
   private void sendReports(List<ReplicaReport> reports) {
@@ -141,7 +146,7 @@ final class HeartbeatSender {
             .setZone(context.configuration().zone())
             .setMetadataVersion(version)
             .setSampledAtMs(sentAtMs)
-            .addAllReplicas(reports.stream().map(this::addLoopIndex).toList())
+            .addAllReplicas(reports)
             .addAllSplitFailures(unreportedFailures)
             .setStopping(stopping)
             .setIncarnation(addressCheck.getIncarnation())
@@ -162,9 +167,21 @@ final class HeartbeatSender {
             failure -> onFailure(failure, sendNext));
   }
 
-  private ReplicaReport addLoopIndex(ReplicaReport report) {
-    int loopIndex = context.environment().replicas().getLoopIndex(report.getRoute().getShardId());
-    return report.toBuilder().setLoopIndex(loopIndex).build();
+  private void pollReplicas(Consumer<List<ReplicaReport>> action) {
+    // A report must not confirm a command that the replica receives during the poll.
+    Map<Integer, Long> versions = Map.copyOf(retargetVersions);
+    localView.pollReplicas(
+        reports ->
+            action.accept(
+                reports.stream().map(report -> addHeartbeatFields(report, versions)).toList()));
+  }
+
+  private ReplicaReport addHeartbeatFields(ReplicaReport report, Map<Integer, Long> versions) {
+    int shardId = report.getRoute().getShardId();
+    return report.toBuilder()
+        .setLoopIndex(context.environment().replicas().getLoopIndex(shardId))
+        .setRetargetVersion(versions.getOrDefault(shardId, 0L))
+        .build();
   }
 
   private void onReply(
@@ -222,13 +239,8 @@ final class HeartbeatSender {
   private CompletableFuture<Boolean> executeCommand(ReplicaCommand command) {
     ReplicaManager replicas = context.environment().replicas();
     int shardId = command.getShardId();
-    ReplicaCommand.ChangeMembership change = command.getChangeMembership();
     return switch (command.getBodyCase()) {
-      case CHANGE_MEMBERSHIP ->
-          replicas.changeMembership(
-              shardId,
-              new MoveTarget(
-                  change.getTargetVoterIdsList(), change.getTargetLeaderId(), change.getUrgent()));
+      case CHANGE_MEMBERSHIP -> changeMembership(shardId, command.getChangeMembership());
       case TRANSFER_LEADERSHIP_TO ->
           replicas.transferLeadership(shardId, command.getTransferLeadershipTo());
       case SPLIT -> splitShard(shardId, command.getSplit());
@@ -238,6 +250,26 @@ final class HeartbeatSender {
       // A controller of a later release repeats the command until this broker is upgraded.
       case BODY_NOT_SET -> CompletableFuture.completedFuture(false);
     };
+  }
+
+  /** Ignores a late command of a move that, according to the cache, has ended or was replaced. */
+  private CompletableFuture<Boolean> changeMembership(
+      int shardId, ReplicaCommand.ChangeMembership change) {
+    ShardRecord shard = context.metadata().findShard(shardId);
+    if (shard == null || !shard.getTargetVoterIdsList().equals(change.getTargetVoterIdsList())) {
+      return CompletableFuture.completedFuture(false);
+    }
+    AgentEnvironment environment = context.environment();
+    MoveTarget target =
+        new MoveTarget(
+            change.getTargetVoterIdsList(), change.getTargetLeaderId(), change.getUrgent());
+    CompletableFuture<Boolean> accepted = environment.replicas().changeMembership(shardId, target);
+    if (shard.getRetargetVersion() != 0) {
+      // A replica that refuses does not lead, and so has no earlier target either.
+      environment.runWhenComplete(
+          accepted, unused -> retargetVersions.put(shardId, shard.getRetargetVersion()));
+    }
+    return accepted;
   }
 
   /** The cache is at least as new as the commands, because their reply has updated it. */

@@ -32,6 +32,7 @@ final class ReplicaReports {
         .setDamaged(status.damaged())
         .setStallReason(describeStall(status.stall()))
         .addAllLaggingFollowerIds(status.laggingFollowerIds())
+        .addAllInactiveLearnerIds(status.inactiveLearnerIds())
         .setWaitReason(describeWait(status))
         .addAllEmptyVoterIds(
             status.awaitedBrokers().stream()

@@ -109,7 +109,7 @@ final class ClusterAdministration {
     BrokerRecord broker = requireBroker(brokerId);
     long replicaCount =
         metadata.getShards().stream()
-            .filter(shard -> ClusterMetadata.listMembers(shard).contains(brokerId))
+            .filter(shard -> ShardOperations.listPossibleMembers(shard).contains(brokerId))
             .count();
     if (replicaCount > 0) {
       String remedy = broker.getDraining() ? "wait until it is drained" : "drain it first";

@@ -51,7 +51,7 @@ final class ClusterReporter {
     brokers.forEach((brokerId, broker) -> broker.setFault(faults.describeFaults(brokerId)));
     for (ShardRecord shard : metadata.getShards()) {
       ShardReport shardReport = describeShard(shard);
-      for (int brokerId : ClusterMetadata.listMembers(shard)) {
+      for (int brokerId : ShardOperations.listPossibleMembers(shard)) {
         BrokerReport.Builder broker = brokers.get(brokerId);
         if (broker != null) {
           addReplica(broker, shardReport);

@@ -96,9 +96,12 @@ final class MoveTargets {
 
   private boolean isUnreached(ShardRecord shard, int learnerId) {
     ReplicaReport report = observer.findReport(learnerId, shard.getRoute().getShardId());
+    ReplicaReport leaderReport = observer.findLeaderReport(shard);
     return observer.isUp(learnerId)
-        && observer.findLeaderReport(shard) != null
-        && (report == null || report.getRoute().getLeaderId() == 0);
+        && leaderReport != null
+        && (report == null
+            || report.getRoute().getLeaderId() == 0
+            || leaderReport.getInactiveLearnerIdsList().contains(learnerId));
   }
 
   private void startBackoff(Learner learner, long nowMs) {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +54,13 @@ final class ShardOperations {
     splits = new SplitTracker(store, observer, loop, settings.planner());
   }
 
+  /** Returns a shard's members, and the brokers that a cancelled move may still add to them. */
+  static Set<Integer> listPossibleMembers(ShardRecord shard) {
+    Set<Integer> memberIds = ClusterMetadata.listMembers(shard);
+    memberIds.addAll(shard.getCancelledTargetIdsList());
+    return memberIds;
+  }
+
   SplitTracker getSplits() {
     return splits;
   }
@@ -64,11 +72,7 @@ final class ShardOperations {
     splits.onActionStarted(action.shardId());
     if (action instanceof Action.Move move) {
       meters.counter("tiller.controller.moves").increment();
-      store.putShard(
-          shard.toBuilder()
-              .clearTargetVoterIds()
-              .addAllTargetVoterIds(move.targetVoterIds().stream().sorted().toList())
-              .setTargetLeaderId(move.targetLeaderId()));
+      startMove(shard, move);
     } else if (action instanceof Action.Transfer transfer) {
       startTransfer(action.shardId(), transfer.targetLeaderId());
     } else if (action instanceof Action.Split split) {
@@ -100,9 +104,30 @@ final class ShardOperations {
       pendingTransfers.remove(shardId);
     }
     splits.retireSplit(shard);
+    retireMove(retireCancelledMoves(shard));
+  }
+
+  private ShardRecord retireCancelledMoves(ShardRecord shard) {
+    ReplicaReport report = observer.findLeaderReport(shard);
+    if (shard.getRetargetVersion() == 0
+        || report == null
+        || report.getRetargetVersion() != shard.getRetargetVersion()
+        || report.getTerm() < shard.getCommandedTerm()
+        || report.getMembershipIndex() != shard.getMembershipIndex()) {
+      return shard;
+    }
+    ShardRecord.Builder updated =
+        shard.toBuilder().clearRetargetVersion().clearCancelledTargetIds();
+    store.putShard(updated);
+    return updated.build();
+  }
+
+  private void retireMove(ShardRecord shard) {
+    int shardId = shard.getRoute().getShardId();
     if (shard.getTargetVoterIdsCount() > 0 && isMoveComplete(shard)) {
       LOGGER.info("Shard {} now has the replicas {}", shardId, shard.getTargetVoterIdsList());
-      store.putShard(shard.toBuilder().clearTargetVoterIds().clearTargetLeaderId());
+      store.putShard(
+          shard.toBuilder().clearTargetVoterIds().clearTargetLeaderId().clearCommandedTerm());
       int targetLeaderId = shard.getTargetLeaderId();
       if (targetLeaderId != 0 && targetLeaderId != shard.getRoute().getLeaderId()) {
         startTransfer(shardId, targetLeaderId);
@@ -110,7 +135,10 @@ final class ShardOperations {
     }
   }
 
-  /** Returns the commands for the broker that sent {@code heartbeat}. */
+  /**
+   * Returns the commands for the broker that sent {@code heartbeat}. Send them only once the store
+   * is durable.
+   */
   List<ReplicaCommand> createCommands(Heartbeat heartbeat) {
     List<ReplicaCommand> commands = new ArrayList<>();
     for (ReplicaReport report : heartbeat.getReplicasList()) {
@@ -119,7 +147,7 @@ final class ShardOperations {
       if (shard == null) {
         continue;
       }
-      if (!ClusterMetadata.listMembers(shard).contains(heartbeat.getBrokerId())
+      if (!listPossibleMembers(shard).contains(heartbeat.getBrokerId())
           && report.getMembershipIndex() <= shard.getMembershipIndex()) {
         commands.add(
             ReplicaCommand.newBuilder()
@@ -131,6 +159,9 @@ final class ShardOperations {
       } else if (report.getLeading()
           && shard.getTargetVoterIdsCount() > 0
           && areTargetsSaved(shard)) {
+        if (report.getTerm() > shard.getCommandedTerm()) {
+          store.putShard(shard.toBuilder().setCommandedTerm(report.getTerm()));
+        }
         ReplicaCommand.ChangeMembership.Builder change =
             ReplicaCommand.ChangeMembership.newBuilder()
                 .addAllTargetVoterIds(shard.getTargetVoterIdsList())
@@ -168,6 +199,7 @@ final class ShardOperations {
   private boolean isMoveComplete(ShardRecord shard) {
     ReplicaReport leaderReport = observer.findLeaderReport(shard);
     return leaderReport != null
+        && shard.getRetargetVersion() == 0
         && leaderReport.getMembershipIndex() == shard.getMembershipIndex()
         && leaderReport.getLearnerIdsCount() == 0
         && leaderReport.getRoute().getReplicaIdsList().equals(shard.getTargetVoterIdsList());
@@ -175,6 +207,22 @@ final class ShardOperations {
 
   private boolean hasPendingCommand(int shardId) {
     return getPendingCommand(shardId).getBodyCase() != ReplicaCommand.BodyCase.BODY_NOT_SET;
+  }
+
+  private void startMove(ShardRecord shard, Action.Move move) {
+    ShardRecord.Builder updated =
+        shard.toBuilder()
+            .clearTargetVoterIds()
+            .addAllTargetVoterIds(move.targetVoterIds().stream().sorted().toList())
+            .setTargetLeaderId(move.targetLeaderId());
+    if (shard.getTargetVoterIdsCount() > 0
+        && !shard.getTargetVoterIdsList().equals(updated.getTargetVoterIdsList())) {
+      updated.setRetargetVersion(metadata.getVersion() + 1);
+      shard.getTargetVoterIdsList().stream()
+          .filter(id -> !shard.getCancelledTargetIdsList().contains(id))
+          .forEach(updated::addCancelledTargetIds);
+    }
+    store.putShard(updated);
   }
 
   private void startTransfer(int shardId, int targetLeaderId) {

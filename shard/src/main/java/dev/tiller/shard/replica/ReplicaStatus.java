@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param damaged it cannot read all of its rows, and so does not serve
  * @param stall on a leader: why it does not serve some requests
  * @param laggingFollowerIds on a leader: members that are silent, unverified or far behind
+ * @param inactiveLearnerIds on a leader: learners without a response within the election timeout
  * @param awaitedBrokers without a leader: the voters that keep the shard from forming a quorum
  * @param operationCount the sum over every service that this replica has run since it started
  * @param waitingSendCount on a leader: the messages that wait for admission, here or in producers
@@ -30,6 +31,7 @@ public record ReplicaStatus(
     Stall stall,
     long appliedIndex,
     List<Integer> laggingFollowerIds,
+    List<Integer> inactiveLearnerIds,
     List<AwaitedBroker> awaitedBrokers,
     long operationCount,
     long waitingSendCount,
