@@ -44,6 +44,7 @@ import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyListener;
 import dev.tiller.queue.ordering.KeyStates;
 import dev.tiller.queue.ordering.KeyTable;
+import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.ordering.LoadSampler;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.outbox.HoldTracker;
@@ -260,7 +261,11 @@ final class QueueShard implements KeyListener {
 
   @Override
   public void onLeaseDue(KeyEntry entry) {
+    Lease lease = entry.getLease();
     leases.expireLeaseIfDue(entry);
+    if (lease != null && entry.getLease() == null) {
+      subscriptions.onLeaseExpired(lease);
+    }
   }
 
   @Override

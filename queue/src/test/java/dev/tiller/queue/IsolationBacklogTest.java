@@ -32,6 +32,7 @@ class IsolationBacklogTest {
     cluster.getShard(DISPATCH).store.setDiskReserve(DiskReserve.LOW);
 
     cluster.loop.advanceMs(LEASE_MS + 1000);
+    worker.addCredit(1);
 
     assertThat(worker.takeOnlyGrant().getIsolated()).isTrue();
   }

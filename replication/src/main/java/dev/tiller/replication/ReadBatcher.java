@@ -9,6 +9,7 @@ import dev.tiller.shard.RowStore.ReadCallback;
 import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.storage.CorruptionException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +42,10 @@ final class ReadBatcher {
   private final Int2ObjectLinkedOpenHashMap<ArrayDeque<Read>> readsByQueue =
       new Int2ObjectLinkedOpenHashMap<>();
 
-  private int inFlightCount;
+  /** The tick at which each batch in flight was submitted, in ascending order. */
+  private final LongArrayList submissionTicks = new LongArrayList();
+
+  private long tickCount;
 
   /** Null once it has finished. */
   private @Nullable Read newestRead;
@@ -71,8 +75,14 @@ final class ReadBatcher {
     return sampledRead == null ? WaitSampler.NOT_WAITING : sampledReadStartMs;
   }
 
+  /** Counts a tick, and returns the age in ticks of the oldest batch in flight, or 0. */
+  long recordTick() {
+    tickCount++;
+    return submissionTicks.isEmpty() ? 0 : tickCount - submissionTicks.getLong(0);
+  }
+
   void submitReads() {
-    while (!readsByQueue.isEmpty() && inFlightCount < MAX_BATCHES_IN_FLIGHT) {
+    while (!readsByQueue.isEmpty() && submissionTicks.size() < MAX_BATCHES_IN_FLIGHT) {
       List<Read> batch = new ArrayList<>();
       while (!readsByQueue.isEmpty() && batch.size() < MAX_BATCH_KEYS) {
         batch.add(takeNextRead());
@@ -82,11 +92,18 @@ final class ReadBatcher {
   }
 
   private void submitBatch(List<Read> batch) {
-    inFlightCount++;
+    long submissionTick = tickCount;
+    submissionTicks.add(submissionTick);
     reader.readBatch(
         Lists.transform(batch, Read::key),
-        values -> onBatchRead(batch, values),
-        damage -> onBatchDamaged(batch, damage));
+        values -> {
+          finishBatch(batch, submissionTick);
+          onBatchRead(batch, values);
+        },
+        damage -> {
+          finishBatch(batch, submissionTick);
+          onBatchDamaged(batch, damage);
+        });
   }
 
   private Read takeNextRead() {
@@ -99,8 +116,8 @@ final class ReadBatcher {
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal reads finish separately.
-  private void finishBatch(List<Read> batch) {
-    inFlightCount--;
+  private void finishBatch(List<Read> batch, long submissionTick) {
+    submissionTicks.rem(submissionTick);
     for (Read read : batch) {
       newestRead = read == newestRead ? null : newestRead;
       sampledRead = read == sampledRead ? null : sampledRead;
@@ -108,7 +125,6 @@ final class ReadBatcher {
   }
 
   private void onBatchRead(List<Read> batch, List<@Nullable ByteString> values) {
-    finishBatch(batch);
     submitReads();
     for (int index = 0; index < values.size(); index++) {
       batch.get(index).callback().onRead(values.get(index));
@@ -117,7 +133,6 @@ final class ReadBatcher {
 
   /** A batch has keys of several shards, so each is read again alone to find the damaged ones. */
   private void onBatchDamaged(List<Read> batch, CorruptionException damage) {
-    finishBatch(batch);
     if (batch.size() == 1) {
       batch.get(0).onDamage().accept(damage);
     } else {

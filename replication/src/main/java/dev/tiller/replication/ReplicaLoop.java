@@ -28,8 +28,11 @@ final class ReplicaLoop {
   private record PendingWrite(
       long position, Replica replica, long writeSequence, long tick, long startMs) {}
 
-  /** The interval at which a loop transfers its leaderships while the checkpoint is stalled. */
+  /** The interval at which a loop transfers its leaderships while the store is stalled. */
   private static final int STALL_TRANSFER_INTERVAL_MS = 5000;
+
+  /** A read of the store is stalled if it takes this long. */
+  private static final int MIN_READ_STALL_MS = 1000;
 
   final HostContext host;
   final EventLoop eventLoop;
@@ -56,6 +59,7 @@ final class ReplicaLoop {
   private volatile boolean hasAbsentPeer = true;
   private volatile int replicaCount;
   private volatile long flushDelayMs;
+  private volatile long readStallMs;
   private volatile long unappliedBytes;
 
   ReplicaLoop(HostContext host, int loopIndex, RandomGenerator random) {
@@ -107,11 +111,15 @@ final class ReplicaLoop {
   }
 
   /**
-   * Returns the age of the oldest unflushed write at the last tick, or that of a checkpoint's
-   * stall. Callable from any thread.
+   * Returns the age of the oldest unflushed write at the last tick, or that of a stalled checkpoint
+   * or read. Callable from any thread.
    */
   long getFlushDelayMs() {
-    return Math.max(flushDelayMs, host.checkpoints.getStallMs());
+    return Math.max(flushDelayMs, getStoreStallMs());
+  }
+
+  private long getStoreStallMs() {
+    return Math.max(readStallMs, host.checkpoints.getStallMs());
   }
 
   /**
@@ -198,8 +206,10 @@ final class ReplicaLoop {
     drainLimits.onTick();
     eventLoop.schedule(host.settings.tickMs(), this::onTick);
     reportFlushes();
+    long readAgeMs = reads.recordTick() * host.settings.tickMs();
+    readStallMs = readAgeMs < MIN_READ_STALL_MS ? 0 : readAgeMs;
     long previousIntervalCount = stallIntervalCount;
-    stallIntervalCount = host.checkpoints.getStallMs() / STALL_TRANSFER_INTERVAL_MS;
+    stallIntervalCount = getStoreStallMs() / STALL_TRANSFER_INTERVAL_MS;
     if (starvation.recordTick(eventLoop.getMonotonicMs())
         || stallIntervalCount > previousIntervalCount) {
       shards.listReplicas().forEach(Replica::transferLeadershipToAnyVoter);

@@ -98,6 +98,20 @@ class TargetChangeTest {
     assertThat(pool.isUnreachable("broker:1")).isFalse();
   }
 
+  @Test
+  void keepsARelayWhileTheDirectLinkLosesDataAfterEachHandshake() {
+    MockBroker.listen(network, loop, "broker:1", call -> {});
+    List<Boolean> failed = new ArrayList<>();
+
+    for (int count = 0; count < 600; count++) {
+      pool.send("broker:1", Request.newBuilder(), response -> failed.add(response.hasFailure()));
+      loop.advanceMs(100);
+      pool.requestRelay(1, "broker:1", "broker:2");
+    }
+
+    assertThat(failed).filteredOn(Boolean.FALSE::equals).hasSizeGreaterThan(500);
+  }
+
   private void startStalledBroker() {
     MockBroker.listen(
         network,

@@ -119,6 +119,15 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
     return closeCause;
   }
 
+  /** Returns whether it was closed for silence within {@code maxAgeMs} of its handshake. */
+  boolean hasTimedOutWithin(int maxAgeMs) {
+    return closeCause != null && isSilent() && closedAtMs - establishedAtMs <= maxAgeMs;
+  }
+
+  private boolean isSilent() {
+    return established && silenceMs >= settings.silenceTimeoutMs();
+  }
+
   long getClosedAtMs() {
     return closedAtMs;
   }
@@ -156,8 +165,7 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
     closedAtMs = loop.getMonotonicMs();
     batcher.flush();
     connection.close();
-    dormantConnections.onConnectionClosed(
-        this, established && silenceMs >= settings.silenceTimeoutMs());
+    dormantConnections.onConnectionClosed(this, isSilent());
     failRequests(
         established ? cause.toBuilder().setCode(FailureCode.OUTCOME_UNKNOWN).build() : cause);
   }

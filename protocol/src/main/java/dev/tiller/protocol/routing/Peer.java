@@ -15,6 +15,12 @@ final class Peer implements Destination {
   private static final int MAX_RECONNECT_DELAY_MS = 2000;
   private static final long DELAY_NOT_DRAWN = -1;
 
+  /** A link loses data if this many successive connections time out soon after their handshakes. */
+  private static final int LOSSY_CONNECTION_COUNT = 2;
+
+  /** What counts as soon, and for how long a relay then replaces that link. */
+  private static final int LOSSY_INTERVAL_MS = 30_000;
+
   private final ConnectionPool pool;
   private final RouterSettings settings;
   private final String address;
@@ -24,6 +30,11 @@ final class Peer implements Destination {
   private @Nullable Failure previousFailure;
   private @Nullable BrokerConnection relayed;
   private long relayOpenedAtMs;
+
+  /**
+   * The successive connections before {@link #direct} that timed out soon after their handshakes.
+   */
+  private int timeoutCount;
 
   Peer(ConnectionPool pool, String address) {
     this.pool = pool;
@@ -124,6 +135,11 @@ final class Peer implements Destination {
     }
   }
 
+  /** Leaves time to open a relay, which the next successful handshake would close. */
+  private int getLossyLinkDelayMs() {
+    return findEstablished() == null ? settings.silenceTimeoutMs() : LOSSY_INTERVAL_MS;
+  }
+
   private void reconnectIfDue(long delayMs) {
     Failure closeCause = direct.getCloseCause();
     if (closeCause == null) {
@@ -131,9 +147,12 @@ final class Peer implements Destination {
     }
     previousFailure = closeCause;
     long closedForMs = pool.getLoop().getMonotonicMs() - direct.getClosedAtMs();
-    if (closedForMs < delayMs) {
+    int newTimeoutCount = direct.hasTimedOutWithin(LOSSY_INTERVAL_MS) ? timeoutCount + 1 : 0;
+    if (closedForMs
+        < (newTimeoutCount < LOSSY_CONNECTION_COUNT ? delayMs : getLossyLinkDelayMs())) {
       return;
     }
+    timeoutCount = newTimeoutCount;
     if (closedForMs > settings.connectTimeoutMs() && findEstablished() == null) {
       // An old failure says nothing about the broker now.
       previousFailure = null;

@@ -375,6 +375,8 @@ final class Dispatcher {
             subscription.sequence,
             principal,
             leaseMs);
+    subscription.firstUnansweredToken =
+        Math.min(subscription.firstUnansweredToken, lease.firstToken());
     if (entry.getFailedAttempts() > 0) {
       runtime.metrics.redeliveries.increment();
     }

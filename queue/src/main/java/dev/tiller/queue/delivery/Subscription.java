@@ -39,6 +39,9 @@ final class Subscription {
   /** The credits taken by grants that are waiting for reads. */
   int reservedCredit;
 
+  /** The fencing token of the first grant since the worker's last update, or the maximum. */
+  long firstUnansweredToken = Long.MAX_VALUE;
+
   /** The grants of the next response, and the delivery memory that they hold. */
   final GrantWriter grants = new GrantWriter();
 

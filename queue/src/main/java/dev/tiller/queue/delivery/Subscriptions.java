@@ -125,6 +125,20 @@ public final class Subscriptions {
     return subscription != null && subscription.isLostGrant(lease);
   }
 
+  /**
+   * Returns the credit of a worker that has sent no update since the grant of {@code lease}. If it
+   * is cut off, it gets no more grants; otherwise it adds the credit again.
+   */
+  public void onLeaseExpired(Lease lease) {
+    Subscription subscription =
+        subscriptionsByWorker.get(new WorkerKey(lease.principalName, lease.workerId));
+    if (subscription != null
+        && subscription.credit > 0
+        && subscription.firstUnansweredToken <= lease.firstToken) {
+      returnCredit(subscription, subscription.credit);
+    }
+  }
+
   /** Adds the grants that are possible to the open batch. */
   public void beforeSeal() {
     dispatcher.beforeSeal();
@@ -240,6 +254,7 @@ public final class Subscriptions {
       closeSubscription(subscription, Response.newBuilder());
       return;
     }
+    subscription.firstUnansweredToken = Long.MAX_VALUE;
     if (update.maxRunLength() != 0) {
       subscription.maxRunLength = limitUnsigned(update.maxRunLength(), Limits.MAX_RUN_LENGTH);
     }
@@ -261,10 +276,13 @@ public final class Subscriptions {
   private void recallCredit(Subscription subscription, int recalledCredit) {
     dispatcher.dispatchKeys();
     if (!subscription.closed) {
-      int returnedCredit = limitUnsigned(recalledCredit, subscription.credit);
-      subscription.credit -= returnedCredit;
-      responder.sendDeliveries(subscription, returnedCredit);
+      returnCredit(subscription, limitUnsigned(recalledCredit, subscription.credit));
     }
+  }
+
+  private void returnCredit(Subscription subscription, int returnedCredit) {
+    subscription.credit -= returnedCredit;
+    responder.sendDeliveries(subscription, returnedCredit);
   }
 
   private void failSubscription(Subscription subscription, Failure failure) {

@@ -12,6 +12,7 @@ import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.runtime.SimulatedProcess;
 import dev.tiller.simulator.scenario.Pipeline.Application;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -112,6 +113,29 @@ class ConnectivityScenarioTest {
     pipeline.getNetwork().setConnectDelayMs(0);
 
     pipeline.verifyEffects(Map.of(KEY, "abc"));
+  }
+
+  @ScenarioTest
+  void aWorkerThatIsCutOffGetsNoGrantAfterItsFirstExpiry(Pipeline pipeline) {
+    Application cutOff = pipeline.startApplication();
+    cutOff.client().newWorker(INPUT).concurrency(64).start(Pipeline::stageEffects);
+    pipeline.runForMs(2000);
+    pipeline
+        .listBrokers()
+        .forEach(broker -> cutLink(pipeline, cutOff.getProcess(), broker, DAY_MS));
+    pipeline.saveMessages(KEY, "a");
+    pipeline.runForMs(5L * Pipeline.LEASE_MS);
+
+    List<Integer> attempts = new ArrayList<>();
+    Application healthy = pipeline.startApplication();
+    healthy
+        .client()
+        .newWorker(INPUT)
+        .startAsync(healthy.createHandler(0, message -> attempts.add(message.attempt())));
+    pipeline.runUntil(() -> !attempts.isEmpty());
+
+    assertThat(attempts).containsExactly(2);
+    pipeline.verifyEffects(Map.of(KEY, "a"));
   }
 
   private static void cutLink(
