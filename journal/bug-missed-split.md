@@ -16,6 +16,10 @@ whose parent was itself skipped. A checkpoint listed only the last 64 splits, an
 **Rejected.** Counting two empty voters lets two erased disks elect a stale voter. Recording every shard in the range would make a restored broker an
 `UNVERIFIED` former member of the children.
 
-**Cost.** `SKIPPED_SPLIT` records have a value; an empty one still reads. A checkpoint grows by about ten bytes per split. A shard that already waits is not healed.
+**Cost.** `SKIPPED_SPLIT` records have a value; an empty one still reads. A checkpoint grows by about ten bytes per split.
+
+**A shard that already waits.** Under stored format 2, the removal left a tombstone with an index but no range, so the broker cannot relate it to the child. The parent's
+snapshot can: it lists each split's index. When the parent is moved back to that broker, a later split counts as skipped and `UNVERIFIED`, unless the cached
+membership of the child excludes the broker. `MissingReplicaTest.movingTheParentBackExplainsASplitThatItsRemovalDidNotRecord` shows it.
 
 **Tests.** `MissingReplicaTest.brokerThatMissedASplitAndLeftTheParentIsNoLostDisk` and `brokerThatMissedTwoSplitsAndLeftTheChildIsNoLostDisk`.

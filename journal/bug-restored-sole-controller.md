@@ -16,3 +16,8 @@ made while a lower count was configured also stays unsafe. The fault assumption 
 
 **Test.** `ClusterOperationsTest.controllerNeverHasFewerReplicasThanTheOtherShards`. The test of a changed count now shrinks the controller from five
 replicas to three instead of one.
+
+**Why one replica has no complete fix.** Take two runs. In the first, the only controller replica restarts while the other brokers are down, or before any has joined.
+In the second, the controller grows, and a copy from that same moment is restored while the others are unreachable. The broker has the same disk and receives the same
+messages in both, and the first requires it to serve. Waiting for every known broker would stop the controller of the first run, so that the dead broker could not even be removed,
+and would still miss brokers that joined after the copy. Forbidding the growth gains nothing, since restoring the only replica then loses the queue and reuses its ID too. Neither was built.

@@ -61,3 +61,9 @@ Real brokers on tmpfs, one run each: 500 MB of states, 20 MB/s of sends that rew
   other side's timeout. Both sides now send keep-alives, but only during that delay, so a stalled disk still ends the transfer.
 
 [chaos.md](chaos.md#the-long-stalls) explains why the transfers of an unavailable shard have a larger window and their own permits.
+
+## A replica that is slower than its shard
+
+Its lag can shrink only if the shard slows to its speed or the replica moves. The first lets one bad disk throttle a healthy majority. The controller does the second for a
+broker that stays slow, if another has room. No client waits meanwhile, and if the quorum comes to need that replica, the writes wait and it catches up.
+`CatchUpScenarioTest.replicaThatIsSlowerThanTheWritesCatchesUp` is therefore still expected to fail; it also checks that the replica catches up once the writes end.

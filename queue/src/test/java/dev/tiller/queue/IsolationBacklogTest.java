@@ -33,6 +33,7 @@ class IsolationBacklogTest {
 
     cluster.loop.advanceMs(LEASE_MS + 1000);
     worker.addCredit(1);
+    cluster.loop.advanceMs(1000);
 
     assertThat(worker.takeOnlyGrant().getIsolated()).isTrue();
   }

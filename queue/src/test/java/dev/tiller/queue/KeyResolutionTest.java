@@ -61,7 +61,8 @@ class KeyResolutionTest {
     cluster.sendMessages(DISPATCH, "k", "poison");
     assertThat(resolveKey(describeKey(), /* discard= */ true).getFailure().getDetail())
         .contains("no failed attempt");
-    cluster.subscribeWorker(DISPATCH, 2);
+    cluster.subscribeWorker(DISPATCH, 1);
+    cluster.subscribeWorker(DISPATCH, 1);
     cluster.loop.advanceMs(LEASE_MS * 3 / 2);
 
     assertThat(resolveKey(describeKey(), /* discard= */ true).getFailure().getDetail())

@@ -180,14 +180,26 @@ final class SnapshotReceiver {
     long knownIndex =
         Math.max(node.getAppliedIndex(), shard.log.getHardState().getMinSnapshot().getIndex());
     for (SplitRecord split : offered.getSplitsList()) {
+      if (split.getIndex() <= knownIndex) {
+        continue;
+      }
       Verification verification = node.getVerificationAt(split.getIndex());
-      if (split.getIndex() > knownIndex && verification != Verification.EMPTY) {
-        for (int offset = 0; offset <= split.getExtraChildCount(); offset++) {
-          shard.recordSkippedSplit(
-              split.getChildShardId() + offset, offered.getLeaderId(), verification, batch);
+      for (int offset = 0; offset <= split.getExtraChildCount(); offset++) {
+        int childId = split.getChildShardId() + offset;
+        if (verification != Verification.EMPTY) {
+          shard.recordSkippedSplit(childId, offered.getLeaderId(), verification, batch);
+        } else if (wasRemovedWithRows() && !host.exclusionIndexes.containsKey(childId)) {
+          // A removal in stored format 2 did not record the splits that the replica had missed.
+          shard.recordSkippedSplit(childId, offered.getLeaderId(), Verification.UNVERIFIED, batch);
         }
       }
     }
+  }
+
+  private boolean wasRemovedWithRows() {
+    return shard.log.getHardState().getRemoved()
+        && shard.log.getHardState().getTombstone().getLastIndex() > 0
+        && !shard.log.hasLoss();
   }
 
   private static boolean isValid(SnapshotChunk chunk, Transfer current) {

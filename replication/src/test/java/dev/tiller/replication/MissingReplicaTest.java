@@ -169,6 +169,29 @@ class MissingReplicaTest {
     cluster.assertStoresConverge();
   }
 
+  /** A removal without start keys leaves the same records as one in stored format 2. */
+  @Test
+  void movingTheParentBackExplainsASplitThatItsRemovalDidNotRecord() {
+    cluster.assertStoresConverge();
+    third.crash();
+    splitShard(SHARD_ID, CHILD_ID, CHILD_START_KEY);
+    cluster.incrementCounters(1);
+    moveShard(SHARD_ID, List.of(1, 2, 4));
+    second.crash();
+    assertShardWaits(CHILD_ID);
+    startEmpty(second);
+    third.start();
+    removeReplica(third, SHARD_ID, Map.of());
+    assertShardWaits(CHILD_ID);
+    cluster.listBrokers().forEach(TestBroker::restart);
+    assertShardWaits(CHILD_ID);
+
+    moveShard(SHARD_ID, List.of(1, 2, 3));
+    removeReplica(cluster.getBroker(4), SHARD_ID, Map.of());
+
+    cluster.assertStoresConverge();
+  }
+
   @Test
   void brokerThatMissedTwoSplitsAndLeftTheChildIsNoLostDisk() {
     cluster.assertStoresConverge();
