@@ -140,6 +140,24 @@ Three alternating runs each of 1efc645 and 7f7a797, which also has six unrelated
 - At the measured rate, 34 s corresponds to a shard of about 120 MiB, or to a smaller one with restarts. The logs of that run do not show
   its size. The same causes could explain the stalls of 82 to 106 s, but without their logs that is a guess.
 
+## Long stalls and rejected commits, measured again
+
+Single runs of `chaos.json` with seed 15 and 2 s leases, on a machine that other tests kept at load averages of about 20 to 110. All passed.
+
+| Faults | Brokers | Cores | Seconds | Offered sends/s | Saved | Commits | Rejected | Longest stall |
+|---|---|---|---|---|---|---|---|---|
+| None | 3 | 4 | 70 | 11,000 | 5,933 | 2,377,493 | 5,095 | 11 s |
+| All | 4 | Not pinned | 180 | 3,000 | 2,609 | 1,483,026 | 0 | 16 s |
+| All | 4 | 4 | 150 | 11,000 | 3,430 | 1,631,163 | 7,779 | 37 s |
+
+- Overload rejected at most 0.5% of the commits. The 2.5 million rejections did not recur, and remain unexplained.
+- In the last run, every stall above 20 s began when all four brokers were killed. The same episodes took 12 to 14 s in the second, so they follow the CPU that restarts get.
+- A separate history checker ran five brokers for 480 s. While a majority ran, no queue stopped committing for more than 3.9 s, but single messages waited up to 92 s.
+  One queue had a backlog of that age and kept delivering. The message that waited 92 s first reached a handler in its fourth attempt. We infer that its leases of 1 s expired
+  in an overloaded client, and each expiry put its key behind the backlog.
+
+None of these stalls outlasted its fault or overload, so nothing was changed. The 24 s stall with 242,000 leases, the second election terms and one client's flood were not measured again.
+
 ## The audit's own mistake
 
 When the audit began to verify headers, it reported 403 corrupt deliveries. All were dead letters, which have three more
