@@ -3,7 +3,7 @@
 **Found by** reading: the bound was a sum of limits ([client memory](client-memory.md)), 959 MiB of 1 GiB before the items below.
 
 **Symptom.** One secured broker with 1 GiB of heap got 60,000 queues, 400 tokens, full lease and state budgets, 240,000 subscriptions and 8,900
-connections. Its live heap was 756 MiB. Stalled uploads and sends raised that to 940 MiB, and then it exited.
+connections. Its live heap was 756 MiB. Stalled uploads and sends raised that to 940 MiB, and then it refused all connections. Its log was not kept.
 
 **Cause.** Nothing counted these. The sizes of connections are from class histograms before and after 1,000 of them, with TLS.
 
