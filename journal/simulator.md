@@ -8,7 +8,8 @@ finished, which itself takes about a minute of CPU. The first estimate, 1 s per 
 
 The network is TCP-like: ordered streams that a partition delays and a reset cuts. Only replication frames and transfers are also
 dropped or repeated, because their protocols claim to survive that. A client may rely on a refused attempt staying refused, so
-repeating its requests would test a promise that TCP already keeps.
+repeating its requests would test a promise that TCP already keeps. A late copy instead arises as it does in reality: one connection
+stalls, its client repeats the request on another, and the first still delivers what it holds.
 
 There are 3 to 36 keys, and commits have up to three outputs over two further hops, so that an output's consequence often meets
 its sibling at one key. That is what catches held outputs that are released early.
@@ -28,9 +29,31 @@ Seed numbers are those of the code at the time.
 | 37686 | Workers never returned | Test: a restarted client's only seed broker had been removed. | Clients get the current brokers. |
 | 86221, 86246 | A restarted follower never heard from its leader | The leader's link to it was unwritable when it lost power. Only a send started the link's timeout, a later confirmation cleared it, and nothing is sent on an unwritable link. | Finding the link unwritable starts the timeout too (`ReplicationLinksTest`). |
 | 8901, 91323 | A split's new half never elected a leader again | A broker that had missed the split accepted the snapshot offers of both halves before the task that reports the skipped split ran. That task then did nothing, so the new half's replica stayed empty. The sender's disk was erased during the transfer, which made two empty voters from one damaged disk. | The task marks such a replica unverified, as a restart would (`SplitAndMoveTest`). |
+| 89076 | No queue could be created any more | Removals of brokers raised the tombstone horizon, and nothing confirmed it. | A refused creation starts the round (`QueueCatalogTest.queueCanBeCreatedAfterRemovalsOfBrokersHaveDiscardedATombstone`). |
+| 94869, 98172 | A shard never served again | A repaired leader stayed damaged until its last entry was applied, whose quorum needed a snapshot from it. | Only its service waits (`DamagedStoreTest.repairedLeaderSendsTheSnapshotThatItsUnappliedEntryNeeds`). |
+| 202757, 310307, 312338 | A stale state, or two empty voters | Test: two disks were damaged at once. After a power loss with slow handshakes, every broker had its ID but was still checking its address. None listed a replica, so "all voters are verified" was true. | The injector requires that each broker's replicas run (`InspectorScenarioTest`). |
+| 501504, 502655 | The controller stopped during a lasting fault | Test: a graceful restart ended after its nominal duration, so one broker restarted while another was paused. | Lasting faults wait for pending handovers. |
 
 A wrong turn: after seed 4065 the injector briefly refused disk damage until all first replicas were verified. A review showed that
 the condition was never true and had only shifted the schedules, so it was removed.
 
 The write buffer, the Raft core and the queue service have seeded tests of their own, which found their bugs before the whole
 system first ran; see their entries.
+
+## Faults that testers had to aim
+
+Model testers found bugs on a commit that passed 40,000 seeds. Each addition below has such a bug as a planted one.
+
+| Addition | Planted bugs | What it took |
+|---|---|---|
+| Late requests | `late-request-accepted`, `purge-step-has-no-cutoff` | Holding random frames caught the first in 1 of 300 seeds, so administrative writes are held more often. The second was missed in 1,000 seeds, until the purge had its own connection and a timeout below the silence timeout. |
+| A stale leader, and former members with erased or restored disks | `snapshot-ends-empty-status`, `former-member-counts-as-unverified` | The brokers are drained, so their disks hold no current replica. `LogMonitor` sees a second history even if no client uses it. |
+| A lasting one-way partition | `pre-vote-cancels-every-campaign` | Progress is required during the fault, so no other may overlap it. |
+| Reads across a deletion | `transfer-ignores-deletion`, `redrive-ignores-deletion` | A client cannot tell whether a message was stored before or after the deletion, so the check reads the log. Stalls at random times missed both in 200 seeds. `DeletionActor` now slows the reads itself. |
+| A limit on entry size | `batch-gate-stays-open` | The real limit is far above any simulated entry. The check allows a full batch, twice the largest request and 4 KiB. |
+
+The first drain under traffic did not end in one seed. It had drawn 8 KiB of retained log and 82 ms per snapshot chunk, so the log was
+replaced between two chunks and every transfer restarted. Traffic now stops 20 s into that fault, and the drain must still end.
+
+Raising the share of bit flips that corrupt the whole store made quarantines frequent enough for the fixed sample, but at the cost of
+flips in the log. The share is 20% again, and a corrupt store is also a fault of its own.

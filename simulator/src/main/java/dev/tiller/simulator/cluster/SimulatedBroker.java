@@ -156,6 +156,11 @@ public final class SimulatedBroker {
     scheduler.drawElement(diskThreads).stallForMs(durationMs);
   }
 
+  /** Delays every further read of rows by the current process. */
+  public void setReadDelayMs(int delayMs) {
+    readThreads.forEach(thread -> thread.setDelayMs(delayMs));
+  }
+
   /** Blocks the reads of rows, while the log and checkpoints continue. */
   public void stallReads(long durationMs) {
     readThreads.forEach(thread -> thread.stallForMs(durationMs));

@@ -124,6 +124,11 @@ public final class SimulatedCluster {
 
   /** Creates a production client with randomly small buffers and timeouts. */
   public TillerClient createRandomClient(SimulatedThread thread) {
+    return createRandomClient(thread, scheduler.drawValue(1000, 8000));
+  }
+
+  /** Does the same with a fixed {@code requestTimeoutMs}. */
+  public TillerClient createRandomClient(SimulatedThread thread, int requestTimeoutMs) {
     ClientSettings.Tuning defaults = ClientSettings.Tuning.DEFAULT;
     ClientSettings.Tuning tuning =
         new ClientSettings.Tuning(
@@ -142,7 +147,7 @@ public final class SimulatedCluster {
         new ClientSettings(
             listClientSeeds(),
             getRootToken(),
-            scheduler.drawValue(1000, 8000),
+            requestTimeoutMs,
             scheduler.drawValue(1500, 60_000, 60_000),
             scheduler.drawValue(4096, 1 << 20),
             0,

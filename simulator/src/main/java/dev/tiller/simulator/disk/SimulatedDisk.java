@@ -88,11 +88,17 @@ public final class SimulatedDisk {
 
   public void flipBit() {
     bitFlipped = true;
-    if (scheduler.drawChance(0.5)) {
-      store.markCorrupt();
+    if (scheduler.drawChance(0.2)) {
+      corruptStore();
     } else {
       files.flipBit(scheduler.getRandom());
     }
+  }
+
+  /** Flips a bit without which the checkpoint store does not open. */
+  public void corruptStore() {
+    bitFlipped = true;
+    store.markCorrupt();
   }
 
   /**

@@ -38,7 +38,12 @@ public final class FaultInjector {
   private static final double LASTING_FAULT_PROBABILITY = 0.25;
 
   private static final Set<Fault> DAMAGING_FAULTS =
-      Set.of(Fault.EMPTY_DISK, Fault.ROLLED_BACK_DISK, Fault.BIT_FLIP, Fault.SCATTERED_DAMAGE);
+      Set.of(
+          Fault.EMPTY_DISK,
+          Fault.ROLLED_BACK_DISK,
+          Fault.BIT_FLIP,
+          Fault.CORRUPT_STORE,
+          Fault.SCATTERED_DAMAGE);
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
@@ -46,6 +51,7 @@ public final class FaultInjector {
   private final Workload workload;
   private final ClusterOperator operator;
   private final List<Fault> enabledFaults;
+  private final List<SimulatedProcess> stoppingProcesses = new ArrayList<>();
   private boolean diskDamaged;
   private boolean bitFlipped;
   private boolean clientLinkFailed;
@@ -87,6 +93,10 @@ public final class FaultInjector {
       }
     }
     network.setTransferListener(request -> 0);
+    scheduler.runUntil(
+        () -> stoppingProcesses.stream().noneMatch(SimulatedProcess::isAlive),
+        SimulatedCluster.PROGRESS_TIMEOUT_MS,
+        () -> "a broker never finished its handover");
     awaitRecovery(lastRepairMs - scheduler.getNowMs());
     injectLastingFault();
   }
@@ -186,6 +196,7 @@ public final class FaultInjector {
       case EMPTY_DISK -> damageDisk(broker, disk::eraseData, durationMs);
       case ROLLED_BACK_DISK -> damageDisk(broker, disk::restoreBackup, durationMs);
       case BIT_FLIP -> damageDisk(broker, disk::flipBit, durationMs);
+      case CORRUPT_STORE -> damageDisk(broker, disk::corruptStore, durationMs);
       case SCATTERED_DAMAGE -> new ScatteredDamage(cluster).damageShards(durationMs);
       case CLOCK_JUMP ->
           scheduler
@@ -201,6 +212,7 @@ public final class FaultInjector {
   }
 
   private void restartBroker(SimulatedBroker broker, boolean powerLost, int downtimeMs) {
+    lastRepairMs = Math.max(lastRepairMs, scheduler.getNowMs() + downtimeMs);
     broker.crashProcess(powerLost);
     scheduler.scheduleAfterMs(downtimeMs, broker::startProcess);
   }
@@ -215,6 +227,7 @@ public final class FaultInjector {
   private void restartGracefully(SimulatedBroker machine, int downtimeMs) {
     Broker broker = machine.findBroker();
     if (broker != null) {
+      stoppingProcesses.add(machine.getProcess());
       broker
           .getControlAgent()
           .handOverLeadership()

@@ -8,6 +8,8 @@ import dev.tiller.client.StateChange;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.simulator.cluster.LogMonitor;
+import dev.tiller.simulator.cluster.SimulatedBroker;
+import dev.tiller.simulator.cluster.SimulatedCluster;
 import dev.tiller.simulator.runtime.Scheduler;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,11 +26,13 @@ final class DeletionActor {
   private static final String QUEUE = "deleted";
   private static final int PRODUCER_COUNT = 16;
   private static final int BODY_BYTES = 600;
-  private static final int MAX_STEP_GAP_MS = 1000;
+  private static final int MAX_STEP_GAP_MS = 1500;
+  private static final int READ_DELAY_MS = 150;
 
   /** Bounds the messages that collect in the system's dead-letter queue. */
   private static final int ACTIVE_MS = 8000;
 
+  private final SimulatedCluster cluster;
   private final Traffic traffic;
   private final Scheduler scheduler;
   private final LogMonitor monitor;
@@ -38,7 +42,9 @@ final class DeletionActor {
   private final List<Producer> burstProducers;
   private int keyCount;
 
-  DeletionActor(Traffic traffic, LogMonitor monitor, TillerClient client) {
+  DeletionActor(
+      SimulatedCluster cluster, Traffic traffic, LogMonitor monitor, TillerClient client) {
+    this.cluster = cluster;
     this.traffic = traffic;
     this.monitor = monitor;
     this.client = client.getLowLevelClient();
@@ -49,9 +55,8 @@ final class DeletionActor {
   }
 
   void startSteps() {
-    repeatUntilStopped("recreate-deleted", 4 * MAX_STEP_GAP_MS, this::recreateQueue);
-    repeatUntilStopped("send-deleted", 3 * MAX_STEP_GAP_MS, this::sendBurst);
-    repeatUntilStopped("move-to-deleted", MAX_STEP_GAP_MS / 4, this::moveMessage);
+    repeatUntilStopped("recreate-deleted", MAX_STEP_GAP_MS, this::recreateQueue);
+    repeatUntilStopped("send-deleted", 2 * MAX_STEP_GAP_MS, this::sendBurst);
   }
 
   private void repeatUntilStopped(String name, int maxGapMs, Supplier<CompletableFuture<?>> step) {
@@ -70,10 +75,24 @@ final class DeletionActor {
         .putQueue(QUEUE, RemovalActor.OPTIONS)
         .thenCompose(
             queue ->
-                admin
-                    .deleteQueue(QUEUE, queue.id())
+                sourceProducer
+                    .send(createMessage(SOURCE_QUEUE, 1))
+                    .thenCompose(receipt -> startSlowMove())
+                    .thenCompose(started -> admin.deleteQueue(QUEUE, queue.id()))
                     .thenRun(() -> monitor.recordDeletion(queue.id())))
         .thenCompose(deleted -> admin.putQueue(QUEUE, RemovalActor.OPTIONS));
+  }
+
+  /** A fault at a random time rarely holds up a read of a move until a deletion has ended. */
+  private CompletableFuture<Void> startSlowMove() {
+    List<SimulatedBroker> brokers = cluster.listBrokers();
+    int deletionDelayMs = scheduler.getRandom().nextInt(6 * READ_DELAY_MS);
+    brokers.forEach(broker -> broker.setReadDelayMs(READ_DELAY_MS));
+    traffic.countOutcome(
+        "move-to-deleted", scheduler.drawChance(0.5) ? emitOutput() : redriveMessages());
+    return CompletableFuture.runAsync(
+        () -> brokers.forEach(broker -> broker.setReadDelayMs(0)),
+        task -> scheduler.scheduleAfterMs(deletionDelayMs, task));
   }
 
   private CompletableFuture<?> sendBurst() {
@@ -81,12 +100,6 @@ final class DeletionActor {
         burstProducers.stream()
             .map(producer -> producer.send(createMessage(QUEUE, BODY_BYTES)))
             .toArray(CompletableFuture<?>[]::new));
-  }
-
-  private CompletableFuture<?> moveMessage() {
-    return sourceProducer
-        .send(createMessage(SOURCE_QUEUE, 1))
-        .thenCompose(receipt -> scheduler.drawChance(0.7) ? emitOutput() : redriveMessages());
   }
 
   private CompletableFuture<Void> emitOutput() {

@@ -1,13 +1,10 @@
 package dev.tiller.simulator.workload;
 
-import dev.tiller.client.Message;
-import dev.tiller.client.Producer;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.simulator.runtime.Scheduler;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that a late copy of a request undoes no later one. Each object has one writer, which reads
@@ -23,23 +20,17 @@ final class LateRequestActor {
   private final Scheduler scheduler;
   private final TillerClient client;
   private final AdminClient admin;
-  private final Producer producer;
   private long requestedMaxDepth = 1000;
   private long confirmedMaxDepth;
-  private int sendCount;
 
   /** The epoch of the last open, or 0 if that failed. */
   private long confirmedEpoch;
-
-  /** The key of a message that was saved after the last purge had ended. */
-  private @Nullable String savedKey;
 
   LateRequestActor(Traffic traffic, TillerClient client) {
     this.traffic = traffic;
     this.client = client;
     scheduler = traffic.getScheduler();
     admin = client.getAdminClient();
-    producer = client.openProducer();
   }
 
   void startSteps() {
@@ -51,10 +42,6 @@ final class LateRequestActor {
         "reopen-producer",
         MAX_STEP_GAP_MS,
         () -> checkEpoch().thenCompose(checked -> openProducer()));
-    traffic.repeatStep(
-        "purge-and-send",
-        MAX_STEP_GAP_MS,
-        () -> checkSavedMessage().thenCompose(checked -> purgeAndSend()));
   }
 
   private CompletableFuture<Void> updateSettings() {
@@ -97,33 +84,6 @@ final class LateRequestActor {
                 scheduler.reportViolation(
                     "P6: the last open returned the epoch %d, but the producer has %d"
                         .formatted(confirmedEpoch, description.epoch()));
-              }
-            });
-  }
-
-  private CompletableFuture<Void> purgeAndSend() {
-    savedKey = null;
-    String key = "key" + ++sendCount;
-    return admin
-        .getMessageAdmin()
-        .purgeQueue(QUEUE, count -> {})
-        .exceptionally(failure -> 0L)
-        .thenCompose(count -> producer.send(Message.of(QUEUE, key, new byte[1])))
-        .thenRun(() -> savedKey = key);
-  }
-
-  private CompletableFuture<Void> checkSavedMessage() {
-    if (savedKey == null) {
-      return CompletableFuture.allOf();
-    }
-    return admin
-        .getMessageAdmin()
-        .peekMessages(QUEUE, savedKey, 1)
-        .thenAccept(
-            messages -> {
-              if (messages.isEmpty()) {
-                scheduler.reportViolation(
-                    "P1: the message of " + savedKey + " was saved after the last purge and lost");
               }
             });
   }

@@ -58,11 +58,15 @@ public final class Workload {
       cluster.awaitResult(
           cluster.getAdmin().createQueue(LateRequestActor.QUEUE, RemovalActor.OPTIONS));
       new LateRequestActor(traffic, createOperatorClient()).startSteps();
+      TillerClient purgeClient =
+          cluster.createRandomClient(
+              cluster.createClientThread("operator"), PurgeActor.REQUEST_TIMEOUT_MS);
+      new PurgeActor(traffic, purgeClient).startSteps();
     }
     if (scheduler.drawChance(0.3)) {
       cluster.awaitResult(
           cluster.getAdmin().createQueue(DeletionActor.SOURCE_QUEUE, RemovalActor.OPTIONS));
-      new DeletionActor(traffic, monitor, createOperatorClient()).startSteps();
+      new DeletionActor(cluster, traffic, monitor, createOperatorClient()).startSteps();
     }
     revocation.startSteps();
     operator.startSteps();
