@@ -1,6 +1,6 @@
 # A repeated redrive request moved messages twice
 
-**Found by** the `features` tester, a model. The two cases at the end were in [the redrive's journal](redrive.md).
+**Found by** the `features` tester, a model.
 
 **Symptom.** A dead-letter queue had 400 messages on two shards. A request was repeated with its cursor, as after a lost reply. The counts
 added up to 205, and 195 messages that had failed again were moved twice.
@@ -15,9 +15,8 @@ too. A request without a cursor cannot be told from a deliberate new redrive, an
 
 **Tests.** `RedriveTest.repeatedCursorMovesNothingTwiceInLaterShards`, `HttpLateRequestTest.firstRequestOfARedriveCanBeRepeatedWithItsCursorAndIsAudited`
 
-## Not fixed: the source header of release 0.1.0
+## An outdated refusal
 
-That release stored a dead letter as an ordinary new message with three headers, which a sender with the right on the dead-letter queue could
-also set. Both rows have the same bytes. Any procedure that returns the real dead letters therefore returns a forged one too. Refusing the header
-would only make the operator name the same queue as the target, and would send the other queues' messages of a shared dead-letter queue there
-as well. `RedriveTest.forgedSourceHeaderOfFormat1SelectsNoDestination` is expected to fail.
+Another model tester found that a request with a cursor, which had only skipped keys, got its refusal as an HTTP error. Such an error means that the
+request can be repeated, but the repetition got the stored refusal although its cause was gone. Without a receipt, a late copy could move messages that
+nobody counts. So the reply is now a result with `skipped_count` and `error` (`HttpRedriveTest.skipThatUsesUpACursorIsNoRefusal`).

@@ -168,13 +168,14 @@ public final class RepairApi {
             request
                 .getMessageAdmin()
                 .redriveMessages(request.getPathParameter("queue"), options, count -> {}))
-        .thenApply(result -> formatRedrive(result, options.maxCount()));
+        .thenApply(result -> formatRedrive(result, options));
   }
 
   /**
    * A refusal says that nothing happened, so after any progress it is only a field of the reply.
+   * Skipping a key is progress if it uses up a cursor, whose repetition would skip that key again.
    */
-  private static ObjectNode formatRedrive(RedriveResult result, long maxCount) {
+  private static ObjectNode formatRedrive(RedriveResult result, RedriveOptions options) {
     ObjectNode reply = JsonOutput.createObject().put("message_count", result.movedCount());
     if (result.skippedCount() > 0) {
       reply.put("skipped_count", result.skippedCount());
@@ -184,10 +185,12 @@ public final class RepairApi {
     }
     TillerException failure = result.failure();
     if (failure == null) {
-      return reply.put("complete", result.cursor() == null || result.movedCount() >= maxCount);
+      return reply.put(
+          "complete", result.cursor() == null || result.movedCount() >= options.maxCount());
     }
     boolean progressed =
-        result.movedCount() > 0 || (result.skippedCount() > 0 && result.cursor() != null);
+        result.movedCount() > 0
+            || (result.skippedCount() > 0 && (result.cursor() != null || options.cursor() != null));
     if (!progressed || failure.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
       throw new ExtendedProblemException(failure, reply);
     }
