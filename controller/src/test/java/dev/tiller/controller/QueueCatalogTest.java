@@ -1,9 +1,12 @@
 package dev.tiller.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.metadata.InitialMetadata;
+import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.protocol.wire.AgentRequest;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.CreateToken;
@@ -21,10 +24,15 @@ import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.shard.Catalog;
 import dev.tiller.shard.Principal;
+import dev.tiller.shard.RowKey;
 import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +63,29 @@ class QueueCatalogTest {
                 .getFailure()
                 .getDetail())
         .contains("max_retry_backoff_ms");
+  }
+
+  @Test
+  void restoredControllerNeitherReusesNorDeletesTheIdOfALostQueue() {
+    FakeShard controllerShard = cluster.shards.get(0);
+    Map<RowKey, ByteString> copy = Map.copyOf(controllerShard.rows);
+    Set<Integer> lostIds = new HashSet<>();
+    for (int count = 0; count < 3; count++) {
+      assertThat(lostIds.add(cluster.createQueue("queue-" + count))).isTrue();
+      ClusterMetadata metadata =
+          ClusterMetadata.fromRecords(
+              controllerShard.rows.values().stream()
+                  .map(row -> assertDoesNotThrow(() -> MetadataRecord.parseFrom(row)))
+                  .sorted(Comparator.comparingLong(MetadataRecord::getVersion))
+                  .toList());
+      assertThat(lostIds).noneMatch(metadata::isDeleted);
+
+      cluster.setLeader(controllerShard, 0);
+      controllerShard.rows.clear();
+      controllerShard.rows.putAll(copy);
+      cluster.loop.shiftWallClock(5000);
+      cluster.setLeader(controllerShard, 1);
+    }
   }
 
   @Test

@@ -255,7 +255,10 @@ public final class ClusterMetadata implements Catalog {
   @Override
   public boolean isDeleted(int queueId) {
     int queueNumber = RouteKeys.toQueueNumber(queueId);
-    return queueNumber <= cluster.getLastQueueNumber() && findQueue(queueId) == null;
+    return queueNumber <= cluster.getLastQueueNumber()
+        && findQueue(queueId) == null
+        && cluster.getSkippedQueueNumbersList().stream()
+            .noneMatch(range -> queueNumber >= range.getStart() && queueNumber < range.getEnd());
   }
 
   @Override

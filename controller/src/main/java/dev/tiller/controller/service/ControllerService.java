@@ -90,7 +90,15 @@ public final class ControllerService implements ShardService {
       store.putShard(ownShard.toBuilder().setAwaitingBootstrap(false));
     }
     dispatcher =
-        new RequestDispatcher(context.store(), store, shards, loop, random, settings, meters);
+        new RequestDispatcher(
+            context.store(),
+            store,
+            shards,
+            loop,
+            random,
+            settings,
+            meters,
+            new QueueNumbers(ownShard.getAwaitingBootstrap()));
     waitingCalls.forEach(dispatcher::dispatchCall);
     waitingCalls.clear();
   }

@@ -5,6 +5,7 @@ import dev.tiller.controller.RefusalException;
 import dev.tiller.controller.RequestChecks;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.metadata.InitialMetadata;
+import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.controller.wire.QueueRecord;
 import dev.tiller.protocol.Limits;
@@ -43,6 +44,7 @@ final class QueueCatalog {
 
   private final MetadataStore store;
   private final ClusterMetadata metadata;
+  private final QueueNumbers queueNumbers;
   private final MetadataBarrier barrier;
   private final WriteGuard guard;
   private final EventLoop loop;
@@ -55,12 +57,14 @@ final class QueueCatalog {
 
   QueueCatalog(
       MetadataStore store,
+      QueueNumbers queueNumbers,
       MetadataBarrier barrier,
       WriteGuard guard,
       EventLoop loop,
       ControlSettings settings) {
     this.store = store;
     this.metadata = store.getMetadata();
+    this.queueNumbers = queueNumbers;
     this.barrier = barrier;
     this.guard = guard;
     this.loop = loop;
@@ -186,31 +190,33 @@ final class QueueCatalog {
   }
 
   private QueueRecord createQueue(Principal principal, PutQueue request, Ticket ticket) {
-    int queueNumber = metadata.getCluster().getLastQueueNumber() + 1;
     if (metadata.getQueues().size() >= settings.maxQueueCount()) {
       throw new RefusalException(
           FailureCode.QUOTA_EXCEEDED,
           "the cluster has reached its limit of " + settings.maxQueueCount() + " queues");
     }
-    if (queueNumber > RouteKeys.MAX_QUEUE_NUMBER) {
+    if (metadata.getCluster().getLastQueueNumber() >= RouteKeys.MAX_QUEUE_NUMBER) {
       throw new RefusalException(FailureCode.QUOTA_EXCEEDED, "the cluster has used all queue IDs");
     }
     QueueSettings.Builder defaultSettings = InitialMetadata.DEFAULT_QUEUE_SETTINGS.toBuilder();
     defaultSettings.setMaxRetryBackoffMs(
         Math.max(defaultSettings.getMaxRetryBackoffMs(), request.getChanges().getRetryBackoffMs()));
     QueueDescriptor.Builder descriptor =
-        QueueDescriptor.newBuilder()
-            .setQueueId(RouteKeys.toQueueId(queueNumber))
-            .setName(request.getName())
-            .setSettings(defaultSettings);
+        QueueDescriptor.newBuilder().setName(request.getName()).setSettings(defaultSettings);
+
     QueueRecord defaults =
         QueueRecord.newBuilder().setQueue(descriptor).setCreatedAtMs(loop.getWallClockMs()).build();
-    QueueRecord queue = applyChanges(principal, defaults, request.getChanges());
+    QueueRecord.Builder configured =
+        applyChanges(principal, defaults, request.getChanges()).toBuilder();
     barrier.checkNameReusable(request.getName());
     guard.checkQueueChange(request, ticket);
     guard.recordCreationOrDeletion(request.getName());
+    ClusterRecord.Builder cluster =
+        queueNumbers.allocateNumber(metadata.getCluster(), loop.getWallClockMs());
+    configured.getQueueBuilder().setQueueId(RouteKeys.toQueueId(cluster.getLastQueueNumber()));
+    QueueRecord queue = configured.build();
     store.putQueue(queue);
-    store.putCluster(metadata.getCluster().toBuilder().setLastQueueNumber(queueNumber));
+    store.putCluster(cluster);
     addToIndexes(queue);
     return queue;
   }

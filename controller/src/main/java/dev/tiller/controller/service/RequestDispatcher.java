@@ -45,7 +45,8 @@ final class RequestDispatcher {
       EventLoop loop,
       RandomGenerator random,
       ControlSettings settings,
-      MeterRegistry meters) {
+      MeterRegistry meters,
+      QueueNumbers queueNumbers) {
     this.rows = rows;
     this.metadata = store.getMetadata();
     this.settings = settings;
@@ -53,8 +54,8 @@ final class RequestDispatcher {
     ShardOperations operations = new ShardOperations(store, observer, loop, settings, meters);
     barrier = new MetadataBarrier(store, shards, loop, settings.brokerTimeoutMs());
     guard = new WriteGuard(metadata, new TicketIssuer<>(loop, random));
-    queues = new QueueCatalog(store, barrier, guard, loop, settings);
     tokens = new TokenRegistry(store, barrier, loop);
+    queues = new QueueCatalog(store, queueNumbers, barrier, guard, loop, settings);
     heartbeats = new HeartbeatResponder(store, observer, operations, loop, settings);
     administration = new ClusterAdministration(store, observer, operations, heartbeats);
     reporter = new ClusterReporter(metadata, observer);
