@@ -1,6 +1,6 @@
 # A crash can still use up another message's last attempt
 
-**Found by** the model that wrote [the isolation of last attempts](crashing-handlers.md). **Still open.**
+**Found by** the model that wrote [the isolation of last attempts](crashing-handlers.md). **Case 2 is fixed; cases 1 and 3 are open.**
 
 **Symptom.** A message whose handler ends its process parks or dead-letters a healthy one in three cases, each reproduced in the simulator:
 
@@ -11,14 +11,22 @@
 **Cause.** The brokers see only that several leases expired together. They cannot tell which handler crashed, so a message is safe only if
 its last attempt runs alone, or if it gets a further one.
 
+**Fix of case 2.** The expiry of a last attempt after a nack is not counted, so the attempt is repeated in isolation. That costs nothing
+without an expiry. With one, a handler runs once more than `max_attempts`, and the message waits for a worker instead of being parked.
+
+**Case 1 has no fix that keeps the documented behaviour.** With `max_attempts` 1, a message runs once, and keys run concurrently. A crash
+therefore ends a healthy message's only run, and it can neither commit nor run again.
+
 **Attempts.**
 
 | Attempt | Result |
 |---|---|
 | Isolate every last attempt | Built and discarded. It fixes cases 1 and 2. But a queue with `max_attempts` 1 then has one lease at a time in the whole cluster, and 24 tests of dead-lettering, parking and redrives fail. During an outage of a dependency, every last attempt would also pause its worker's other queues. |
 | A further, isolated attempt | Built and removed earlier. A handler then runs more often than `max_attempts`, which a user who sets 1 relies on. |
-| Pause a caller's other receives | Not built. Every grant of every shard would have to consult the caller's lock, and all processes behind one proxy would pause. |
+| Pause a caller's other receives on the shard during an isolated attempt | Built and discarded. Case 3 still failed. |
+| Also wait until the queue has no other lease | Built and discarded. Case 3 passed with both messages on one shard, and failed with two shards. Two tests of the promise that other messages keep flowing failed. For several shards, each would have to stop and drain the caller's grants, and all processes behind one proxy would pause. |
 
 No message is lost in these cases: it is parked or in the dead-letter queue, and a retry or redrive delivers it again.
 
-**Tests.** The three `crashSpares` tests in `CrashingHandlerScenarioTest`, which are expected to fail.
+**Tests.** `LeaseTest.expiredLastAttemptAfterANackIsRepeatedOnceInIsolation`, and the three `crashSpares` tests in `CrashingHandlerScenarioTest`.
+Those of cases 1 and 3 are expected to fail.
