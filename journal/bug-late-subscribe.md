@@ -15,4 +15,4 @@ after its request.
 
 **Cost.** One hash lookup at the start and the end of a subscription.
 
-**Test.** `WorkerIdentityTest.lateCopyOfAnEndedSubscriptionGetsNoGrant`.
+**Test.** `WorkerIdentityTest.lateCopyOfAnEndedSubscriptionGetsNoGrant`. `lateCopyGetsNoGrantFromANewLeader` is expected to fail.

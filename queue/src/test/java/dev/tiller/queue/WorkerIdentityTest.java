@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A worker's ID, which a reader can see, gives another principal no power over that worker. */
 class WorkerIdentityTest {
@@ -68,8 +69,19 @@ class WorkerIdentityTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void lateCopyOfAnEndedSubscriptionGetsNoGrant(int sequence) {
+    assertLateCopyGetsNoGrant(sequence, () -> {});
+  }
+
+  @Test
+  @ExpectedToFail(value = "Subscriptions are not replicated", withExceptions = AssertionError.class)
+  void lateCopyGetsNoGrantFromANewLeader() {
+    assertLateCopyGetsNoGrant(0, () -> cluster.failOver(DISPATCH));
+  }
+
+  private void assertLateCopyGetsNoGrant(int sequence, Runnable beforeCopy) {
     worker.reconnect();
     worker.updateSubscription(UpdateSubscription.newBuilder().setCancel(true));
+    beforeCopy.run();
     cluster.sendMessages(DISPATCH, "k", "input");
 
     Subscribe.Builder copy =

@@ -84,20 +84,21 @@ class HttpRedriveTest extends HttpFixture {
   }
 
   @Test
-void skipThatUsesUpACursorIsNoRefusal() {
-sendMessage("'body':''");
-postLease(receiveMessage(), "nack", "").expectSuccess();
-awaitDeadLetters(1);
-http.sendRequest("DELETE", queuePath, "").await().expectSuccess();
-JsonNode cursor = postRedrive("{'max_messages':0}").expectSuccess().get("cursor");
+  void skipThatUsesUpACursorIsNoRefusal() {
+    sendMessage("'body':''");
+    postLease(receiveMessage(), "nack", "").expectSuccess();
+    awaitDeadLetters(1);
+    http.sendRequest("DELETE", queuePath, "").await().expectSuccess();
+    JsonNode cursor = postRedrive("{'max_messages':0}").expectSuccess().get("cursor");
 
-JsonNode reply = postRedrive("{'cursor':" + cursor + "}").expectSuccess();
+    JsonNode reply = postRedrive("{'cursor':" + cursor + "}").expectSuccess();
 
-assertThat(Stream.of("/message_count", "/skipped_count", "/complete", "/error/code"))
-.map(field -> reply.at(field).asText()).containsExactly("0", "1", "false", "QUEUE_NOT_FOUND");
-}
+    assertThat(Stream.of("/message_count", "/skipped_count", "/complete", "/error/code"))
+        .map(field -> reply.at(field).asText())
+        .containsExactly("0", "1", "false", "QUEUE_NOT_FOUND");
+  }
 
-@Test
+  @Test
   void sourceHeaderOfASenderSelectsNoDestination() {
     String message =
         "{'queue':'%s','body':'','headers':{'tiller-source-queue':'%s'}}"
