@@ -12,7 +12,7 @@ or a closed connection, so they stayed with the deposed leader.
 
 - `BackgroundAppender` writes on its own thread, queues 1,000 lines, and reports how many more it dropped. A queue alone would let a crash leave a
   change without its audit line. So the caller waits up to 100 ms for such a line, once per stall, and otherwise appends it to `audit-overflow.log`
-  in the data directory.
+  in the data directory. That wait was [later moved off the loops](bug-audit-file-blocks-loop.md).
 - `LoopWatchdog` halts a broker in which one loop has run no timer for 20 s while another runs. It counts checks, so a pause of the process adds
   nothing. Halting, unlike a transfer of leaderships, also frees the sends and subscriptions that wait for that loop.
 - A request that times out unanswered makes `ShardRouter` and `ControllerLocator` choose another broker.

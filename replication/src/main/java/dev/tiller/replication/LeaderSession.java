@@ -57,7 +57,14 @@ final class LeaderSession extends AbstractRowStore {
   /** How long after requests were paused a split still waits for followers that are behind. */
   private static final int SPLIT_CATCH_UP_TICKS = 5;
 
-  private record SealedBatch(SharedBuffer payload, List<Runnable> actions, long sealedMs) {}
+  private static final CompletableFuture<Void> NO_PRECONDITION =
+      CompletableFuture.completedFuture(null);
+
+  private record SealedBatch(
+      SharedBuffer payload,
+      CompletableFuture<Void> precondition,
+      List<Runnable> actions,
+      long sealedMs) {}
 
   private record ProposedBatch(long index, int sizeBytes, List<Runnable> actions, long sealedMs) {}
 
@@ -77,6 +84,7 @@ final class LeaderSession extends AbstractRowStore {
   private final WaitProbes waits;
   private final ShardService service;
   private List<Runnable> openActions = new ArrayList<>();
+  private CompletableFuture<Void> openPrecondition = NO_PRECONDITION;
   private long committedBatch;
   private long releasedBatch;
   private long sealedBytes;
@@ -153,6 +161,16 @@ final class LeaderSession extends AbstractRowStore {
     if (isWritable) {
       openActions.add(action);
       requestCommit();
+    }
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // proposeBatches reads the outcome.
+  public void addPrecondition(CompletableFuture<?> precondition) {
+    openPrecondition = CompletableFuture.allOf(openPrecondition, precondition);
+    if (!openPrecondition.isDone()) {
+      openPrecondition.whenComplete(
+          (result, failure) -> loop.eventLoop.execute(this::scheduleSeal));
     }
   }
 
@@ -292,6 +310,7 @@ final class LeaderSession extends AbstractRowStore {
   /** Proposes sealed batches as far as back-pressure, a leadership transfer and a split allow. */
   void proposeBatches() {
     while (!sealedBatches.isEmpty()
+        && sealedBatches.getFirst().precondition().isDone()
         && proposedBytes < host.settings.maxUncommittedBytes()
         && !node.isTransferringLeadership()
         && !isSplitAwaitingFollowers()
@@ -299,7 +318,12 @@ final class LeaderSession extends AbstractRowStore {
       SealedBatch batch = sealedBatches.removeFirst();
       int sizeBytes = batch.payload().getLength();
       if (sizeBytes > MAX_ENTRY_BYTES) {
-        abandonTerm(sizeBytes);
+        abandonTerm(
+            "an entry of %d bytes exceeds the limit of %d".formatted(sizeBytes, MAX_ENTRY_BYTES));
+        return;
+      }
+      if (batch.precondition().isCompletedExceptionally()) {
+        abandonTerm(batch.precondition().handle((result, failure) -> failure.toString()).join());
         return;
       }
       sealedBytes -= sizeBytes;
@@ -380,12 +404,8 @@ final class LeaderSession extends AbstractRowStore {
   }
 
   /** Discards the unproposed batches, as a crash before their flush would. */
-  private void abandonTerm(int entryBytes) {
-    LOG.error(
-        "The leader of shard {} steps down: an entry of {} bytes exceeds the limit of {}",
-        replica.shard.shardId,
-        entryBytes,
-        MAX_ENTRY_BYTES);
+  private void abandonTerm(String reason) {
+    LOG.error("The leader of shard {} steps down: {}", replica.shard.shardId, reason);
     isWritable = false;
     sealedBatches.clear();
     sealedBytes = 0;
@@ -450,7 +470,9 @@ final class LeaderSession extends AbstractRowStore {
     }
     if (isWritable) {
       SharedBuffer payload = batches.sealBatch(split);
-      sealedBatches.add(new SealedBatch(payload, openActions, loop.eventLoop.getMonotonicMs()));
+      sealedBatches.add(
+          new SealedBatch(payload, openPrecondition, openActions, loop.eventLoop.getMonotonicMs()));
+      openPrecondition = NO_PRECONDITION;
       sealedBytes += payload.getLength();
       host.disk.recordAdmission(payload.getLength());
       openActions = new ArrayList<>();

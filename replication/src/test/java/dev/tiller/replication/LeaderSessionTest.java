@@ -190,6 +190,42 @@ class LeaderSessionTest {
   }
 
   @Test
+  void batchAndItsSuccessorsWaitForItsPrecondition() {
+    CompletableFuture<Void> precondition = new CompletableFuture<>();
+    long batch = store.getOpenBatch();
+    store.put(KEY, VALUE);
+    store.addPrecondition(precondition);
+    cluster.advanceMs(200);
+    store.requestCommit();
+    cluster.advanceMs(200);
+    assertThat(store.getCommittedBatch()).isLessThan(batch);
+
+    precondition.complete(null);
+    cluster.waitUntil(() -> store.getCommittedBatch() == batch + 1);
+
+    assertThat(readRow(KEY)).isEqualTo(VALUE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void leaderDiscardsABatchWhosePreconditionFails(int replicaCount) {
+    TestCluster otherCluster = new TestCluster(1, replicaCount, replicaCount);
+    CounterService oldService = otherCluster.awaitService(SHARD_ID);
+    CompletableFuture<Void> precondition = new CompletableFuture<>();
+    List<Integer> counts = new ArrayList<>();
+    oldService.store.addPrecondition(precondition);
+    oldService.incrementCounter(KEY.routeKey(), counts::add);
+    otherCluster.advanceMs(200);
+
+    precondition.completeExceptionally(new IllegalStateException("scripted"));
+    otherCluster.waitUntil(() -> oldService.isStopped);
+
+    otherCluster.awaitService(SHARD_ID).incrementCounter(KEY.routeKey(), counts::add);
+    otherCluster.waitUntil(() -> !counts.isEmpty());
+    assertThat(counts).containsExactly(1);
+  }
+
+  @Test
   void stalledCheckpointsOnTheLeaderOverloadItUntilTheyResume() {
     leader.checkpointThread.pause();
 

@@ -1,6 +1,7 @@
 package dev.tiller.shard;
 
 import com.google.protobuf.MessageOrBuilder;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,19 +14,26 @@ public final class AuditLog {
 
   private AuditLog() {}
 
+  /** Logs like {@link #writeLine} a change in the open batch, which waits for the line. */
+  public static void recordChange(
+      RowStore store, Principal principal, String action, MessageOrBuilder parameters) {
+    store.addPrecondition(writeLine(principal, action, parameters));
+  }
+
   /**
-   * Logs one line for an accepted change.
+   * Logs one line for an accepted change, which must wait for the result.
    *
    * @param action must contain no unvalidated text
    * @param parameters are escaped and truncated, and must contain no secret
+   * @return see {@link AuditLine#getWriteResult}
    */
-  public static void recordChange(Principal principal, String action, MessageOrBuilder parameters) {
-    if (LOGGER.isInfoEnabled()) {
-      LOGGER.info(
-          "Audit: principal={} action={} {}",
-          principal.getName(),
-          action,
-          AuditParameters.formatMessage(parameters));
-    }
+  public static CompletableFuture<Void> writeLine(
+      Principal principal, String action, MessageOrBuilder parameters) {
+    AuditLine line =
+        new AuditLine(
+            "principal=%s action=%s %s"
+                .formatted(principal.getName(), action, AuditParameters.formatMessage(parameters)));
+    LOGGER.info("Audit: {}", line);
+    return line.getWriteResult();
   }
 }

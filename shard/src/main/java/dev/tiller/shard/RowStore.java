@@ -3,6 +3,7 @@ package dev.tiller.shard;
 import com.google.protobuf.ByteString;
 import dev.tiller.transport.buffer.BufferWriter;
 import dev.tiller.transport.buffer.SharedBuffer;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +111,13 @@ public interface RowStore {
    * still led the shard when it was registered.
    */
   void afterCommit(Runnable action);
+
+  /**
+   * Delays the replication of the open batch until {@code precondition} completes, on any thread.
+   * If it fails, the leader discards that batch and all later ones, and steps down. A store that
+   * does not replicate ignores it.
+   */
+  default void addPrecondition(CompletableFuture<?> precondition) {}
 
   /** Returns the number of the open batch. Numbers start at 1 and increase. */
   long getOpenBatch();

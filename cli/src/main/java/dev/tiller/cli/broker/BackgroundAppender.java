@@ -5,15 +5,17 @@ import ch.qos.logback.classic.Logger;
 import ch.qos.logback.classic.LoggerContext;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.LoggingEvent;
-import ch.qos.logback.core.FileAppender;
 import ch.qos.logback.core.OutputStreamAppender;
 import ch.qos.logback.core.UnsynchronizedAppenderBase;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
-import dev.tiller.shard.AuditLog;
+import dev.tiller.shard.AuditLine;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -25,30 +27,30 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Writes a broker's log on a thread of its own, so that a blocked output stops no event loop. An
- * audit line must precede its change, so one that the output rejects or does not take in time is
- * appended to a file. Other lines are queued, and beyond a limit dropped and counted. Thread-safe.
+ * Writes a broker's log on threads of its own, so that no caller waits for an output. An audit line
+ * that the output rejects or does not take in time is appended to a file, and its {@link AuditLine}
+ * reports whether either took it. Other lines are queued, and beyond a limit dropped and counted.
+ * Thread-safe.
  */
 final class BackgroundAppender extends UnsynchronizedAppenderBase<ILoggingEvent> {
   static final int MAX_QUEUED_LINES = 1000;
 
   private static final Duration AUDIT_TIMEOUT = Duration.ofMillis(100);
+  private static final Duration AUDIT_FILE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(2);
 
   private final Logger root;
   private final OutputStreamAppender<ILoggingEvent> output;
   private final PrintStream stream;
   private final Path auditFile;
-  private final FileAppender<ILoggingEvent> auditFileAppender = new FileAppender<>();
+  private final Executor auditFileWriter =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("audit-file", true));
+  private final Semaphore auditFileQueueSlots = new Semaphore(MAX_QUEUED_LINES);
   private final Executor writer =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("log", true));
   private final Semaphore queueSlots = new Semaphore(MAX_QUEUED_LINES);
   private final AtomicLong droppedCount = new AtomicLong();
   private volatile OptionalLong writeStartNanos = OptionalLong.empty();
-
-  /** An audit line has timed out, and the output has not taken it since. */
-  private volatile CompletableFuture<Boolean> overdueWrite =
-      CompletableFuture.completedFuture(true);
 
   private BackgroundAppender(
       Logger root, OutputStreamAppender<ILoggingEvent> output, PrintStream stream, Path auditFile) {
@@ -112,32 +114,33 @@ final class BackgroundAppender extends UnsynchronizedAppenderBase<ILoggingEvent>
   protected void append(ILoggingEvent event) {
     event.prepareForDeferredProcessing();
     CompletableFuture<Boolean> written = new CompletableFuture<>();
-    boolean queued = queueSlots.tryAcquire();
-    if (queued) {
+    if (queueSlots.tryAcquire()) {
       writer.execute(() -> writeEvent(event, written));
     } else {
       droppedCount.incrementAndGet();
+      written.complete(false);
     }
-    if (event.getLoggerName().equals(AuditLog.class.getName())
-        && !(queued && awaitWrite(written))) {
-      appendToAuditFile(event);
+    Object[] arguments = event.getArgumentArray();
+    if (arguments != null && arguments.length == 1 && arguments[0] instanceof AuditLine line) {
+      line.addPendingWrite(writeAuditLine(event, written));
     }
   }
 
-  /** Returns whether the line was written. Waits only once for a blocked output. */
-  private boolean awaitWrite(CompletableFuture<Boolean> written) {
-    if (!overdueWrite.isDone()) {
-      return false;
-    }
-    boolean succeeded =
-        written
-            .copy()
-            .completeOnTimeout(false, AUDIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-            .join();
-    if (!succeeded) {
-      overdueWrite = written;
-    }
-    return succeeded;
+  /** Uses the file unless {@code written} yields true in time. */
+  private CompletableFuture<Void> writeAuditLine(
+      ILoggingEvent event, CompletableFuture<Boolean> written) {
+    long nowNanos = System.nanoTime();
+    long blockedNanos = nowNanos - writeStartNanos.orElse(nowNanos);
+    return written
+        .completeOnTimeout(false, AUDIT_TIMEOUT.toNanos() - blockedNanos, TimeUnit.NANOSECONDS)
+        .thenCompose(isWritten -> isWritten ? written : submitToAuditFile(event))
+        .thenAccept(
+            isWritten -> {
+              if (!isWritten) {
+                throw new IllegalStateException(
+                    "neither standard error nor " + auditFile + " takes an audit line");
+              }
+            });
   }
 
   private void writeEvent(ILoggingEvent event, CompletableFuture<Boolean> written) {
@@ -155,14 +158,29 @@ final class BackgroundAppender extends UnsynchronizedAppenderBase<ILoggingEvent>
     }
   }
 
-  /** Creates the file with its first line. */
-  private synchronized void appendToAuditFile(ILoggingEvent event) {
-    if (!auditFileAppender.isStarted()) {
-      auditFileAppender.setContext(getContext());
-      auditFileAppender.setFile(auditFile.toString());
-      auditFileAppender.setEncoder(output.getEncoder());
-      auditFileAppender.start();
+  /** Yields whether the line was written within {@link #AUDIT_FILE_TIMEOUT}. */
+  private CompletableFuture<Boolean> submitToAuditFile(ILoggingEvent event) {
+    if (!auditFileQueueSlots.tryAcquire()) {
+      return CompletableFuture.completedFuture(false);
     }
-    auditFileAppender.doAppend(event);
+    return CompletableFuture.supplyAsync(() -> tryAppendToAuditFile(event), auditFileWriter)
+        .whenComplete((isWritten, failure) -> auditFileQueueSlots.release())
+        // A timeout of the stage itself would skip the release.
+        .copy()
+        .completeOnTimeout(false, AUDIT_FILE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private boolean tryAppendToAuditFile(ILoggingEvent event) {
+    try {
+      Files.write(
+          auditFile,
+          output.getEncoder().encode(event),
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND);
+      return true;
+    } catch (IOException e) {
+      root.error("Cannot append an audit line to {}: {}", auditFile, e.toString());
+      return false;
+    }
   }
 }

@@ -2,6 +2,7 @@ package dev.tiller.cli.broker;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import ch.qos.logback.classic.Logger;
@@ -11,9 +12,13 @@ import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.util.LogbackMDCAdapter;
 import ch.qos.logback.core.OutputStreamAppender;
 import ch.qos.logback.core.joran.spi.JoranException;
+import dev.tiller.shard.AuditLine;
 import dev.tiller.shard.AuditLog;
+import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,13 +76,13 @@ class BackgroundAppenderTest {
 
   @Test
   void blockedOutputStopsNoCallerAndLosesNoAuditLine() {
-    audit.info("first change");
+    logAuditLine("first change").join();
     assertThat(auditFile).content().contains("first change");
 
     for (int count = 0; count < BackgroundAppender.MAX_QUEUED_LINES; count++) {
       log.warn("ordinary line");
     }
-    audit.info("second change");
+    logAuditLine("second change").join();
     assertThat(auditFile).content().contains("second change");
 
     readerResumed.complete(null);
@@ -90,9 +95,38 @@ class BackgroundAppenderTest {
     stream.close();
 
     for (int index = 0; index < 10; index++) {
-      audit.info("change {}", index);
+      logAuditLine("change " + index).join();
       assertThat(auditFile).content().contains("change " + index);
     }
+  }
+
+  /** Opening a FIFO blocks until it has a reader. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void blockedOutputAndFileStopNoCallerAndRefuseTheChange()
+      throws IOException, InterruptedException {
+    assertThat(new ProcessBuilder("mkfifo", auditFile.toString()).start().waitFor()).isZero();
+
+    CompletableFuture<Void> written = logAuditLine("change");
+
+    assertThatThrownBy(written::join).hasMessageContaining("takes an audit line");
+    try (BufferedReader reader = Files.newBufferedReader(auditFile)) {
+      assertThat(reader.readLine()).contains("change");
+    }
+  }
+
+  @Test
+  void failedOutputAndFileRefuseChangesUntilTheFileIsWritable() throws IOException {
+    readerResumed.complete(null);
+    stream.close();
+    Files.createDirectory(auditFile);
+    assertThatThrownBy(logAuditLine("first change")::join)
+        .hasMessageContaining("takes an audit line");
+
+    Files.delete(auditFile);
+    logAuditLine("second change").join();
+
+    assertThat(auditFile).content().contains("second change");
   }
 
   @Test
@@ -104,5 +138,11 @@ class BackgroundAppenderTest {
 
     readerResumed.complete(null);
     await().until(() -> BackgroundAppender.getOutputDelayMs(context) == 0);
+  }
+
+  private CompletableFuture<Void> logAuditLine(String text) {
+    AuditLine line = new AuditLine(text);
+    audit.info("Audit: {}", line);
+    return line.getWriteResult();
   }
 }

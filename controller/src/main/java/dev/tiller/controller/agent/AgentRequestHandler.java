@@ -1,5 +1,6 @@
 package dev.tiller.controller.agent;
 
+import com.google.protobuf.Message;
 import dev.tiller.controller.RefusalException;
 import dev.tiller.controller.RequestChecks;
 import dev.tiller.controller.wire.InternalRequest;
@@ -122,8 +123,9 @@ final class AgentRequestHandler {
         request.hasDescribeBroker() ? Principal.Right.READ : Principal.Right.ADMIN);
     switch (request.getBodyCase()) {
       case INIT_CLUSTER -> {
-        AuditLog.recordChange(call.getPrincipal(), "init_cluster", request.getInitCluster());
-        new ClusterInitialization(context, call, request.getInitCluster()).start();
+        ClusterInitialization initialization =
+            new ClusterInitialization(context, call, request.getInitCluster());
+        runAfterAudit(call, "init_cluster", request.getInitCluster(), initialization::start);
       }
       case VOUCH_FOR_DISK -> vouchForDisk(call, request.getVouchForDisk());
       case DESCRIBE_BROKER -> localView.pollReplicas(reports -> describeBroker(call, reports));
@@ -182,7 +184,32 @@ final class AgentRequestHandler {
       throw new RefusalException(
           FailureCode.CONFLICT, "the broker restarted after the request's incarnation was read");
     }
-    AuditLog.recordChange(call.getPrincipal(), "vouch_for_disk", request);
+    runAfterAudit(call, "vouch_for_disk", request, () -> vouchForSelectedReplicas(call, request));
+  }
+
+  /** Runs {@code change} once its audit line is written, or else fails {@code call}. */
+  private void runAfterAudit(Call call, String action, Message parameters, Runnable change) {
+    CompletableFuture<Boolean> written =
+        AuditLog.writeLine(call.getPrincipal(), action, parameters)
+            .handle((result, failure) -> failure == null);
+    if (written.getNow(false)) {
+      change.run();
+      return;
+    }
+    context
+        .environment()
+        .runWhenComplete(
+            written,
+            isWritten -> {
+              if (isWritten) {
+                change.run();
+              } else {
+                call.fail(FailureCode.UNAVAILABLE, "the broker cannot write its audit log");
+              }
+            });
+  }
+
+  private void vouchForSelectedReplicas(Call call, VouchForDisk request) {
     Set<Integer> selectedIds = Set.copyOf(request.getShardIdsList());
     localView.pollReplicas(
         reports ->

@@ -99,10 +99,11 @@ final class RequestDispatcher {
     }
   }
 
-  private static void logChange(Principal principal, ControllerRequest request) {
+  private void logChange(Principal principal, ControllerRequest request) {
     FieldDescriptor body =
         ControllerRequest.getDescriptor().findFieldByNumber(request.getBodyCase().getNumber());
     AuditLog.recordChange(
+        rows,
         principal,
         body.getName(),
         request.hasCreateToken()

@@ -16,7 +16,6 @@ import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.queue.runtime.Tables;
-import dev.tiller.shard.AuditLog;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.TicketIssuer;
@@ -92,7 +91,7 @@ public final class ProducerAdmin {
           sessions.deleteRow(session);
           names.recordDeletion(row);
           tickets.recordWrite(call.getRouteKey());
-          AuditLog.recordChange(call.principal, "delete_producer", request);
+          call.logChange("delete_producer", request);
           call.respond();
         });
   }

@@ -157,7 +157,7 @@ public final class SessionHandler {
       return Response.newBuilder().setFailure(failure);
     }
     if (open.getResetSequence() != 0) {
-      AuditLog.recordChange(call.getPrincipal(), "reset_producer", open);
+      AuditLog.recordChange(runtime.store, call.getPrincipal(), "reset_producer", open);
     }
     tickets.recordWrite(id.getRouteKey());
     SessionRow.Builder newRow = names.startEpoch(open, row);

@@ -64,11 +64,15 @@ public final class AdminCall {
     }
   }
 
+  /** Logs a change in the open batch. */
+  public void logChange(String action, Message parameters) {
+    AuditLog.recordChange(runtime.store, principal, action, parameters);
+  }
+
   /** Logs a change to the cursor's queue. */
   public void logQueueChange(String action, Message parameters) {
     QueueDescriptor queue = runtime.catalog.findQueue(getQueueId());
-    AuditLog.recordChange(
-        principal,
+    logChange(
         "%s queue=%s shard=%d"
             .formatted(action, queue == null ? getQueueId() : queue.getName(), runtime.shardId),
         parameters);
