@@ -1,7 +1,9 @@
 package dev.tiller.controller.agent;
 
+import dev.tiller.controller.wire.BrokerRecord;
 import dev.tiller.controller.wire.GetIncarnation;
 import dev.tiller.controller.wire.InternalRequest;
+import java.util.List;
 
 /**
  * Checks that the advertised address reaches this process. A second process with a running broker's
@@ -31,12 +33,47 @@ final class AddressCheck {
    * afterFirstAttempt} also runs without an answer, because the host name may not resolve yet.
    */
   void checkAddress(Runnable afterFirstAttempt) {
+    checkIncarnation(
+        context.configuration().address(),
+        () -> {
+          confirmed = true;
+          checkFromPeer(0);
+          afterFirstAttempt.run();
+        },
+        () -> {
+          scheduleRetry(() -> checkAddress(() -> {}));
+          afterFirstAttempt.run();
+        });
+  }
+
+  /** A cloned machine resolves its host name to itself, so a peer must ask the address too. */
+  private void checkFromPeer(int attemptIndex) {
+    List<String> peerAddresses =
+        context.metadata().getBrokers().stream()
+            .map(BrokerRecord::getAddress)
+            .filter(address -> !address.equals(context.configuration().address()))
+            .toList();
+    Runnable retry = () -> scheduleRetry(() -> checkFromPeer(attemptIndex + 1));
+    if (peerAddresses.isEmpty()) {
+      retry.run();
+      return;
+    }
+    // The offset keeps all brokers from asking the same peer.
+    int peerIndex = Math.floorMod(incarnation + attemptIndex, peerAddresses.size());
+    checkIncarnation(peerAddresses.get(peerIndex), () -> {}, retry);
+  }
+
+  private void checkIncarnation(String receiverAddress, Runnable onConfirmed, Runnable onFailure) {
     String address = context.configuration().address();
+    GetIncarnation.Builder request =
+        GetIncarnation.newBuilder()
+            .setAddress(address)
+            .setForward(!receiverAddress.equals(address));
     context
         .client()
-        .getAgent(address)
+        .getAgent(receiverAddress)
         .sendRequest(
-            InternalRequest.newBuilder().setGetIncarnation(GetIncarnation.getDefaultInstance()),
+            InternalRequest.newBuilder().setGetIncarnation(request),
             response -> {
               if (response.getIncarnation() != incarnation) {
                 throw new IllegalStateException(
@@ -44,15 +81,12 @@ final class AddressCheck {
                         + address
                         + "; stop it, or give this broker an address of its own");
               }
-              confirmed = true;
-              afterFirstAttempt.run();
+              onConfirmed.run();
             },
-            failure -> {
-              context
-                  .getLoop()
-                  .schedule(
-                      context.getSettings().heartbeatIntervalMs(), () -> checkAddress(() -> {}));
-              afterFirstAttempt.run();
-            });
+            failure -> onFailure.run());
+  }
+
+  private void scheduleRetry(Runnable retry) {
+    context.getLoop().schedule(context.getSettings().heartbeatIntervalMs(), retry);
   }
 }

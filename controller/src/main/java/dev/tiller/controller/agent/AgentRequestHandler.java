@@ -3,6 +3,7 @@ package dev.tiller.controller.agent;
 import com.google.protobuf.Message;
 import dev.tiller.controller.RefusalException;
 import dev.tiller.controller.RequestChecks;
+import dev.tiller.controller.wire.GetIncarnation;
 import dev.tiller.controller.wire.InternalRequest;
 import dev.tiller.controller.wire.InternalResponse;
 import dev.tiller.controller.wire.QueueRecord;
@@ -147,7 +148,7 @@ final class AgentRequestHandler {
                     .addAllReplicas(isStopping.getAsBoolean() ? List.of() : reports);
                 sendInternalResponse(call, response);
               });
-      case GET_INCARNATION -> sendInternalResponse(call, response.setIncarnation(incarnation));
+      case GET_INCARNATION -> sendIncarnation(call, request.getGetIncarnation());
       case PREPARE_BOOTSTRAP ->
           sendInternalResponse(
               call,
@@ -157,6 +158,24 @@ final class AgentRequestHandler {
           bootstrap.executeOrder(
               request.getBootstrapOrder(), () -> sendInternalResponse(call, response));
       default -> throw RequestChecks.createUnknownRequestRefusal();
+    }
+  }
+
+  private void sendIncarnation(Call call, GetIncarnation request) {
+    String address = request.getAddress();
+    RequestChecks.checkAddress(address);
+    if (request.getForward() && context.metadata().findBrokerId(address) != 0) {
+      context
+          .client()
+          .getAgent(address)
+          .sendRequest(
+              InternalRequest.newBuilder().setGetIncarnation(request.toBuilder().clearForward()),
+              response -> sendInternalResponse(call, response.toBuilder()),
+              call::fail);
+    } else if (address.equals(context.configuration().address())) {
+      sendInternalResponse(call, InternalResponse.newBuilder().setIncarnation(incarnation));
+    } else {
+      throw new RefusalException(FailureCode.CONFLICT, "the broker does not advertise " + address);
     }
   }
 

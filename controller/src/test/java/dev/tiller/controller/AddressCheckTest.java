@@ -1,0 +1,42 @@
+package dev.tiller.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A broker's own resolver does not decide whether it is a duplicate. */
+class AddressCheckTest {
+  private final FakeCluster cluster = FakeCluster.startCluster(4, 1);
+
+  @Test
+  void emptiedBrokerStartsWhileItsHostNameResolvesToAnotherBroker() {
+    FakeBroker broker = cluster.getBroker(4);
+    broker.killProcess();
+    broker.wipeDisk();
+    broker.resolvedAddresses.put(broker.address, cluster.getBroker(2).address);
+
+    broker.startProcess();
+    cluster.loop.advanceMs(5000);
+
+    assertThat(broker.agent.getBrokerId()).isEqualTo(4);
+  }
+
+  /** Broker 1 leads the controller. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void duplicateThatResolvesItsHostNameToItselfHalts(int brokerId) {
+    FakeBroker original = cluster.getBroker(brokerId);
+    FakeBroker duplicate = new FakeBroker(cluster, original.address, original.zone);
+    duplicate.resolvedAddresses.put(original.address, "clone:7400");
+    // Without network delay, the heartbeats of both would supersede each other at one instant.
+    cluster.interceptor = call -> call.getRequest().hasController();
+
+    duplicate.startProcess("clone:7400");
+
+    assertThatThrownBy(() -> cluster.loop.advanceMs(5000))
+        .hasMessageContaining("another broker process answers");
+  }
+}

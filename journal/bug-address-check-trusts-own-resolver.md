@@ -1,0 +1,16 @@
+# The check for a duplicate address trusted the broker's own resolver
+
+**Found by** a model tester, in the fix for [duplicate addresses](bug-duplicate-address.md).
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| An emptied broker halted as a duplicate while its host name still resolved to an IP address that another broker had taken. | Any other incarnation counted, and `IdentityCheck` needs a metadata cache. | The request names the address, and a broker that advertises another one refuses it. |
+| A cloned machine ran beside the original, and kept it `up` after its death. | The clone resolved its host name to itself. | Once it knows its peers, a process has one of them ask the address too, until one gets an answer. |
+
+**Rejected.** Comparing incarnations in heartbeats: a clone of the controller's leader sends none until the original dies.
+
+**Cost.** Two more requests after each start, which do not delay it. A clone therefore has the ID for about a second, as an unverified process.
+
+**Limit.** A clone that starts while the original is down runs until the original returns.
+
+**Test.** `AddressCheckTest`
