@@ -12,3 +12,8 @@ enlarged quorum. The command reported success as soon as the replicas were writt
 **Cost.** The command lasts until the first elections end. Repeating it on a running cluster waits while a named broker is catching up after a restart.
 
 **Test.** `BootstrapTest.initAndItsRepetitionSucceedOnlyOnceEveryReplicaIsVerified`.
+
+## A missing replica
+
+A model tester read that a broker without any replica counted as verified. A replica that the metadata lists must now exist too, so a repeated init waits
+for an emptied broker's copy. `BootstrapTest.repeatedInitDoesNotBootstrapAnEmptiedBroker` expected the early success, and now expects it after the copy.

@@ -11,3 +11,9 @@ start, 30 s before its copy ended. Replacing the next disk then left a shard wit
 reason in the response tells the two cases apart.
 
 **Tests.** `ProbeScenarioTest.emptiedBrokerIsSafeToStopOnlyOnceTheNextDiskCanBeReplaced` and `stopIsUnsafeUntilRestartedPeerIsVerified`.
+
+## A restored broker
+
+A model tester read that the probe trusts the cache. A broker that is restored to a copy from before it had replicas passed until a heartbeat reply
+arrived. The probe now fails until the controller has updated the cache once since the start, so it also fails on a broker that restarted during an
+outage of the controller. `ClusterOperationsTest.restartedBrokerWithoutReplicasIsSafeToStopOnlyOnceTheControllerUpdatedItsCache` shows it.

@@ -238,6 +238,11 @@ class BootstrapTest {
     cluster.loop.advanceMs(2000);
     FakeBroker emptied = restartEmpty(1);
 
+    assertThat(cluster.initialize(cluster.brokers, 3).getFailure().getDetail())
+        .contains("broker1:7400", "not yet verified");
+    assertThat(emptied.createdReplicaCount).isZero();
+
+    cluster.shards.values().forEach(emptied::addReplica);
     assertThat(getClusterId(cluster.initialize(cluster.brokers, 3))).isEqualTo(clusterId);
     assertThat(emptied.createdReplicaCount).isZero();
   }

@@ -331,6 +331,24 @@ class ClusterOperationsTest {
     assertThat(checkSafeToStop(1).orElseThrow()).contains("shard 10", "broker 4 is unreachable");
   }
 
+  /** Its disk may be a copy from before it received its replicas. */
+  @Test
+  void restartedBrokerWithoutReplicasIsSafeToStopOnlyOnceTheControllerUpdatedItsCache() {
+    disableBalancing();
+    cluster.addBrokers(1);
+    cluster.loop.advanceMs(2000);
+    cluster.interceptor = call -> call.getRequest().hasController();
+    assertThat(checkSafeToStop(7)).isEmpty();
+
+    cluster.getBroker(7).killProcess();
+    cluster.getBroker(7).startProcess();
+    assertThat(checkSafeToStop(7)).get().asString().contains("controller");
+
+    cluster.interceptor = call -> false;
+    cluster.loop.advanceMs(10_000);
+    assertThat(checkSafeToStop(7)).isEmpty();
+  }
+
   @Test
   void statusSaysThatARestartedReplicaIsIncomplete() {
     cluster.getBroker(4).killProcess();

@@ -18,15 +18,21 @@ public final class AvailabilityProbes {
   private final AgentContext context;
   private final LocalView localView;
   private final HeartbeatSender heartbeats;
+  private final MetadataSynchronizer synchronizer;
   private boolean stopCheckRunning;
 
   /** Shared by the callers that arrive during a check, whose result would predate their call. */
   private @Nullable CompletableFuture<Optional<String>> nextStopResult;
 
-  AvailabilityProbes(AgentContext context, LocalView localView, HeartbeatSender heartbeats) {
+  AvailabilityProbes(
+      AgentContext context,
+      LocalView localView,
+      HeartbeatSender heartbeats,
+      MetadataSynchronizer synchronizer) {
     this.context = context;
     this.localView = localView;
     this.heartbeats = heartbeats;
+    this.synchronizer = synchronizer;
   }
 
   /**
@@ -86,6 +92,12 @@ public final class AvailabilityProbes {
     nextStopResult = null;
     if (!hasJoined()) {
       result.complete(NOT_JOINED);
+      return;
+    }
+    if (!synchronizer.isVerified()) {
+      // A restored cache can lack shards of which this broker is a voter.
+      result.complete(
+          Optional.of("the broker has not read its shards from the controller since it started"));
       return;
     }
     stopCheckRunning = true;

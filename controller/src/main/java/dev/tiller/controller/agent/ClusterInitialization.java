@@ -38,6 +38,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -257,7 +259,8 @@ final class ClusterInitialization {
         .sendRequest(
             InternalRequest.newBuilder().setListReplicas(ListReplicas.getDefaultInstance()),
             response -> {
-              ShardRoute unverified = findUnverifiedVoter(response.getReplicaList(), brokerId);
+              ShardRoute unverified =
+                  findUnverifiedVoter(metadata, response.getReplicaList(), brokerId);
               if (unverified == null) {
                 if (++verifiedBrokerCount == addresses.size()) {
                   reportSuccess(metadata);
@@ -276,10 +279,17 @@ final class ClusterInitialization {
             failure -> failCall(FailureCode.OUTCOME_UNKNOWN, address, failure.getDetail()));
   }
 
-  private static @Nullable ShardRoute findUnverifiedVoter(ReplicaList replicas, int brokerId) {
-    return replicas.getReplicasList().stream()
-        .filter(report -> !report.getVerified())
-        .map(ReplicaReport::getRoute)
+  private static @Nullable ShardRoute findUnverifiedVoter(
+      ClusterMetadata metadata, ReplicaList replicas, int brokerId) {
+    Set<Integer> verifiedShardIds =
+        replicas.getReplicasList().stream()
+            .filter(ReplicaReport::getVerified)
+            .map(report -> report.getRoute().getShardId())
+            .collect(Collectors.toSet());
+    return Stream.concat(
+            replicas.getReplicasList().stream().map(ReplicaReport::getRoute),
+            metadata.getShards().stream().map(ShardRecord::getRoute))
+        .filter(route -> !verifiedShardIds.contains(route.getShardId()))
         .filter(route -> route.getReplicaIdsList().contains(brokerId))
         .findFirst()
         .orElse(null);

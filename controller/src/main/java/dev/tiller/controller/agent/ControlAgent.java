@@ -78,7 +78,7 @@ public final class ControlAgent implements AutoCloseable {
             synchronizer,
             heartbeats::isStopping,
             addressCheck.getIncarnation());
-    probes = new AvailabilityProbes(context, localView, heartbeats);
+    probes = new AvailabilityProbes(context, localView, heartbeats, synchronizer);
   }
 
   /** Joins the cluster if necessary, and then calls {@code ReplicaManager.start}. Call it once. */
