@@ -113,6 +113,19 @@ class DeliveryTest {
   }
 
   @Test
+  void receiveLearnsThatItsBacklogEndedBeforeItsCreditArrived() {
+    cluster.sendMessages(DISPATCH, "k", "1");
+    TestWorker receiver =
+        cluster.subscribeWorker(Subscribe.newBuilder().addQueueIds(DISPATCH).setPolling(true));
+    assertThat(receiver.getLastDeliveries().getBacklog()).isEqualTo(1);
+    assertThat(cluster.subscribeWorker(DISPATCH, 1).takeGrants()).hasSize(1);
+
+    receiver.addCredit(1);
+
+    assertThat(receiver.getLastDeliveries().getBacklog()).isZero();
+  }
+
+  @Test
   void recallReturnsUnusedCreditAndHintsResume() {
     TestWorker worker = cluster.subscribeWorker(DISPATCH, 3);
     cluster.sendMessages(DISPATCH, "", "1");

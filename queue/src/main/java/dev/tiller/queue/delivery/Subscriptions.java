@@ -261,10 +261,11 @@ public final class Subscriptions {
     if (update.addedCredit() != 0) {
       int addedCredit = limitUnsigned(update.addedCredit(), Limits.MAX_CREDIT);
       subscription.credit = Math.min(Limits.MAX_CREDIT, subscription.credit + addedCredit);
-      subscription.hinted = false;
-      if (subscription.isStandby()) {
+      // Others may have taken the backlog for which the credit was sent.
+      if (subscription.isStandby() || (subscription.polling && subscription.hinted)) {
         responder.watchSubscription(subscription);
       }
+      subscription.hinted = false;
       dispatcher.activateSubscription(subscription);
     }
     if (update.recalledCredit() != 0) {
