@@ -32,6 +32,9 @@ The `check-clients` tester, a model, broke the first version in four ways:
 | A copy with a new producer name sent the copied rows, or stopped at their old sequences. | A used counter with the epoch 0 counts as restored. |
 | A row that was deleted while it was being numbered left a gap for good. This fault was older. | Numbering locks its rows. |
 
+Another model tester restored files that held a prepared transaction. Its row appeared only after the epoch had begun, and was sent again. The counter
+now keeps the time of that restore, and a row from before it ends the epoch. `rowOfARestoredPreparedTransactionIsHeld` has the case.
+
 ## Rejected
 
 None was built.

@@ -114,7 +114,7 @@ public final class OutboxRelay {
       WITH counter AS (
         SELECT * FROM outbox_counter WHERE xmin::text = ? FOR UPDATE
       ), producer AS (
-        SELECT opened.*, greatest(saved_sequence - last_sequence, 0) AS missing_count,
+        SELECT opened.*, restored_at, greatest(saved_sequence - last_sequence, 0) AS missing_count,
           opened.epoch > counter.epoch + 1 AND saved_sequence > 0 AS has_missing_epoch,
           opened.incarnation = counter.incarnation AS has_same_incarnation,
           counter.epoch = 0 AND counter.incarnation IS NOT NULL AS is_renamed
@@ -125,7 +125,7 @@ public final class OutboxRelay {
       ), uncertain AS (
         DELETE FROM outbox USING producer
         WHERE origin <> (SELECT get_outbox_origin())
-          OR (missing_count > 0 OR is_renamed OR has_missing_epoch)
+          OR (missing_count > 0 OR is_renamed OR has_missing_epoch OR server_started_at < restored_at)
             AND server_started_at <> pg_postmaster_start_time()
           OR (missing_count > 0 OR is_renamed) AND has_same_incarnation
           OR has_missing_epoch AND sequence <= saved_sequence
@@ -135,6 +135,8 @@ public final class OutboxRelay {
         SELECT id, queue, key, body, 'may have been sent' FROM uncertain
       )
       UPDATE outbox_counter SET epoch = producer.epoch, incarnation = producer.incarnation,
+        restored_at = CASE WHEN missing_count > 0 OR is_renamed OR has_missing_epoch
+          THEN pg_postmaster_start_time() ELSE producer.restored_at END,
         lease_expires_at = (SELECT clock_timestamp() FROM (SELECT count(*) FROM uncertain) scan)
           + interval '3 s',
         last_sequence = greatest(saved_sequence, (
@@ -149,12 +151,12 @@ public final class OutboxRelay {
 
   /**
    * Numbers up to 100 rows or about 1 MB, which the relay can read within its lease. It matches
-   * nothing if one of them is from a dump.
+   * nothing if one of them is from a dump, or from a prepared transaction that was restored.
    */
   private static final String NUMBER_ROWS =
       """
       WITH candidates AS (
-        SELECT id, origin, octet_length(body) AS byte_count FROM outbox
+        SELECT id, origin, server_started_at, octet_length(body) AS byte_count FROM outbox
         WHERE sequence IS NULL AND NOT EXISTS (
           SELECT FROM outbox_held held WHERE held.queue = outbox.queue AND held.key = outbox.key)
         ORDER BY id LIMIT 100 FOR UPDATE
@@ -165,7 +167,9 @@ public final class OutboxRelay {
         WHERE position = 1 OR end_offset <= 1000000
       ), counter AS (
         SELECT last_sequence FROM outbox_counter WHERE xmin::text = ? AND last_sequence = ?
-          AND NOT EXISTS (SELECT FROM candidates WHERE origin <> (SELECT get_outbox_origin()))
+          AND NOT EXISTS (
+            SELECT FROM candidates WHERE origin <> (SELECT get_outbox_origin())
+              OR server_started_at < restored_at AND server_started_at <> pg_postmaster_start_time())
         FOR UPDATE
       ), numbered AS (
         UPDATE outbox

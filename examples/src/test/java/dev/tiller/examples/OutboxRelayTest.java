@@ -221,6 +221,27 @@ class OutboxRelayTest {
   }
 
   @Test
+  void rowOfARestoredPreparedTransactionIsHeld() throws Exception {
+    postgres.executeSql("BEGIN");
+    insertRows(QUEUE, 1, 1);
+    postgres.executeSql("PREPARE TRANSACTION 'payment'");
+    postgres.backUpFiles("prepared");
+    postgres.executeSql("COMMIT PREPARED 'payment'");
+    startRelay();
+    awaitOutboxSize(0);
+    stopRelays();
+
+    postgres.restoreFiles("prepared");
+    startRelay();
+    postgres.awaitNumber("SELECT count(*) FROM outbox_counter WHERE epoch > 0", 1);
+    postgres.executeSql("COMMIT PREPARED 'payment'");
+
+    awaitOutboxSize(0);
+    assertThat(countHeldRows()).isEqualTo(1);
+    assertStoredRows(QUEUE, 1);
+  }
+
+  @Test
   void rowsOfARestoreThatLeavesNoTraceAreHeld() throws Exception {
     startRelay();
     postgres.awaitNumber("SELECT sign(epoch) FROM outbox_counter", 1);

@@ -76,6 +76,7 @@ final class PostgresServer implements AutoCloseable {
                 "--port=" + port,
                 "--unix-socket-directories=",
                 "--fsync=off",
+                "--max-prepared-transactions=1",
                 "--synchronous-commit=off"),
             Map.of(),
             directory.resolve("postgres.log"));
