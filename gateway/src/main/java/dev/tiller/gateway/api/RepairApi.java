@@ -15,6 +15,7 @@ import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.http.ExtendedProblemException;
 import dev.tiller.gateway.http.Problem;
 import dev.tiller.gateway.json.JsonOutput;
+import dev.tiller.protocol.Limits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -39,9 +40,6 @@ public final class RepairApi {
 
   /** Above the client's request timeout, and below the 10 s within which a request ends. */
   private static final long BULK_TIMEOUT_MS = 9000;
-
-  /** A purge starts no later step, so that its last one normally ends in time and is counted. */
-  private static final long LAST_PURGE_STEP_MS = 7000;
 
   private static final RedriveOptions REDRIVE_DEFAULTS =
       RedriveOptions.DEFAULT.withMaxCount(10_000).withTimeout(Duration.ofMillis(BULK_TIMEOUT_MS));
@@ -113,7 +111,8 @@ public final class RepairApi {
     LongConsumer listener =
         count -> {
           reportedCount.set(count);
-          if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) > LAST_PURGE_STEP_MS) {
+          if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
+              > Limits.LAST_HTTP_PURGE_STEP_MS) {
             stopSignal.complete(null);
           }
         };
