@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.cli.SharedCluster;
 import dev.tiller.client.Message;
+import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.verifier.cluster.LocalCluster;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.AutoClose;
@@ -55,6 +57,33 @@ class ConsoleReportTest {
     browser.waitForText("Messages purged: at least 17.");
     confirmAction("Retry all parked keys");
     browser.waitForText("count is unknown", "Keys retried: at least 0.");
+  }
+
+  /** Chromium resends a request whose reused connection closes before the response. */
+  @Test
+  void resentRequestReportsALowerBound() {
+    client.getAdminClient().putQueue(queue, QueueOptions.DEFAULT.withMaxAttempts(1)).join();
+    client.openProducer().send(queue, "k", new byte[0]).join();
+    ReceiveOptions options =
+        ReceiveOptions.DEFAULT
+            .withWaitTime(Duration.ofMinutes(1))
+            .withLeaseDuration(Duration.ofMillis(100));
+    client.getLowLevelClient().receive(queue, options).join();
+    browser.waitForText("lease expired");
+    browser.runScript(
+        """
+        const sendRequest = fetch;
+        window.fetch = async (url, options) => {
+          const response = await sendRequest(url, options);
+          const reply = await response.clone().json();
+          return reply.key_count || reply.message_count ? sendRequest(url, options) : response;
+        };
+        """);
+
+    confirmAction("Retry all parked keys");
+    browser.waitForText("Keys retried: at least 0.");
+    confirmAction("Purge");
+    browser.waitForText("Messages purged: at least 0.");
   }
 
   @Test

@@ -4,7 +4,7 @@ import { callApi, callApiWithTicket, formatQueuePath } from "./api.js";
 import { createAlert, createElement, createSection, createToolbar } from "./dom.js";
 import { formatNumber } from "./format.js";
 
-/** `runSteps` yields the count of each request. */
+/** `runSteps` yields the count of each request, and calls `onCountLost` if one may be missing. */
 const ACTIONS = [
   {
     label: "Retry all parked keys",
@@ -57,18 +57,18 @@ function createIdleSection(queue) {
     let isExact = true;
     progress.textContent = "Running. Keep this tab open.";
     try {
-      for await (const count of runSteps(path, description.id)) {
+      for await (const count of runSteps(path, description, () => (isExact = false))) {
         totalCount += count;
         progress.textContent = `${countLabel} so far: ${formatNumber(totalCount)}. Keep this tab open.`;
       }
     } catch (error) {
       totalCount += error.problem?.message_count ?? error.problem?.key_count ?? 0;
-      isExact = error.isCountExact ?? (error.code ?? "OUTCOME_UNKNOWN") !== "OUTCOME_UNKNOWN";
+      isExact &&= error.isCountExact ?? (error.code ?? "OUTCOME_UNKNOWN") !== "OUTCOME_UNKNOWN";
       throw error;
     } finally {
       progress.textContent = isExact
         ? `${countLabel}: ${formatNumber(totalCount)}.`
-        : `Interrupted, so the count is unknown. ${countLabel}: at least ${formatNumber(totalCount)}.`;
+        : `The exact count is unknown. ${countLabel}: at least ${formatNumber(totalCount)}.`;
       section.repairs.dispatchEvent(new Event("change"));
     }
   }
@@ -95,12 +95,17 @@ function createIdleSection(queue) {
   return section;
 }
 
-async function* retryParkedKeys(path) {
+async function* retryParkedKeys(path, queue, onCountLost) {
   let reply = { next_after: "" };
+  let remainingCount = queue.parked_keys;
   do {
     reply = await callApi("POST", `${path}/retry`, { after: reply.next_after });
+    remainingCount -= reply.key_count;
     yield reply.key_count;
   } while (reply.next_after);
+  if (remainingCount > 0) {
+    onCountLost();
+  }
 }
 
 /** Continues past keys that cannot be moved, and reports them at the end. */
@@ -123,10 +128,10 @@ async function* redriveMessages(path) {
   }
 }
 
-async function* purgeMessages(path, id) {
+async function* purgeMessages(path, { id }, onCountLost) {
   let reply;
   do {
-    reply = await callApiWithTicket("POST", `${path}/purge`, { id });
+    reply = await callApiWithTicket("POST", `${path}/purge`, { id }, onCountLost);
     yield reply.message_count;
   } while (!reply.complete);
 }

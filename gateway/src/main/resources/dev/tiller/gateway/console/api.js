@@ -31,14 +31,20 @@ export async function callApi(method, path, query = {}, body = undefined) {
   return reply;
 }
 
-/** Does `callApi` for a write whose late copy must have no effect. */
-export async function callApiWithTicket(method, path, query) {
+/**
+ * Does `callApi` for a write whose late copy must have no effect. `onTicketRefused` tells of a ticket that
+ * another copy may have used: a browser resends a request by itself if its connection closes.
+ */
+export async function callApiWithTicket(method, path, query, onTicketRefused) {
   for (let ticket = ""; ;) {
     try {
       return await callApi(method, path, { ...query, ticket });
     } catch (error) {
       if (!error.problem?.ticket) {
         throw error;
+      }
+      if (ticket) {
+        onTicketRefused();
       }
       ticket = error.problem.ticket;
     }
