@@ -32,5 +32,9 @@ A search among 60,000 queues took 32-128 ms over HTTPS (28 requests on an overlo
 - By reading: purge ignored its body, so `{"key": ...}` would have emptied the whole queue; an unpaired surrogate in JSON would
   have been encoded as `?`; and a bad certificate would have appeared only as an unreachable peer.
 - A wrong assumption in a test: a named producer's first failed send to a full queue is not always 429. One run answered
-  `OUTCOME_UNKNOWN`, which is allowed after an unanswered attempt; we did not establish why an attempt went unanswered. The test now repeats the request,
-  as the manual tells users to, and requires 429 and an exact count.
+  `OUTCOME_UNKNOWN`, which is allowed after an unanswered attempt; the test repeats the request, as the manual tells users to, and
+  requires 429 and an exact count. That run's log was not kept, but the symptom was reproduced later. The gateway's client retries a refused
+  send for 8 s, and an attempt in flight at that timeout has an unknown outcome. `RetryingRequest` starts none in the last tenth since a
+  commit made minutes before this test's. Of 600 sends to a full queue on three brokers, 10 ended as `OUTCOME_UNKNOWN` without that
+  margin and none with it. `LowLevelClientTest.sendThatIsAlwaysRefusedHasNoAttemptInFlightAtItsTimeout` fails without it. The HTTP test
+  keeps its retry, because a stall of 800 ms still makes `OUTCOME_UNKNOWN` the only true answer.

@@ -206,6 +206,18 @@ class LowLevelClientTest {
   }
 
   @Test
+  void sendThatIsAlwaysRefusedHasNoAttemptInFlightAtItsTimeout() {
+    var sent = operations.send("name", 1, 1, List.of(Message.of("a", "k", new byte[0])));
+    while (!sent.isDone()) {
+      List<Call> calls = cluster.takeCalls(SEND);
+      cluster.loop.advanceMs(ScriptedCluster.REQUEST_TIMEOUT_MS / 25);
+      calls.forEach(call -> cluster.refuseCall(call, FailureCode.OVERLOADED));
+    }
+
+    assertThat(cluster.getErrorCode(sent)).isEqualTo(ErrorCode.OVERLOADED);
+  }
+
+  @Test
   void nackWaitsForTheResultOfItsMessagesEarlierCommit() {
     String lease = receiveLease();
     cluster.manualLookups = true;
