@@ -36,7 +36,8 @@ public interface WorkerBuilder {
    * Sets where handlers run. By default a {@link Handler} runs on the client's thread pool, and an
    * {@link AsyncHandler} on the client's callback thread. The client calls {@code execute} on a
    * thread of its pool, so it may block or run the handler. A message that it refuses, or does not
-   * start within a lease duration, is returned without counting an attempt.
+   * start within a lease duration or, if longer, twice the delay of the last task that it started,
+   * is returned without counting an attempt.
    */
   WorkerBuilder executor(Executor executor);
 

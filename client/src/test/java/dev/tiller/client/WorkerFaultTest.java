@@ -67,6 +67,28 @@ class WorkerFaultTest {
   }
 
   @Test
+  void messageWaitsForAnExecutorThatStartedAnEarlierTaskLate() {
+    deliverMessageAfterLateTask();
+
+    advanceWithRenewals(3);
+    assertThat(cluster.takeCalls(NACK)).isEmpty();
+    queuedTasks.remove(0).run();
+
+    assertThat(handled).map(ReceivedMessage::fencingToken).containsExactly(2L);
+  }
+
+  @Test
+  void messageThatASlowExecutorDropsIsReturned() {
+    deliverMessageAfterLateTask();
+
+    advanceWithRenewals(5);
+    assertThat(cluster.takeCalls(NACK)).isEmpty();
+    advanceWithRenewals(1);
+
+    assertThat(takeNack().getUnattempted()).isTrue();
+  }
+
+  @Test
   void closeReturnsAMessageThatWaitsInTheExecutor() {
     Worker worker = startWorker(builder.executor(queuedTasks::add));
     deliverMessage();
@@ -175,6 +197,26 @@ class WorkerFaultTest {
 
   private void deliverMessage() {
     cluster.deliverGrants(cluster.takeCall(SUBSCRIBE), 0, createGrant(QUEUE_A, 1, "x"));
+  }
+
+  /** The executor starts the task of the first delivery after three lease durations. */
+  private void deliverMessageAfterLateTask() {
+    startWorker(builder.executor(queuedTasks::add));
+    Call subscription = cluster.takeCall(SUBSCRIBE);
+    cluster.deliverGrants(subscription, 0, createGrant(QUEUE_A, 1, "x"));
+    advanceWithRenewals(1);
+    cluster.answerCall(cluster.takeCall(NACK), Response.newBuilder());
+    advanceWithRenewals(2);
+    queuedTasks.remove(0).run();
+    cluster.deliverGrants(subscription, 0, createGrant(QUEUE_A, 2, "x"));
+    answerRenewal(cluster.takeCall(RENEW));
+  }
+
+  private void advanceWithRenewals(int leaseDurationCount) {
+    for (int step = 0; step < 10 * leaseDurationCount; step++) {
+      cluster.loop.advanceMs(LEASE_MS / 10);
+      cluster.takeCalls(RENEW).forEach(this::answerRenewal);
+    }
   }
 
   private void answerRenewal(Call call) {

@@ -36,6 +36,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   private final SubscriptionSet subscriptions;
   private final RunLengthEstimator runLengthEstimator;
   private final CommitWindow commitWindow;
+  private final ExecutorDelay executorDelay;
   private final IntrusiveList<LeasedRun> runs = new IntrusiveList<>();
 
   /** Runs whose handlers have finished. Its size is at most the concurrency. */
@@ -56,6 +57,7 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   DefaultWorker(ClientContext context, WorkerSettings settings) {
     super(context);
     this.settings = settings;
+    executorDelay = new ExecutorDelay(context.getLoop());
     listeners =
         new WorkerListeners(context, settings, () -> releaseWithheldSlots(withheldSlots.size()));
     commitWindow =
@@ -78,6 +80,10 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
 
   CommitWindow getCommitWindow() {
     return commitWindow;
+  }
+
+  ExecutorDelay getExecutorDelay() {
+    return executorDelay;
   }
 
   /** Returns a time before all the worker's grants. */

@@ -50,7 +50,12 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
     this.origin = origin;
     execution =
         new RunExecution(
-            worker.getSettings(), context.getLoop(), queue, grant, () -> worker.enqueueEnded(this));
+            worker.getSettings(),
+            context.getLoop(),
+            worker.getExecutorDelay(),
+            queue,
+            grant,
+            () -> worker.enqueueEnded(this));
     committer =
         new RunCommitter(context, worker, grant.lease(), origin, execution, this::advanceRun);
   }
@@ -193,11 +198,11 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
     }
   }
 
-  /** Returns a message that waits for a lease duration, since the executor may have dropped it. */
+  /** After each lease duration, returns a message whose task the executor may have dropped. */
   private void scheduleExecutorCheck() {
     Runnable check =
         () -> {
-          if (execution.isQueuedInExecutor()) {
+          if (execution.isOverdueInExecutor()) {
             stopHandlers();
           } else if (!ending) {
             scheduleExecutorCheck();

@@ -62,6 +62,7 @@ final class RunExecution {
 
   private final WorkerSettings settings;
   private final EventLoop loop;
+  private final ExecutorDelay executorDelay;
   private final String queue;
   private final GrantView grant;
   private final Runnable endListener;
@@ -77,6 +78,7 @@ final class RunExecution {
   private @Nullable StagedTransaction unsuccessfulTransaction;
   private @Nullable Submission submission;
   private @Nullable Throwable rejection;
+  private long submittedMs;
   private long startedAtNanos;
   private long elapsedNanos;
 
@@ -84,11 +86,13 @@ final class RunExecution {
   RunExecution(
       WorkerSettings settings,
       EventLoop loop,
+      ExecutorDelay executorDelay,
       String queue,
       GrantView grant,
       Runnable endListener) {
     this.settings = settings;
     this.loop = loop;
+    this.executorDelay = executorDelay;
     this.queue = queue;
     this.grant = grant;
     this.endListener = endListener;
@@ -104,19 +108,24 @@ final class RunExecution {
     if (applicationExecutor == null) {
       task.submitTask(settings.executor(), task);
     } else {
+      submittedMs = loop.getMonotonicMs();
+      Runnable measuredTask = executorDelay.wrapTask(task, submittedMs);
       // Its execute may block or run the task, neither of which the loop can afford.
       task.submitTask(
           settings.executor(),
           () -> {
-            task.submitTask(applicationExecutor, task);
+            task.submitTask(applicationExecutor, measuredTask);
             task.accepted = true;
           });
     }
   }
 
-  /** Returns whether the application's executor has accepted the task and not started it. */
-  boolean isQueuedInExecutor() {
-    return submission != null && submission.accepted && submission.isWaiting();
+  /** Returns whether the application's executor has accepted the task and is late to start it. */
+  boolean isOverdueInExecutor() {
+    return submission != null
+        && submission.accepted
+        && submission.isWaiting()
+        && executorDelay.isOverdue(submittedMs);
   }
 
   /** Starts no other handler. It ends at once if it waits for an executor. Call it on the loop. */
