@@ -79,6 +79,9 @@ class RequestHandler(BaseHTTPRequestHandler):
         request = Request(action, self.path, json.loads(content or "{}"), len(content))
         self.server.requests.append(request)
         reply = self.server.routes.get(action, self.server.create_reply)(request)
+        if "proxy_status" in reply:
+            self.send_error(reply["proxy_status"])
+            return
         self.send_response(503 if "code" in reply else 200)
         self.send_header("Tiller-Cluster-Id", "mock")
         self.end_headers()

@@ -44,6 +44,37 @@ class WorkerTest(unittest.TestCase):
             for request in self.broker.requests
         )
 
+    def test_commit_is_retried_after_refusals_of_a_proxy(self) -> None:
+        statuses = [400, 401, 403]
+        self.broker.routes["commits"] = lambda request: (
+            {"proxy_status": statuses.pop()} if statuses else self.broker.create_reply(request)
+        )
+        on_commit = mock.Mock()
+        self.client.start_worker("queue", self.handle_message, on_commit=on_commit)
+        self.broker.deliver_keys("key")
+
+        wait_until(lambda: on_commit.call_args)
+        self.assertIsNone(on_commit.call_args.args[1])
+        self.assertEqual(self.broker.list_bodies("nack"), [])
+
+    def test_commit_that_a_proxy_refuses_until_its_timeout_is_nacked(self) -> None:
+        self.broker.routes["commits"] = lambda _: {"proxy_status": 403}
+        client = tiller.Client(self.broker.url, send_timeout=0.2)
+        self.addCleanup(client.close, 0)
+        client.start_worker("queue", self.handle_message)
+        self.broker.deliver_keys("key")
+
+        wait_until(lambda: self.broker.list_bodies("nack"))
+        self.assertIn("status 403", self.broker.list_bodies("nack")[0]["error"])
+
+    def test_commit_that_is_too_large_for_a_proxy_is_nacked_without_a_retry(self) -> None:
+        self.broker.routes["commits"] = lambda _: {"proxy_status": 413}
+        self.client.start_worker("queue", self.handle_message)
+        self.broker.deliver_keys("key")
+
+        wait_until(lambda: self.broker.list_bodies("nack"))
+        self.assertEqual(len(self.broker.list_commits()), 1)
+
     def test_generator_function_is_refused(self) -> None:
         for handler in (yield_synchronously, yield_asynchronously):
             self.assertRaisesRegex(TypeError, "generator", self.client.start_worker, "q", handler)

@@ -19,6 +19,8 @@ export interface RetryOptions {
   signal: AbortSignal;
   /** False if the caller is unaffected by whether an unanswered attempt was applied. */
   hasEffect?: boolean;
+  /** Returns whether to retry a refusal of a proxy that would be final from a broker. */
+  isRetriableFromProxy?: (refusal: TillerError) => boolean;
 }
 
 /**
@@ -28,7 +30,7 @@ export interface RetryOptions {
  */
 export async function retryRequest<T>(
   attempt: (timeoutMs: number) => Promise<T>,
-  { deadline, signal, hasEffect = true }: RetryOptions,
+  { deadline, signal, hasEffect = true, isRetriableFromProxy }: RetryOptions,
 ): Promise<T> {
   if (signal.aborted) {
     throw new NotSentError("UNAVAILABLE", "the request was not sent because its sender is closed");
@@ -46,9 +48,12 @@ export async function retryRequest<T>(
       const error = toTillerError(cause);
       outcomeUnknown ||= error.code === "OUTCOME_UNKNOWN";
       wasSent ||= !(error instanceof NotSentError);
+      const mayRetry =
+        isRetriable(error) ||
+        (error instanceof UnconfirmedRefusalError && isRetriableFromProxy?.(error.refusal));
       const remainingMs = deadline - performance.now();
       if (
-        !isRetriable(error) ||
+        !mayRetry ||
         remainingMs <= 0 ||
         (await waitForAbort(signal, Math.min(remainingMs, (backoffMs * (1 + Math.random())) / 2)))
       ) {

@@ -4,6 +4,7 @@ import {
   formatError,
   getFailure,
   getRefusal,
+  hasCode,
   isContentRefusal,
   isRetriable,
   TillerError,
@@ -127,7 +128,13 @@ export class Run {
     const attempt = () =>
       (attemptCount++ === 0 ? batcher : retryBatcher).sendCommit(this.encodeCommit(start, end));
     const deadline = performance.now() + commitTimeoutMs;
-    let error = await getFailure(retryRequest(attempt, { deadline, signal: aborted }));
+    // A proxy may send these briefly, as during a reload, which must not cost a delivery attempt.
+    const isRetriableFromProxy = (refusal: TillerError) =>
+      hasCode(refusal, "UNAUTHENTICATED") ||
+      (end - start === 1 && hasCode(refusal, "INVALID_REQUEST", "PERMISSION_DENIED"));
+    let error = await getFailure(
+      retryRequest(attempt, { deadline, signal: aborted, isRetriableFromProxy }),
+    );
     if (error?.code === "OUTCOME_UNKNOWN") {
       this.unknownEnd = Math.max(this.unknownEnd, end);
     } else if (error?.code === "LEASE_EXPIRED") {

@@ -51,6 +51,10 @@ class MockBroker {
     const request = { action, text: incoming.url + content, body: JSON.parse(content || "{}") };
     this.requests.push(request);
     const reply = await (this.routes[action]?.(request) ?? this.createReply(request));
+    if (reply.proxyStatus) {
+      response.writeHead(reply.proxyStatus).end();
+      return;
+    }
     response.writeHead("code" in reply ? 503 : 200, { "Tiller-Cluster-Id": "mock" });
     response.end(JSON.stringify(reply));
   }

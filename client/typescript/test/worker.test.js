@@ -27,6 +27,39 @@ async function expectNacks(context, handler) {
   deepEqual(broker.listRequests("commits"), []);
 }
 
+test("a commit is retried after refusals of a proxy", async (context) => {
+  const { client, broker } = await startMocks(context);
+  const refusals = [400, 401, 403].map((proxyStatus) => ({ proxyStatus }));
+  broker.routes.commits = () => refusals.pop();
+  broker.deliverKeys(["key"]);
+  const outcomes = [];
+  client.startWorker("queue", () => {}, { onCommit: (_, error) => outcomes.push(error) });
+
+  await waitUntil(() => outcomes.length > 0);
+  deepEqual(outcomes, [null]);
+  deepEqual(broker.listRequests("nack"), []);
+});
+
+test("a commit that a proxy refuses until its timeout is nacked", async (context) => {
+  const { client, broker } = await startMocks(context, { sendTimeoutMs: 200 });
+  broker.routes.commits = () => ({ proxyStatus: 403 });
+  broker.deliverKeys(["key"]);
+  client.startWorker("queue", () => {}, { onError: () => {} });
+
+  await waitUntil(() => broker.listRequests("nack")[0]);
+  equal(broker.listRequests("nack", "status 403").length, 1);
+});
+
+test("a commit that is too large for a proxy is nacked without a retry", async (context) => {
+  const { client, broker } = await startMocks(context);
+  broker.routes.commits = () => ({ proxyStatus: 413 });
+  broker.deliverKeys(["key"]);
+  client.startWorker("queue", () => {}, { onError: () => {} });
+
+  await waitUntil(() => broker.listRequests("nack")[0]);
+  equal(broker.listRequests("commits").length, 1);
+});
+
 test("a generator function is refused", async (context) => {
   const { client } = await startMocks(context);
   for (const handler of [yieldSynchronously, yieldAsynchronously]) {

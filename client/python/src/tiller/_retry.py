@@ -2,7 +2,7 @@
 
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from threading import Event
 from typing import TypeVar
 
@@ -22,12 +22,14 @@ def retry_request(
     *,
     has_effect: bool = True,
     has_started: bool = False,
+    retriable_proxy_codes: Container[str] = (),
 ) -> T:
     """Repeats `attempt` until it has a final answer, `deadline` passes or `cancelled` is set.
 
     `attempt` receives its timeout, which ends at most ATTEMPT_TIMEOUT_S after the monotonic
     `deadline`. An attempt in progress is not interrupted: that would make its outcome unknown.
     If `has_started`, the first call of `attempt` returns the result of a request already sent.
+    A refusal with one of `retriable_proxy_codes` is final only if it comes from a broker.
     """
     if cancelled.is_set() and not has_started:
         raise NotSentError("UNAVAILABLE", "the request was not sent because its sender is closed")
@@ -43,9 +45,12 @@ def retry_request(
             outcome_unknown |= error.code == "OUTCOME_UNKNOWN"
             was_sent |= not isinstance(error, NotSentError)
             refusal = get_refusal(error)
+            is_retriable = refusal.code in RETRIABLE_CODES or (
+                refusal is not error and refusal.code in retriable_proxy_codes
+            )
             remaining = deadline - time.monotonic()
             if (
-                refusal.code not in RETRIABLE_CODES
+                not is_retriable
                 or remaining <= 0
                 or cancelled.wait(min(remaining, random.uniform(backoff / 2, backoff)))
             ):

@@ -38,6 +38,8 @@ TARGET_DURATION_S = 0.02
 TARGET_OUTPUT_BYTES = 512 << 10
 TARGET_OUTPUT_COUNT = 250
 MAX_COST = 4
+# A proxy may send these briefly, as during a reload, which must not cost a delivery attempt.
+TRANSIENT_PROXY_CODES = {"INVALID_REQUEST", "PERMISSION_DENIED", "UNAUTHENTICATED"}
 
 CommitListener = Callable[[Message, TillerError | None], None]
 ErrorListener = Callable[[BaseException, Message | None], None]
@@ -168,12 +170,14 @@ class Run:
     def _commit_range(self, start: int, end: int) -> bool:
         """Returns whether all were committed. Bisects a refused range to nack only the cause."""
         failure = None
+        bisected_codes = CONTENT_REFUSAL_CODES if end - start > 1 else set()
         try:
             retry_request(
                 partial(self._attempt_commit, start, end),
                 time.monotonic() + self._options.commit_timeout,
                 self._aborted,
                 has_started=self._started_commit is not None,
+                retriable_proxy_codes=TRANSIENT_PROXY_CODES - bisected_codes,
             )
         except TillerError as error:
             failure = error
