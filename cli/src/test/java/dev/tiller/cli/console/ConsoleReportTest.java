@@ -121,6 +121,16 @@ class ConsoleReportTest {
   }
 
   @Test
+  void invisibleCharactersOfKeysAreEscaped() {
+    for (int codePoint : List.of(0xfe0f, 0x3164, 0x34f, 0x2800)) {
+      client.openProducer().send(queue, "a" + Character.toString(codePoint), new byte[0]).join();
+    }
+    browser.runScript("document.querySelector('input[type=checkbox]').click()");
+
+    browser.waitForText("a\\u{fe0f}", "a\\u{3164}", "a\\u{34f}", "a\\u{2800}");
+  }
+
+  @Test
   void clusterPageNamesAMissingRightAndKeepsTheLastLatency() {
     replaceResponses(
         "/cluster?", "Response.json({code: 'PERMISSION_DENIED', detail: ''}, {status: 403})");
