@@ -13,7 +13,7 @@ CREATE TABLE outbox (
 
 -- A dump's rows pass the trigger below, unless the restore creates it later or disables it.
 -- Either changes this value, as does a copy from a template. Until the trigger is back, the error stops the relay.
-CREATE FUNCTION get_outbox_origin() RETURNS text LANGUAGE plpgsql STABLE SET search_path FROM CURRENT AS $$
+CREATE FUNCTION get_outbox_origin() RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
   origin text := (
     SELECT concat_ws('/', pg_database.oid, pg_trigger.oid, pg_trigger.xmin) FROM pg_trigger, pg_database
@@ -26,11 +26,17 @@ BEGIN
   RETURN origin;
 END $$;
 
-CREATE FUNCTION set_outbox_origin() RETURNS trigger LANGUAGE plpgsql SET search_path FROM CURRENT AS $$
+CREATE FUNCTION set_outbox_origin() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
   NEW.origin := CASE WHEN NEW.inserted_at = now() THEN get_outbox_origin() ELSE 'dump' END;
   NEW.sequence := NULL;
   RETURN NEW;
+END $$;
+
+-- The search path names the schema, since "$user" would depend on the caller's role.
+DO $$ BEGIN
+  EXECUTE format('ALTER FUNCTION get_outbox_origin() SET search_path = %I', current_schema());
+  EXECUTE format('ALTER FUNCTION set_outbox_origin() SET search_path = %I', current_schema());
 END $$;
 
 CREATE TRIGGER set_origin BEFORE INSERT ON outbox FOR EACH ROW EXECUTE FUNCTION set_outbox_origin();

@@ -104,7 +104,8 @@ public final class OutboxRelay {
    *   <li>Those from before the server's start, if Tiller has a sequence or an epoch that the
    *       counter lacks. Only that distinguishes a restore of the server's files from a restart.
    *   <li>All, if Tiller has such a sequence and nothing shows when the restore took place.
-   *   <li>Those whose sequences an unknown epoch may have used, as a copy of the database would.
+   *   <li>Those whose sequences an unknown epoch may have used, as a copy of the database would. A
+   *       copy may have numbered its rows differently, so rule 3 applies to these sequences too.
    * </ol>
    *
    * <p>A copy with a new producer name is treated as if Tiller had such a sequence.
@@ -129,6 +130,8 @@ public final class OutboxRelay {
             AND server_started_at <> pg_postmaster_start_time()
           OR (missing_count > 0 OR is_renamed) AND has_same_incarnation
           OR has_missing_epoch AND sequence <= saved_sequence
+          OR has_missing_epoch AND has_same_incarnation
+            AND (SELECT min(sequence) FROM outbox) <= saved_sequence
         RETURNING id, queue, key, body, sequence
       ), held AS (
         INSERT INTO outbox_held
@@ -151,13 +154,16 @@ public final class OutboxRelay {
 
   /**
    * Numbers up to 100 rows or about 1 MB, which the relay can read within its lease. It matches
-   * nothing if one of them is from a dump, or from a prepared transaction that was restored.
+   * nothing if one of them is from a dump, or from a prepared transaction that was restored. Its
+   * scan may outlast the lease, so it locks the counter first and renews the lease last.
    */
   private static final String NUMBER_ROWS =
       """
-      WITH candidates AS (
+      WITH locked AS (
+        SELECT * FROM outbox_counter WHERE xmin::text = ? AND last_sequence = ? FOR UPDATE
+      ), candidates AS (
         SELECT id, origin, server_started_at, octet_length(body) AS byte_count FROM outbox
-        WHERE sequence IS NULL AND NOT EXISTS (
+        WHERE EXISTS (SELECT FROM locked) AND sequence IS NULL AND NOT EXISTS (
           SELECT FROM outbox_held held WHERE held.queue = outbox.queue AND held.key = outbox.key)
         ORDER BY id LIMIT 100 FOR UPDATE
       ), batch AS (
@@ -166,17 +172,18 @@ public final class OutboxRelay {
           FROM candidates WINDOW earlier AS (ORDER BY id)) positions
         WHERE position = 1 OR end_offset <= 1000000
       ), counter AS (
-        SELECT last_sequence FROM outbox_counter WHERE xmin::text = ? AND last_sequence = ?
-          AND NOT EXISTS (
+        SELECT last_sequence FROM locked
+          WHERE NOT EXISTS (
             SELECT FROM candidates WHERE origin <> (SELECT get_outbox_origin())
               OR server_started_at < restored_at AND server_started_at <> pg_postmaster_start_time())
-        FOR UPDATE
       ), numbered AS (
         UPDATE outbox
         SET sequence = last_sequence + position, server_started_at = pg_postmaster_start_time()
         FROM batch, counter WHERE outbox.id = batch.id
       )
-      UPDATE outbox_counter SET last_sequence = counter.last_sequence + (SELECT count(*) FROM batch)
+      UPDATE outbox_counter SET last_sequence = counter.last_sequence + (SELECT count(*) FROM batch),
+        lease_expires_at = (SELECT clock_timestamp() FROM (SELECT count(*) FROM batch) scan)
+          + interval '3 s'
       FROM counter RETURNING outbox_counter.xmin, outbox_counter.last_sequence
       """;
 

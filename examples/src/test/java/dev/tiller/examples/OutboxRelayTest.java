@@ -33,6 +33,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Follows "Operating the outbox relay" in README.md, against a real PostgreSQL server. */
 @ExtendWith(TillerExtension.class)
@@ -351,6 +352,71 @@ class OutboxRelayTest {
 
     awaitOutboxSize(0);
     assertThat(postgres.queryNumber("SELECT id FROM outbox_held")).isEqualTo(1);
+  }
+
+  @Test
+  void rowsThatACopyOfTheDatabaseMayHaveNumberedDifferentlyAreHeld() throws Exception {
+    startRelay();
+    postgres.awaitNumber("SELECT sign(epoch) FROM outbox_counter", 1);
+    stopRelays();
+    insertNumberedRows(QUEUE, 2);
+    insertRows(QUEUE, 3, 3);
+    postgres.executeSql("UPDATE outbox SET key = id");
+    broker.getClient().openProducer(PRODUCER, 0).send(QUEUE, "2", "2".getBytes(UTF_8)).join();
+
+    startRelay();
+
+    awaitOutboxSize(0);
+    assertThat(admin.getMessageAdmin().getQueueStats(QUEUE).join().storedTotal()).isEqualTo(1);
+    assertThat(countHeldRows()).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The row looks like one that was inserted after a restore of the server's files",
+      withExceptions = AssertionError.class)
+  void rowThatACopySentBeforeTheFirstEpochSinceTheServersStartIsHeld() throws SQLException {
+    insertRows(QUEUE, 1, 1);
+    broker.getClient().openProducer(PRODUCER, 0).send(QUEUE, "key", "1".getBytes(UTF_8)).join();
+
+    startRelay();
+
+    awaitOutboxSize(0);
+    assertStoredRows(QUEUE, 1);
+  }
+
+  @Test
+  void numberingThatOutlastsTheLeaseCausesNoTakeover() throws SQLException {
+    insertRows(QUEUE, 1, 5);
+    postgres.executeSql("BEGIN; SELECT FROM outbox FOR UPDATE");
+    try {
+      startRelay();
+      postgres.awaitNumber("SELECT count(*) FROM pg_locks WHERE NOT granted", 1);
+      startRelay();
+      postgres.awaitNumber("SELECT count(*) FROM pg_locks WHERE NOT granted", 2);
+    } finally {
+      postgres.executeSql("COMMIT");
+    }
+
+    awaitOutboxSize(0);
+    assertStoredRows(QUEUE, 5);
+    assertThat(readEpoch()).isEqualTo(1);
+  }
+
+  @Test
+  void anotherRoleInsertsIntoAnOutboxInItsOwnersSchema() throws Exception {
+    postgres.executeSql("CREATE SCHEMA test; CREATE ROLE writer SUPERUSER");
+    try {
+      postgres.executeSql(Files.readString(Path.of("sql/outbox.sql")));
+      postgres.executeSql(
+          "SET ROLE writer; INSERT INTO test.outbox (queue, key, body) VALUES ('orders', 'key', '1'); RESET ROLE");
+      startRelay();
+      awaitOutboxSize(0);
+      assertStoredRows(QUEUE, 1);
+    } finally {
+      stopRelays();
+      postgres.executeSql("DROP SCHEMA test CASCADE; DROP ROLE writer");
+    }
   }
 
   @Test
