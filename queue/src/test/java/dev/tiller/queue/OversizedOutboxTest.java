@@ -8,6 +8,7 @@ import static dev.tiller.queue.TestCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.wire.Commit;
+import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.Subscribe;
 import dev.tiller.queue.runtime.QueueServiceSettings;
@@ -103,6 +104,25 @@ class OversizedOutboxTest {
     assertThat(small.metrics.recoveredPrepares.count()).isEqualTo(1);
     assertThat(drainQueue(DISPATCH)).containsExactly("next");
     assertThat(drainQueue(TRACKING)).containsExactly("first", PreparedCommitFixture.BODY);
+  }
+
+  @Test
+  void leaseDoesNotRunDownWhileARecoveringShardCommits() {
+    large.sendMessages(DISPATCH, "k", "input");
+    Grant grant = large.subscribeWorker(DISPATCH, 1).takeOnlyGrant();
+    fillOutbox(DISPATCH, BILLING);
+    small.getShard(BILLING).setReachable(false);
+    restartWithLittleMemory();
+
+    for (long elapsedMs = 0; elapsedMs < 2 * TestCatalog.LEASE_MS; elapsedMs += 500) {
+      small.getShard(DISPATCH).store.requestCommit();
+      small.loop.advanceMs(500);
+    }
+    small.getShard(BILLING).setReachable(true);
+    small.loop.advanceMs(2000);
+
+    assertThat(small.subscribeWorker(DISPATCH, 0).commit(grant).getFinalResponse().hasCommit())
+        .isTrue();
   }
 
   private void fillOutbox(int sourceQueueId, int queueId) {

@@ -7,8 +7,9 @@ import java.util.function.BooleanSupplier;
  * The clock of leases and backoffs. It runs only while the shard can commit: each batch logs it, a
  * new leader continues from the logged value, and it stops shortly above the last committed one.
  *
- * <p>A new leader also keeps it stopped for a reconnect grace. That is no longer than the clock has
- * run since the previous grace, so repeated elections cannot stop it for good.
+ * <p>A new leader also keeps it stopped during its recovery and then for a reconnect grace. The
+ * grace is no longer than the clock has run since the previous grace, so repeated elections cannot
+ * stop it for good.
  */
 public final class ShardClock {
   /** One interval until the next batch, and two for its commit. */
@@ -18,11 +19,13 @@ public final class ShardClock {
   private final ShardRow.Builder row;
   private final long logIntervalMs;
   private final long startClockMs;
+  private final long graceMs;
 
   /** The monotonic time at which the clock left {@code startClockMs}, plus all stops since. */
   private long startMs;
 
   private long maxClockMs;
+  private boolean started;
 
   ShardClock(ShardRuntime runtime, ShardRow.Builder row) {
     this.runtime = runtime;
@@ -32,14 +35,17 @@ public final class ShardClock {
     maxClockMs = startClockMs + MAX_UNCOMMITTED_INTERVALS * logIntervalMs;
     // The interval that the previous leader may not have logged is part of the grace.
     long maxGraceMs = Math.max(0, runtime.timing.reconnectGraceMs() - logIntervalMs);
-    startMs =
-        runtime.loop.getMonotonicMs()
-            + Math.min(maxGraceMs, startClockMs - row.getLastGraceClockMs());
+    graceMs = Math.min(maxGraceMs, startClockMs - row.getLastGraceClockMs());
     row.setLastGraceClockMs(startClockMs);
   }
 
-  /** Logs the clock periodically while {@code hasDeadlines} holds. Otherwise it runs unlogged. */
+  /**
+   * Starts the grace, and logs the clock periodically while {@code hasDeadlines} holds. Otherwise
+   * it runs unlogged.
+   */
   public void startLogging(BooleanSupplier hasDeadlines) {
+    postponeStartIfRecovering();
+    started = true;
     if (hasDeadlines.getAsBoolean()) {
       runtime.store.requestCommit();
     } else {
@@ -49,6 +55,7 @@ public final class ShardClock {
   }
 
   long getClockMs() {
+    postponeStartIfRecovering();
     long clockMs = startClockMs + Math.max(0, runtime.loop.getMonotonicMs() - startMs);
     if (clockMs <= maxClockMs) {
       return clockMs;
@@ -69,6 +76,13 @@ public final class ShardClock {
     long clockMs = getClockMs();
     row.setClockMs(clockMs);
     runtime.store.afterCommit(() -> raiseLimit(clockMs));
+  }
+
+  /** A recovering shard may commit, but it serves no renewals. */
+  private void postponeStartIfRecovering() {
+    if (!started) {
+      startMs = runtime.loop.getMonotonicMs() + graceMs;
+    }
   }
 
   private void raiseLimit(long confirmedClockMs) {
