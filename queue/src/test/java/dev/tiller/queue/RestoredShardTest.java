@@ -191,6 +191,28 @@ class RestoredShardTest extends PreparedCommitFixture {
     assertThat(billingWorker.drainMessages()).containsExactly("held");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {20, 300})
+  void lostLeaseIsNoDuplicateAfterManyLeaderChanges(int failoverCount) {
+    saveCopy(source);
+    cluster.sendMessages(DISPATCH, "k", "lost");
+    Grant lostGrant = worker.takeOnlyGrant();
+    restoreCopy(source);
+    failOverRepeatedly(failoverCount);
+
+    assertThat(getFailureCode(worker.commit(lostGrant)))
+        .isEqualTo(failoverCount == 20 ? FailureCode.LEASE_EXPIRED : FailureCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void repeatedCommitIsADuplicateAfterManyLeaderChanges() {
+    Commit.Builder commit = leaseMessage("k");
+    worker.commit(commit);
+    failOverRepeatedly(250);
+
+    assertThat(worker.commit(commit).getFinalResponse().getCommit().getDuplicate()).isTrue();
+  }
+
   @Test
   void lostLeaseCommitsNothingAndEndsTheReuseOfIdentifiers() {
     // A correct clock would prevent the reuse.
@@ -330,6 +352,14 @@ class RestoredShardTest extends PreparedCommitFixture {
     List<String> bodies = billingWorker.drainMessages();
     billingWorker.getSubscription().disconnect();
     return bodies;
+  }
+
+  private void failOverRepeatedly(int failoverCount) {
+    for (int index = 0; index < failoverCount; index++) {
+      cluster.loop.advanceMs(1);
+      source.failOver();
+      cluster.sendMessages(TestCluster.AUDIT, "a", "");
+    }
   }
 
   private void saveCopy(TestShard shard) {

@@ -5,6 +5,7 @@ import dev.tiller.protocol.wire.AdminCursor;
 import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.rows.RevocationRow;
 import dev.tiller.queue.rows.ShardRow;
+import dev.tiller.queue.runtime.IssuerHistory;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -30,10 +31,12 @@ final class RevocationLog {
 
   private final ShardRuntime runtime;
   private final ShardRow.Builder shardRow;
+  private final IssuerHistory issuers;
   private boolean trimming;
 
   RevocationLog(ShardRuntime runtime, ShardMetadata metadata) {
     this.runtime = runtime;
+    issuers = metadata.getIssuers();
     shardRow = metadata.getRow();
   }
 
@@ -84,7 +87,8 @@ final class RevocationLog {
             RevocationRow row = RowCodec.parseRow(RevocationRow.parser(), value);
             callback.accept(
                 endIndex <= row.getFirstRevokedIndex() ? Outcome.COMMITTED : Outcome.REVOKED);
-          } else if (handle.firstToken() < shardRow.getTokenHorizon()) {
+          } else if (handle.firstToken() < shardRow.getTokenHorizon()
+              || issuers.isIssuerForgotten(handle.firstToken())) {
             callback.accept(Outcome.UNKNOWN);
           } else {
             callback.accept(Outcome.COMMITTED);

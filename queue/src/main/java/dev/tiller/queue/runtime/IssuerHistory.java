@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
 public final class IssuerHistory {
   private static final Logger LOG = LoggerFactory.getLogger(IssuerHistory.class);
 
-  /** Bounds the shard row. The handles of earlier leaders are accepted without this check. */
-  private static final int MAX_TOKEN_ISSUERS = 16;
+  /** Bounds the shard row. See {@link #isIssuerForgotten}. */
+  private static final int MAX_TOKEN_ISSUERS = 256;
 
   /** Exceeds the tokens and numbers that a shard issues in an hour at a million messages/s. */
   private static final long SKIPPED_COUNT = 1L << 32;
@@ -73,6 +73,11 @@ public final class IssuerHistory {
   /** Returns the ID of the leader that issued, or will issue, a token, or 0 if it is not known. */
   public long findTokenIssuerId(long token) {
     return findIssuer(row.getTokenIssuersList(), token).getId();
+  }
+
+  /** Returns whether too many leaders have followed to tell if a restore has lost {@code token}. */
+  public boolean isIssuerForgotten(long token) {
+    return row.getTokenIssuersCount() >= MAX_TOKEN_ISSUERS && findTokenIssuerId(token) == 0;
   }
 
   /**
