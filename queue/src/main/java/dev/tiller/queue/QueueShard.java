@@ -96,9 +96,9 @@ final class QueueShard implements KeyListener {
     editor = new KeyEditor(runtime, metadata, keys, states, loadSampler);
 
     outbox = new Outbox(runtime, metadata);
-    growth = new GrowthLimiter(runtime.store, runtime.range, outbox);
     sources = new TransferSources(runtime);
     HoldTracker holds = new HoldTracker(runtime, outbox, sources);
+    growth = new GrowthLimiter(runtime.store, runtime.range, outbox, holds);
     writer = new MessageWriter(runtime, metadata, keys, editor, outbox, growth);
     legacyDelays = new LegacyDelayBarrier(runtime, metadata);
     admission = new SendAdmission(runtime, keys.getQueues(), outbox);
@@ -138,13 +138,13 @@ final class QueueShard implements KeyListener {
             new MessagePeeker(runtime, keys, holds, outbox),
             new KeyInspector(runtime, metadata, keys, outbox, holds, writer.getDelayedMessages()),
             new StateLister(runtime, outbox),
-            new KeyResolver(runtime, keys, editor),
+            new KeyResolver(runtime, keys, editor, growth),
             new PurgeHandler(runtime, metadata, outbox, purger),
             new RedriveHandler(
                 runtime,
                 metadata,
                 outbox,
-                new RedriveMover(runtime, keys, editor, writer, outbox, holds)),
+                new RedriveMover(runtime, keys, editor, writer, outbox, holds, growth)),
             producers.admin);
     tickTimer = runtime.createTimer(this::onTick);
   }

@@ -20,6 +20,7 @@ import dev.tiller.shard.DiskReserve;
 import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Records for other queues overtake those that a destination defers for lack of disk space. */
 class DeferredTransferTest extends PreparedCommitFixture {
@@ -120,6 +122,84 @@ class DeferredTransferTest extends PreparedCommitFixture {
 
     assertThat(commit.getFinalResponse().getFailure().getDetail())
         .contains("behind those for queue \"queue-" + blockingQueueId + "\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void dividedCommitIsCompletedButTheNextOneIsDeferred(boolean failover) {
+    String body = "b".repeat(4000);
+    OutgoingMessage[] outputs = new OutgoingMessage[30];
+    Arrays.fill(outputs, createMessage(BILLING, "o", body));
+    destination.setReachable(false);
+    for (int index = 0; index < 3; index++) {
+      worker.commit(leaseInput("k" + index, outputs));
+    }
+    source.store.setDiskReserve(DiskReserve.EXHAUSTED);
+    destination.store.setDiskReserve(DiskReserve.EXHAUSTED);
+    destination.transferInterceptor =
+        call -> {
+          destination.service.onCall(call);
+          destination.setReachable(!failover);
+        };
+    cluster.loop.advanceMs(2 * RETRY_TIME_MS);
+    if (failover) {
+      cluster.failOver(DISPATCH);
+      destination.setReachable(true);
+    }
+    cluster.loop.advanceMs(2 * RETRY_TIME_MS);
+
+    assertThat(destination.countRows(Tables.MESSAGE)).isEqualTo(outputs.length);
+    List<String> bodies = new ArrayList<>();
+    for (int round = 0; round < 3; round++) {
+      bodies.addAll(drainQueue(BILLING));
+      cluster.loop.advanceMs(2 * RETRY_TIME_MS);
+    }
+    assertThat(bodies.size()).isEqualTo(3 * outputs.length);
+  }
+
+  @Test
+  void heldOutputsOfTwoSourcesDoNotDeferEachOther() {
+    assertCrossingCommitsComplete(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Released outputs behind a held one of their key use the queue's allowance",
+      withExceptions = AssertionError.class)
+  void outputsBehindHeldOnesOfTwoSourcesDoNotDeferEachOther() {
+    assertCrossingCommitsComplete(2);
+  }
+
+  /** Two shards each decide {@code commitCount} commits with an output for both shards. */
+  private void assertCrossingCommitsComplete(int commitCount) {
+    cluster.catalog.putQueue(OTHER, "other");
+    OutgoingMessage[] outputs = {
+      createMessage(TestCluster.AUDIT, "o", FILLER), createMessage(BILLING, "o", FILLER)
+    };
+    List<Commit.Builder> commits = new ArrayList<>();
+    for (int index = 0; index < commitCount; index++) {
+      commits.add(leaseInput(DISPATCH, "k" + index, outputs));
+      commits.add(leaseInput(OTHER, "k" + index, outputs));
+    }
+    for (TestShard shard : List.of(source, destination)) {
+      shard.setReachable(false);
+    }
+    List<RecordingCall> calls = new ArrayList<>();
+    for (Commit.Builder commit : commits) {
+      if (calls.size() == commits.size() - 2) {
+        cluster.shards.forEach(shard -> shard.store.setDiskReserve(DiskReserve.EXHAUSTED));
+      }
+      calls.add(worker.commit(commit));
+    }
+    cluster.shards.forEach(shard -> shard.setReachable(true));
+
+    for (int round = 0; round < 5; round++) {
+      cluster.loop.advanceMs(500);
+      drainQueue(TestCluster.AUDIT);
+      drainQueue(BILLING);
+    }
+
+    assertThat(calls).allMatch(call -> call.isEnded() && call.getFinalResponse().hasCommit());
   }
 
   static IntStream listSeeds() {

@@ -1,6 +1,8 @@
 package dev.tiller.queue;
 
 import static dev.tiller.queue.TestCatalog.LEASE_MS;
+import static dev.tiller.queue.TestCluster.AUDIT;
+import static dev.tiller.queue.TestCluster.BILLING;
 import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.getRouteKey;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,9 +13,12 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.KeyDescription;
 import dev.tiller.protocol.wire.KeyStatus;
 import dev.tiller.protocol.wire.Nack;
+import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.ResolveKey;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.ShardAdminRequest;
+import dev.tiller.shard.DiskReserve;
+import dev.tiller.testsupport.RecordingCall;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -83,6 +88,56 @@ class KeyResolutionTest {
 
     assertThat(resolveKey(describeKey(), discard).hasFailure()).isFalse();
     cluster.loop.advanceMs(TestCluster.TIMING.tickMs());
+
+    assertThat(TestWorker.getBodies(worker.takeGrants()))
+        .containsExactly(discard ? "next" : "poison");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deadLetterOrDiscardReturnsTheAllowanceOfALowDiskReserve(boolean discard) {
+    cluster.catalog.editSettings(
+        DISPATCH,
+        settings -> settings.setMaxAttempts(1).setDeadLetterQueueId(discard ? 0 : BILLING));
+    cluster.sendMessages(AUDIT, "a", "1", "2");
+    cluster.getShard(DISPATCH).store.setDiskReserve(DiskReserve.LOW);
+    TestWorker upstream = cluster.subscribeWorker(AUDIT, 2);
+    OutgoingMessage output = TestCluster.createMessage(DISPATCH, "k", "x".repeat(70_000));
+    upstream.commit(upstream.takeOnlyGrant(), output);
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
+    cluster.loop.advanceMs(500);
+
+    worker.nack(worker.takeOnlyGrant());
+    if (discard) {
+      assertThat(resolveKey(describeKey(), true).hasFailure()).isFalse();
+    }
+    cluster.loop.advanceMs(500);
+
+    assertThat(upstream.commit(upstream.takeOnlyGrant(), output).getFinalResponse().hasCommit())
+        .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resolvedKeyDoesNotWaitForAFullOutbox(boolean discard) {
+    cluster.catalog.editSettings(
+        DISPATCH, settings -> settings.setMaxAttempts(1).setDeadLetterQueueId(BILLING));
+    cluster.sendMessages(DISPATCH, "k", "poison", "next");
+    cluster.getShard(BILLING).setReachable(false);
+    OutgoingMessage[] messages = new OutgoingMessage[500];
+    Arrays.fill(messages, TestCluster.createMessage(BILLING, "b", ""));
+    RecordingCall send;
+    do {
+      send = cluster.openProducer(DISPATCH).send(1, messages);
+      cluster.loop.advanceMs(10);
+    } while (!send.isEnded());
+    assertThat(TestCluster.getFailureCode(send)).isEqualTo(FailureCode.OVERLOADED);
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 2);
+    worker.nack(worker.takeOnlyGrant());
+    cluster.loop.advanceMs(TestCluster.TIMING.tickMs());
+
+    assertThat(resolveKey(describeKey(), discard).hasFailure()).isFalse();
+    cluster.loop.advanceMs(2 * TestCluster.TIMING.tickMs());
 
     assertThat(TestWorker.getBodies(worker.takeGrants()))
         .containsExactly(discard ? "next" : "poison");

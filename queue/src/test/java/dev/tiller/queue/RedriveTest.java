@@ -188,6 +188,21 @@ class RedriveTest {
     assertThat(progress.hasRefusal()).isEqualTo(!complete);
   }
 
+  @Test
+  void largeMessageDoesNotShrinkTheStepsBeforeIt() {
+    cluster.sendMessages(DEAD, "k", "1", "2", "x".repeat(10_000), "4");
+    targetQueueId = AUDIT;
+
+    ShardAdminResponse first = runStep(openCursor());
+    ShardAdminResponse second = runStep(first.getNextCursor());
+
+    assertThat(first.getRedriveProgress().getMovedCount()).isEqualTo(2);
+    assertThat(second.getRedriveProgress().getMovedCount()).isEqualTo(1);
+    assertThat(runRedrive(second.getNextCursor())).isEqualTo(1);
+    assertThat(cluster.subscribeWorker(AUDIT, 1).drainMessages())
+        .containsExactly("1", "2", "x".repeat(10_000), "4");
+  }
+
   private int runRedrive(AdminCursor cursor) {
     int movedCount = 0;
     ShardAdminResponse response = ShardAdminResponse.newBuilder().setNextCursor(cursor).build();

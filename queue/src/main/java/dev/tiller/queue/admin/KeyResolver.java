@@ -3,6 +3,7 @@ package dev.tiller.queue.admin;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.ResolveKey;
+import dev.tiller.queue.enqueue.GrowthLimiter;
 import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
@@ -19,14 +20,16 @@ public final class KeyResolver {
   private final ShardRuntime runtime;
   private final KeyTable keys;
   private final KeyEditor editor;
+  private final GrowthLimiter growth;
   private final MessageReader reader;
   private final TicketIssuer<Long> tickets;
 
   /** Creates a resolver. */
-  public KeyResolver(ShardRuntime runtime, KeyTable keys, KeyEditor editor) {
+  public KeyResolver(ShardRuntime runtime, KeyTable keys, KeyEditor editor, GrowthLimiter growth) {
     this.runtime = runtime;
     this.keys = keys;
     this.editor = editor;
+    this.growth = growth;
     reader = new MessageReader(runtime.store);
     tickets = new TicketIssuer<>(runtime.loop, runtime.random);
   }
@@ -85,6 +88,7 @@ public final class KeyResolver {
       tickets.recordWrite(call.getRouteKey());
       call.logQueueChange(request.getDiscard() ? "discard_message" : "retry_message", request);
       if (request.getDiscard()) {
+        growth.recordRemoval(entry, messages);
         editor.discardMessages(entry, messages);
       } else {
         editor.clearFailures(entry);

@@ -1,6 +1,7 @@
 package dev.tiller.queue.admin;
 
 import com.google.common.primitives.Longs;
+import dev.tiller.protocol.DecodedSize;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Failure;
@@ -11,6 +12,7 @@ import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.RedriveMessages;
 import dev.tiller.protocol.wire.RedriveProgress;
 import dev.tiller.queue.enqueue.DeadLetterMessages;
+import dev.tiller.queue.enqueue.GrowthLimiter;
 import dev.tiller.queue.enqueue.KeyPins;
 import dev.tiller.queue.enqueue.MessageWriter;
 import dev.tiller.queue.ordering.KeyEditor;
@@ -58,6 +60,7 @@ public final class RedriveMover {
   private final MessageWriter writer;
   private final Outbox outbox;
   private final HoldTracker holds;
+  private final GrowthLimiter growth;
   private final MessageReader reader;
 
   /** Creates a mover. */
@@ -67,13 +70,15 @@ public final class RedriveMover {
       KeyEditor editor,
       MessageWriter writer,
       Outbox outbox,
-      HoldTracker holds) {
+      HoldTracker holds,
+      GrowthLimiter growth) {
     this.runtime = runtime;
     this.keys = keys;
     this.editor = editor;
     this.writer = writer;
     this.outbox = outbox;
     this.holds = holds;
+    this.growth = growth;
     reader = new MessageReader(runtime.store);
   }
 
@@ -89,6 +94,21 @@ public final class RedriveMover {
         call.getCursorKey(Tables.KEY),
         maxCount,
         page -> new PageMove(call, request.getTargetQueueId(), page, callback).readKeys(maxCount));
+  }
+
+  private static int computeReadCount(
+      KeyEntry entry, int firstIndex, long maxCount, long maxBytes) {
+    return (int)
+        Longs.min(
+            entry.getMessageCount() - firstIndex,
+            maxCount,
+            1 + maxBytes / (1L + entry.getMaxMessageBytes()));
+  }
+
+  private static long measureMessage(StoredMessage message) {
+    return (long) message.content().getHeaderCount() * DecodedSize.HEADER_BYTES
+        + message.content().bytes().getLength()
+        + message.attributes().getSerializedSize();
   }
 
   /** One call of {@link #movePage}. */
@@ -117,10 +137,7 @@ public final class RedriveMover {
           break;
         }
         long messageBytes = 1L + entry.getMaxMessageBytes();
-        int count =
-            (int)
-                Longs.min(
-                    entry.getMessageCount(), remainingCount, 1 + remainingBytes / messageBytes);
+        int count = computeReadCount(entry, 0, remainingCount, remainingBytes);
         remainingCount -= count;
         remainingBytes -= count * messageBytes;
         KeyMove move = new KeyMove(entry);
@@ -135,7 +152,35 @@ public final class RedriveMover {
               reads.resolveDependency();
             });
       }
-      reads.start(this::awaitHolds);
+      reads.start(() -> extendLastMove(maxCount));
+    }
+
+    /** Reads on while the page is under half full, since a key's size bound can be far too high. */
+    private void extendLastMove(int maxCount) {
+      List<StoredMessage> messages =
+          moves.stream().flatMap(move -> move.messages.stream()).toList();
+      long remainingBytes =
+          runtime.sizes.pageBytes()
+              - messages.stream().mapToLong(RedriveMover::measureMessage).sum();
+      KeyMove move = moves.isEmpty() ? null : moves.get(moves.size() - 1);
+      if (move == null
+          || messages.size() >= maxCount
+          || remainingBytes < runtime.sizes.pageBytes() / 2
+          || move.entry.getHeadSequence() != move.headSequence
+          || move.messages.isEmpty()
+          || move.messages.size() == move.entry.getMessageCount()) {
+        awaitHolds();
+        return;
+      }
+      int firstIndex = move.messages.size();
+      reader.readMessages(
+          move.entry,
+          firstIndex,
+          computeReadCount(move.entry, firstIndex, maxCount - messages.size(), remainingBytes),
+          nextMessages -> {
+            move.messages = Stream.concat(move.messages.stream(), nextMessages.stream()).toList();
+            runtime.scheduleTask(0, () -> extendLastMove(maxCount));
+          });
     }
 
     /** A shard learns that a commit is complete only by asking its source. */
@@ -294,6 +339,7 @@ public final class RedriveMover {
                 || entry.getHeadSequence() != move.headSequence
                 || outbox.hasRecords(entry.getRowKey());
         if (!inUse && count > 0) {
+          growth.recordRemoval(entry, move.messages.subList(0, count));
           editor.discardMessages(entry, move.messages.subList(0, count));
           if (count == move.messages.size() && entry.getMessageCount() > 0) {
             // Only the last key can have been cut short by the page's limits.

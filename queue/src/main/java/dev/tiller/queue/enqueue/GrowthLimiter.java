@@ -4,9 +4,13 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.CommitView;
 import dev.tiller.protocol.packed.MessageContent;
 import dev.tiller.protocol.packed.MessageView;
+import dev.tiller.protocol.packed.RecordView;
+import dev.tiller.protocol.wire.Hold;
+import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.ordering.StoredMessage;
+import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.shard.DiskReserve;
 import dev.tiller.shard.KeyRange;
@@ -15,6 +19,7 @@ import dev.tiller.transport.buffer.SharedBuffer;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,16 +38,18 @@ public final class GrowthLimiter {
   private final RowStore store;
   private final KeyRange range;
   private final Outbox outbox;
+  private final HeldGrowth heldGrowth;
   private final Int2LongMap growthBytesByQueue = new Int2LongOpenHashMap(0);
 
   /** Counts each queue up to its allowance, so that one large commit blocks only its queues. */
   private long shardGrowthBytes;
 
   /** Creates a limiter for which no queue has grown. */
-  public GrowthLimiter(RowStore store, KeyRange range, Outbox outbox) {
+  public GrowthLimiter(RowStore store, KeyRange range, Outbox outbox, HoldTracker holds) {
     this.store = store;
     this.range = range;
     this.outbox = outbox;
+    heldGrowth = new HeldGrowth(holds);
   }
 
   /** Returns whether the queue of {@code routeKey}, in any shard, has used its allowance there. */
@@ -75,9 +82,39 @@ public final class GrowthLimiter {
     return store.getDiskReserve() == DiskReserve.EXHAUSTED;
   }
 
+  /**
+   * Returns a test of whether a record of one transfer from {@code sourceStartKey} must wait. Held
+   * outputs return their allowance only after the rest of their commit is stored. So they defer
+   * neither that rest, nor the records of another source, which their commit may be waiting for.
+   */
+  Predicate<RecordView> createDeferralFilter(long sourceStartKey) {
+    heldGrowth.removeReleasedHolds();
+    Int2LongMap exemptBytes = heldGrowth.sumBytesOfOtherSources(sourceStartKey);
+    boolean isShardFull =
+        Math.max(shardGrowthBytes, exemptBytes.values().longStream().sum())
+            >= SHARD_ALLOWANCE_BYTES;
+    Hold.Builder hold = Hold.newBuilder().setSourceStartKey(sourceStartKey);
+    return record -> {
+      long routeKey = record.message().routeKey();
+      int queueId = RouteKeys.getQueueId(routeKey);
+      return isOutOfSpace(routeKey)
+          && !heldGrowth.containsHold(queueId, hold.setPosition(record.holdPosition()).build())
+          && (isShardFull
+              || growthBytesByQueue.get(queueId) - exemptBytes.get(queueId)
+                  >= QUEUE_ALLOWANCE_BYTES);
+    };
+  }
+
   /** Restores the allowance of a queue whose messages are being deleted. */
   public void recordPurge(int queueId) {
     addGrowth(queueId, -growthBytesByQueue.get(queueId));
+  }
+
+  /** Returns the allowance of messages that leave their key without a commit. */
+  public void recordRemoval(KeyEntry entry, List<StoredMessage> messages) {
+    for (StoredMessage message : messages) {
+      addGrowth(entry.queue.queueId, -measureMessage(entry.key.length, message.content()));
+    }
   }
 
   /** Notes what the commits of a new lease will free. Any other lease counts as freeing nothing. */
@@ -107,15 +144,20 @@ public final class GrowthLimiter {
     if (!store.isDiskReserveLow()) {
       growthBytesByQueue.clear();
       shardGrowthBytes = 0;
+      heldGrowth.clear();
     }
+    heldGrowth.removeReleasedHolds();
   }
 
   /** Counts a new message against its queue's allowance, if it belongs to this shard. */
-  public void recordMessage(MessageView message) {
+  public void recordMessage(MessageView message, @Nullable TransferRecord extras) {
     if (store.isDiskReserveLow() && range.contains(message.routeKey())) {
-      addGrowth(
-          RouteKeys.getQueueId(message.routeKey()),
-          measureMessage(message.key().getLength(), message.content()));
+      int queueId = RouteKeys.getQueueId(message.routeKey());
+      int messageBytes = measureMessage(message.key().getLength(), message.content());
+      addGrowth(queueId, messageBytes);
+      if (extras != null && extras.hasHold()) {
+        heldGrowth.addBytes(queueId, extras.getHold(), messageBytes);
+      }
     }
   }
 

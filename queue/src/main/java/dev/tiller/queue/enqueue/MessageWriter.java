@@ -101,7 +101,7 @@ public final class MessageWriter {
             : null;
     for (int index = 0; index < outputs.size(); index++) {
       MessageView output = outputs.get(index);
-      growth.recordMessage(output);
+      growth.recordMessage(output, hold);
       // Whether a remote output needs a hold depends on the transfer that carries it.
       storeMessage(output, isLocal(output) ? hold : null);
     }

@@ -21,6 +21,7 @@ import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Call;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -178,9 +179,11 @@ public final class TransferReceiver {
     if (!growth.isDeferringRecords()) {
       return false;
     }
+    Predicate<RecordView> mustWait =
+        growth.createDeferralFilter(transfer.header().sourceStartKey());
     List<Integer> queueIds =
         IntStream.range(0, records.size())
-            .filter(index -> growth.isOutOfSpace(records.get(index).message().routeKey()))
+            .filter(index -> mustWait.test(records.get(index)))
             .mapToObj(transfer.records()::get)
             .filter(record -> !source.isStored(transfer.header().issuer(), record))
             .map(record -> RouteKeys.getQueueId(record.message().routeKey()))
@@ -240,9 +243,10 @@ public final class TransferReceiver {
       MessageView message = record.message();
       if (record.position() > lastPosition
           && !source.isStored(header.issuer(), transfer.records().get(index))) {
-        growth.recordMessage(message);
+        TransferRecord extras = addHold(header, record);
+        growth.recordMessage(message, extras);
         runtime.flows.onRecordStored(message, response);
-        writer.storeMessage(message, addHold(header, record));
+        writer.storeMessage(message, extras);
       }
       lastPosition = Math.max(lastPosition, record.position());
       if (header.hasSends() || growth.isOutOfSpace(message.routeKey())) {

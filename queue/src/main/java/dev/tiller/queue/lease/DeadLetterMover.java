@@ -106,7 +106,7 @@ public final class DeadLetterMover {
   private void startMoves() {
     while (moveCount < MAX_CONCURRENT_MOVES && !waitingKeys.isEmpty()) {
       KeyEntry entry = waitingKeys.remove();
-      if (isOutboxFull(entry)) {
+      if (entry.isParked() && isOutboxFull(entry)) {
         refusedKeys.add(entry);
         continue;
       }
@@ -153,7 +153,8 @@ public final class DeadLetterMover {
               && entry.getHeadSequence() == headSequence
               && Objects.equals(source, findSourceQueue(entry.queue))) {
             editor.discardMessages(entry, messages);
-            growth.recordMessage(MessageView.copyOf(copy));
+            growth.recordRemoval(entry, messages);
+            growth.recordMessage(MessageView.copyOf(copy), null);
             writer.storeCopy(copy);
             writer.forwardOutputs(entry);
             runtime.metrics.deadLetteredMessages.increment();

@@ -48,10 +48,11 @@ public final class HoldTracker {
 
   /** Returns whether a message has a hold whose commit is not known to be complete. */
   public boolean isHeld(MessageRow message) {
-    if (!message.hasHold()) {
-      return false;
-    }
-    Hold hold = message.getHold();
+    return message.hasHold() && isHeld(message.getHold());
+  }
+
+  /** Returns whether the commit that {@code hold} names is not known to be complete. */
+  public boolean isHeld(Hold hold) {
     if (hold.getSourceStartKey() == runtime.range.start()) {
       return !outbox.isComplete(hold.getPosition());
     }

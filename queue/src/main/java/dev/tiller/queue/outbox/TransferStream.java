@@ -217,11 +217,22 @@ final class TransferStream {
     List<OutboxRecord> records = new ArrayList<>();
     long byteCount = 0;
     // A destination takes or defers a transfer as a whole.
+    boolean isDeferred = blockingQueueId != 0 || !deferredRecords.isEmpty();
     long maxBytes =
-        blockingQueueId != 0 || !deferredRecords.isEmpty() || runtime.store.isDiskFull()
+        isDeferred || runtime.store.isDiskFull()
             ? Math.min(MAX_LOW_RESERVE_BYTES, runtime.sizes.maxTransferBytes())
             : runtime.sizes.maxTransferBytes();
+    int groupStartIndex = 0;
+    OutputGroup group = unsentRecords.getFirst().group;
     while (hasSendableRecord() && (byteCount < maxBytes || isInsidePreparedGroup())) {
+      if (unsentRecords.getFirst().group != group) {
+        // The rest of a divided commit must not be deferred together with a later commit.
+        if (isDeferred && records.size() - groupStartIndex < group.atomicCount) {
+          break;
+        }
+        group = unsentRecords.getFirst().group;
+        groupStartIndex = records.size();
+      }
       OutboxRecord record = unsentRecords.remove();
       records.add(record);
       sentRecords.add(record);
