@@ -61,11 +61,14 @@ public final class ReplicaInspector {
     return verifiedReplicas.containsAll(voters);
   }
 
-  /** Returns whether a broker has started its replicas, and has none. */
+  /** Returns whether a broker has started, has no replica, and has metadata that gives it none. */
   public boolean isRunningWithoutReplicas(SimulatedBroker machine) {
     Broker broker = machine.findBroker();
     return broker != null
         && broker.getReplicaHost().isReady()
+        && broker.getControlAgent().getRouting().getShardsList().stream()
+            .noneMatch(
+                route -> route.getReplicaIdsList().contains(broker.getControlAgent().getBrokerId()))
         && List.of().equals(findReplicas(machine));
   }
 

@@ -70,6 +70,11 @@ final class StaleLeaderFault {
     waitUntil(this::areDrainsComplete, "the paused " + leader + " was not drained");
     damageDisks(followers);
     cancelDrains(readStatus());
+    if (!followers.isEmpty() && scheduler.drawChance(0.3)) {
+      // This one keeps its old replicas until the isolation ends.
+      SimulatedBroker restored = scheduler.drawElement(followers);
+      restartWithDamage(restored, restored.getDisk()::restoreBackup);
+    }
 
     int isolationMs = scheduler.getRandom().nextInt(MAX_ISOLATION_MS);
     for (SimulatedBroker other : cluster.listBrokers()) {
@@ -113,19 +118,23 @@ final class StaleLeaderFault {
   /** A restored replica is damaged until it is deleted again, so the next disk waits for that. */
   private void damageDisks(List<SimulatedBroker> formerMembers) {
     for (SimulatedBroker broker : formerMembers) {
-      broker.crashProcess(false);
       if (scheduler.drawChance(0.5)) {
         scheduler.addCount("fault.erased-former-member", 1);
-        broker.getDisk().eraseData();
+        restartWithDamage(broker, broker.getDisk()::eraseData);
       } else {
         scheduler.addCount("fault.restored-former-member", 1);
-        broker.getDisk().restoreBackup();
+        restartWithDamage(broker, broker.getDisk()::restoreBackup);
       }
-      broker.startProcess();
       waitUntil(
           () -> new ReplicaInspector(cluster).isRunningWithoutReplicas(broker),
           "the drained " + broker + " did not return without replicas");
     }
+  }
+
+  private static void restartWithDamage(SimulatedBroker broker, Runnable damage) {
+    broker.crashProcess(false);
+    damage.run();
+    broker.startProcess();
   }
 
   private void waitUntil(BooleanSupplier condition, String problem) {
