@@ -7,6 +7,7 @@ import dev.tiller.client.TillerException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.vertx.ext.web.handler.HttpException;
 import java.io.CharConversionException;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,10 @@ public record Problem(String type, String title, int status, ErrorCode code, Str
     }
     if (failure instanceof HttpException exception && exception.getStatusCode() == 400) {
       return new Problem(ErrorCode.INVALID_REQUEST, "the URL's query is malformed");
+    }
+    if (failure instanceof CancellationException) {
+      // A connection reset cancels the operation before the response counts as closed.
+      return new Problem(ErrorCode.OUTCOME_UNKNOWN, "the request was cancelled");
     }
     LOG.error("An HTTP request failed", failure);
     return new Problem(ErrorCode.OUTCOME_UNKNOWN, "internal error; see the broker's log");
