@@ -20,6 +20,7 @@ import dev.tiller.shard.Call;
 import dev.tiller.testsupport.PackedForms;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -264,6 +265,46 @@ class LowLevelClientTest {
     cluster.acceptCall(cluster.takeCall(COMMIT));
 
     assertThat(second).isCompleted();
+  }
+
+  @Test
+  void commitsWithoutRetryMemoryEndEarlyWithRetriableCodes() {
+    List<String> leases = receiveLeases(createGrant(QUEUE_A, 5, "x", "y"));
+    var first = commitWithoutRetryMemory(leases.get(0));
+    var second = commitWithoutRetryMemory(leases.get(1));
+    List<Call> calls = cluster.takeCalls(COMMIT);
+
+    cluster.refuseCall(calls.get(0), FailureCode.OUTCOME_UNKNOWN);
+    cluster.refuseCall(calls.get(1), FailureCode.SEQUENCE_GAP);
+    for (int retryIndex = 0; retryIndex < 2; retryIndex++) {
+      cluster.skipBackoff();
+      cluster.refuseCall(cluster.takeCall(COMMIT), FailureCode.UNAVAILABLE);
+    }
+
+    assertThat(cluster.getErrorCode(first)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(cluster.getErrorCode(second)).isEqualTo(ErrorCode.UNAVAILABLE);
+    cluster.skipBackoff();
+    assertThat(cluster.takeCalls(COMMIT)).isEmpty();
+  }
+
+  private CompletableFuture<CommitReceipt> commitWithoutRetryMemory(String lease) {
+    ResponseBudget budget =
+        new ResponseBudget() {
+          @Override
+          public void reserveResponse(long contentBytes, long objectCount) {}
+
+          @Override
+          public boolean isFull() {
+            return false;
+          }
+
+          @Override
+          public boolean tryReserveRetryMemory() {
+            return false;
+          }
+        };
+    return ClientGroup.startWithBudget(
+        budget, () -> operations.commit(lease, StateChange.KEEP, List.of()));
   }
 
   @Test

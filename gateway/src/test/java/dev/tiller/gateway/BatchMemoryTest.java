@@ -2,9 +2,11 @@ package dev.tiller.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.client.internal.lease.LeaseReference;
 import dev.tiller.gateway.http.ClientCache;
 import dev.tiller.gateway.http.LimitedConnection;
 import dev.tiller.gateway.http.LimitedTransport;
+import dev.tiller.protocol.wire.LeaseHandle;
 import dev.tiller.transport.ClientHeap;
 import dev.tiller.transport.ConnectionSlots;
 import dev.tiller.transport.MemoryPool;
@@ -12,23 +14,27 @@ import dev.tiller.transport.netty.TlsContexts;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerOptions;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The operations that a request starts take far more heap than its body, and are charged too. */
 class BatchMemoryTest {
   private static final int POOL_BYTES = 1 << 20;
 
   private final Vertx vertx =
-      Vertx.builder().withTransport(new LimitedTransport(new ConnectionSlots(1))).build();
+      Vertx.builder().withTransport(new LimitedTransport(new ConnectionSlots(16))).build();
   private final MemoryPool pool = new MemoryPool(POOL_BYTES);
 
   @AfterEach
@@ -55,11 +61,7 @@ class BatchMemoryTest {
                 "127.0.0.1:" + silentBroker.getLocalPort(),
                 TlsContexts.DISABLED,
                 ClientHeap.createUnlimited())) {
-      HttpRequest request =
-          HttpRequest.newBuilder(
-                  URI.create("http://127.0.0.1:" + startServer(clients) + "/v1/" + path))
-              .POST(HttpRequest.BodyPublishers.ofString(body))
-              .build();
+      HttpRequest request = createRequest(clients, path, body);
 
       HttpResponse<String> response =
           HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString());
@@ -68,6 +70,50 @@ class BatchMemoryTest {
       assertThat(response.body()).contains("memory for HTTP requests is full");
       assertThat(pool.getChargedBytes()).isZero();
     }
+  }
+
+  /** Each batch needs a tenth of the pool, so only one may retry until its timeout. */
+  @ParameterizedTest
+  @ValueSource(strings = {"renewals", "commits"})
+  void batchesForAnUnavailableShardDoNotAllKeepTheirMemory(String path) throws Exception {
+    List<String> elements =
+        IntStream.range(0, 48)
+            .mapToObj(
+                token -> LeaseHandle.newBuilder().setFirstToken(token).setTokenCount(1).build())
+            .map(
+                handle ->
+                    "{\"lease\":\"%s\"}".formatted(new LeaseReference(handle, 0).encodeText()))
+            .toList();
+    // A bound socket that does not listen refuses connections.
+    try (Socket stoppedBroker = new Socket()) {
+      stoppedBroker.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      try (ClientCache clients =
+          new ClientCache(
+              "127.0.0.1:" + stoppedBroker.getLocalPort(),
+              TlsContexts.DISABLED,
+              ClientHeap.createUnlimited())) {
+        HttpRequest request = createRequest(clients, path, "{\"%s\":%s}".formatted(path, elements));
+        HttpClient http = HttpClient.newHttpClient();
+        var responses =
+            IntStream.range(0, 6)
+                .mapToObj(unused -> http.sendAsync(request, HttpResponse.BodyHandlers.ofString()))
+                .toList();
+
+        assertThat(responses)
+            .map(response -> response.join().body())
+            .allMatch(body -> body.contains("UNAVAILABLE"))
+            .anyMatch(body -> body.contains("no result within"))
+            .anyMatch(body -> body.contains("memory for retries is full"));
+        assertThat(pool.getChargedBytes()).isZero();
+      }
+    }
+  }
+
+  private HttpRequest createRequest(ClientCache clients, String path, String body) {
+    return HttpRequest.newBuilder(
+            URI.create("http://127.0.0.1:" + startServer(clients) + "/v1/" + path))
+        .POST(HttpRequest.BodyPublishers.ofString(body))
+        .build();
   }
 
   private int startServer(ClientCache clients) {

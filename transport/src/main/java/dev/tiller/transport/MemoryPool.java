@@ -47,6 +47,10 @@ public final class MemoryPool {
     return new Account(1);
   }
 
+  public long getCapacityBytes() {
+    return capacity.getAsLong();
+  }
+
   public long getChargedBytes() {
     return chargedBytes.get();
   }

@@ -200,7 +200,7 @@ public final class Operation<T> implements Resource {
   }
 
   public void callKey(long routeKey, RequestBody body, RetryingRequest.Callback callback) {
-    context.getRouter().callKey(routeKey, body, getRemainingMs(), callback);
+    context.getRouter().callKey(routeKey, body, getRemainingMs(), retention.limitRetries(callback));
   }
 
   /**

@@ -18,4 +18,9 @@ public interface ResponseBudget {
   default boolean isAbandoned() {
     return false;
   }
+
+  /** Returns whether the request may keep its memory while its operations retry. Idempotent. */
+  default boolean tryReserveRetryMemory() {
+    return true;
+  }
 }

@@ -40,12 +40,16 @@ public final class ApiRouter {
   private final Authenticator authenticator;
   private final MemoryPool pool;
 
+  /** Bounds the part of {@link #pool} that requests keep while a shard fails their attempts. */
+  private final MemoryPool retryPool;
+
   /** Creates a router. {@code verifier} is null on a cluster without security. */
   public ApiRouter(
       Router router, ClientCache clients, @Nullable TokenVerifier verifier, MemoryPool pool) {
     this.router = router;
     this.clients = clients;
     this.pool = pool;
+    retryPool = new MemoryPool(pool.getCapacityBytes() / 4);
     authenticator = new Authenticator(verifier);
   }
 
@@ -70,7 +74,7 @@ public final class ApiRouter {
 
   private void serveRequest(RoutingContext context, Operation operation, String token) {
     LimitedConnection connection = LimitedConnection.of(context.request().connection());
-    RequestMemory memory = new RequestMemory(pool);
+    RequestMemory memory = new RequestMemory(pool, retryPool);
     if (context.request().method().equals(HttpMethod.GET)) {
       context.addEndHandler(unused -> memory.markAbandoned());
     }

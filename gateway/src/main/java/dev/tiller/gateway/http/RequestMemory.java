@@ -5,6 +5,7 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.proxy.ResponseBudget;
 import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.MemoryPool;
+import org.jspecify.annotations.Nullable;
 
 /** The heap of one API request, from its body until its reply is encoded. Thread-safe. */
 final class RequestMemory implements ResponseBudget {
@@ -15,12 +16,18 @@ final class RequestMemory implements ResponseBudget {
   private static final int JSON_EXPANSION = 8;
 
   private final MemoryPool.Account account;
+  private final MemoryPool retryPool;
+
+  /** Null before the first retry, and empty if {@link #retryPool} has refused the request. */
+  private MemoryPool.@Nullable Account retryAccount;
+
   private boolean full;
   private boolean released;
   private volatile boolean abandoned;
 
-  RequestMemory(MemoryPool pool) {
+  RequestMemory(MemoryPool pool, MemoryPool retryPool) {
     account = pool.openAccount();
+    this.retryPool = retryPool;
   }
 
   synchronized long getUsedBytes() {
@@ -58,6 +65,19 @@ final class RequestMemory implements ResponseBudget {
     return abandoned;
   }
 
+  /** Decides once for all operations, because any one of them keeps the whole request's memory. */
+  @Override
+  public synchronized boolean tryReserveRetryMemory() {
+    if (retryAccount != null) {
+      return retryAccount.getUsedBytes() > 0;
+    }
+    retryAccount = retryPool.openAccount();
+    // An empty pool grants half its capacity, so one request of any size can outlast a failover.
+    return !released
+        && retryAccount.tryReserve(
+            Math.min(account.getUsedBytes(), retryPool.getCapacityBytes() / 2));
+  }
+
   void markAbandoned() {
     abandoned = true;
   }
@@ -66,5 +86,8 @@ final class RequestMemory implements ResponseBudget {
   synchronized void releaseAll() {
     released = true;
     account.releaseAll();
+    if (retryAccount != null) {
+      retryAccount.releaseAll();
+    }
   }
 }

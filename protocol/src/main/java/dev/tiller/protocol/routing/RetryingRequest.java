@@ -38,7 +38,20 @@ public final class RetryingRequest implements ResponseHandler {
     default boolean isAbandoned() {
       return false;
     }
+
+    /**
+     * Reserves the memory that the request keeps during its retries, unless that was done before.
+     * If this returns false, the request ends as at its timeout.
+     */
+    default boolean tryReserveRetryMemory() {
+      return true;
+    }
   }
+
+  public static final String NO_MEMORY_REASON = "the broker's memory for retries is full";
+
+  /** These take 3 ms, and lead from a former leader through a follower to the current leader. */
+  private static final int UNRESERVED_RETRY_COUNT = 2;
 
   private final ConnectionPool pool;
   private final long timeoutMs;
@@ -105,6 +118,8 @@ public final class RetryingRequest implements ResponseHandler {
       abandonRequest("the client was closed");
     } else if (callback.isAbandoned()) {
       abandonRequest("the caller has disconnected");
+    } else if (failureCount >= UNRESERVED_RETRY_COUNT && !callback.tryReserveRetryMemory()) {
+      abandonRequest(NO_MEMORY_REASON);
     } else {
       pool.getLoop()
           .schedule(pool.getSettings().getRetryDelayMs(++failureCount), this::makeAttempt);

@@ -1,10 +1,13 @@
 package dev.tiller.client.internal.lowlevel;
 
+import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.Operation;
+import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.routing.RetryingRequest;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.LeaseHandle;
+import dev.tiller.protocol.wire.Response;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * refuses it while an earlier message is uncommitted. Owned by the loop.
  */
 final class RunSequencer {
+  private static final Response NO_MEMORY_RESPONSE =
+      Failures.createResponse(FailureCode.UNAVAILABLE, RetryingRequest.NO_MEMORY_REASON).build();
+
   private final Map<LeaseHandle, Step> lastSteps = new HashMap<>();
 
   /** Sends the request of an operation when its predecessors allow. */
@@ -29,7 +35,15 @@ final class RunSequencer {
    */
   @SuppressWarnings("FutureReturnValueIgnored") // A step's futures never fail.
   Sender appendOperation(LeaseHandle handle, int index, Operation<?> operation) {
-    Step step = new Step(operation, handle.getRouteKey(), index, lastSteps.get(handle));
+    Step predecessor = lastSteps.get(handle);
+    if (predecessor != null
+        && predecessor.index >= index
+        && !operation.getRetention().tryReserveRetryMemory()) {
+      // Such a step, usually the caller's repetition, would wait for all its predecessor's retries.
+      return (request, callbackFactory) ->
+          operation.fail(Errors.toException(NO_MEMORY_RESPONSE.getFailure()));
+    }
+    Step step = new Step(operation, handle.getRouteKey(), index, predecessor);
     lastSteps.put(handle, step);
     step.finished.thenRun(() -> lastSteps.remove(handle, step));
     return step;
@@ -93,6 +107,11 @@ final class RunSequencer {
 
     private void resendRequest(
         RequestBody request, RetryingRequest.Callback callback, boolean firstOutcomeUnknown) {
+      if (!operation.getRetention().tryReserveRetryMemory()) {
+        // The predecessor may have ended without its retries, so the gap is not the caller's error.
+        callback.onOutcome(NO_MEMORY_RESPONSE, firstOutcomeUnknown);
+        return;
+      }
       operation.runUnlessFinished(
           () ->
               operation.callKey(
