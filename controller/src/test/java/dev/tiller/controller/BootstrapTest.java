@@ -64,6 +64,19 @@ class BootstrapTest {
   }
 
   @Test
+  void initThatNamesAnAliasDoesNotBlockTheCorrectOne() {
+    cluster.addBrokers(3);
+    FakeBroker first = cluster.brokers.get(0);
+    first.resolvedAddresses.put("alias:1", first.address);
+    AgentRequest.Builder request = FakeCluster.createInitRequest(cluster.brokers, 3);
+    request.getInitClusterBuilder().setBrokerAddresses(0, "alias:1");
+    assertThat(cluster.callAgent(first, request).getFailure().getDetail()).contains("advertised");
+    cluster.loop.advanceMs(1000);
+
+    assertThat(getClusterId(cluster.initialize(cluster.brokers, 3))).isNotEmpty();
+  }
+
+  @Test
   void refusesInvalidInitRequests() {
     cluster.addBrokers(3);
     FakeBroker first = cluster.brokers.get(0);
@@ -174,6 +187,8 @@ class BootstrapTest {
       assertThat(delayed.brokers.stream().map(broker -> broker.agent.getClusterId()).distinct())
           .filteredOn(clusterId -> !clusterId.isEmpty())
           .hasSize(1);
+      assertThat(lists.get(responses.get(0).hasFailure() ? 1 : 0))
+          .noneMatch(broker -> broker.agent.getClusterId().isEmpty());
     }
   }
 

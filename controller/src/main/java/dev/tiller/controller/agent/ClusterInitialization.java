@@ -90,6 +90,9 @@ final class ClusterInitialization {
         arbiterAddress,
         promise -> {
           onPromise(arbiterAddress, promise);
+          if (failed) {
+            return;
+          }
           listOtherAddresses()
               .forEach(address -> requestPromise(address, other -> onPromise(address, other)));
         });
@@ -100,6 +103,8 @@ final class ClusterInitialization {
   }
 
   private void requestPromise(String address, Consumer<BootstrapPromise> onPromised) {
+    // The arbiter must not record its own name, which may turn out to be an alias.
+    boolean isOtherMember = addresses.contains(address) && !address.equals(arbiterAddress);
     context
         .client()
         .getAgentWithRetries(address)
@@ -107,7 +112,7 @@ final class ClusterInitialization {
             InternalRequest.newBuilder()
                 .setPrepareBootstrap(
                     PrepareBootstrap.newBuilder()
-                        .setArbiterAddress(addresses.contains(address) ? arbiterAddress : "")),
+                        .setArbiterAddress(isOtherMember ? arbiterAddress : "")),
             response -> onPromised.accept(response.getBootstrapPromise()),
             failure -> failBeforeOrders(address, failure));
   }

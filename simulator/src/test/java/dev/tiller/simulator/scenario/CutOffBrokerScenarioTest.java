@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 
 class CutOffBrokerScenarioTest {
   @Test
-  void routingOfABrokerThatIsCutOffServesAValidTokenButNotARevokedOne() {
+  void cutOffBrokerLetsAValidTokenSendAndARevokedOneNeitherSendNorRead() {
     SimulatedCluster cluster =
         Stream.iterate(1L, seed -> seed + 1)
             .map(CutOffBrokerScenarioTest::startSecuredCluster)
