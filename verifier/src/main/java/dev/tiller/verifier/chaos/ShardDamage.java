@@ -3,6 +3,8 @@ package dev.tiller.verifier.chaos;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.client.admin.ClusterStatus.Shard;
+import dev.tiller.client.admin.QueuePage;
+import dev.tiller.client.admin.QueueQuery;
 import dev.tiller.protocol.RouteKeys;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -13,8 +15,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -34,6 +38,7 @@ record ShardDamage(BrokerSelector selector, AdminClient admin) {
     List<Shard> shards = new ArrayList<>(status.shards());
     shards.removeIf(shard -> shard.shardId() == RouteKeys.CONTROLLER_SHARD_ID);
     Collections.shuffle(shards, selector.random());
+    Set<Integer> queueIds = listQueueIds();
     selector.brokers().parallelStream().forEach(ChaosBroker::kill);
     List<String> descriptions = new ArrayList<>();
     for (ChaosBroker broker : selector.brokers()) {
@@ -47,18 +52,30 @@ record ShardDamage(BrokerSelector selector, AdminClient admin) {
         shards.remove(shard);
         broker.allowCorruptionExits();
         descriptions.add(
-            "%s shard %d %s".formatted(broker, shard.shardId(), flipBit(broker, shard)));
+            "%s shard %d %s".formatted(broker, shard.shardId(), flipBit(broker, shard, queueIds)));
       }
     }
     return ActiveFault.withoutUndo(String.join(", ", descriptions));
   }
 
+  private Set<Integer> listQueueIds() {
+    Set<Integer> queueIds = new HashSet<>();
+    String pageAfter = "";
+    while (pageAfter != null) {
+      QueuePage page = admin.listQueues(new QueueQuery("", "", pageAfter, 10_000)).join();
+      page.queues().forEach(queue -> queueIds.add(queue.id()));
+      pageAfter = page.nextPageAfter();
+    }
+    return queueIds;
+  }
+
   /** Damages the newest file that has a key of {@code shard}, and describes it. */
-  private String flipBit(ChaosBroker broker, Shard shard) throws IOException {
+  private String flipBit(ChaosBroker broker, Shard shard, Set<Integer> queueIds)
+      throws IOException {
     for (Path file : listFiles(broker, selector.random().nextBoolean())) {
       ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
       List<Integer> keyOffsets =
-          isBlobFile(file) ? findBlobKeys(content) : findInsertedKeys(content);
+          isBlobFile(file) ? findBlobKeys(content) : findInsertedKeys(content, queueIds);
       keyOffsets.removeIf(
           offset ->
               readRouteKey(content, offset) < shard.startKey()
@@ -102,8 +119,11 @@ record ShardDamage(BrokerSelector selector, AdminClient admin) {
     return keyOffsets;
   }
 
-  /** Finds insertions by their type, the high byte of their key's size and a low queue number. */
-  private static List<Integer> findInsertedKeys(ByteBuffer content) {
+  /**
+   * Finds insertions by their type, the high byte of their key's size and a queue that has a low
+   * number or is in {@code queueIds}.
+   */
+  static List<Integer> findInsertedKeys(ByteBuffer content, Set<Integer> queueIds) {
     List<Integer> keyOffsets = new ArrayList<>();
     int patternBytes = MUTATION_HEADER_BYTES + KEY_PREFIX_BYTES;
     for (int sector = 0; sector + WAL_SECTOR_BYTES <= content.limit(); sector += WAL_SECTOR_BYTES) {
@@ -113,13 +133,17 @@ record ShardDamage(BrokerSelector selector, AdminClient admin) {
         int keyOffset = offset + MUTATION_HEADER_BYTES;
         if (content.get(offset) == INSERT_MUTATION
             && content.get(offset + 1) == 0
-            && RouteKeys.toQueueNumber(RouteKeys.getQueueId(readRouteKey(content, keyOffset)))
-                <= Short.MAX_VALUE) {
+            && isPlausibleQueueId(
+                RouteKeys.getQueueId(readRouteKey(content, keyOffset)), queueIds)) {
           keyOffsets.add(keyOffset);
         }
       }
     }
     return keyOffsets;
+  }
+
+  private static boolean isPlausibleQueueId(int queueId, Set<Integer> queueIds) {
+    return RouteKeys.toQueueNumber(queueId) <= Short.MAX_VALUE || queueIds.contains(queueId);
   }
 
   private static long readRouteKey(ByteBuffer content, int keyOffset) {
