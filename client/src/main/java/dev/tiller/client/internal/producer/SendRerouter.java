@@ -4,6 +4,7 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.QueueDirectory;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -19,6 +20,30 @@ final class SendRerouter {
   private SendRerouter() {}
 
   /**
+   * Tells {@code callback} whether the controller has confirmed that an ID of {@code batch} is
+   * outdated.
+   */
+  static void checkQueueIds(ClientContext context, SendBatch batch, Consumer<Boolean> callback) {
+    context
+        .getQueues()
+        .verifyNames(
+            listQueueNames(batch),
+            lookups ->
+                callback.accept(
+                    QueueDirectory.findVerificationFailure(lookups.values()) == null
+                        && batch.sends.stream()
+                            .anyMatch(send -> send.getQueueId() != getVerifiedId(lookups, send))));
+  }
+
+  private static Set<String> listQueueNames(SendBatch batch) {
+    return batch.sends.stream().map(send -> send.staged.queue()).collect(Collectors.toSet());
+  }
+
+  private static int getVerifiedId(Map<String, QueueDirectory.Lookup> lookups, PendingSend send) {
+    return Objects.requireNonNull(lookups.get(send.staged.queue())).getQueueId();
+  }
+
+  /**
    * Updates the {@code sessionSends} that share a queue with {@code refusedBatch}. Then {@code
    * onFinished} receives null, or the failure of a lookup.
    */
@@ -27,8 +52,7 @@ final class SendRerouter {
       SendBatch refusedBatch,
       Stream<PendingSend> sessionSends,
       Consumer<@Nullable TillerException> onFinished) {
-    Set<String> names =
-        refusedBatch.sends.stream().map(send -> send.staged.queue()).collect(Collectors.toSet());
+    Set<String> names = listQueueNames(refusedBatch);
     // The lookups say nothing about the queue of a send that is made after they have started.
     List<PendingSend> sends =
         sessionSends.filter(send -> names.contains(send.staged.queue())).toList();
@@ -40,8 +64,7 @@ final class SendRerouter {
               TillerException failure = QueueDirectory.findVerificationFailure(lookups.values());
               if (failure == null) {
                 for (PendingSend send : sends) {
-                  int queueId =
-                      Objects.requireNonNull(lookups.get(send.staged.queue())).getQueueId();
+                  int queueId = getVerifiedId(lookups, send);
                   send.queueVerified = true;
                   if (queueId != send.getQueueId()) {
                     send.setQueueId(queueId, context.getRandom());

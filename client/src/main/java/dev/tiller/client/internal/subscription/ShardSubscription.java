@@ -218,7 +218,7 @@ final class ShardSubscription implements ResponseHandler {
       if (!Failures.isRetriable(code) && code != FailureCode.QUEUE_NOT_FOUND) {
         delayMs = context.getTuning().errorRetryMs();
       }
-      owner.onSubscriptionFailed(failure, queueIds);
+      owner.onSubscriptionFailed(failure, queueIds, failureCount);
     }
     context.getLoop().schedule(delayMs, this::subscribe);
   }

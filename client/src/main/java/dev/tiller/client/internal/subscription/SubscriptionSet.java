@@ -268,9 +268,11 @@ public final class SubscriptionSet {
     scheduleAllocation();
   }
 
-  void onSubscriptionFailed(Failure failure, List<Integer> queueIds) {
+  void onSubscriptionFailed(Failure failure, List<Integer> queueIds, int failureCount) {
     lastFailure = failure;
-    if (failure.getCode() == FailureCode.QUEUE_NOT_FOUND) {
+    if (failure.getCode() == FailureCode.QUEUE_NOT_FOUND
+        || (failure.getCode() == FailureCode.STALE_METADATA
+            && failureCount % QueueDirectory.LOST_ID_FAILURE_COUNT == 0)) {
       queueIds.forEach(queueId -> resolveQueue(getQueueName(queueId), true));
     } else if (!Failures.isRetriable(failure.getCode())) {
       TillerException error = Errors.toReadException(failure);

@@ -216,6 +216,10 @@ final class RunCommitter {
         && verifiedEndIndex < endIndex) {
       verifyOutputQueues(endIndex);
     } else if (response.hasFailure()) {
+      if (response.getFailure().getCode() == FailureCode.UNAVAILABLE) {
+        // The retries may have timed out because a restore has lost a cached ID.
+        listOutputQueues(endIndex).forEach(context.getQueues()::invalidateName);
+      }
       onFailure(endIndex, Errors.toLeaseException(response.getFailure(), earlierOutcomeUnknown));
     } else {
       committedCount = endIndex;
@@ -225,11 +229,16 @@ final class RunCommitter {
     idleListener.run();
   }
 
-  private void verifyOutputQueues(int endIndex) {
+  private Set<String> listOutputQueues(int endIndex) {
     Set<String> names = new HashSet<>();
     for (int index = committedCount; index < endIndex; index++) {
       execution.getTransaction(index).getOutputs().forEach(output -> names.add(output.queue()));
     }
+    return names;
+  }
+
+  private void verifyOutputQueues(int endIndex) {
+    Set<String> names = listOutputQueues(endIndex);
     verifiedEndIndex = endIndex;
     startResolving();
     context

@@ -1,0 +1,17 @@
+# After a restore, a lost queue stopped a Java client's other queues
+
+**Found by** a model tester, who read the code. It was reproduced in the simulator.
+
+**Symptom.** A worker got nothing from its other queues on the lost queue's shard. A producer's later sends to that shard waited behind
+the send to the lost queue.
+
+**Cause.** A shard answers a lost ID with `STALE_METADATA` indefinitely, and refuses the whole subscription or batch. The client only retried.
+
+**Fix.** After 16 consecutive failures, the client asks the controller for the names, and treats an outdated ID like that of a deleted queue.
+A send that may be stored gets `OUTCOME_UNKNOWN`.
+
+A commit whose output had a lost ID failed at every attempt. It now drops the cached IDs when it times out, so the next attempt succeeds.
+
+**Cost.** Lookups at the controller while a broker's catalog lags for that long.
+
+**Test.** `LostQueueIdScenarioTest`.
