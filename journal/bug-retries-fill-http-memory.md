@@ -13,7 +13,8 @@ its operations end as at their timeout, with `OUTCOME_UNKNOWN` if an attempt may
 A commit whose predecessor may have ended that way gets `UNAVAILABLE` instead of `SEQUENCE_GAP`. In one run of each case, no lease expired, 1 of 39 renewals was refused,
 and every send and the receive succeeded.
 
-**Failed attempt.** Bounding only the retries missed repeated commits, which wait in `RunSequencer` for their first copy. They now need that pool too.
+**Failed attempts.** Bounding only the retries missed repeated commits, which wait in `RunSequencer` for their first copy. They now need that pool too.
+Three attempts are too few for a new client of the gateway, which has no routing yet. A request may now wait 500 ms for it.
 
 **Cost.** Beyond 16 to 32 MiB of such requests, a failover reaches HTTP callers as a 503 that they must repeat. Each proxied call allocates one more object.
 

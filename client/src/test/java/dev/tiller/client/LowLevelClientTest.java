@@ -10,6 +10,7 @@ import static dev.tiller.protocol.wire.Request.BodyCase.READ_STATE;
 import static dev.tiller.protocol.wire.Request.BodyCase.SUBSCRIBE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.client.internal.DefaultClient;
 import dev.tiller.client.proxy.ClientGroup;
 import dev.tiller.client.proxy.ResponseBudget;
 import dev.tiller.protocol.Limits;
@@ -270,8 +271,8 @@ class LowLevelClientTest {
   @Test
   void commitsWithoutRetryMemoryEndEarlyWithRetriableCodes() {
     List<String> leases = receiveLeases(createGrant(QUEUE_A, 5, "x", "y"));
-    var first = commitWithoutRetryMemory(leases.get(0));
-    var second = commitWithoutRetryMemory(leases.get(1));
+    var first = commitWithoutRetryMemory(operations, leases.get(0));
+    var second = commitWithoutRetryMemory(operations, leases.get(1));
     List<Call> calls = cluster.takeCalls(COMMIT);
 
     cluster.refuseCall(calls.get(0), FailureCode.OUTCOME_UNKNOWN);
@@ -287,7 +288,24 @@ class LowLevelClientTest {
     assertThat(cluster.takeCalls(COMMIT)).isEmpty();
   }
 
-  private CompletableFuture<CommitReceipt> commitWithoutRetryMemory(String lease) {
+  @Test
+  void newClientNeedsNoRetryMemoryToWaitForItsRouting() {
+    String lease = receiveLease();
+    cluster.stopBroker();
+    TillerClient newClient = ((DefaultClient) cluster.client).createSibling();
+    var committed = commitWithoutRetryMemory(newClient.getLowLevelClient(), lease);
+    cluster.loop.advanceMs(20);
+    assertThat(committed).isNotDone();
+
+    cluster.startBroker();
+    cluster.loop.advanceMs(450);
+    cluster.acceptCall(cluster.takeCall(COMMIT));
+
+    assertThat(committed).isCompleted();
+  }
+
+  private static CompletableFuture<CommitReceipt> commitWithoutRetryMemory(
+      LowLevelClient operations, String lease) {
     ResponseBudget budget =
         new ResponseBudget() {
           @Override

@@ -200,7 +200,13 @@ public final class Operation<T> implements Resource {
   }
 
   public void callKey(long routeKey, RequestBody body, RetryingRequest.Callback callback) {
-    context.getRouter().callKey(routeKey, body, getRemainingMs(), retention.limitRetries(callback));
+    context
+        .getRouter()
+        .callKey(
+            routeKey,
+            body,
+            getRemainingMs(),
+            retention.hasBudget() ? new BudgetedCallback(routeKey, callback) : callback);
   }
 
   /**
@@ -347,6 +353,46 @@ public final class Operation<T> implements Resource {
       runUnlessFinished(() -> firstStep.accept(this));
     } else {
       fail(Errors.createClosed("client"));
+    }
+  }
+
+  /** Lets a request retry only while the budget of a proxy's request allows it. */
+  private final class BudgetedCallback implements RetryingRequest.Callback {
+    /**
+     * A new client fails every attempt until its first routing arrives, also for healthy shards.
+     */
+    private static final int ROUTING_TIMEOUT_MS = 500;
+
+    private final long routingDeadlineMs = context.getMonotonicMs() + ROUTING_TIMEOUT_MS;
+    private final long routeKey;
+    private final RetryingRequest.Callback callback;
+
+    BudgetedCallback(long routeKey, RetryingRequest.Callback callback) {
+      this.routeKey = routeKey;
+      this.callback = callback;
+    }
+
+    @Override
+    public void onOutcome(Response response, boolean earlierOutcomeUnknown) {
+      callback.onOutcome(response, earlierOutcomeUnknown);
+    }
+
+    @Override
+    public boolean acceptsTicket() {
+      return callback.acceptsTicket();
+    }
+
+    @Override
+    public boolean isAbandoned() {
+      return callback.isAbandoned();
+    }
+
+    @Override
+    public boolean tryReserveRetryMemory() {
+      boolean awaitsRouting =
+          context.getMonotonicMs() < routingDeadlineMs
+              && context.getRouter().getTable().findShard(routeKey) == null;
+      return awaitsRouting || retention.tryReserveRetryMemory();
     }
   }
 

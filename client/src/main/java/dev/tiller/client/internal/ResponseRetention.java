@@ -4,7 +4,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.client.proxy.ResponseBudget;
 import dev.tiller.protocol.DecodedSize;
 import dev.tiller.protocol.packed.GrantView;
-import dev.tiller.protocol.routing.RetryingRequest;
 import dev.tiller.protocol.wire.Response;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,29 +23,6 @@ public final class ResponseRetention {
   /** Loading descriptors is slow, and a client without a budget needs none. */
   private static final class Schemas {
     static final DecodedSize.Schema RESPONSE = new DecodedSize.Schema(Response.getDescriptor());
-  }
-
-  private record BudgetedCallback(RetryingRequest.Callback callback, ResponseBudget budget)
-      implements RetryingRequest.Callback {
-    @Override
-    public void onOutcome(Response response, boolean earlierOutcomeUnknown) {
-      callback.onOutcome(response, earlierOutcomeUnknown);
-    }
-
-    @Override
-    public boolean acceptsTicket() {
-      return callback.acceptsTicket();
-    }
-
-    @Override
-    public boolean isAbandoned() {
-      return callback.isAbandoned();
-    }
-
-    @Override
-    public boolean tryReserveRetryMemory() {
-      return budget.tryReserveRetryMemory();
-    }
   }
 
   private final @Nullable ResponseBudget budget;
@@ -82,9 +58,8 @@ public final class ResponseRetention {
     return budget == null || budget.tryReserveRetryMemory();
   }
 
-  /** Returns a callback whose request is retried only while the budget allows it. */
-  RetryingRequest.Callback limitRetries(RetryingRequest.Callback callback) {
-    return budget == null ? callback : new BudgetedCallback(callback, budget);
+  boolean hasBudget() {
+    return budget != null;
   }
 
   /** Charges for objects that are not part of a response. */
