@@ -13,4 +13,4 @@
 
 **Limit.** A clone that starts while the original is down runs until the original returns.
 
-**Test.** `AddressCheckTest`
+**Test.** `AddressCheckTest`. `duplicateDoesNotKeepAStoppedBrokerUp` is expected to fail.

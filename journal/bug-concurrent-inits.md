@@ -16,3 +16,6 @@ Brokers remember arbiters in memory only, so that a restart frees them from an i
 **Cost.** One more round trip. After an interrupted init, a different one needs the earlier arbiter, or a restart of the shared brokers.
 
 **Test.** `BootstrapTest.concurrentInitsWithDifferentListsFormOneCluster`, `initCancelsTheDelayedOrderOfAnOverlappingInit`.
+
+**What remains.** If the earlier arbiter has executed its order and is down, that restart leaves it alone in a cluster of its own.
+`InterruptedInitTest.overlappingInitsFormOneClusterAfterTheSharedBrokersRestart` is expected to fail.

@@ -30,3 +30,4 @@ stream, and the refusal names it.
 measured, and the Spin model has no deferrals.
 
 **Tests.** `GrowthLimitTest.outputsForAnotherQueueOvertakeADeferredTransfer`, and `DeferredTransferTest`, which includes 100 random schedules.
+Its `outputOvertakesThoseForMoreStoppedQueuesThanTheLimit` is expected to fail.

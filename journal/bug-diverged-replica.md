@@ -17,3 +17,4 @@ an entry with the same index and term. Barrier entries have random process IDs, 
 **Cost.** One byte per append request, and the state in each request to a follower that is unverified or has not answered.
 
 **Test.** `HistoryConflictTest`. The Raft simulation fails on any conflict, since it keeps to the fault assumption.
+`conflictIsReportedAfterTheRestoredBrokersRestartAgain` shows the missed conflict, and is expected to fail.

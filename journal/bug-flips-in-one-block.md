@@ -33,3 +33,6 @@ and blocks the checkpoint writer while it runs. It depends on the text of RocksD
 `DamagedDiskTest.sameFlippedBitInEachStoreCostsNoMessage` and `statusNamesTheDamageThatStopsAShard` use real files.
 `DamagedStoreTest` has a replica that corrects wrongly, and one that corrects alone. The simulator again damages any row of one shard on
 every broker. With 30% of the faults drawn as scattered damage, half of it in one shard, seeds 1 to 1,200 passed.
+
+`DamagedStoreTest.shardResumesAlthoughNoReplicaCanCorrectABlock` shows the limit with stores in memory, and is expected to fail.
+`RocksDbCheckpointStoreTest.scanCorrectsNoBlockWithTwoFlippedBits` shows that two bits make a real block uncorrectable.

@@ -44,3 +44,5 @@ not measured, and the Spin model has no restores.
 
 **Test.** `RestoredShardTest`, `HttpProducerTest.idOfAnEarlierOpenIsFencedEvenWithTheCurrentEpoch`. `identifiersRiseBeforeAnyEvidenceWithAWrongClock` is
 expected to fail.
+So are `lostEpochStaysFencedForASendWithoutAnOpenNumber`, `outputOfARepeatedCommitArrivesOnceAtANewerDestination` and
+`restoredOutboxRecordArrivesOnceAtANewerDestination`.

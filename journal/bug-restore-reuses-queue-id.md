@@ -21,3 +21,4 @@ the first created N queues at once. A client with a lost ID gets no service for 
 **Cost.** A new field in the cluster record. The clock uses up queue numbers, of which a quarter is kept out of its reach.
 
 **Test.** `QueueCatalogTest.restoredControllerNeitherReusesNorDeletesTheIdOfALostQueue`.
+`restoredControllerReusesNoIdAfterABurstOfCreations` and `restoredControllerReusesNoIdWithTheClockSetBack` are expected to fail.

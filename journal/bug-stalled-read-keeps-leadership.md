@@ -9,4 +9,4 @@ and after 5 s the loop transfers its leaderships. Shorter reads, and the wait fo
 
 **Cost.** One list entry per batch. Scans are not watched.
 
-**Test.** `StalledReadTest`
+**Test.** `StalledReadTest`. `leaderWhoseScanHangsReportsAStall` and `leaderWhoseScanHangsTransfersLeadership` are expected to fail.

@@ -63,6 +63,7 @@ Two cases needed more:
 
 - A broker notices that a worker is cut off only [at its first expiry](bug-grants-to-cut-off-worker.md). During a cut of load machines,
   messages waited for one or two lease times of 10 s although other workers were idle.
-- A grid forwarder is bypassed once it is silent for 1.2 s. By the code, one that is slow but answers delays each transfer and stops none. This was not measured.
+- A grid forwarder is bypassed once it is silent for 1.2 s. One that is slow but answers delays each transfer and stops none: with 400 ms of delay,
+  30 of 30 simulated transfers used it. `ForwardingScenarioTest.transfersBypassASlowForwarder` is expected to fail.
 - Two sends of named producers were refused with `FENCED_EPOCH` in a run with a cut, although each name was opened once. We assume that a
   delayed first attempt of the open arrived after its retry. The attempts of one open now carry one ID and share an epoch.

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A broker's own resolver does not decide whether it is a duplicate. */
 class AddressCheckTest {
@@ -22,6 +24,22 @@ class AddressCheckTest {
     cluster.loop.advanceMs(5000);
 
     assertThat(broker.agent.getBrokerId()).isEqualTo(4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A peer that cannot reach the address is no evidence of a duplicate",
+      withExceptions = AssertionFailedError.class)
+  void duplicateDoesNotKeepAStoppedBrokerUp() {
+    FakeBroker original = cluster.getBroker(4);
+    original.killProcess();
+    FakeBroker duplicate = new FakeBroker(cluster, original.address, original.zone);
+    duplicate.resolvedAddresses.put(original.address, "clone:7400");
+
+    duplicate.startProcess("clone:7400");
+    cluster.loop.advanceMs(60_000);
+
+    assertThat(cluster.getStatus().getBrokers(3).getUp()).as("broker 4 is up").isFalse();
   }
 
   /** Broker 1 leads the controller. */

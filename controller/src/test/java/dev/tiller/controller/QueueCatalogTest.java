@@ -35,6 +35,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class QueueCatalogTest {
   private static final ControlSettings SMALL_BOUNDS =
@@ -80,12 +82,50 @@ class QueueCatalogTest {
                   .toList());
       assertThat(lostIds).noneMatch(metadata::isDeleted);
 
-      cluster.setLeader(controllerShard, 0);
-      controllerShard.rows.clear();
-      controllerShard.rows.putAll(copy);
-      cluster.loop.shiftWallClock(5000);
-      cluster.setLeader(controllerShard, 1);
+      restoreController(copy, 5000);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The lost queue numbers are ahead of the clock",
+      withExceptions = AssertionFailedError.class)
+  void restoredControllerReusesNoIdAfterABurstOfCreations() {
+    verifyNewIdAfterRestore(10, 5000, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Neither the rows nor the clock reveal the restore",
+      withExceptions = AssertionFailedError.class)
+  void restoredControllerReusesNoIdWithTheClockSetBack() {
+    verifyNewIdAfterRestore(1, 60_000, -60_000);
+  }
+
+  private void verifyNewIdAfterRestore(int lostQueueCount, long elapsedMs, long clockShiftMs) {
+    FakeShard controllerShard = cluster.shards.get(0);
+    // The first leader's queue numbers do not follow the clock.
+    cluster.setLeader(controllerShard, 2);
+    Map<RowKey, ByteString> copy = Map.copyOf(controllerShard.rows);
+    List<Integer> lostIds =
+        IntStream.range(0, lostQueueCount)
+            .mapToObj(index -> cluster.createQueue("lost-" + index))
+            .toList();
+    cluster.loop.advanceMs(elapsedMs);
+
+    restoreController(copy, clockShiftMs);
+
+    int newId = cluster.createQueue("new");
+    assertThat(lostIds.contains(newId)).as("new ID %d is in %s", newId, lostIds).isFalse();
+  }
+
+  private void restoreController(Map<RowKey, ByteString> copy, long clockShiftMs) {
+    FakeShard controllerShard = cluster.shards.get(0);
+    cluster.setLeader(controllerShard, 0);
+    controllerShard.rows.clear();
+    controllerShard.rows.putAll(copy);
+    cluster.loop.shiftWallClock(clockShiftMs);
+    cluster.setLeader(controllerShard, 1);
   }
 
   @Test

@@ -31,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Records for other queues overtake those that a destination defers for lack of disk space. */
 class DeferredTransferTest extends PreparedCommitFixture {
@@ -108,20 +109,35 @@ class DeferredTransferTest extends PreparedCommitFixture {
 
   @Test
   void refusalNamesTheQueueThatBlocksTheStreamBeyondTheLimit() {
-    int firstQueueId = TestCluster.TRACKING + 1;
-    int blockingQueueId = firstQueueId + TransferHeader.MAX_SKIPPED_QUEUES;
-    for (int queueId = firstQueueId; queueId <= blockingQueueId; queueId++) {
+    int stoppedQueueCount = TransferHeader.MAX_SKIPPED_QUEUES + 1;
+
+    RecordingCall commit = commitBehindStoppedQueues(stoppedQueueCount);
+
+    assertThat(commit.getFinalResponse().getFailure().getDetail())
+        .contains(
+            "behind those for queue \"queue-" + (TestCluster.TRACKING + stoppedQueueCount) + "\"");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A stream skips at most MAX_SKIPPED_QUEUES queues",
+      withExceptions = AssertionFailedError.class)
+  void outputOvertakesThoseForMoreStoppedQueuesThanTheLimit() {
+    RecordingCall commit = commitBehindStoppedQueues(TransferHeader.MAX_SKIPPED_QUEUES + 1);
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+
+    assertThat(commit.getFinalResponse().hasCommit()).as("%s", commit.getFinalResponse()).isTrue();
+  }
+
+  private RecordingCall commitBehindStoppedQueues(int stoppedQueueCount) {
+    for (int index = 1; index <= stoppedQueueCount; index++) {
+      int queueId = TestCluster.TRACKING + index;
       cluster.catalog.putQueue(queueId, "queue-" + queueId);
       exhaustAllowance(queueId);
       worker.commit(leaseInput("k" + queueId, createMessage(queueId, "o", "deferred")));
       cluster.loop.advanceMs(10);
     }
-
-    RecordingCall commit =
-        worker.commit(leaseInput("k", createMessage(TestCluster.TRACKING, "o", "")));
-
-    assertThat(commit.getFinalResponse().getFailure().getDetail())
-        .contains("behind those for queue \"queue-" + blockingQueueId + "\"");
+    return worker.commit(leaseInput("k", createMessage(TestCluster.TRACKING, "o", "")));
   }
 
   @ParameterizedTest

@@ -13,7 +13,9 @@ import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.OpenSession;
+import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.Send;
+import dev.tiller.protocol.wire.SessionOpened;
 import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.shard.RowKey;
 import dev.tiller.testsupport.PackedForms;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** One shard returns to an earlier copy of its rows, while other shards and clients go on. */
 class RestoredShardTest extends PreparedCommitFixture {
@@ -319,6 +322,72 @@ class RestoredShardTest extends PreparedCommitFixture {
     cluster.openProducer("relay");
 
     assertThat(getFailureCode(lost.send(1, OUTPUT))).isEqualTo(FailureCode.FENCED_EPOCH);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A send without the number of its open has only the repeated epoch",
+      withExceptions = AssertionFailedError.class)
+  void lostEpochStaysFencedForASendWithoutAnOpenNumber() {
+    TestShard home = cluster.findShard(RouteKeys.ofProducerName("relay"));
+    saveCopy(home);
+    SessionOpened lost = cluster.openProducer("relay").getOpened();
+    restoreCopy(home);
+    cluster.openProducer("relay");
+
+    RecordingCall send =
+        cluster.submitRequest(
+            lost.getSession().getRouteKey(),
+            PackedForms.packSend(
+                Send.newBuilder()
+                    .setSession(lost.getSession().toBuilder().clearNumber())
+                    .setEpoch(lost.getEpoch())
+                    .setFirstSequence(1)
+                    .addMessages(OUTPUT)),
+            TestPrincipal.ADMIN);
+
+    assertThat(send.getFinalResponse().getFailure().getCode())
+        .as("%s", send.getFinalResponse())
+        .isEqualTo(FailureCode.FENCED_EPOCH);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The source's copy lacks the commit whose output the destination has",
+      withExceptions = AssertionFailedError.class)
+  void outputOfARepeatedCommitArrivesOnceAtANewerDestination() {
+    OutgoingMessage output = createMessage(BILLING, "b", "output");
+    worker.getSubscription().disconnect();
+    cluster.sendMessages(DISPATCH, "k", "input");
+    saveCopy(source);
+    worker.reconnect();
+    worker.commit(TestWorker.createCommit(worker.takeOnlyGrant(), output));
+
+    restoreCopy(source);
+    worker.commit(TestWorker.createCommit(worker.takeOnlyGrant(), output));
+    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+
+    assertThat(drainOutputs()).isEqualTo(List.of("output"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The watermark of a lost leader does not show which records were stored",
+      withExceptions = AssertionFailedError.class)
+  void restoredOutboxRecordArrivesOnceAtANewerDestination() {
+    destination.setReachable(false);
+    worker.commit(leaseMessage("k", createMessage(BILLING, "b", "output")));
+    saveCopy(source);
+    restoreDestination();
+    cluster.failOver(DISPATCH);
+    worker.reconnect();
+    worker.commit(leaseMessage("later", createMessage(BILLING, "b", "later")));
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+
+    restoreCopy(source);
+    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+
+    assertThat(drainOutputs()).isEqualTo(List.of("output", "later"));
   }
 
   private List<String> commitOutputs(String prefix, int count, String suffix) {

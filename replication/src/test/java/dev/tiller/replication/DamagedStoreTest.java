@@ -21,6 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Broker 1 leads. The durations are simulated time. */
 class DamagedStoreTest {
@@ -148,6 +150,19 @@ class DamagedStoreTest {
 
     assertThat(cluster.findLeader(SHARD_ID)).isNull();
     assertThat(cluster.listBrokers()).noneMatch(broker -> isRepaired(broker.id));
+  }
+
+  /** Without {@code correction}, the stores behave like blocks with several flipped bits. */
+  @Test
+  @ExpectedToFail(
+      value = "The repair does not combine the damaged copies of a block",
+      withExceptions = AssertionFailedError.class)
+  void shardResumesAlthoughNoReplicaCanCorrectABlock() {
+    cluster.listBrokers().forEach(broker -> damageRow(broker.id, 5));
+
+    cluster.advanceMs(3 * SCRUB_MS);
+
+    assertThat(cluster.findLeader(SHARD_ID) != null).as("the shard has a leader").isTrue();
   }
 
   @Test

@@ -15,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Two brokers are restored from backups and vouched for, and then the intact third returns. */
 class HistoryConflictTest {
@@ -31,15 +33,14 @@ class HistoryConflictTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 200})
   void shardWaitsAndTheIntactReplicaCanStillRestoreIt(int newWriteCount) {
-    loseCommittedEntries(newWriteCount);
+    loseCommittedEntries(cluster.listBrokers(), newWriteCount);
     List<Row> intactRows = intact.disk.store().listRows();
 
     intact.start();
     cluster.advanceMs(OBSERVATION_MS);
 
     assertThat(cluster.findLeader(SHARD_ID)).isNull();
-    List<ReplicaStatus> statuses =
-        cluster.listBrokers().stream().flatMap(broker -> broker.listReplicas().stream()).toList();
+    List<ReplicaStatus> statuses = listStatuses();
     assertThat(statuses).noneMatch(status -> status.role() == ReplicaStatus.Role.LEADER);
     assertThat(statuses)
         .flatExtracting(ReplicaStatus::awaitedBrokers)
@@ -52,7 +53,7 @@ class HistoryConflictTest {
 
   @Test
   void shardResumesOnceTheIntactReplicaIsErased() {
-    loseCommittedEntries(0);
+    loseCommittedEntries(cluster.listBrokers(), 0);
     intact.start();
     cluster.waitUntil(() -> cluster.findLeader(SHARD_ID) == null);
 
@@ -64,21 +65,50 @@ class HistoryConflictTest {
     cluster.waitUntil(() -> intact.listReplicas().get(0).verified());
   }
 
-  private void loseCommittedEntries(int newWriteCount) {
-    cluster.listBrokers().forEach(TestBroker::restart);
+  @Test
+  @ExpectedToFail(
+      value = "Later barrier entries replace those that show the conflict",
+      withExceptions = AssertionFailedError.class)
+  void conflictIsReportedAfterTheRestoredBrokersRestartAgain() {
+    loseCommittedEntries(restored, 200);
+    restored.forEach(TestBroker::restart);
+    vouchForRestoredBrokers();
+
+    intact.start();
+    cluster.advanceMs(OBSERVATION_MS);
+
+    List<ReplicaStatus> statuses = listStatuses();
+    AwaitedBroker expected = new AwaitedBroker(3, WaitReason.DIVERGED);
+    assertThat(statuses.stream().anyMatch(status -> status.awaitedBrokers().contains(expected)))
+        .as("%s is in %s", expected, statuses)
+        .isTrue();
+  }
+
+  private List<ReplicaStatus> listStatuses() {
+    return cluster.listBrokers().stream()
+        .flatMap(broker -> broker.listReplicas().stream())
+        .toList();
+  }
+
+  /** The lost entries include a barrier entry of each of {@code restartedBrokers}. */
+  private void loseCommittedEntries(List<TestBroker> restartedBrokers, int newWriteCount) {
+    restartedBrokers.forEach(TestBroker::restart);
     cluster.assertStoresConverge();
     intact.crash();
     restoreBackups();
-    for (TestBroker broker : restored) {
-      assertThat(cluster.await(broker.getManager().vouchForReplica(SHARD_ID))).isTrue();
-    }
-    cluster.awaitLeader(SHARD_ID);
+    vouchForRestoredBrokers();
     for (int index = 0; index < newWriteCount; index++) {
       CompletableFuture<Integer> count = new CompletableFuture<>();
       cluster.awaitService(SHARD_ID).incrementCounter(0, count::complete);
       cluster.await(count);
     }
     cluster.awaitCheckpoints();
+  }
+
+  private void vouchForRestoredBrokers() {
+    assertThat(restored)
+        .allMatch(broker -> cluster.await(broker.getManager().vouchForReplica(SHARD_ID)));
+    cluster.awaitLeader(SHARD_ID);
   }
 
   private void restoreBackups() {

@@ -7,15 +7,19 @@ import com.google.protobuf.ByteString;
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
 import dev.tiller.shard.RowKey;
+import dev.tiller.shard.replica.ReplicaStatus.Stall;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class StalledReadTest {
   private static final int UNUSED_TABLE = 9;
 
+  private final TestCluster cluster = new TestCluster(1, 3, 3);
+  private final TestBroker leader = cluster.awaitLeader(SHARD_ID);
+
   @Test
   void leaderWhoseReadHangsReportsItAndHandsOver() {
-    TestCluster cluster = new TestCluster(1, 3, 3);
-    TestBroker leader = cluster.awaitLeader(SHARD_ID);
     leader.readThread.pause();
     leader
         .findService(SHARD_ID)
@@ -31,5 +35,36 @@ class StalledReadTest {
     leader.readThread.resume();
     cluster.advanceMs(200);
     assertThat(leader.getManager().getFlushDelayMs()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "Only point reads are timed", withExceptions = AssertionFailedError.class)
+  void leaderWhoseScanHangsReportsAStall() {
+    stallScan();
+
+    cluster.advanceMs(3000);
+
+    assertThat(leader.listReplicas().get(0).stall()).isEqualTo(Stall.READ);
+  }
+
+  @Test
+  @ExpectedToFail(value = "Only point reads are timed", withExceptions = AssertionFailedError.class)
+  void leaderWhoseScanHangsTransfersLeadership() {
+    stallScan();
+
+    cluster.advanceMs(30_000);
+
+    assertThat(cluster.awaitLeader(SHARD_ID).id == leader.id)
+        .as("broker %d still leads", leader.id)
+        .isFalse();
+  }
+
+  private void stallScan() {
+    leader.readThread.pause();
+    leader
+        .findService(SHARD_ID)
+        .context
+        .store()
+        .scan(RowKey.of(UNUSED_TABLE, 0), RowKey.of(UNUSED_TABLE, 1), 1, 1024, page -> {});
   }
 }

@@ -9,8 +9,11 @@ import dev.tiller.simulator.cluster.SimulatedBroker;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** In a grid of three brokers, the first forwards between the other two. */
 class ForwardingScenarioTest {
@@ -60,6 +63,33 @@ class ForwardingScenarioTest {
     pipeline.runUntil(() -> pipeline.getStats(OUTPUT).ready() == 1);
 
     assertThat(pipeline.readCounter(FORWARDED)).isEqualTo(forwardedCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a failed forwarder is bypassed",
+      withExceptions = AssertionFailedError.class)
+  void transfersBypassASlowForwarder() {
+    Pipeline pipeline = createPipelines().findFirst().orElseThrow();
+    placeLeaders(pipeline);
+    pipeline.startApplication().client().newWorker(INPUT).start(Pipeline::stageEffects);
+    pipeline.listBrokers().get(FORWARDER).setNetworkDelayMs(400);
+
+    int transferCount = 30;
+    int directCount = 0;
+    for (int index = 0; index < transferCount; index++) {
+      double forwardedCount = pipeline.readCounter(FORWARDED);
+      pipeline.saveMessages(KEY, "a");
+      pipeline.runForMs(1000);
+      if (pipeline.readCounter(FORWARDED) == forwardedCount) {
+        directCount++;
+      }
+    }
+    pipeline.runUntil(() -> pipeline.getStats(OUTPUT).ready() == transferCount);
+
+    assertThat(directCount > transferCount / 3)
+        .as("%d of %d transfers were direct", directCount, transferCount)
+        .isTrue();
   }
 
   private static void placeLeaders(Pipeline pipeline) {

@@ -1,0 +1,49 @@
+package dev.tiller.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.testsupport.TestPrincipal;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+class InterruptedInitTest {
+  @Test
+  @ExpectedToFail(
+      value = "Brokers remember the arbiter of an interrupted init in memory only",
+      withExceptions = AssertionFailedError.class)
+  void overlappingInitsFormOneClusterAfterTheSharedBrokersRestart() {
+    FakeCluster cluster = new FakeCluster(ControlSettings.DEFAULT, 1);
+    cluster.addBrokers(4);
+    FakeBroker arbiter = cluster.brokers.get(0);
+    // No call between brokers arrives once the arbiter has executed its own order.
+    cluster.interceptor = call -> !arbiter.agent.getClusterId().isEmpty();
+    cluster.startCall(
+        arbiter,
+        Request.newBuilder()
+            .setAgent(FakeCluster.createInitRequest(cluster.brokers.subList(0, 3), 3)),
+        TestPrincipal.ADMIN);
+    cluster.loop.runUntilIdle();
+    cluster.interceptor = call -> false;
+    assertThat(arbiter.agent.getClusterId()).isNotEmpty();
+    arbiter.killProcess();
+    // The fake has one set of shards, and only the arbiter has replicas of these.
+    cluster.shards.clear();
+
+    List<FakeBroker> sharedBrokers = cluster.brokers.subList(1, 3);
+    sharedBrokers.forEach(FakeBroker::killProcess);
+    sharedBrokers.forEach(FakeBroker::startProcess);
+    cluster.initialize(cluster.brokers.subList(1, 4), 3);
+    cluster.loop.advanceMs(10_000);
+
+    long clusterCount =
+        cluster.brokers.stream()
+            .map(broker -> broker.agent.getClusterId())
+            .filter(clusterId -> !clusterId.isEmpty())
+            .distinct()
+            .count();
+    assertThat(clusterCount).as("distinct cluster IDs").isEqualTo(1);
+  }
+}
