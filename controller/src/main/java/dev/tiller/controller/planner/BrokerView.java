@@ -32,9 +32,11 @@ public record BrokerView(
     return state == State.UP && !draining;
   }
 
-  /** Returns whether a move to this broker must be cancelled. */
-  boolean isUnfitAsTarget() {
-    return isLeaving() || state == State.DOWN || (isRunning() && freeDiskBytes == 0);
+  /** Returns whether the move of {@code shard} to this broker must be cancelled. */
+  boolean isUnfitAsTarget(ShardView shard) {
+    return isLeaving()
+        || state == State.DOWN
+        || (isRunning() && freeDiskBytes == 0 && !shard.targetExempt());
   }
 
   /** Returns whether the broker sends heartbeats. A shard that needs a split may make it slow. */

@@ -50,7 +50,7 @@ final class RepairPlanner {
     if (shard.isMoving()) {
       return shard.voters.stream()
               .filter(voter -> !shard.currentVoters.contains(voter))
-              .anyMatch(voter -> voter.view.isUnfitAsTarget())
+              .anyMatch(voter -> voter.view.isUnfitAsTarget(shard.view))
           || removesWrongVoter(shard);
     }
     return shard.voters.size() != shard.view.replicaCount()

@@ -12,6 +12,8 @@ import java.util.List;
  * @param laggingIds members that are silent, unverified or far behind
  * @param splittable no recent split failed
  * @param newPart it is a small part of a recent split by load, and has had no action since
+ * @param targetExempt an operator's move continues although its target must receive no other
+ *     replica
  * @param operationsPerS its sustained load when the cluster is at its recent peak
  * @param currentOperationsPerS its load in about the last second
  * @param offeredOperationsPerS that load plus the load that waits for admission
@@ -23,6 +25,7 @@ public record ShardView(
     List<Integer> laggingIds,
     boolean splittable,
     boolean newPart,
+    boolean targetExempt,
     double operationsPerS,
     double currentOperationsPerS,
     double offeredOperationsPerS,

@@ -190,7 +190,7 @@ final class ClusterAdministration {
     }
     checkTarget(targetId);
     String refusal = observer.getMoveTargets().listRefusals().get(targetId);
-    if (refusal != null) {
+    if (refusal != null && !observer.getMoveTargets().canExemptTarget(shard, targetId)) {
       throw createConflict("target broker " + targetId + " can receive no replica: " + refusal);
     }
     if (voterIds.contains(targetId) || !voterIds.contains(sourceId)) {
@@ -200,6 +200,9 @@ final class ClusterAdministration {
     }
     voterIds.set(voterIds.indexOf(sourceId), targetId);
     startAction(new Action.Move(request.getShardId(), voterIds, 0, "operator request"));
+    if (refusal != null) {
+      observer.getMoveTargets().exemptTarget(request.getShardId(), targetId);
+    }
   }
 
   void transferLeader(TransferLeader request) {

@@ -5,8 +5,10 @@ import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.wire.BrokerRecord;
 import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.transport.EventLoop;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,11 +25,14 @@ final class MoveTargets {
 
   private record Learner(int shardId, int brokerId) {}
 
+  private record BrokerProcess(int brokerId, long incarnation) {}
+
   private final ClusterMetadata metadata;
   private final ClusterObserver observer;
   private final EventLoop loop;
   private final long brokerTimeoutMs;
   private final Map<Integer, Long> backoffEndsMs = new HashMap<>();
+  private final Map<Integer, BrokerProcess> exemptTargetsByShard = new HashMap<>();
   private Map<Learner, Long> contactLossTimesMs = Map.of();
 
   MoveTargets(
@@ -65,6 +70,70 @@ final class MoveTargets {
 
   /** Returns by broker ID why it must receive no replica. */
   Map<Integer, String> listRefusals() {
+    Map<Integer, String> refusals = listUnconditionalRefusals();
+    for (ShardRecord shard : metadata.getShards()) {
+      int shardId = shard.getRoute().getShardId();
+      for (int brokerId : listAwaitedEmptyVoterIds(shard)) {
+        refusals.putIfAbsent(brokerId, "it lacks the data for which shard " + shardId + " waits");
+      }
+    }
+    return refusals;
+  }
+
+  /**
+   * Returns whether an operator may move {@code shard} to the refused broker {@code targetId}. That
+   * broker may lack a waiting shard because it missed a split, which a snapshot of the parent
+   * shows.
+   */
+  boolean canExemptTarget(ShardRecord shard, int targetId) {
+    return !listUnconditionalRefusals().containsKey(targetId)
+        && metadata.getShards().stream()
+            .filter(child -> child.getRoute().getReplicaIdsCount() > 1)
+            .filter(child -> isPossibleParent(shard, child))
+            .anyMatch(child -> listAwaitedEmptyVoterIds(child).contains(targetId));
+  }
+
+  /** Lets the running move of {@code shardId} continue until broker {@code targetId} restarts. */
+  void exemptTarget(int shardId, int targetId) {
+    exemptTargetsByShard.put(shardId, getProcess(targetId));
+  }
+
+  /** Removes the exemptions that no longer apply. Call it once per planning round. */
+  void retireExemptions() {
+    exemptTargetsByShard
+        .entrySet()
+        .removeIf(entry -> !isExemptionValid(entry.getKey(), entry.getValue()));
+  }
+
+  boolean hasExemptTarget(int shardId) {
+    return exemptTargetsByShard.containsKey(shardId);
+  }
+
+  private boolean isExemptionValid(int shardId, BrokerProcess target) {
+    ShardRecord shard = metadata.findShard(shardId);
+    return shard != null
+        && shard.getTargetVoterIdsList().contains(target.brokerId())
+        && target.equals(getProcess(target.brokerId()))
+        && !listUnconditionalRefusals().containsKey(target.brokerId());
+  }
+
+  /** Call it when the planner replaces the move of {@code shardId}. */
+  void removeExemption(int shardId) {
+    exemptTargetsByShard.remove(shardId);
+  }
+
+  private BrokerProcess getProcess(int brokerId) {
+    return new BrokerProcess(brokerId, observer.getHeartbeat(brokerId).getIncarnation());
+  }
+
+  /** The metadata records no ancestry, but a parent is older and keeps the start of the range. */
+  private static boolean isPossibleParent(ShardRecord shard, ShardRecord child) {
+    return shard.getRoute().getShardId() != RouteKeys.CONTROLLER_SHARD_ID
+        && shard.getRoute().getShardId() < child.getRoute().getShardId()
+        && shard.getRoute().getStartKey() < child.getRoute().getStartKey();
+  }
+
+  private Map<Integer, String> listUnconditionalRefusals() {
     Map<Integer, String> refusals = new HashMap<>();
     backoffEndsMs.keySet().forEach(id -> refusals.put(id, "a shard's leader could not reach it"));
     for (BrokerRecord broker : metadata.getBrokers()) {
@@ -73,16 +142,16 @@ final class MoveTargets {
         refusals.put(brokerId, "its disk is full");
       }
     }
-    for (ShardRecord shard : metadata.getShards()) {
-      if (!shard.getAwaitingBootstrap() && observer.findLeaderReport(shard) == null) {
-        int shardId = shard.getRoute().getShardId();
-        shard.getRoute().getReplicaIdsList().stream()
-            .filter(id -> hasLostReplica(id, shardId))
-            .forEach(
-                id -> refusals.put(id, "it lacks the data for which shard " + shardId + " waits"));
-      }
-    }
     return refusals;
+  }
+
+  private List<Integer> listAwaitedEmptyVoterIds(ShardRecord shard) {
+    if (shard.getAwaitingBootstrap() || observer.findLeaderReport(shard) != null) {
+      return List.of();
+    }
+    return shard.getRoute().getReplicaIdsList().stream()
+        .filter(id -> hasLostReplica(id, shard.getRoute().getShardId()))
+        .toList();
   }
 
   /** Such a broker may run without its volume. Mounting that would hide what it has received. */

@@ -60,6 +60,7 @@ final class PlanningLoop {
     observer.getSlowBrokers().updateMedian();
     transferControllerIfSuspect();
     observer.getMoveTargets().trackLearners();
+    observer.getMoveTargets().retireExemptions();
     Set<Integer> refusedIds = observer.getMoveTargets().listRefusals().keySet();
     LoadEstimator loads = observer.updateLoadEstimates();
     ClusterView view =
@@ -84,6 +85,7 @@ final class PlanningLoop {
     for (Action action : plan.actions()) {
       commandedBrokerIds.add(operations.startAction(action));
       if (action instanceof Action.Move move) {
+        observer.getMoveTargets().removeExemption(move.shardId());
         // A new replica's loop is chosen by its planned leader, before its first message arrives.
         commandedBrokerIds.addAll(move.targetVoterIds());
       }
@@ -156,6 +158,7 @@ final class PlanningLoop {
         report.getLaggingFollowerIdsList(),
         !operations.getSplits().isInBackoff(shardId),
         operations.getSplits().isNewPart(shardId),
+        observer.getMoveTargets().hasExemptTarget(shardId),
         loads.getSustainedLoad(shardId),
         observer.getOperationsPerS(shardId),
         observer.getOfferedOperationsPerS(shard),

@@ -188,6 +188,7 @@ class PlannerTest {
         List.of(),
         true,
         false,
+        false,
         load,
         load,
         load,

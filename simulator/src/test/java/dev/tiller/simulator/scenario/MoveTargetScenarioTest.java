@@ -4,8 +4,10 @@ import static dev.tiller.simulator.scenario.Pipeline.INPUT;
 import static dev.tiller.simulator.scenario.Pipeline.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.admin.ClusterStatus;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import java.util.List;
 import java.util.Map;
@@ -16,21 +18,7 @@ class MoveTargetScenarioTest {
   @ScenarioTest
   void brokerWithoutItsVolumeReceivesNoReplica(Pipeline pipeline) {
     pipeline.saveMessages(KEY, "ab");
-    addBrokers(pipeline, 3);
-    int shardId = pipeline.findShard(INPUT).shardId();
-    for (int sourceId = 1; sourceId <= 2; sourceId++) {
-      pipeline.awaitResult(pipeline.getAdmin().moveReplica(shardId, sourceId, sourceId + 4));
-      int targetId = sourceId + 4;
-      awaitShard(pipeline, shard -> isHealthy(shard) && shard.replicaIds().contains(targetId));
-    }
-    List<SimulatedBroker> emptied = pipeline.listBrokers().subList(4, 6);
-    for (SimulatedBroker broker : emptied) {
-      broker.crashProcess(false);
-      broker.getDisk().eraseData();
-    }
-    pipeline.runForMs(5000);
-    emptied.forEach(SimulatedBroker::startProcess);
-    pipeline.runForMs(10_000);
+    int shardId = eraseTwoInputReplicas(pipeline);
 
     pipeline.awaitResult(pipeline.getAdmin().setBalancingEnabled(true));
     pipeline.awaitResult(pipeline.getAdmin().drainBroker(1));
@@ -41,6 +29,42 @@ class MoveTargetScenarioTest {
         .isNotEmpty()
         .allSatisfy(shard -> assertThat(shard.replicaIds()).doesNotContain(5, 6));
     assertThat(pipeline.findShard(INPUT).health()).isEqualTo(ClusterStatus.Health.WAITING);
+  }
+
+  @ScenarioTest
+  void onlyAnOperatorMovesTheParentToABrokerThatLacksItsChild(Pipeline pipeline) {
+    int parentId = splitBeforeInput(pipeline);
+    int childId = eraseTwoInputReplicas(pipeline);
+
+    assertThat(
+            pipeline.awaitErrorCode(
+                pipeline.getAdmin().moveReplica(RouteKeys.CONTROLLER_SHARD_ID, 2, 5)))
+        .isEqualTo(ErrorCode.CONFLICT);
+    pipeline.awaitResult(pipeline.getAdmin().moveReplica(parentId, 2, 5));
+    pipeline.awaitResult(pipeline.getAdmin().setBalancingEnabled(true));
+    pipeline.awaitResult(pipeline.getAdmin().drainBroker(1));
+    pipeline.runForMs(30_000);
+
+    assertThat(listDataShardIds(pipeline, 5)).containsExactlyInAnyOrder(parentId, childId);
+    assertThat(listDataShardIds(pipeline, 6)).containsExactly(childId);
+    assertThat(pipeline.findShard(INPUT).health()).isEqualTo(ClusterStatus.Health.WAITING);
+  }
+
+  @ScenarioTest
+  void delayedMoveOfTheParentIsCancelledOnlyIfItsTargetRestarts(Pipeline pipeline) {
+    int parentId = splitBeforeInput(pipeline);
+    int childId = eraseTwoInputReplicas(pipeline);
+
+    startDelayedMove(pipeline, parentId, 5);
+    SimulatedBroker target = pipeline.listBrokers().get(4);
+    target.crashProcess(false);
+    target.startProcess();
+    pipeline.runForMs(30_000);
+    assertThat(listDataShardIds(pipeline, 5)).containsExactly(childId);
+
+    startDelayedMove(pipeline, parentId, 6);
+    pipeline.runForMs(30_000);
+    assertThat(listDataShardIds(pipeline, 6)).containsExactlyInAnyOrder(parentId, childId);
   }
 
   @ScenarioTest
@@ -74,6 +98,56 @@ class MoveTargetScenarioTest {
     awaitShard(pipeline, MoveTargetScenarioTest::isHealthy);
     assertThat(pipeline.findShard(INPUT).replicaIds()).containsExactlyInAnyOrder(1, 2, 3);
     pipeline.verifyEffects(Map.of(KEY, "ab"));
+  }
+
+  /**
+   * Moves the input's shard to brokers 3, 5 and 6, restarts the last two empty, and returns its ID.
+   */
+  private static int eraseTwoInputReplicas(Pipeline pipeline) {
+    addBrokers(pipeline, 3);
+    int shardId = pipeline.findShard(INPUT).shardId();
+    for (int sourceId = 1; sourceId <= 2; sourceId++) {
+      pipeline.awaitResult(pipeline.getAdmin().moveReplica(shardId, sourceId, sourceId + 4));
+      int targetId = sourceId + 4;
+      awaitShard(pipeline, shard -> isHealthy(shard) && shard.replicaIds().contains(targetId));
+    }
+    List<SimulatedBroker> emptied = pipeline.listBrokers().subList(4, 6);
+    for (SimulatedBroker broker : emptied) {
+      broker.crashProcess(false);
+      broker.getDisk().eraseData();
+    }
+    pipeline.runForMs(5000);
+    emptied.forEach(SimulatedBroker::startProcess);
+    pipeline.runForMs(10_000);
+    return shardId;
+  }
+
+  /** Returns the ID of the parent of the input's new shard. */
+  private static int splitBeforeInput(Pipeline pipeline) {
+    int parentId = pipeline.findShard(INPUT).shardId();
+    int queueId = pipeline.awaitResult(pipeline.getAdmin().getQueue(INPUT)).id();
+    long splitKey = RouteKeys.ofKey(queueId, ByteString.copyFromUtf8(KEY));
+    pipeline.awaitResult(pipeline.getAdmin().splitShard(parentId, splitKey));
+    awaitShard(pipeline, shard -> isHealthy(shard) && shard.shardId() != parentId);
+    return parentId;
+  }
+
+  /** For 5 s, broker {@code targetId} reaches the controller's leader but not the shard's. */
+  private static void startDelayedMove(Pipeline pipeline, int shardId, int targetId) {
+    int leaderId = getStatus(pipeline).controllerLeaderId() % 3 + 1;
+    SimulatedBroker leader = pipeline.listBrokers().get(leaderId - 1);
+    pipeline.transferLeadership(shardId, leader);
+    pipeline.runForMs(2000);
+    pipeline.blockPath(
+        leader.getProcess(), pipeline.listBrokers().get(targetId - 1).getProcess(), 5000);
+    pipeline.awaitResult(pipeline.getAdmin().moveReplica(shardId, leaderId % 3 + 1, targetId));
+  }
+
+  private static List<Integer> listDataShardIds(Pipeline pipeline, int brokerId) {
+    return getStatus(pipeline).shards().stream()
+        .filter(shard -> shard.shardId() > 0 && shard.replicaIds().contains(brokerId))
+        .map(ClusterStatus.Shard::shardId)
+        .toList();
   }
 
   private static void addBrokers(Pipeline pipeline, int count) {
