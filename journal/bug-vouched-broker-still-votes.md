@@ -11,6 +11,9 @@ supersedes it. Every entry that is created afterwards and commits has a later po
 **Rejected.** The log's last index alone: uncommitted entries can have higher indexes than a later barrier entry. The replica's own position alone: a peer can
 hold a barrier entry for an earlier process that never received it, and a true vouch would then be refused for good.
 
-**Cost.** One byte per Raft message, and two terms per barrier entry. A vouch that is made while such a peer is unreachable must be repeated after a restart.
+**Cost.** One byte per Raft message, and two terms per barrier entry. A vouch that is made while such a peer is unreachable must be repeated.
+Another model tester found that the command skipped that repetition, because the replica counted as verified. So did the child of a split
+that a vouched parent had created. A vouch now applies to every intact replica without a leader; see
+`ClusterOperationsTest.repeatedVouchReachesAReplicaThatOnlyAVouchHasVerified`.
 
 **Tests.** `ReplacedProcessTest.vouchedProcessThatReachedNoPeerIsSuperseded` and `vouchCoversABarrierEntryThatAnEarlierProcessNeverReceived`. The Spin models have no vouch.

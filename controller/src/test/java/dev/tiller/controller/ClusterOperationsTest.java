@@ -361,6 +361,17 @@ class ClusterOperationsTest {
   }
 
   @Test
+  void repeatedVouchReachesAReplicaThatOnlyAVouchHasVerified() {
+    FakeBroker broker = cluster.getBroker(6);
+    broker.unverifiedShardIds.add(10);
+    cluster.callAgent(broker, createVouchRequest(broker));
+
+    Response repetition = cluster.callAgent(broker, createVouchRequest(broker));
+
+    assertThat(repetition.getAgent().getVouchResult().getShardIdsList()).containsExactly(10);
+  }
+
+  @Test
   void vouchingAppliesToOneIncarnationOnly() {
     FakeBroker broker = cluster.getBroker(6);
     AgentRequest.Builder staleRequest = createVouchRequest(broker);

@@ -23,6 +23,7 @@ import dev.tiller.shard.replica.SplitPoint;
 import dev.tiller.shard.replica.SplitResult;
 import dev.tiller.transport.Network;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -39,6 +40,7 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   static final double FOLLOWER_COST = 0.25;
 
   final String address;
+  private final Set<Integer> vouchedShardIds = new HashSet<>();
   final String zone;
   final NavigableMap<Integer, FakeShard> replicas = new TreeMap<>();
   final Set<Integer> unverifiedShardIds = new TreeSet<>();
@@ -259,7 +261,10 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
 
   @Override
   public CompletableFuture<Boolean> vouchForReplica(int shardId) {
-    return CompletableFuture.completedFuture(unverifiedShardIds.remove(shardId));
+    if (unverifiedShardIds.remove(shardId)) {
+      vouchedShardIds.add(shardId);
+    }
+    return CompletableFuture.completedFuture(vouchedShardIds.contains(shardId));
   }
 
   @Override

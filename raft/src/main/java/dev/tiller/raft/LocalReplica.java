@@ -95,9 +95,7 @@ final class LocalReplica {
 
   /** Verifies the replica until a barrier entry after {@code position} names another process. */
   void vouchForDisk(LogPosition position) {
-    if (needsBarrier()) {
-      markVerified(0, claim.withVouchedPosition(position));
-    }
+    markVerified(0, claim.withVouchedPosition(position));
   }
 
   /** Ends the verification if {@code snapshot}, which replaces the log, supersedes it. */

@@ -306,10 +306,12 @@ public final class RaftNode {
   /**
    * Marks this replica verified because an operator states that its disk lost nothing. A false
    * statement can lose committed entries. Returns false, and changes nothing, if the replica is
-   * {@code EMPTY}. One that waits for a snapshot honours its votes and acknowledgements.
+   * {@code EMPTY}, or has a leader and needs no vouch. One without a leader may lack the barrier
+   * entry that supersedes it. One that waits for a snapshot honours its votes and acknowledgements.
    */
   public boolean vouchForDisk() {
-    if (local.getVerification() == Verification.EMPTY) {
+    if (local.getVerification() == Verification.EMPTY
+        || (!local.needsBarrier() && getLeaderId() != NO_REPLICA)) {
       return false;
     }
     local.vouchForDisk(election.getLatestKnownPosition());

@@ -120,8 +120,10 @@ class ReplacedProcessTest {
     replacedProcessFormsNoMajority(true);
   }
 
-  @Test
-  void vouchCoversABarrierEntryThatAnEarlierProcessNeverReceived() {
+  /** The child of a split can start as verified without knowing that entry. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void vouchCoversABarrierEntryThatAnEarlierProcessNeverReceived(boolean startsVerified) {
     cluster.getReplica(2).crash();
     long lastIndex = cluster.getNode(1).getLastIndex();
     cluster.dropFilter = Envelope::hasEntries;
@@ -131,9 +133,12 @@ class ReplacedProcessTest {
     cluster.advanceTime(CONVERGENCE_MS);
     cluster.healNetwork();
     replaced.restart();
+    if (startsVerified) {
+      replaced.createNode(Verification.VERIFIED);
+    }
     cluster.advanceTime(CONVERGENCE_MS);
 
-    replaced.node.vouchForDisk();
+    assertThat(replaced.node.vouchForDisk()).isTrue();
     cluster.commitEntry("x");
 
     assertThat(replaced.getAppliedPayloads()).containsExactly("x");

@@ -288,7 +288,7 @@ final class TestReplica implements RaftHost {
     createNode(verification);
   }
 
-  private void createNode(Verification verification) {
+  void createNode(Verification verification) {
     node =
         new RaftNode(
             id,

@@ -48,18 +48,19 @@ public final class VouchCommand extends DestructiveCommand {
   protected void runCommand(TillerClient client) {
     AdminClient admin = client.getAdminClient();
     BrokerDescription description = describeRequestedBroker(admin);
-    List<Integer> unverifiedIds =
+    // A replica without a leader may have an earlier vouch that its peers do not accept.
+    List<Integer> candidateIds =
         description.replicas().stream()
-            .filter(replica -> !replica.verified())
+            .filter(replica -> !replica.verified() || replica.leaderId() == 0)
             .filter(this::isSelected)
             .map(BrokerDescription.Replica::shardId)
             .toList();
     List<Integer> vouchedIds = List.of();
-    if (!unverifiedIds.isEmpty()) {
+    if (!candidateIds.isEmpty()) {
       requireConfirmation(
           "If the disk of broker %d has lost writes, shards %s can lose saved messages."
-              .formatted(description.brokerId(), unverifiedIds));
-      vouchedIds = admin.vouchForDisk(description, unverifiedIds).join();
+              .formatted(description.brokerId(), candidateIds));
+      vouchedIds = admin.vouchForDisk(description, candidateIds).join();
     }
     // A vote request makes an emptied broker create a stateless replica, which has no membership.
     if (vouchedIds.isEmpty()

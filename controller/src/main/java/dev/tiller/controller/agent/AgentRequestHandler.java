@@ -235,7 +235,6 @@ final class AgentRequestHandler {
             vouchForReplicas(
                 call,
                 reports.stream()
-                    .filter(report -> !report.getVerified())
                     .map(ReplicaReport::getRoute)
                     .map(ShardRoute::getShardId)
                     .filter(shardId -> selectedIds.isEmpty() || selectedIds.contains(shardId))
