@@ -16,7 +16,7 @@ worker committed the new queue's messages, and its producer sent there.
 | A new leader's first queue number follows the wall clock | Chosen. The skipped numbers are recorded, or shards would delete the queues that only the controller has lost. |
 
 **What remains.** An ID repeats if the clock is set back, or if the lost numbers were ahead of it: for N seconds after a leader other than
-the first created N queues at once. A client with a lost ID gets no service for that name until it is restarted.
+the first created N queues at once.
 
 **Cost.** A new field in the cluster record. The clock uses up queue numbers, of which a quarter is kept out of its reach.
 

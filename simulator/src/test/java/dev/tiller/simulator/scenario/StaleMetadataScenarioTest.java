@@ -74,7 +74,7 @@ class StaleMetadataScenarioTest {
     for (int count = 0; count < 8; count++) {
       for (int index = 0; index < 3; index++) {
         Delivery delivery = sendAndReceive(cluster.getOperatorClient(), QUEUE);
-        // Another shard may start at its leader's clock, but a deletion itself skips no token.
+        // A queue's first token may be as high as its leader's clock.
         long clockToken = index == 0 ? 1024 * (ORIGIN_AGE_MS + scheduler.getNowMs()) : 0;
         assertThat(delivery.fencingToken())
             .isBetween(previousToken + 1, Math.max(previousToken + 1, clockToken));
