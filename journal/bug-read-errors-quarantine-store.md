@@ -13,7 +13,7 @@ a successful read of a block half a segment away; otherwise the broker exits.
 
 **Rejected.** A quarantine after a time limit: any limit is shorter than some outage of network storage.
 
-**Limit.** With `buffered-wal`, the page cache can answer the distant read during an outage.
+**Limit.** With `buffered-wal`, and on every file system other than ext4 and XFS (NFS included), the page cache can answer the distant read during an outage.
 
 **Cost.** A broker with a permanently unreadable sector in a manifest, or in a table file's index or footer, does not start until its disk is replaced.
 

@@ -4,9 +4,12 @@
 
 **Cause.** Only the log and the checkpoint were watched.
 
-**Fix.** A batch of point reads that has been in flight for 1 s counts like [a stalled checkpoint](bug-stalled-checkpoint-keeps-leadership.md): as the broker's delay,
+**Fix.** A scan or a batch of point reads that has been in flight for 1 s counts like [a stalled checkpoint](bug-stalled-checkpoint-keeps-leadership.md): as the broker's delay,
 and after 5 s the loop transfers its leaderships. Shorter reads, and the wait for a turn, do not count, because draining a backlog causes them.
 
-**Cost.** One list entry per batch. Scans are not watched.
+**First attempt.** It timed only point reads. A model tester found that after a restart, a leader whose first hung read was a scan kept its shard and was reported healthy.
+It also [mistook slow reads for hung ones](bug-slow-reads-move-leaderships.md).
 
-**Test.** `StalledReadTest`. `leaderWhoseScanHangsReportsAStall` and `leaderWhoseScanHangsTransfersLeadership` are expected to fail.
+**Cost.** One list entry per scan or batch.
+
+**Test.** `StalledReadTest`

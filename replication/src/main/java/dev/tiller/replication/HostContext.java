@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -30,6 +31,9 @@ final class HostContext {
   final ReplicationMetrics metrics;
   final WaitLog waitLog;
   final CheckpointScheduler checkpoints;
+
+  /** The monotonic time until which no {@link ReadStallDetector} reports a stall. */
+  final AtomicLong readGraceDeadlineMs = new AtomicLong(Long.MIN_VALUE);
 
   /** Constant after construction. */
   final List<ReplicaLoop> loops = new ArrayList<>();

@@ -222,11 +222,7 @@ final class LeaderSession extends AbstractRowStore {
     long newerBatchCount = committedBatch - batches.getLastBatchOfTable(from.table());
     replica.rows.heldEntries.applyEntriesExceptNewest(Math.max(0, newerBatchCount));
     PageScan scan = replica.rows.buffers.startScan(start, end, maxRows, maxBytes);
-    host.storage.submitRead(
-        () -> scan.readPage(host.storage.getStore()),
-        loop.eventLoop,
-        guardedCallback,
-        damageHandler);
+    loop.submitRead(() -> scan.readPage(host.storage.getStore()), guardedCallback, damageHandler);
   }
 
   @Override
@@ -395,6 +391,7 @@ final class LeaderSession extends AbstractRowStore {
     isStopped = true;
     isWritable = false;
     service.stop();
+    loop.cancelReads(damageHandler);
     releaseBuffers();
     waits.close();
     if (isSplitting()) {

@@ -9,11 +9,11 @@ import dev.tiller.shard.RowStore.ReadCallback;
 import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.storage.CorruptionException;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,10 +42,7 @@ final class ReadBatcher {
   private final Int2ObjectLinkedOpenHashMap<ArrayDeque<Read>> readsByQueue =
       new Int2ObjectLinkedOpenHashMap<>();
 
-  /** The tick at which each batch in flight was submitted, in ascending order. */
-  private final LongArrayList submissionTicks = new LongArrayList();
-
-  private long tickCount;
+  private int inFlightCount;
 
   /** Null once it has finished. */
   private @Nullable Read newestRead;
@@ -66,6 +63,16 @@ final class ReadBatcher {
         .add(newestRead);
   }
 
+  /** Drops the reads that were added with {@code onDamage} and are not submitted yet. */
+  void cancelReads(Consumer<CorruptionException> onDamage) {
+    Predicate<Read> isCancelled = read -> read.onDamage().equals(onDamage);
+    for (ArrayDeque<Read> reads : readsByQueue.values()) {
+      reads.stream().filter(isCancelled).forEach(this::stopSampling);
+      reads.removeIf(isCancelled);
+    }
+    readsByQueue.values().removeIf(ArrayDeque::isEmpty);
+  }
+
   /** Returns when the timed read was first sampled. Once it has finished, the newest is timed. */
   long sampleStartMs(long nowMs) {
     if (sampledRead == null) {
@@ -75,14 +82,8 @@ final class ReadBatcher {
     return sampledRead == null ? WaitSampler.NOT_WAITING : sampledReadStartMs;
   }
 
-  /** Counts a tick, and returns the age in ticks of the oldest batch in flight, or 0. */
-  long recordTick() {
-    tickCount++;
-    return submissionTicks.isEmpty() ? 0 : tickCount - submissionTicks.getLong(0);
-  }
-
   void submitReads() {
-    while (!readsByQueue.isEmpty() && submissionTicks.size() < MAX_BATCHES_IN_FLIGHT) {
+    while (!readsByQueue.isEmpty() && inFlightCount < MAX_BATCHES_IN_FLIGHT) {
       List<Read> batch = new ArrayList<>();
       while (!readsByQueue.isEmpty() && batch.size() < MAX_BATCH_KEYS) {
         batch.add(takeNextRead());
@@ -92,18 +93,11 @@ final class ReadBatcher {
   }
 
   private void submitBatch(List<Read> batch) {
-    long submissionTick = tickCount;
-    submissionTicks.add(submissionTick);
+    inFlightCount++;
     reader.readBatch(
         Lists.transform(batch, Read::key),
-        values -> {
-          finishBatch(batch, submissionTick);
-          onBatchRead(batch, values);
-        },
-        damage -> {
-          finishBatch(batch, submissionTick);
-          onBatchDamaged(batch, damage);
-        });
+        values -> onBatchRead(batch, values),
+        damage -> onBatchDamaged(batch, damage));
   }
 
   private Read takeNextRead() {
@@ -115,16 +109,19 @@ final class ReadBatcher {
     return reads.remove();
   }
 
+  private void finishBatch(List<Read> batch) {
+    inFlightCount--;
+    batch.forEach(this::stopSampling);
+  }
+
   @SuppressWarnings("ReferenceEquality") // Equal reads finish separately.
-  private void finishBatch(List<Read> batch, long submissionTick) {
-    submissionTicks.rem(submissionTick);
-    for (Read read : batch) {
-      newestRead = read == newestRead ? null : newestRead;
-      sampledRead = read == sampledRead ? null : sampledRead;
-    }
+  private void stopSampling(Read read) {
+    newestRead = read == newestRead ? null : newestRead;
+    sampledRead = read == sampledRead ? null : sampledRead;
   }
 
   private void onBatchRead(List<Read> batch, List<@Nullable ByteString> values) {
+    finishBatch(batch);
     submitReads();
     for (int index = 0; index < values.size(); index++) {
       batch.get(index).callback().onRead(values.get(index));
@@ -133,6 +130,7 @@ final class ReadBatcher {
 
   /** A batch has keys of several shards, so each is read again alone to find the damaged ones. */
   private void onBatchDamaged(List<Read> batch, CorruptionException damage) {
+    finishBatch(batch);
     if (batch.size() == 1) {
       batch.get(0).onDamage().accept(damage);
     } else {

@@ -17,6 +17,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -31,9 +32,6 @@ final class ReplicaLoop {
   /** The interval at which a loop transfers its leaderships while the store is stalled. */
   private static final int STALL_TRANSFER_INTERVAL_MS = 5000;
 
-  /** A read of the store is stalled if it takes this long. */
-  private static final int MIN_READ_STALL_MS = 1000;
-
   final HostContext host;
   final EventLoop eventLoop;
   final RandomGenerator random;
@@ -44,6 +42,7 @@ final class ReplicaLoop {
 
   private final PeerOutbox outbox;
   private final ReadBatcher reads;
+  private final ReadStallDetector readStalls;
   private final StarvationDetector starvation;
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
   private final List<Replica> flushedReplicas = new ArrayList<>();
@@ -72,11 +71,11 @@ final class ReplicaLoop {
     drainLimits = new DrainLimits(host.settings.raft().electionTicks());
     outbox = new PeerOutbox(host, loopIndex);
     starvation = new StarvationDetector(host.settings.tickMs(), eventLoop.getMonotonicMs());
+    readStalls = new ReadStallDetector(host.settings.tickMs(), host.readGraceDeadlineMs);
     reads =
         new ReadBatcher(
             (keys, callback, onDamage) ->
-                host.storage.submitRead(
-                    () -> host.storage.getStore().multiGet(keys), eventLoop, callback, onDamage));
+                submitRead(() -> host.storage.getStore().multiGet(keys), callback, onDamage));
   }
 
   void start(int localBrokerId, List<RecoveredShard> recoveredShards) {
@@ -140,6 +139,28 @@ final class ReplicaLoop {
     scheduleFlush();
   }
 
+  /** Drops the waiting reads that {@link #readRow} received with {@code onDamage}. */
+  void cancelReads(Consumer<CorruptionException> onDamage) {
+    reads.cancelReads(onDamage);
+  }
+
+  /** Runs a leader's {@code read} off the loop. If it hangs, the loop transfers its leaderships. */
+  <T> void submitRead(
+      Supplier<T> read, Consumer<T> callback, Consumer<CorruptionException> onDamage) {
+    long submissionTick = readStalls.recordSubmission();
+    host.storage.submitRead(
+        read,
+        eventLoop,
+        result -> {
+          readStalls.recordCompletion(submissionTick, eventLoop.getMonotonicMs());
+          callback.accept(result);
+        },
+        damage -> {
+          readStalls.recordCompletion(submissionTick, eventLoop.getMonotonicMs());
+          onDamage.accept(damage);
+        });
+  }
+
   void scheduleSeal(LeaderSession session) {
     unsealedSessions.add(session);
     scheduleFlush();
@@ -189,9 +210,14 @@ final class ReplicaLoop {
     probes.addProbe(Wait.Stage.FLUSH, this::getFlushStartMs);
     probes.addCondition(Wait.Stage.WRITE_BUFFER, host.backPressure::shouldRefuseSends);
     probes.addProbe(Wait.Stage.READ, () -> reads.sampleStartMs(eventLoop.getMonotonicMs()));
+    probes.addProbe(Wait.Stage.READ, this::getReadStallStartMs);
     ElectionProbe elections = new ElectionProbe(waits, host.settings);
     probes.addTask(nowMs -> elections.pollReplicas(shards.listReplicas(), brokerId, nowMs));
     waits.startSampling(Wait.Stage.LOOP);
+  }
+
+  private long getReadStallStartMs() {
+    return readStallMs == 0 ? WaitSampler.NOT_WAITING : eventLoop.getMonotonicMs() - readStallMs;
   }
 
   private long getFlushStartMs() {
@@ -206,8 +232,7 @@ final class ReplicaLoop {
     drainLimits.onTick();
     eventLoop.schedule(host.settings.tickMs(), this::onTick);
     reportFlushes();
-    long readAgeMs = reads.recordTick() * host.settings.tickMs();
-    readStallMs = readAgeMs < MIN_READ_STALL_MS ? 0 : readAgeMs;
+    readStallMs = readStalls.recordTick(eventLoop.getMonotonicMs());
     long previousIntervalCount = stallIntervalCount;
     stallIntervalCount = getStoreStallMs() / STALL_TRANSFER_INTERVAL_MS;
     if (starvation.recordTick(eventLoop.getMonotonicMs())

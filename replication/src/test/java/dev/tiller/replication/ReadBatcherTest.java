@@ -5,11 +5,14 @@ import static dev.tiller.replication.ReadBatcher.MAX_BATCH_KEYS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.mutation.RowKeys;
+import dev.tiller.storage.CorruptionException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +44,25 @@ class ReadBatcherTest {
     assertThat(completedKeys).hasSize(burstSize + 1).doesNotHaveDuplicates();
     assertThat(completedKeys.indexOf(otherKey))
         .isEqualTo(MAX_BATCHES_IN_FLIGHT * MAX_BATCH_KEYS + 1);
+  }
+
+  @Test
+  void cancellationDropsOnlyTheReadsOfOneHandler() {
+    Consumer<CorruptionException> onDamage = damage -> Assertions.fail("unexpected damage", damage);
+    RowKey retainedKey = RowKey.of(1, RouteKeys.getQueueStart(1));
+    addRead(retainedKey);
+    for (int queueId = 1; queueId <= 2; queueId++) {
+      RowKey key = RowKey.of(2, RouteKeys.getQueueStart(queueId));
+      batcher.addRead(key, value -> completedKeys.add(key), onDamage);
+    }
+    assertThat(batcher.sampleStartMs(1)).isEqualTo(1);
+
+    batcher.cancelReads(onDamage);
+    batcher.submitReads();
+    pendingBatches.remove().run();
+
+    assertThat(completedKeys).containsExactly(retainedKey);
+    assertThat(batcher.sampleStartMs(2)).isEqualTo(WaitSampler.NOT_WAITING);
   }
 
   private void addRead(RowKey key) {

@@ -9,8 +9,6 @@ import dev.tiller.replication.fixture.TestCluster;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.replica.ReplicaStatus.Stall;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 class StalledReadTest {
   private static final int UNUSED_TABLE = 9;
@@ -38,7 +36,6 @@ class StalledReadTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Only point reads are timed", withExceptions = AssertionFailedError.class)
   void leaderWhoseScanHangsReportsAStall() {
     stallScan();
 
@@ -48,7 +45,6 @@ class StalledReadTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Only point reads are timed", withExceptions = AssertionFailedError.class)
   void leaderWhoseScanHangsTransfersLeadership() {
     stallScan();
 

@@ -1,0 +1,65 @@
+package dev.tiller.replication;
+
+import static dev.tiller.replication.fixture.TestCluster.SHARD_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.replication.fixture.TestBroker;
+import dev.tiller.replication.fixture.TestCluster;
+import dev.tiller.shard.RowKey;
+import dev.tiller.shard.RowStore;
+import org.junit.jupiter.api.Test;
+
+class SlowReadTest {
+  private static final RowKey ABSENT_KEY = RowKey.of(9, 0);
+
+  private final TestCluster cluster = new TestCluster(1, 3, 3);
+  private RowStore leaderStore;
+  private int completedReadCount;
+
+  @Test
+  void leadershipSettlesWhenReadsAreEquallySlowOnAllBrokers() {
+    delayAllReads(3, 12_000);
+    RowStore settledStore = leaderStore;
+    completedReadCount = 0;
+
+    delayAllReads(10, 12_000);
+
+    assertThat(completedReadCount).isEqualTo(10);
+    assertThat(leaderStore).isSameAs(settledStore);
+  }
+
+  @Test
+  void hangAfterASlowReadTransfersTheLeadershipAfterTheGracePeriod() {
+    TestBroker leader = cluster.awaitLeader(SHARD_ID);
+    delayAllReads(1, 3000);
+    leader.readThread.pause();
+    startRead();
+
+    cluster.advanceMs(10_000);
+    assertThat(cluster.awaitLeader(SHARD_ID)).isSameAs(leader);
+    cluster.advanceMs(2000);
+    assertThat(cluster.awaitLeader(SHARD_ID)).isNotSameAs(leader);
+  }
+
+  /** Each round has one read, which every new leader repeats. */
+  private void delayAllReads(int roundCount, int delayMs) {
+    for (int round = 0; round < roundCount; round++) {
+      cluster.listBrokers().forEach(broker -> broker.readThread.pause());
+      startRead();
+      long deadlineMs = cluster.getTimeMs() + delayMs;
+      while (cluster.getTimeMs() < deadlineMs) {
+        cluster.advanceMs(100);
+        if (!cluster.awaitService(SHARD_ID).context.store().equals(leaderStore)) {
+          startRead();
+        }
+      }
+      cluster.listBrokers().forEach(broker -> broker.readThread.resume());
+      cluster.advanceMs(10);
+    }
+  }
+
+  private void startRead() {
+    leaderStore = cluster.awaitService(SHARD_ID).context.store();
+    leaderStore.get(ABSENT_KEY, value -> completedReadCount++);
+  }
+}
