@@ -10,7 +10,7 @@ excludes that class and all larger ones. Renewals did so since [their operations
 
 **Fix.** After three failed attempts, which suffice to find a new leader, a request must also fit into a pool of a quarter of the size. If it does not,
 its operations end as at their timeout, with `OUTCOME_UNKNOWN` if an attempt may have been applied. This covers sends to a full queue too.
-A commit whose predecessor may have ended that way gets `UNAVAILABLE` instead of `SEQUENCE_GAP`. In one run of each case, no lease expired, 1 of 39 renewals was refused,
+A commit whose predecessor may have ended that way gets `UNAVAILABLE` instead of `SEQUENCE_GAP`. In three runs of each case, no lease expired, 1 of about 38 renewal batches failed per run,
 and every send and the receive succeeded.
 
 **Failed attempts.** Bounding only the retries missed repeated commits, which wait in `RunSequencer` for their first copy. They now need that pool too.
@@ -18,7 +18,9 @@ Three attempts are too few for a new client of the gateway, which has no routing
 
 **Cost.** Beyond 16 to 32 MiB of such requests, a failover reaches HTTP callers as a 503 that they must repeat. Each proxied call allocates one more object.
 
-**Not covered.** An attempt keeps its memory while it has no answer: 1.2 s for a paused broker, 5 s for a first connection to one, and up to 8 s for
-a broker that answers pings but not requests. The same holds during the lookup of a queue's name.
+**Open.** An attempt keeps its memory while it has no answer: 1.2 s for a paused broker, 5 s for a first connection to one, and up to 8 s for
+a broker that answers pings but not requests. The same holds during the lookup of a queue's name, and while a healthy shard waits to pass a send or a commit's
+outputs to an unavailable one. The gateway cannot tell that wait from a slow write. No fix was attempted; the shard would have to bound the bytes of such waits.
+`OutageFloodTest.httpSendsThatWaitForAnotherShardLeaveMemoryForOtherQueues` is expected to fail.
 
 **Tests.** `BatchMemoryTest`, `RequestMemoryTest`, `LowLevelClientTest.commitsWithoutRetryMemoryEndEarlyWithRetriableCodes`.

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * While a shard is down, repeated and abandoned requests cannot end a broker with 1 GiB of heap or
@@ -133,6 +135,40 @@ class OutageFloodTest {
     resumeBrokers();
     new SmallClient(cluster, mainBroker, SMALL_MAIN_QUEUE).processMessages(Duration.ZERO);
     awaitIdleMemory(mainBroker);
+  }
+
+  @Test
+  @Order(4)
+  @ExpectedToFail(
+      value = "The gateway cannot tell that an unanswered attempt waits for another shard",
+      withExceptions = AssertionError.class)
+  void httpSendsThatWaitForAnotherShardLeaveMemoryForOtherQueues() {
+    HttpCaller waitingCaller = HttpCaller.forBroker(mainBroker);
+    HttpCaller healthyCaller = HttpCaller.forBroker(mainBroker);
+    String waitingPath = createSendPath();
+    String healthyPath = createSendPath();
+    String waitingBody = formatLargeSend(FloodData.SINK);
+    String healthyBody = formatLargeSend(SMALL_MAIN_QUEUE);
+    sinkBroker.getProcess().pause();
+
+    for (int roundIndex = 0; roundIndex < 20; roundIndex++) {
+      waitingCaller.sendRequest("POST", waitingPath, waitingBody);
+      waitingCaller.sendRequest("POST", waitingPath, waitingBody);
+      assertThat(healthyCaller.post(healthyPath, healthyBody).body())
+          .doesNotContain("memory for HTTP requests is full");
+    }
+  }
+
+  /** Opens a producer on a shard of {@link #mainBroker}. */
+  private String createSendPath() {
+    return "/v1/producers/%s/send"
+        .formatted(client.getLowLevelClient().openAnonymousSession(SMALL_MAIN_QUEUE).join().id());
+  }
+
+  private static String formatLargeSend(String queue) {
+    String message = "{'queue':'%s','body':'%s'}".formatted(queue, "x".repeat(1_000_000));
+    return "{'epoch':1,'first_sequence':1,'messages':%s}"
+        .formatted(Collections.nCopies(15, message));
   }
 
   private void runFlood(LocalBroker broker, String smallQueue) throws Exception {
