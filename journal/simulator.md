@@ -33,6 +33,8 @@ Seed numbers are those of the code at the time.
 | 94869, 98172 | A shard never served again | A repaired leader stayed damaged until its last entry was applied, whose quorum needed a snapshot from it. | Only its service waits (`DamagedStoreTest.repairedLeaderSendsTheSnapshotThatItsUnappliedEntryNeeds`). |
 | 202757, 310307, 312338 | A stale state, or two empty voters | Test: two disks were damaged at once. After a power loss with slow handshakes, every broker had its ID but was still checking its address. None listed a replica, so "all voters are verified" was true. | The injector requires that each broker's replicas run (`InspectorScenarioTest`). |
 | 501504, 502655 | The controller stopped during a lasting fault | Test: a graceful restart ended after its nominal duration, so one broker restarted while another was paused. | Lasting faults wait for pending handovers. |
+| 2000761, 2001188, 2006607, 2015186 | A voter was never verified before a lasting fault | Test: each drew 8 KiB of retained log and 82 ms per snapshot chunk, so transfers restarted for as long as traffic ran. The defaults are 3 GiB and 8 ms. | With those limits only, traffic stops after 20 s. |
+| 2005300 | An entry exceeded the limit | Test: one page of 60 due messages moved, and the limit allowed only for a request. | It allows for a page instead, if that is larger. |
 
 A wrong turn: after seed 4065 the injector briefly refused disk damage until all first replicas were verified. A review showed that
 the condition was never true and had only shifted the schedules, so it was removed.

@@ -97,7 +97,7 @@ public final class SimulatedCluster {
     return replicaCount;
   }
 
-  BrokerSettings getSettings() {
+  public BrokerSettings getSettings() {
     return shared.settings();
   }
 
