@@ -33,7 +33,8 @@ The `check-clients` tester, a model, broke the first version in four ways:
 | A row that was deleted while it was being numbered left a gap for good. This fault was older. | Numbering locks its rows. |
 
 Another model tester restored files that held a prepared transaction. Its row appeared only after the epoch had begun, and was sent again. The counter
-now keeps the time of that restore, and a row from before it ends the epoch. `rowOfARestoredPreparedTransactionIsHeld` has the case.
+now keeps the time of that restore, and a row from before it ends the epoch. That time was first the server's start, until a
+further model tester promoted a standby that had started before its primary. `rowOfARestoredPreparedTransactionIsHeld` has the case.
 
 ## Rejected
 

@@ -56,7 +56,8 @@ CREATE TABLE outbox_counter (
   producer_name text NOT NULL DEFAULT 'postgres-outbox-' || gen_random_uuid(),
   epoch bigint NOT NULL DEFAULT 0, -- Of the producer.
   incarnation text, -- The origin and the server's start time when the epoch began.
-  restored_at timestamptz NOT NULL DEFAULT '-infinity', -- The server's start after the last restore of its files.
+  restored_at timestamptz NOT NULL DEFAULT '-infinity', -- When the relay last noticed a restore or failover.
+  restored_server_started_at timestamptz NOT NULL DEFAULT '-infinity', -- The start of the server that ran then.
   relay_id uuid, -- The holder of the lease.
   lease_expires_at timestamptz NOT NULL DEFAULT '-infinity'
 );

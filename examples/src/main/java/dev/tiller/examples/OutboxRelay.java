@@ -115,7 +115,8 @@ public final class OutboxRelay {
       WITH counter AS (
         SELECT * FROM outbox_counter WHERE xmin::text = ? FOR UPDATE
       ), producer AS (
-        SELECT opened.*, restored_at, greatest(saved_sequence - last_sequence, 0) AS missing_count,
+        SELECT opened.*, restored_at, restored_server_started_at,
+          greatest(saved_sequence - last_sequence, 0) AS missing_count,
           opened.epoch > counter.epoch + 1 AND saved_sequence > 0 AS has_missing_epoch,
           opened.incarnation = counter.incarnation AS has_same_incarnation,
           counter.epoch = 0 AND counter.incarnation IS NOT NULL AS is_renamed
@@ -126,7 +127,8 @@ public final class OutboxRelay {
       ), uncertain AS (
         DELETE FROM outbox USING producer
         WHERE origin <> (SELECT get_outbox_origin())
-          OR (missing_count > 0 OR is_renamed OR has_missing_epoch OR server_started_at < restored_at)
+          OR (missing_count > 0 OR is_renamed OR has_missing_epoch
+              OR server_started_at < restored_at AND server_started_at <> restored_server_started_at)
             AND server_started_at <> pg_postmaster_start_time()
           OR (missing_count > 0 OR is_renamed) AND has_same_incarnation
           OR has_missing_epoch AND sequence <= saved_sequence
@@ -139,7 +141,9 @@ public final class OutboxRelay {
       )
       UPDATE outbox_counter SET epoch = producer.epoch, incarnation = producer.incarnation,
         restored_at = CASE WHEN missing_count > 0 OR is_renamed OR has_missing_epoch
-          THEN pg_postmaster_start_time() ELSE producer.restored_at END,
+          THEN now() ELSE producer.restored_at END,
+        restored_server_started_at = CASE WHEN missing_count > 0 OR is_renamed OR has_missing_epoch
+          THEN pg_postmaster_start_time() ELSE producer.restored_server_started_at END,
         lease_expires_at = (SELECT clock_timestamp() FROM (SELECT count(*) FROM uncertain) scan)
           + interval '3 s',
         last_sequence = greatest(saved_sequence, (
@@ -175,7 +179,8 @@ public final class OutboxRelay {
         SELECT last_sequence FROM locked
           WHERE NOT EXISTS (
             SELECT FROM candidates WHERE origin <> (SELECT get_outbox_origin())
-              OR server_started_at < restored_at AND server_started_at <> pg_postmaster_start_time())
+              OR server_started_at < restored_at
+                AND server_started_at NOT IN (restored_server_started_at, pg_postmaster_start_time()))
       ), numbered AS (
         UPDATE outbox
         SET sequence = last_sequence + position, server_started_at = pg_postmaster_start_time()

@@ -225,18 +225,18 @@ class OutboxRelayTest {
   void rowOfARestoredPreparedTransactionIsHeld() throws Exception {
     postgres.executeSql("BEGIN");
     insertRows(QUEUE, 1, 1);
+    postgres.executeSql("UPDATE outbox SET server_started_at = now() + '8 s'"); // As in a failover.
     postgres.executeSql("PREPARE TRANSACTION 'payment'");
     postgres.backUpFiles("prepared");
     postgres.executeSql("COMMIT PREPARED 'payment'");
     startRelay();
     awaitOutboxSize(0);
     stopRelays();
-
     postgres.restoreFiles("prepared");
+    postgres.executeSql("SELECT pg_sleep(8)");
     startRelay();
     postgres.awaitNumber("SELECT count(*) FROM outbox_counter WHERE epoch > 0", 1);
     postgres.executeSql("COMMIT PREPARED 'payment'");
-
     awaitOutboxSize(0);
     assertThat(countHeldRows()).isEqualTo(1);
     assertStoredRows(QUEUE, 1);
