@@ -18,6 +18,9 @@ worker committed the new queue's messages, and its producer sent there.
 **What remains.** An ID repeats if the clock is set back, or if the lost numbers were ahead of it: for N seconds after a leader other than
 the first created N queues at once.
 
+Another model tester found that a Java producer kept a lost ID if the restore brought back an older queue of that name, so each send took 600 ms.
+It now drops that cache entry: `LostQueueIdScenarioTest.producerReturnsToTheLowerIdOfARestoredQueue`.
+
 **Cost.** A new field in the cluster record. The clock uses up queue numbers, of which a quarter is kept out of its reach.
 
 **Test.** `QueueCatalogTest.restoredControllerNeitherReusesNorDeletesTheIdOfALostQueue`.

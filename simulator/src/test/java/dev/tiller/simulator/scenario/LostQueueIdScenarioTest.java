@@ -68,6 +68,21 @@ class LostQueueIdScenarioTest {
   }
 
   @Test
+  void producerReturnsToTheLowerIdOfARestoredQueue() {
+    pipeline.awaitResult(pipeline.getAdmin().deleteQueue(Pipeline.INPUT));
+    pipeline.awaitResult(pipeline.getAdmin().createQueue(Pipeline.INPUT, QueueOptions.DEFAULT));
+    Producer producer = application.client().openProducer();
+    pipeline.awaitResult(producer.send(Pipeline.createMessage(KEY, "lost")));
+    restoreDisks();
+    pipeline.awaitResult(producer.send(Pipeline.createMessage(KEY, "a")));
+
+    CompletableFuture<?> send = producer.send(Pipeline.createMessage(KEY, "b"));
+    pipeline.runForMs(200);
+
+    assertThat(send).isCompleted();
+  }
+
+  @Test
   void unansweredSendToALostQueueHasAnUnknownOutcome() {
     Producer producer = application.client().openProducer();
     String queue = LOST_QUEUES.get(0);

@@ -28,11 +28,17 @@ final class SendRerouter {
         .getQueues()
         .verifyNames(
             listQueueNames(batch),
-            lookups ->
-                callback.accept(
-                    QueueDirectory.findVerificationFailure(lookups.values()) == null
-                        && batch.sends.stream()
-                            .anyMatch(send -> send.getQueueId() != getVerifiedId(lookups, send))));
+            lookups -> {
+              boolean isOutdated =
+                  QueueDirectory.findVerificationFailure(lookups.values()) == null
+                      && batch.sends.stream()
+                          .anyMatch(send -> send.getQueueId() != getVerifiedId(lookups, send));
+              if (isOutdated) {
+                // The cache prefers the higher ID, which a restore can have lost.
+                lookups.keySet().forEach(context.getQueues()::invalidateName);
+              }
+              callback.accept(isOutdated);
+            });
   }
 
   private static Set<String> listQueueNames(SendBatch batch) {
