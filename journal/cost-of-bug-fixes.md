@@ -1,0 +1,28 @@
+# What the fixes of protocol 3 cost
+
+Commits 14245a5 and d8129efe alternated three times on an otherwise idle virtual machine with 32 cores, with the command of the
+[short runs](../docs/performance.md#short-runs). Every run verified its effects. The host withheld 22 s of CPU time from the first run of 14245a5,
+and at most 2.1 s from any other.
+
+| | 14245a5 | d8129efe |
+|---|---|---|
+| Peak, thousand commits/s | 213, 228, 252 | 240, 245, 247 |
+| p99 at 2,000 sends/s, ms | 16.5, 10.1, 9.2 | 9.6, 9.9, 9.8 |
+| p99 at 100,000 commits/s, ms | 182, 36, 30 | 34, 31, 39 |
+| p99 at 160,000 commits/s, ms | 92, 60, 43 | 60, 70, 50 |
+| p99 at 200,000 commits/s, ms | 272, 418, 522 | 852, 98, 363 |
+| Broker CPU per commit at 160,000 commits/s, µs | 50, 51, 46 | 50, 49, 49 |
+| Heap allocation per commit at that rate, KB | 3.3, 3.4, 3.6 | 3.7, 3.7, 3.7 |
+
+Only the allocation is worse in every run. An earlier comparison with 9475eea7 had peaks of 242, 248 and 239 against 245, 244 and 246.
+Five-minute runs, larger clusters and clusters with one replica were not measured.
+
+## Availability
+
+| Change | Cost |
+|---|---|
+| [A known loss](bug-diverged-replica.md) | The shard waits instead of serving. |
+| [Two refilled empty disks](bug-stale-leader-refills-empty-disks.md) | The same |
+| [A read error at the start](bug-read-errors-quarantine-store.md), or [a stalled event loop](bug-blocked-log-output.md) | The broker exits. |
+| [Tickets](bug-late-administrative-requests.md) | One more round trip for an administrative write |
+| [An only replica's log](bug-lost-sector-erases-last-batch.md) | Two flushes for each write |
