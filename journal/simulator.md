@@ -33,8 +33,10 @@ Seed numbers are those of the code at the time.
 | 94869, 98172 | A shard never served again | A repaired leader stayed damaged until its last entry was applied, whose quorum needed a snapshot from it. | Only its service waits (`DamagedStoreTest.repairedLeaderSendsTheSnapshotThatItsUnappliedEntryNeeds`). |
 | 202757, 310307, 312338 | A stale state, or two empty voters | Test: two disks were damaged at once. After a power loss with slow handshakes, every broker had its ID but was still checking its address. None listed a replica, so "all voters are verified" was true. | The injector requires that each broker's replicas run (`InspectorScenarioTest`). |
 | 501504, 502655 | The controller stopped during a lasting fault | Test: a graceful restart ended after its nominal duration, so one broker restarted while another was paused. | Lasting faults wait for pending handovers. |
-| 2000761, 2001188, 2006607, 2015186 | A voter was never verified before a lasting fault | Test: each drew 8 KiB of retained log and 82 ms per snapshot chunk, so transfers restarted for as long as traffic ran. The defaults are 3 GiB and 8 ms. | With those limits only, traffic stops after 20 s. |
-| 2005300 | An entry exceeded the limit | Test: one page of 60 due messages moved, and the limit allowed only for a request. | It allows for a page instead, if that is larger. |
+| 2000761, 2001188, 2006607, 2015186 | A voter was never verified | [Snapshots restart](bug-throttled-snapshot-restarts.md) for as long as traffic runs. | Open |
+| 2005300 | An entry exceeded the limit | Test: one page of 60 due messages moved, and the limit allows only for a request. | Open. An allowance of 512 bytes per row raised the limit sixfold, and was reverted after another model's review. |
+| 3014371 | A shard did not answer for 10 s of a lasting partition | Test: the partition began while a needed voter was 566 entries behind, with 1 KiB in flight. It answered after 17 s. | Open. The fault should wait for lagging voters. |
+| 3016872 | Two leaders in one term | Test: a second former member was restored 101 ms after the first, which still had outdated metadata and so counted as damaged. | Open. The fault should wait for that metadata. |
 
 A wrong turn: after seed 4065 the injector briefly refused disk damage until all first replicas were verified. A review showed that
 the condition was never true and had only shifted the schedules, so it was removed.

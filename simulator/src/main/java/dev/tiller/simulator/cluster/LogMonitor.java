@@ -29,9 +29,6 @@ public final class LogMonitor {
   /** The bytes of rows that one byte of a request can write. */
   private static final int REQUEST_EXPANSION = 2;
 
-  /** What a step of a purge, of a redrive or of moving due messages writes per row of a page. */
-  private static final long PAGE_ROW_BYTES = 512;
-
   private static final class ObservedLog {
     /** By term, the indexes that a leader has declared committed. */
     final NavigableMap<Long, Range<Long>> committedIndexes = new TreeMap<>();
@@ -121,10 +118,9 @@ public final class LogMonitor {
 
   /** A full batch takes no further request, however many have waited. */
   private void checkEntrySize(int shardId, Entry entry) {
-    long maxPageBytes = PAGE_ROW_BYTES * cluster.getSettings().queue().sizes().pageRows();
     long maxEntryBytes =
         cluster.getSettings().replication().maxBatchBytes()
-            + Math.max(REQUEST_EXPANSION * maxRequestBytes, maxPageBytes)
+            + REQUEST_EXPANSION * maxRequestBytes
             + ENTRY_OVERHEAD_BYTES;
     if (entry.payload().getLength() > maxEntryBytes) {
       scheduler.reportViolation(

@@ -97,7 +97,7 @@ public final class SimulatedCluster {
     return replicaCount;
   }
 
-  public BrokerSettings getSettings() {
+  BrokerSettings getSettings() {
     return shared.settings();
   }
 

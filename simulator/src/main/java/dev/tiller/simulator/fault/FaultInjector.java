@@ -4,7 +4,6 @@ import dev.tiller.broker.Broker;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.wire.Request;
-import dev.tiller.replication.ReplicationSettings;
 import dev.tiller.simulator.cluster.ReplicaInspector;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.cluster.SimulatedCluster;
@@ -35,9 +34,6 @@ public final class FaultInjector {
 
   /** How long after the last fault every shard must serve. */
   private static final int RECOVERY_TIMEOUT_MS = 20_000;
-
-  /** Above what the workload writes to one broker. */
-  private static final int MAX_LOG_BYTES_PER_SECOND = 1 << 20;
 
   private static final double LASTING_FAULT_PROBABILITY = 0.25;
 
@@ -117,9 +113,6 @@ public final class FaultInjector {
         || !scheduler.drawChance(LASTING_FAULT_PROBABILITY)) {
       return;
     }
-    if (canLogOvertakeSnapshots()) {
-      scheduler.scheduleAfterMs(RECOVERY_TIMEOUT_MS, workload::stopTraffic);
-    }
     scheduler.runUntil(
         new ReplicaInspector(cluster)::areAllVotersVerified,
         SimulatedCluster.PROGRESS_TIMEOUT_MS,
@@ -131,14 +124,6 @@ public final class FaultInjector {
       scheduler.addCount("fault.stale-leader", 1);
       awaitRecovery(new StaleLeaderFault(cluster, workload).injectFault());
     }
-  }
-
-  /** Returns whether traffic can replace the retained log while one chunk is throttled. */
-  private boolean canLogOvertakeSnapshots() {
-    ReplicationSettings settings = cluster.getSettings().replication();
-    long chunksPerSecond =
-        settings.snapshots().bytesPerSecond() / settings.snapshots().chunkBytes();
-    return settings.disk().maxRetainedWalBytes() * chunksPerSecond < MAX_LOG_BYTES_PER_SECOND;
   }
 
   private int drawDurationMs(Fault fault) {

@@ -11,6 +11,7 @@ import dev.tiller.simulator.scenario.Pipeline.Application;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,9 +27,13 @@ class CatchUpScenarioTest {
 
   /** The snapshot takes about 14 s, in which the log grows by five times what is retained. */
   static Stream<Pipeline> createPipelines() {
+    return createPipelinesWithRetention(200_000);
+  }
+
+  private static Stream<Pipeline> createPipelinesWithRetention(int retainedWalBytes) {
     return Pipeline.createConfiguredPipelines(
         Map.of(
-            "replication.disk.max-retained-wal-bytes", "200000",
+            "replication.disk.max-retained-wal-bytes", String.valueOf(retainedWalBytes),
             "replication.snapshots.bytes-per-second", "20000",
             "replication.snapshots.chunk-bytes", "1024",
             "replication.max-batch-bytes", "8192",
@@ -62,14 +67,27 @@ class CatchUpScenarioTest {
       value = "A shard does not slow down for a replica that its quorum does not need",
       withExceptions = AssertionFailedError.class)
   void replicaThatIsSlowerThanTheWritesCatchesUp() {
-    Pipeline pipeline = createPipelines().findFirst().orElseThrow();
+    verifyCatchUpUnderLoad(
+        createPipelines().findFirst().orElseThrow(), broker -> broker.setDiskDelayMs(50));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A snapshot restarts if the log is replaced while one of its chunks is throttled",
+      withExceptions = AssertionFailedError.class)
+  void fastReplicaCatchesUpAlthoughLittleLogIsRetained() {
+    verifyCatchUpUnderLoad(
+        createPipelinesWithRetention(8192).findFirst().orElseThrow(), broker -> {});
+  }
+
+  private static void verifyCatchUpUnderLoad(Pipeline pipeline, Consumer<SimulatedBroker> fault) {
     Producer producer = storeStates(pipeline);
     SimulatedBroker emptied = pipeline.listReplicas(INPUT).get(2);
 
     emptied.crashProcess(false);
     emptied.getDisk().eraseData();
     emptied.startProcess();
-    emptied.setDiskDelayMs(50);
+    fault.accept(emptied);
     sendMessages(pipeline, producer, SimulatedCluster.PROGRESS_TIMEOUT_MS / SEND_INTERVAL_MS);
     ClusterStatus.Shard shardUnderLoad = pipeline.findShard(INPUT);
 
