@@ -2,7 +2,9 @@ package dev.tiller.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
 import dev.tiller.testsupport.TestPrincipal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -45,5 +47,42 @@ class InterruptedInitTest {
             .distinct()
             .count();
     assertThat(clusterCount).as("distinct cluster IDs").isEqualTo(1);
+  }
+
+  @Test
+  void initSucceedsAfterTheArbiterRestartsWithTheSameAddress() {
+    assertThat(retryInitAfterArbiterRestart("broker1:7400").getAgent().hasClusterInitialized())
+        .isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The init invalidates its own promise through the arbiter's previous address",
+      withExceptions = AssertionFailedError.class)
+  void initSucceedsAfterTheArbiterRestartsWithAnotherAddress() {
+    Response response = retryInitAfterArbiterRestart("corrected:7400");
+
+    assertThat(response.getAgent().hasClusterInitialized()).as("%s", response).isTrue();
+  }
+
+  /**
+   * The arbiter restarts with {@code advertisedAddress}, and its previous address still reaches it.
+   */
+  private static Response retryInitAfterArbiterRestart(String advertisedAddress) {
+    FakeCluster cluster = new FakeCluster(ControlSettings.DEFAULT, 1);
+    cluster.addBrokers(3);
+    cluster.brokers.get(2).killProcess();
+    assertThat(cluster.initialize(cluster.brokers, 3).getFailure())
+        .matches(failure -> failure.getCode() == FailureCode.UNAVAILABLE);
+    cluster.brokers.get(2).startProcess();
+
+    FakeBroker arbiter = cluster.brokers.get(0);
+    arbiter.killProcess();
+    cluster.brokers.set(0, new FakeBroker(cluster, advertisedAddress, arbiter.zone));
+    cluster.brokers.forEach(
+        broker -> broker.resolvedAddresses.put(arbiter.address, advertisedAddress));
+    cluster.brokers.get(0).startProcess();
+    cluster.loop.advanceMs(1000);
+    return cluster.initialize(cluster.brokers, 3);
   }
 }

@@ -12,6 +12,7 @@ import dev.tiller.protocol.packed.TransferView;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.Response;
 import dev.tiller.queue.rows.WatermarkRow;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.Tables;
@@ -216,6 +217,40 @@ class DeferredTransferTest extends PreparedCommitFixture {
     }
 
     assertThat(calls).allMatch(call -> call.isEnded() && call.getFinalResponse().hasCommit());
+  }
+
+  @Test
+  void heldOutputDoesNotBlockAStageThatWritesToAnotherQueue() {
+    assertThat(commitMiddleStage(TestCluster.TRACKING).hasCommit()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "GrowthLimiter.isOutOfSpace counts the held bytes of other sources",
+      withExceptions = AssertionFailedError.class)
+  void heldOutputDoesNotBlockAStageThatWritesToTheSameQueue() {
+    Response response = commitMiddleStage(OTHER);
+
+    assertThat(response.hasCommit()).as("%s", response).isTrue();
+  }
+
+  /**
+   * Consumes the message that fills {@code BILLING}, with an output for {@code outputQueueId},
+   * while another commit has a deferred output for {@code BILLING} and a held one in {@code OTHER}.
+   */
+  private Response commitMiddleStage(int outputQueueId) {
+    cluster.catalog.putQueue(OTHER, "other");
+    exhaustAllowance(BILLING);
+    worker.commit(leaseInput("both", OUTPUT, createMessage(OTHER, "held", FILLER)));
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+    assertThat(drainQueue(OTHER)).isEmpty();
+
+    TestWorker consumer = cluster.subscribeWorker(BILLING, 1);
+    OutgoingMessage output = createMessage(outputQueueId, "o", "small");
+    RecordingCall commit =
+        consumer.commit(TestWorker.createCommit(consumer.takeOnlyGrant(), output));
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+    return commit.getFinalResponse();
   }
 
   static IntStream listSeeds() {

@@ -3,11 +3,14 @@ package dev.tiller.replication;
 import static dev.tiller.replication.fixture.TestCluster.SHARD_ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class SlowReadTest {
   private static final RowKey ABSENT_KEY = RowKey.of(9, 0);
@@ -39,6 +42,43 @@ class SlowReadTest {
     assertThat(cluster.awaitLeader(SHARD_ID)).isSameAs(leader);
     cluster.advanceMs(2000);
     assertThat(cluster.awaitLeader(SHARD_ID)).isNotSameAs(leader);
+  }
+
+  @Test
+  void fastScanKeepsTheLeadership() {
+    assertScanKeepsLeadership(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ReadStallDetector counts a page of a scan as one read, whatever its progress",
+      withExceptions = AssertionFailedError.class)
+  void slowScanThatMakesProgressKeepsTheLeadership() {
+    assertScanKeepsLeadership(30);
+  }
+
+  private void assertScanKeepsLeadership(int delayMsPerRow) {
+    int rowCount = 256;
+    TestBroker leader = cluster.awaitLeader(SHARD_ID);
+    RowStore store = leader.findService(SHARD_ID).store;
+    for (int index = 0; index < rowCount; index++) {
+      ByteString suffix = ByteString.copyFromUtf8("k" + index);
+      store.put(new RowKey(9, 0, suffix), suffix);
+      store.requestCommit();
+      cluster.advanceMs(10);
+    }
+    cluster.awaitCheckpoints();
+    leader.checkpointThread.pause();
+    leader.readThread.pause();
+    leader.disk.store().onRowScanned = () -> cluster.advanceMs(delayMsPerRow);
+    long expectedEndMs = cluster.getTimeMs() + (long) rowCount * delayMsPerRow;
+
+    store.scan(RowKey.of(9, 0), RowKey.of(9, 1), rowCount, 1 << 20, page -> completedReadCount++);
+    leader.readThread.runQueuedTasks();
+    cluster.waitUntil(() -> cluster.getTimeMs() > expectedEndMs);
+
+    assertThat(cluster.awaitLeader(SHARD_ID).id).as("leader ID").isEqualTo(leader.id);
+    assertThat(completedReadCount).isEqualTo(1);
   }
 
   /** Each round has one read, which every new leader repeats. */
