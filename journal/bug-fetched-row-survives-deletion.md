@@ -1,6 +1,6 @@
 # A row that a damaged leader fetched survived its deletion
 
-**Found by** the `known` tester, a model, which followed up a suspicion in an earlier session's notes.
+**Found by** the `known` tester, a model, which followed up a suspicion from a code review.
 
 **Symptom.** Ten messages were saved and committed while broker 1 was the deferred replica. After a crash of all brokers and two
 flipped bits on broker 1 only, nine were delivered and committed a second time. With one flip, key rows stayed without their messages
