@@ -56,9 +56,6 @@ class InterruptedInitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The init invalidates its own promise through the arbiter's previous address",
-      withExceptions = AssertionFailedError.class)
   void initSucceedsAfterTheArbiterRestartsWithAnotherAddress() {
     Response response = retryInitAfterArbiterRestart("corrected:7400");
 

@@ -159,7 +159,8 @@ final class ClusterInitialization {
     requestPromise(
         address,
         promise -> {
-          promises.replace(address, promise);
+          // The arbiter may have restarted with another address, which this attempt may list.
+          promises.replace(promise.getAddress(), promise);
           if (promise.getClusterId().isEmpty()) {
             cancelRemaining.run();
           } else {
