@@ -11,6 +11,9 @@
 
 **Cost.** Two more requests after each start, which do not delay it. A clone therefore has the ID for about a second, as an unverified process.
 
-**Limit.** A clone that starts while the original is down runs until the original returns.
+**Limit.** A clone that starts while the original is down runs until the original returns: it cannot be told from a broker whose
+host name has yet to reach the peers' resolvers. The status used to list it without a fault. The peer now answers `CONFLICT` if the address does not answer, which differs from
+a peer that is down. Until a peer reaches it, the status lists the broker as `degraded`, like any running broker with a wrong address.
+A first version reported the first such answer, and so marked a restarted broker while the peer was still in its reconnection backoff. The answers must last for the broker timeout.
 
-**Test.** `AddressCheckTest`. `duplicateDoesNotKeepAStoppedBrokerUp` is expected to fail.
+**Test.** `AddressCheckTest`.

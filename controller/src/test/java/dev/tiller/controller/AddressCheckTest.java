@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A broker's own resolver does not decide whether it is a duplicate. */
 class AddressCheckTest {
@@ -27,10 +25,7 @@ class AddressCheckTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A peer that cannot reach the address is no evidence of a duplicate",
-      withExceptions = AssertionFailedError.class)
-  void duplicateDoesNotKeepAStoppedBrokerUp() {
+  void duplicateDoesNotHideAStoppedBroker() {
     FakeBroker original = cluster.getBroker(4);
     original.killProcess();
     FakeBroker duplicate = new FakeBroker(cluster, original.address, original.zone);
@@ -39,7 +34,23 @@ class AddressCheckTest {
     duplicate.startProcess("clone:7400");
     cluster.loop.advanceMs(60_000);
 
-    assertThat(cluster.getStatus().getBrokers(3).getUp()).as("broker 4 is up").isFalse();
+    assertThat(cluster.getStatus().getBrokers(3).getFault()).contains("advertised address");
+  }
+
+  @Test
+  void stoppedPeerIsNoEvidenceOfAnUnreachableAddress() {
+    cluster.getBroker(3).killProcess();
+    FakeBroker broker = cluster.getBroker(4);
+
+    // Each process asks a random peer first.
+    for (int startCount = 0; startCount < 10; startCount++) {
+      broker.killProcess();
+      broker.startProcess();
+      for (int elapsedMs = 0; elapsedMs < 3000; elapsedMs += 100) {
+        cluster.loop.advanceMs(100);
+        assertThat(cluster.getStatus().getBrokers(3).getFault()).isEmpty();
+      }
+    }
   }
 
   /** Broker 1 leads the controller. */

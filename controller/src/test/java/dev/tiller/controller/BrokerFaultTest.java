@@ -16,7 +16,7 @@ class BrokerFaultTest {
     broker.killProcess();
     broker.startProcess("other:7400");
     assertThat(listFaultsAfterMs(1000))
-        .containsExactly("4: it cannot reach itself at its advertised address");
+        .containsExactly("4: it cannot be reached at its advertised address");
 
     broker.openListener(broker.address);
     assertThat(listFaultsAfterMs(5000)).isEmpty();

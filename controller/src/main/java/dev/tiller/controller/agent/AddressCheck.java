@@ -3,6 +3,7 @@ package dev.tiller.controller.agent;
 import dev.tiller.controller.wire.BrokerRecord;
 import dev.tiller.controller.wire.GetIncarnation;
 import dev.tiller.controller.wire.InternalRequest;
+import dev.tiller.protocol.wire.FailureCode;
 import java.util.List;
 
 /**
@@ -12,7 +13,8 @@ import java.util.List;
 final class AddressCheck {
   private final AgentContext context;
   private final long incarnation;
-  private boolean confirmed;
+  private boolean reachable;
+  private long firstRefusalMs = Long.MAX_VALUE;
 
   AddressCheck(AgentContext context) {
     this.context = context;
@@ -24,8 +26,9 @@ final class AddressCheck {
     return incarnation;
   }
 
-  boolean isConfirmed() {
-    return confirmed;
+  /** Returns whether this process has reached itself, and its peers do not keep failing to. */
+  boolean isReachable() {
+    return reachable;
   }
 
   /**
@@ -36,7 +39,6 @@ final class AddressCheck {
     checkIncarnation(
         context.configuration().address(),
         () -> {
-          confirmed = true;
           checkFromPeer(0);
           afterFirstAttempt.run();
         },
@@ -81,9 +83,25 @@ final class AddressCheck {
                         + address
                         + "; stop it, or give this broker an address of its own");
               }
+              reachable = true;
               onConfirmed.run();
             },
-            failure -> onFailure.run());
+            failure -> {
+              // Any other code means that the receiver itself did not answer.
+              if (failure.getCode() == FailureCode.CONFLICT) {
+                recordRefusal();
+              }
+              onFailure.run();
+            });
+  }
+
+  /** After a restart, a peer refuses the address until it has reconnected. */
+  private void recordRefusal() {
+    long nowMs = context.getLoop().getMonotonicMs();
+    firstRefusalMs = Math.min(firstRefusalMs, nowMs);
+    if (nowMs - firstRefusalMs >= context.getSettings().brokerTimeoutMs()) {
+      reachable = false;
+    }
   }
 
   private void scheduleRetry(Runnable retry) {

@@ -171,7 +171,7 @@ final class AgentRequestHandler {
           .sendRequest(
               InternalRequest.newBuilder().setGetIncarnation(request.toBuilder().clearForward()),
               response -> sendInternalResponse(call, response.toBuilder()),
-              call::fail);
+              failure -> call.fail(FailureCode.CONFLICT, address + ": " + failure.getDetail()));
     } else if (address.equals(context.configuration().address())) {
       sendInternalResponse(call, InternalResponse.newBuilder().setIncarnation(incarnation));
     } else {

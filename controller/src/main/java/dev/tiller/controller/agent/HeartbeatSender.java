@@ -150,7 +150,7 @@ final class HeartbeatSender {
             .addAllSplitFailures(unreportedFailures)
             .setStopping(stopping)
             .setIncarnation(addressCheck.getIncarnation())
-            .setAddressUnreachable(!addressCheck.isConfirmed())
+            .setAddressUnreachable(!addressCheck.isReachable())
             .setLogDelayMs(logDelayMs.getAsLong())
             .setLastSavedBrokerId(context.membership().getLastSavedBrokerId())
             .setFreeDiskBytes(context.environment().replicas().getFreeDiskBytes())

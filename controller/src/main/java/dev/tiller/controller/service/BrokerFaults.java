@@ -26,7 +26,7 @@ final class BrokerFaults {
     Heartbeat heartbeat = observer.getHeartbeat(brokerId);
     List<String> faults = new ArrayList<>();
     if (heartbeat.getAddressUnreachable()) {
-      faults.add("it cannot reach itself at its advertised address");
+      faults.add("it cannot be reached at its advertised address");
     }
     if (heartbeat.getFlushDelayMs() >= MIN_REPORTED_DELAY_MS) {
       faults.add("its disk has been stalled for " + heartbeat.getFlushDelayMs() / 1000 + " s");
