@@ -12,9 +12,17 @@ Nothing is stored, so the operator can choose either history. They cannot be mer
 The tester's suggestion, to act on a reported commit that the leader lacks, misses most cases: the restored replicas repeat the lost terms, so once the new log is longer, it has
 an entry with the same index and term. Barrier entries have random process IDs, and every restored broker gets one just after the point of its restore.
 
-**What remains.** The conflict is missed if the terms fit and every broker whose barrier entries differ has restarted again beyond the intact replica's log. A new leader can serve for one round trip before the answer arrives.
+The first fix compared only each broker's last barrier entry, so one more restart of both restored brokers hid the conflict. A barrier entry now lists its 32 predecessors,
+and the follower compares the one that was current at its own commit index. It also names the first index of its term, which shows a conflict if the lost log ends before the first new barrier entry.
 
-**Cost.** One byte per append request, and the state in each request to a follower that is unverified or has not answered.
+**Not chosen.** A hash chain: the leader would need its value at any index that a follower can report, which is the same list. An unbounded list: a crash loop would grow every checkpoint.
+Reporting a conflict whenever the list is too short: that stops a healthy shard.
 
-**Test.** `HistoryConflictTest`. The Raft simulation fails on any conflict, since it keeps to the fault assumption.
-`conflictIsReportedAfterTheRestoredBrokersRestartAgain` shows the missed conflict, and is expected to fail.
+**What remains.** The conflict can be missed once every restored broker has restarted over 32 more times. With three replicas, each of those restarts needs a vouch. A replica cannot report
+entries that it does not know as committed, such as the last before its crash. A new leader can serve for one round trip before the answer arrives.
+
+**Cost.** One byte per append request, and the state in each request to a follower that is unverified or has not answered. That state, and each checkpoint, grows by about 30 bytes per restart,
+up to about 1 KiB per broker.
+
+**Tests.** `HistoryConflictTest`, `BarriersTest`. The Raft simulation fails on any conflict, since it keeps to the fault assumption.
+`conflictIsReportedAfterMoreRestartsThanTheLimit` is expected to fail.

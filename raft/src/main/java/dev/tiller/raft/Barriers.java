@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -11,6 +12,9 @@ import java.util.TreeMap;
  * replica ID, also for former members, whose processes can be added again.
  */
 public final class Barriers {
+  /** Bounds the size of a barrier entry, and so the restarts after which a conflict still shows. */
+  private static final int MAX_PREDECESSOR_COUNT = 32;
+
   private final Map<Integer, Barrier> baseBarriers = new TreeMap<>();
   private final List<Barrier> loggedBarriers = new ArrayList<>();
   private Map<Integer, Barrier> lastBarriers = new TreeMap<>();
@@ -39,13 +43,65 @@ public final class Barriers {
 
   /** Returns whether the barrier entries show that two states belong to different logs. */
   static boolean areConflicting(SnapshotMetadata earlier, SnapshotMetadata later) {
-    Map<Integer, Barrier> expected = mapByReplica(earlier.getBarriersList());
+    Map<Integer, Barrier> unmatched = mapByReplica(earlier.getBarriersList());
     for (Barrier barrier : later.getBarriersList()) {
-      if (barrier.getIndex() > earlier.getIndex()) {
-        expected.put(barrier.getReplicaId(), barrier);
+      Barrier expected =
+          Objects.requireNonNullElse(
+              unmatched.remove(barrier.getReplicaId()), Barrier.getDefaultInstance());
+      if (!canContinueState(barrier, earlier, expected)) {
+        return true;
       }
     }
-    return !expected.equals(mapByReplica(later.getBarriersList()));
+    return !unmatched.isEmpty();
+  }
+
+  /**
+   * Returns the predecessors of the entry after {@code last}, which may be the default instance.
+   */
+  static List<Barrier> listPredecessorsOfNext(Barrier last) {
+    List<Barrier> history = listHistory(last);
+    return history.subList(Math.max(0, history.size() - MAX_PREDECESSOR_COUNT), history.size());
+  }
+
+  /**
+   * Returns whether a log with {@code last} can have had {@code state}, in which {@code expected}
+   * is the last barrier entry of the same replica ID.
+   */
+  private static boolean canContinueState(Barrier last, SnapshotMetadata state, Barrier expected) {
+    List<Barrier> history = listHistory(last);
+    long previousIndex = 0;
+    for (int i = history.size() - 1; i >= 0; i--) {
+      Barrier barrier = history.get(i);
+      if (barrier.getIndex() <= state.getIndex()) {
+        return barrier.equals(removePredecessors(expected));
+      }
+      if (!canFollowTerm(barrier, state)) {
+        return false;
+      }
+      previousIndex = barrier.getPreviousIndex();
+    }
+    return previousIndex > state.getIndex() || previousIndex == expected.getIndex();
+  }
+
+  private static boolean canFollowTerm(Barrier barrier, SnapshotMetadata state) {
+    if (barrier.getTermStartIndex() == 0) {
+      return true;
+    }
+    return barrier.getTermStartIndex() <= state.getIndex()
+        ? barrier.getTerm() == state.getTerm()
+        : barrier.getTerm() > state.getTerm();
+  }
+
+  private static List<Barrier> listHistory(Barrier last) {
+    List<Barrier> history = new ArrayList<>(last.getPredecessorsList());
+    if (last.getIndex() > 0) {
+      history.add(removePredecessors(last));
+    }
+    return history;
+  }
+
+  private static Barrier removePredecessors(Barrier barrier) {
+    return barrier.toBuilder().clearPredecessors().build();
   }
 
   /** Returns the last barrier entry of a replica ID, committed or not, or the default instance. */

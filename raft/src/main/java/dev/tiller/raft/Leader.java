@@ -132,7 +132,8 @@ final class Leader {
       transferProgressTick = currentTick;
     }
     if (progress.needsBarrier() && progress.getBarrierIndex() > log.getLastIndex()) {
-      appendEntry(log.createBarrierEntry(progress.getId(), message.claim().processId()));
+      appendEntry(
+          log.createBarrierEntry(progress.getId(), message.claim().processId(), firstIndex));
     }
     advanceCommitIndex();
     replicator.sendEntries();

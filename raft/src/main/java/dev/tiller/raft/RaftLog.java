@@ -117,7 +117,7 @@ final class RaftLog {
   }
 
   /** Returns a barrier entry for a process, which is a no-op if the last one names it too. */
-  Entry createBarrierEntry(int replicaId, long processId) {
+  Entry createBarrierEntry(int replicaId, long processId, long termStartIndex) {
     Entry entry = createNextEntry();
     Barrier last = metadata.getLastBarrier(replicaId);
     if (last.getIndex() > 0 && last.getProcessId() == processId) {
@@ -131,6 +131,8 @@ final class RaftLog {
             .setTerm(entry.term())
             .setPreviousIndex(last.getIndex())
             .setPreviousTerm(last.getTerm())
+            .setTermStartIndex(termStartIndex)
+            .addAllPredecessors(Barriers.listPredecessorsOfNext(last))
             .build());
   }
 

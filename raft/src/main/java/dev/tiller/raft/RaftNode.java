@@ -493,7 +493,8 @@ public final class RaftNode {
       leader = new Leader(local);
       leader.appendEntry(
           local.needsBarrier()
-              ? log.createBarrierEntry(local.getId(), local.getClaim().processId())
+              ? log.createBarrierEntry(
+                  local.getId(), local.getClaim().processId(), leader.getFirstIndex())
               : log.createNextEntry());
     }
   }

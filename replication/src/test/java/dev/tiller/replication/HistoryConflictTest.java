@@ -65,14 +65,27 @@ class HistoryConflictTest {
     cluster.waitUntil(() -> intact.listReplicas().get(0).verified());
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 32})
+  void conflictIsReportedAfterTheRestoredBrokersRestartAgain(int restartCount) {
+    assertConflictIsReported(restartCount);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "Later barrier entries replace those that show the conflict",
+      value = "A barrier entry lists at most 32 predecessors",
       withExceptions = AssertionFailedError.class)
-  void conflictIsReportedAfterTheRestoredBrokersRestartAgain() {
+  void conflictIsReportedAfterMoreRestartsThanTheLimit() {
+    assertConflictIsReported(34);
+  }
+
+  private void assertConflictIsReported(int restartCount) {
     loseCommittedEntries(restored, 200);
-    restored.forEach(TestBroker::restart);
-    vouchForRestoredBrokers();
+    for (int index = 0; index < restartCount; index++) {
+      cluster.awaitCheckpoints();
+      restored.forEach(TestBroker::restart);
+      vouchForRestoredBrokers();
+    }
 
     intact.start();
     cluster.advanceMs(OBSERVATION_MS);
