@@ -1,13 +1,16 @@
-# A slow background scan keeps moving leaderships
+# A slow background scan kept moving leaderships
 
-**Found by** a model tester. **Still open.**
+**Found by** a model tester.
 
 **Symptom.** With 30 ms per read on all brokers, 4,000 states of 2 KB and a new key every 12 s, the leader counts changed 12 and 8 times in two runs of 72 s.
-No loss was seen. It is a regression of 28bdac9d.
+No loss was seen. It was a regression of 28bdac9d.
 
-**Cause.** A page of `AbsentStateDetector`'s scan is 256 sequential reads, or 7.7 s, which `ReadStallDetector` counts as one hung read.
-By the tester's reading, the grace period ends before the broker's next scan, and each new leader starts the scan again.
+**Cause.** A page of `AbsentStateDetector`'s scan is 256 sequential reads, or 7.7 s, which `ReadStallDetector` counted as one hung read.
+By the tester's reading, the grace period ended before the broker's next scan, and each new leader started the scan again.
 
-**Possible fix.** End a page after a time limit, or record progress per row. Neither was attempted, for lack of time.
+**Fix.** A scan reports each row. Once it is 1 s old, a row starts a grace period of 1 s, which also covers the reads that wait for its thread.
+The rows of a younger scan do not count, because they may come from the cache of a hung disk.
 
-**Test.** The replication module's `SlowReadTest.slowScanThatMakesProgressKeepsTheLeadership`, which is expected to fail. It shows one transfer, not their repetition.
+**Cost.** One volatile read per scanned row. A hang beside a long scan is detected only after that scan.
+
+**Tests.** `slowScanThatMakesProgressKeepsTheLeadership` and `scanThatHangsAfterSlowProgressTransfersTheLeadership` in the replication module's `SlowReadTest`.

@@ -222,7 +222,7 @@ final class LeaderSession extends AbstractRowStore {
     long newerBatchCount = committedBatch - batches.getLastBatchOfTable(from.table());
     replica.rows.heldEntries.applyEntriesExceptNewest(Math.max(0, newerBatchCount));
     PageScan scan = replica.rows.buffers.startScan(start, end, maxRows, maxBytes);
-    loop.submitRead(() -> scan.readPage(host.storage.getStore()), guardedCallback, damageHandler);
+    loop.submitScan(scan, guardedCallback, damageHandler);
   }
 
   @Override

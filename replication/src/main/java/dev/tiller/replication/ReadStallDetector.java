@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * Detects that one loop's reads of the checkpoint store hang. A store whose long reads complete is
  * slow, not stalled: another leader may be as slow, and would have to repeat them. Each completed
  * read therefore starts a grace period, in proportion to its duration, in which no read of the
- * broker counts as stalled. Owned by that loop.
+ * broker counts as stalled. Nor does any while a long scan returns rows. Owned by that loop.
  */
 final class ReadStallDetector {
   private static final int MIN_STALL_MS = 1000;
@@ -21,6 +21,9 @@ final class ReadStallDetector {
 
   /** The tick at which each read in flight was submitted, in ascending order. */
   private final LongArrayList submissionTicks = new LongArrayList();
+
+  /** The earliest submission tick of the scans that have read a row since the last tick. */
+  private final AtomicLong progressingScanTick = new AtomicLong(Long.MAX_VALUE);
 
   private long tickCount;
   private long lastGraceTick;
@@ -37,6 +40,16 @@ final class ReadStallDetector {
     return tickCount;
   }
 
+  /** Returns what a scan that is submitted in this task runs after each row, on any thread. */
+  Runnable createProgressListener() {
+    long submissionTick = tickCount;
+    return () -> {
+      if (submissionTick < progressingScanTick.get()) {
+        progressingScanTick.accumulateAndGet(submissionTick, Math::min);
+      }
+    };
+  }
+
   void recordCompletion(long submissionTick, long nowMs) {
     submissionTicks.rem(submissionTick);
     long durationMs = (tickCount - submissionTick) * tickMs;
@@ -50,6 +63,9 @@ final class ReadStallDetector {
   /** Counts a tick, and returns for how many milliseconds a read has been stalled, or 0. */
   long recordTick(long nowMs) {
     tickCount++;
+    if (progressingScanTick.getAndSet(Long.MAX_VALUE) <= tickCount - MIN_STALL_MS / tickMs) {
+      graceDeadlineMs.accumulateAndGet(nowMs + MIN_STALL_MS, Math::max);
+    }
     if (nowMs < graceDeadlineMs.get()) {
       lastGraceTick = tickCount;
     }

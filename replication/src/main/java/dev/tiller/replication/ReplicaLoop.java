@@ -7,8 +7,10 @@ import dev.tiller.replication.log.EntryPositions;
 import dev.tiller.replication.peer.PeerFrame;
 import dev.tiller.replication.peer.ShardMessage;
 import dev.tiller.replication.recovery.RecoveredShard;
+import dev.tiller.replication.rows.PageScan;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore.ReadCallback;
+import dev.tiller.shard.ScanResult;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.wal.WalAppender;
 import dev.tiller.transport.EventLoop;
@@ -144,8 +146,14 @@ final class ReplicaLoop {
     reads.cancelReads(onDamage);
   }
 
+  void submitScan(
+      PageScan scan, Consumer<ScanResult> callback, Consumer<CorruptionException> onDamage) {
+    Runnable onProgress = readStalls.createProgressListener();
+    submitRead(() -> scan.readPage(host.storage.getStore(), onProgress), callback, onDamage);
+  }
+
   /** Runs a leader's {@code read} off the loop. If it hangs, the loop transfers its leaderships. */
-  <T> void submitRead(
+  private <T> void submitRead(
       Supplier<T> read, Consumer<T> callback, Consumer<CorruptionException> onDamage) {
     long submissionTick = readStalls.recordSubmission();
     host.storage.submitRead(

@@ -8,12 +8,13 @@ import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 class SlowReadTest {
   private static final RowKey ABSENT_KEY = RowKey.of(9, 0);
+  private static final int ROW_COUNT = 256;
 
   private final TestCluster cluster = new TestCluster(1, 3, 3);
   private RowStore leaderStore;
@@ -50,18 +51,40 @@ class SlowReadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ReadStallDetector counts a page of a scan as one read, whatever its progress",
-      withExceptions = AssertionFailedError.class)
   void slowScanThatMakesProgressKeepsTheLeadership() {
     assertScanKeepsLeadership(30);
   }
 
-  private void assertScanKeepsLeadership(int delayMsPerRow) {
-    int rowCount = 256;
+  @Test
+  void scanThatHangsAfterSlowProgressTransfersTheLeadership() {
     TestBroker leader = cluster.awaitLeader(SHARD_ID);
+    List<Integer> leaderIds = new ArrayList<>();
+
+    scanRows(
+        leader,
+        () -> {
+          cluster.advanceMs(leaderIds.size() < ROW_COUNT - 1 ? 30 : 7000);
+          leaderIds.add(cluster.awaitLeader(SHARD_ID).id);
+        });
+
+    assertThat(leaderIds.subList(0, ROW_COUNT - 1)).containsOnly(leader.id);
+    assertThat(leaderIds.get(ROW_COUNT - 1)).isNotEqualTo(leader.id);
+  }
+
+  private void assertScanKeepsLeadership(int delayMsPerRow) {
+    TestBroker leader = cluster.awaitLeader(SHARD_ID);
+
+    long startMs = scanRows(leader, () -> cluster.advanceMs(delayMsPerRow));
+    cluster.waitUntil(() -> cluster.getTimeMs() > startMs + (long) ROW_COUNT * delayMsPerRow);
+
+    assertThat(cluster.awaitLeader(SHARD_ID).id).as("leader ID").isEqualTo(leader.id);
+    assertThat(completedReadCount).isEqualTo(1);
+  }
+
+  /** Stores and scans {@link #ROW_COUNT} rows, and returns the time at which the scan started. */
+  private long scanRows(TestBroker leader, Runnable onRowScanned) {
     RowStore store = leader.findService(SHARD_ID).store;
-    for (int index = 0; index < rowCount; index++) {
+    for (int index = 0; index < ROW_COUNT; index++) {
       ByteString suffix = ByteString.copyFromUtf8("k" + index);
       store.put(new RowKey(9, 0, suffix), suffix);
       store.requestCommit();
@@ -70,15 +93,12 @@ class SlowReadTest {
     cluster.awaitCheckpoints();
     leader.checkpointThread.pause();
     leader.readThread.pause();
-    leader.disk.store().onRowScanned = () -> cluster.advanceMs(delayMsPerRow);
-    long expectedEndMs = cluster.getTimeMs() + (long) rowCount * delayMsPerRow;
+    leader.disk.store().onRowScanned = onRowScanned;
+    long startMs = cluster.getTimeMs();
 
-    store.scan(RowKey.of(9, 0), RowKey.of(9, 1), rowCount, 1 << 20, page -> completedReadCount++);
+    store.scan(RowKey.of(9, 0), RowKey.of(9, 1), ROW_COUNT, 1 << 20, page -> completedReadCount++);
     leader.readThread.runQueuedTasks();
-    cluster.waitUntil(() -> cluster.getTimeMs() > expectedEndMs);
-
-    assertThat(cluster.awaitLeader(SHARD_ID).id).as("leader ID").isEqualTo(leader.id);
-    assertThat(completedReadCount).isEqualTo(1);
+    return startMs;
   }
 
   /** Each round has one read, which every new leader repeats. */

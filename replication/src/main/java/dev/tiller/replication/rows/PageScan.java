@@ -53,9 +53,9 @@ public final class PageScan {
     this.maxBytes = maxBytes;
   }
 
-  /** Completes the page. It blocks. */
-  public ScanResult readPage(CheckpointReader store) {
-    addStoredRows(store);
+  /** Completes the page. It blocks, and runs {@code onProgress} after each stored row. */
+  public ScanResult readPage(CheckpointReader store, Runnable onProgress) {
+    addStoredRows(store, onProgress);
     List<Row> page = new ArrayList<>();
     long pageBytes = 0;
     for (Version version : versions) {
@@ -93,13 +93,14 @@ public final class PageScan {
     mergeOlderVersions(olderVersions);
   }
 
-  private void addStoredRows(CheckpointReader store) {
+  private void addStoredRows(CheckpointReader store, Runnable onProgress) {
     var stored =
         store.scan(
             UnsafeByteOperations.unsafeWrap(startKey),
             UnsafeByteOperations.unsafeWrap(endKey),
             maxRows,
-            maxBytes);
+            maxBytes,
+            onProgress);
     mergeOlderVersions(
         stored.rows().stream()
             .map(row -> new Version(row.key().toByteArray(), row.value()))

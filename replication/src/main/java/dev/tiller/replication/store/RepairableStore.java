@@ -136,7 +136,13 @@ public final class RepairableStore implements CheckpointStore {
 
   @Override
   public ScanResult scan(ByteString startKey, ByteString endKey, int maxRows, long maxBytes) {
-    return runQuery(() -> getReader().scan(startKey, endKey, maxRows, maxBytes));
+    return scan(startKey, endKey, maxRows, maxBytes, () -> {});
+  }
+
+  @Override
+  public ScanResult scan(
+      ByteString startKey, ByteString endKey, int maxRows, long maxBytes, Runnable onProgress) {
+    return runQuery(() -> getReader().scan(startKey, endKey, maxRows, maxBytes, onProgress));
   }
 
   @Override

@@ -27,7 +27,14 @@ record RoutingReader(
 
   @Override
   public ScanResult scan(ByteString startKey, ByteString endKey, int maxRows, long maxBytes) {
+    return scan(startKey, endKey, maxRows, maxBytes, () -> {});
+  }
+
+  @Override
+  public ScanResult scan(
+      ByteString startKey, ByteString endKey, int maxRows, long maxBytes, Runnable onProgress) {
     boolean isPending = pendingKeys.intersects(StoreKey.createRange(startKey, endKey));
-    return (isPending ? damaged : replacement).scan(startKey, endKey, maxRows, maxBytes);
+    return (isPending ? damaged : replacement)
+        .scan(startKey, endKey, maxRows, maxBytes, onProgress);
   }
 }

@@ -161,7 +161,7 @@ class BufferStackTest {
   private List<Row> scanRows(RowKey from, RowKey to, int maxRows, int maxBytes) {
     List<Row> rows = new ArrayList<>();
     for (RowKey next = from; next != null; ) {
-      ScanResult page = buffers.startScan(next, to, maxRows, maxBytes).readPage(store);
+      ScanResult page = buffers.startScan(next, to, maxRows, maxBytes).readPage(store, () -> {});
       assertThat(page.rows()).hasSizeLessThanOrEqualTo(maxRows);
       rows.addAll(page.rows());
       next = page.nextKey();

@@ -17,4 +17,13 @@ public interface CheckpointReader {
    * with which keys and values reach {@code maxBytes}. Both limits must be positive.
    */
   ScanResult scan(ByteString startKey, ByteString endKey, int maxRows, long maxBytes);
+
+  /**
+   * Like the other overload, and runs {@code onProgress} after each row. The default reports no
+   * progress.
+   */
+  default ScanResult scan(
+      ByteString startKey, ByteString endKey, int maxRows, long maxBytes, Runnable onProgress) {
+    return scan(startKey, endKey, maxRows, maxBytes);
+  }
 }

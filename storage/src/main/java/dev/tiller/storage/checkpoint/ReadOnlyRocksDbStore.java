@@ -47,7 +47,8 @@ public final class ReadOnlyRocksDbStore implements CheckpointSnapshot {
   @Override
   public ScanResult scan(ByteString startKey, ByteString endKey, int maxRows, long maxBytes) {
     try {
-      return RocksDbReads.readRange(database, null, startKey, endKey, maxRows, maxBytes, false);
+      return RocksDbReads.readRange(
+          database, null, startKey, endKey, maxRows, maxBytes, false, () -> {});
     } catch (RocksDBException e) {
       throw translateException("scan failed in checkpoint store " + directory, e);
     }

@@ -312,15 +312,24 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
 
   @Override
   public ScanResult scan(ByteString startKey, ByteString endKey, int maxRows, long maxBytes) {
+    return scan(startKey, endKey, maxRows, maxBytes, () -> {});
+  }
+
+  @Override
+  public ScanResult scan(
+      ByteString startKey, ByteString endKey, int maxRows, long maxBytes, Runnable onProgress) {
     return runQuery(
-        "scan", () -> readRange(database, null, startKey, endKey, maxRows, maxBytes, true));
+        "scan",
+        () -> readRange(database, null, startKey, endKey, maxRows, maxBytes, true, onProgress));
   }
 
   @Override
   public ScanResult scanOnce(ByteString startKey, ByteString endKey, long maxBytes) {
     return runQuery(
         "scan",
-        () -> readRange(database, null, startKey, endKey, Integer.MAX_VALUE, maxBytes, false));
+        () ->
+            readRange(
+                database, null, startKey, endKey, Integer.MAX_VALUE, maxBytes, false, () -> {}));
   }
 
   @Override
@@ -535,7 +544,10 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
           "snapshot scan",
           () ->
               queryIfOpen(
-                  () -> readRange(database, snapshot, startKey, endKey, maxRows, maxBytes, true)));
+                  () ->
+                      readRange(
+                          database, snapshot, startKey, endKey, maxRows, maxBytes, true,
+                          () -> {})));
     }
 
     private synchronized <T> T queryIfOpen(NativeQuery<T> query) throws RocksDBException {

@@ -39,7 +39,8 @@ final class RocksDbReads {
       ByteString endKey,
       int maxRows,
       long maxBytes,
-      boolean fillCache)
+      boolean fillCache,
+      Runnable onProgress)
       throws RocksDBException {
     try (Slice upperBound = new Slice(endKey.toByteArray());
         ReadOptions readOptions = new ReadOptions();
@@ -54,6 +55,7 @@ final class RocksDbReads {
       for (iterator.seek(startKey.toByteArray()); iterator.isValid(); iterator.next()) {
         KeyValue row = new KeyValue(unsafeWrap(iterator.key()), unsafeWrap(iterator.value()));
         rows.add(row);
+        onProgress.run();
         sizeBytes += row.key().size() + row.value().size();
         if (rows.size() >= maxRows || sizeBytes >= maxBytes) {
           return new ScanResult(rows, true);

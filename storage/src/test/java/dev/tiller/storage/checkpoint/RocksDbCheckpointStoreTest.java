@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,6 +68,16 @@ class RocksDbCheckpointStoreTest {
 
     assertThat(store.multiGet(createKeys(5)))
         .containsExactly(SMALL_VALUE, null, ByteString.EMPTY, SMALL_VALUE, null);
+  }
+
+  @Test
+  void scanReportsProgressAfterEachRow() {
+    putRows(BLOB_VALUE);
+    AtomicInteger progressCount = new AtomicInteger();
+
+    store.scan(START_KEY, END_KEY, 10, Long.MAX_VALUE, progressCount::incrementAndGet);
+
+    assertThat(progressCount).hasValue(10);
   }
 
   @Test
