@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Appends delayed messages that are due to their keys, one page of a queue's index per commit. */
+/** Appends delayed messages that are due to their keys, one page of a queue's index at a time. */
 final class DueMessageMover implements DelayTimers.DueHandler {
   private final ShardRuntime runtime;
   private final QueueTable queues;
@@ -128,12 +128,22 @@ final class DueMessageMover implements DelayTimers.DueHandler {
             records.stream().map(TransferRecord::getMessage).toList(), operation);
     operation.start(
         () -> {
-          for (int index = 0; index < records.size(); index++) {
+          int count = records.size();
+          int index = 0;
+          for (; index < count && (index == 0 || !runtime.store.isBatchFull()); index++) {
             rows.deleteMessage(queue, messageKeys.get(index));
             writer.storeRecord(records.get(index));
           }
+          if (index < count) {
+            storeRecords(
+                queue,
+                messageKeys.subList(index, count),
+                records.subList(index, count),
+                onCommitted);
+          } else {
+            runtime.store.afterCommit(onCommitted);
+          }
           pins.releaseKeys();
-          runtime.store.afterCommit(onCommitted);
         });
   }
 
