@@ -34,6 +34,10 @@ final class CheckpointScheduler {
   /** The durable position at each tick of the retention time, oldest first. */
   private final LongArrayFIFOQueue recentPositions = new LongArrayFIFOQueue();
 
+  /** The durable position at each tick of the last election timeout, oldest first. */
+  private final LongArrayFIFOQueue catchUpPositions = new LongArrayFIFOQueue();
+
+  private volatile long catchUpPosition = Long.MAX_VALUE;
   private volatile long stallMs;
   private long tickCount;
   private long startTick;
@@ -63,11 +67,15 @@ final class CheckpointScheduler {
     }
   }
 
-  /** Returns the most WAL that is retained for peers. Callable from any loop. */
+  /**
+   * Returns the most WAL that is retained for responsive peers. If the disk allows, that is at
+   * least the writes of one election timeout, because even a fast peer needs some ticks to install
+   * a snapshot and continue from the log. Callable from any loop.
+   */
   long getMaxRetainedBytes() {
-    return host.disk.isFull()
-        ? wal.getUsage().allocatedBytes() / 2
-        : host.disk.scaleToCapacity(host.settings.disk().maxRetainedWalBytes());
+    return limitToDiskSpace(
+        Math.max(
+            host.settings.disk().maxRetainedWalBytes(), wal.getAppendPosition() - catchUpPosition));
   }
 
   /**
@@ -97,12 +105,24 @@ final class CheckpointScheduler {
       host.disk.reclaimStore();
     }
     checkBufferSize();
-    recentPositions.enqueue(durablePosition);
-    long retentionTicks = getRetentionMs() / host.settings.tickMs();
-    while (recentPositions.size() - 1 > retentionTicks) {
-      recentPositions.dequeueLong();
-    }
+    recordPosition(recentPositions, durablePosition, getRetentionMs() / host.settings.tickMs());
+    recordPosition(catchUpPositions, durablePosition, host.settings.raft().electionTicks());
+    catchUpPosition = catchUpPositions.firstLong();
     releaseWal();
+  }
+
+  private static void recordPosition(
+      LongArrayFIFOQueue positions, long position, long maxAgeTicks) {
+    positions.enqueue(position);
+    while (positions.size() - 1 > maxAgeTicks) {
+      positions.dequeueLong();
+    }
+  }
+
+  private long limitToDiskSpace(long retainedBytes) {
+    return host.disk.isFull()
+        ? wal.getUsage().allocatedBytes() / 2
+        : host.disk.scaleToCapacity(retainedBytes);
   }
 
   /**
@@ -165,7 +185,10 @@ final class CheckpointScheduler {
 
   /** Keeps recent records, and those that peers may need, up to the size limit. */
   private void releaseWal() {
-    long retainedPosition = recentPositions.isEmpty() ? 0 : recentPositions.firstLong();
+    long retainedPosition =
+        Math.max(
+            recentPositions.isEmpty() ? 0 : recentPositions.firstLong(),
+            wal.getAppendPosition() - limitToDiskSpace(host.settings.disk().maxRetainedWalBytes()));
     for (ReplicaLoop loop : host.loops) {
       retainedPosition = Math.min(retainedPosition, loop.getUnreplicatedPosition());
     }

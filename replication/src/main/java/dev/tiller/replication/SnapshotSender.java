@@ -40,6 +40,13 @@ final class SnapshotSender {
 
   private long readSequence;
   private long lastSequence = Long.MAX_VALUE;
+
+  /** The sequence of the newest chunk that is not an update. */
+  private long rowsSequence;
+
+  /** The chunks whose delay has not elapsed, including those that were sent early. */
+  private int delayedChunkCount;
+
   private boolean isReading;
   private int waitTicks;
   private boolean isClosed;
@@ -93,7 +100,7 @@ final class SnapshotSender {
 
   void onTick() {
     fillWindow();
-    if (!throttledChunks.isEmpty()) {
+    if (delayedChunkCount > 0) {
       SnapshotChunk.Builder keepAlive = SnapshotChunk.newBuilder().setTransferId(transferId);
       replica.shard.sendMessage(receiverId, PeerMessage.newBuilder().setSnapshotChunk(keepAlive));
     }
@@ -134,7 +141,14 @@ final class SnapshotSender {
   }
 
   private void fillWindow() {
-    if (source == null || isReading || readSequence >= lastSequence) {
+    if (source == null || isReading || isClosed) {
+      return;
+    }
+    if (source.isStateOutdated()) {
+      // The changes must follow these chunks. The next rows still wait for their delay.
+      sendThrottledChunks(readSequence);
+    }
+    if (readSequence >= lastSequence) {
       return;
     }
     ReplicationSettings.Snapshots settings = host.settings.snapshots();
@@ -143,17 +157,21 @@ final class SnapshotSender {
     if (source.hasPendingChanges()) {
       // Changes must keep up with the log, so they have its window.
       if (inflightChunks * settings.chunkBytes() < host.settings.raft().maxInflightBytes()
-          && throttledChunks.isEmpty()
           && source.canReadChanges()) {
         isReading = true;
         source.readChanges(this::onChunksRead, this::close);
       }
-    } else if (source.shouldAdvanceState()) {
+    } else if (source.isStateOutdated() && (source.hasReadRows() || areRowsPending())) {
+      // A state yields some rows unless earlier ones are pending, so the transfer ends.
       advanceState(source);
-    } else if (inflightChunks < windowChunks) {
+    } else if (Math.max(inflightChunks, delayedChunkCount) < windowChunks) {
       isReading = true;
       source.readRows(windowChunks - inflightChunks, this::onChunksRead, this::close);
     }
+  }
+
+  private boolean areRowsPending() {
+    return delayedChunkCount > 0 || acknowledgedSequence < rowsSequence;
   }
 
   private void onChunksRead(List<SnapshotChunk.Builder> chunks) {
@@ -171,13 +189,27 @@ final class SnapshotSender {
     }
     host.metrics.snapshotBytes.increment(chunk.getSerializedSize());
     throttledChunks.add(chunk);
+    long sequence = readSequence;
+    if (chunk.getUpdate()) {
+      sendThrottledChunks(sequence);
+      return;
+    }
+    rowsSequence = sequence;
+    delayedChunkCount++;
     eventLoop.scheduleNanos(
-        chunk.getUpdate()
-            ? 0
-            : host.snapshotThrottle.reserveBytes(
-                chunk.getSerializedSize(), eventLoop.getMonotonicNanos()),
-        () ->
-            sendMessage(PeerMessage.newBuilder().setSnapshotChunk(throttledChunks.removeFirst())));
+        host.snapshotThrottle.reserveBytes(
+            chunk.getSerializedSize(), eventLoop.getMonotonicNanos()),
+        () -> {
+          delayedChunkCount--;
+          sendThrottledChunks(sequence);
+          fillWindow();
+        });
+  }
+
+  private void sendThrottledChunks(long maxSequence) {
+    while (!throttledChunks.isEmpty() && throttledChunks.getFirst().getSequence() <= maxSequence) {
+      sendMessage(PeerMessage.newBuilder().setSnapshotChunk(throttledChunks.removeFirst()));
+    }
   }
 
   private void sendMessage(PeerMessage.Builder message) {

@@ -33,6 +33,12 @@ final class SnapshotSource {
 
   private boolean hasReadRows;
 
+  /**
+   * The bytes of forwarded entries that no update has carried. They may have added rows that are
+   * still to be read, faster than the rate limit allows, so as many bytes are sent as updates.
+   */
+  private long skippedBytes;
+
   /** The caller invokes {@link #advanceState} next, in the same task. */
   SnapshotSource(Replica replica) {
     this.replica = replica;
@@ -50,11 +56,15 @@ final class SnapshotSource {
     return replica.shard.log.getPositions().getPositionAfter(forwardedIndex);
   }
 
-  /** Each state yields some rows, so the transfer ends. A split leaves the rest to the log. */
-  boolean shouldAdvanceState() {
+  /** Returns whether {@link #readRows} was called for the current state. */
+  boolean hasReadRows() {
+    return hasReadRows;
+  }
+
+  /** Returns whether {@link #advanceState} is due. A split leaves the rest to the log. */
+  boolean isStateOutdated() {
     long neededBytes = host.storage.getWal().getAppendPosition() - getNeededPosition();
-    return hasReadRows
-        && neededBytes >= host.checkpoints.getMaxRetainedBytes() / RETAINED_WAL_DIVISOR
+    return neededBytes >= host.checkpoints.getMaxRetainedBytes() / RETAINED_WAL_DIVISOR
         && replica.node.getAppliedIndex() > stateIndex
         && replica.rows.getRange().equals(range);
   }
@@ -94,6 +104,7 @@ final class SnapshotSource {
           if (chunks.isEmpty()) {
             onExpired.run();
           } else {
+            chunks.forEach(this::consumeSkippedBytes);
             callback.accept(chunks);
           }
         },
@@ -121,8 +132,20 @@ final class SnapshotSource {
 
   private void forwardEntries(List<Entry> entries, Consumer<List<SnapshotChunk.Builder>> callback) {
     forwardedIndex += entries.size();
+    skippedBytes += entries.stream().mapToLong(Entry::getSizeBytes).sum();
     long maxBufferedBytes = hasPendingChanges() ? host.settings.maxBatchBytes() : 0;
     host.storage.submitRead(
-        () -> reader.convertChanges(entries, maxBufferedBytes), eventLoop, callback);
+        () -> reader.convertChanges(entries, maxBufferedBytes),
+        eventLoop,
+        chunks -> {
+          chunks.forEach(this::consumeSkippedBytes);
+          callback.accept(chunks);
+        });
+  }
+
+  private void consumeSkippedBytes(SnapshotChunk.Builder chunk) {
+    if (skippedBytes > 0) {
+      skippedBytes -= chunk.setUpdate(true).build().getSerializedSize();
+    }
   }
 }

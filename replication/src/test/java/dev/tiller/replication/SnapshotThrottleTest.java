@@ -44,6 +44,32 @@ class SnapshotThrottleTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void rateLimitOfEitherSideMayDelayAChunkBeyondTheTimeout(int throttledBrokerId) {
+    TestBroker receiver = startThrottledTransfer(throttledBrokerId);
+
+    cluster.advanceMs(300_000);
+
+    assertThat(receiver.getMetric("snapshots.installed")).isEqualTo(1);
+    assertThat(receiver.getMetric("snapshots.aborted")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void writesMayReplaceTheRetainedLogWhileEitherSideDelaysAChunk(int throttledBrokerId) {
+    TestBroker receiver = startThrottledTransfer(throttledBrokerId);
+    long endMs = cluster.getTimeMs() + 300_000;
+
+    while (cluster.getTimeMs() < endMs && receiver.getMetric("snapshots.installed") == 0) {
+      cluster.incrementCounters(1);
+    }
+    cluster.incrementCounters(50);
+
+    assertThat(receiver.getMetric("snapshots.installed")).isEqualTo(1);
+    assertThat(receiver.getMetric("snapshots.aborted")).isZero();
+    cluster.assertStoresConverge();
+  }
+
+  /** Empties broker 3, to which broker 1 then sends a snapshot, and returns it. */
+  private TestBroker startThrottledTransfer(int throttledBrokerId) {
     TestBroker receiver = cluster.getBroker(3);
     cluster.assertStoresConverge();
     TestBroker throttled = cluster.getBroker(throttledBrokerId);
@@ -65,10 +91,7 @@ class SnapshotThrottleTest {
 
     receiver.disk = TestBroker.Disk.createEmpty();
     receiver.restart();
-    cluster.advanceMs(300_000);
-
-    assertThat(receiver.getMetric("snapshots.installed")).isEqualTo(1);
-    assertThat(receiver.getMetric("snapshots.aborted")).isZero();
+    return receiver;
   }
 
   /** The receiver refuses the children until the parent's snapshot has freed their ranges. */

@@ -72,9 +72,6 @@ class CatchUpScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A snapshot restarts if the log is replaced while one of its chunks is throttled",
-      withExceptions = AssertionFailedError.class)
   void fastReplicaCatchesUpAlthoughLittleLogIsRetained() {
     verifyCatchUpUnderLoad(
         createPipelinesWithRetention(8192).findFirst().orElseThrow(), broker -> {});
