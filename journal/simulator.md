@@ -33,10 +33,10 @@ Seed numbers are those of the code at the time.
 | 94869, 98172 | A shard never served again | A repaired leader stayed damaged until its last entry was applied, whose quorum needed a snapshot from it. | Only its service waits (`DamagedStoreTest.repairedLeaderSendsTheSnapshotThatItsUnappliedEntryNeeds`). |
 | 202757, 310307, 312338 | A stale state, or two empty voters | Test: two disks were damaged at once. After a power loss with slow handshakes, every broker had its ID but was still checking its address. None listed a replica, so "all voters are verified" was true. | The injector requires that each broker's replicas run (`InspectorScenarioTest`). |
 | 501504, 502655 | The controller stopped during a lasting fault | Test: a graceful restart ended after its nominal duration, so one broker restarted while another was paused. | Lasting faults wait for pending handovers. |
-| 2000761, 2001188, 2006607, 2015186 | A voter was never verified | [Snapshots restart](bug-throttled-snapshot-restarts.md) for as long as traffic runs. | Open |
-| 2005300 | An entry exceeded the limit | Test: one page of 60 due messages moved, and the limit allows only for a request. | Open. An allowance of 512 bytes per row raised the limit sixfold, and was reverted after another model's review. |
-| 3014371 | A shard did not answer for 10 s of a lasting partition | Test: the partition began while a needed voter was 566 entries behind, with 1 KiB in flight. It answered after 17 s. | Open. The fault should wait for lagging voters. |
-| 3016872 | Two leaders in one term | Test: a second former member was restored 101 ms after the first, which still had outdated metadata and so counted as damaged. | Open. The fault should wait for that metadata. |
+| 2000761, 2001188, 2006607, 2015186 | A voter was never verified | Snapshots restarted for as long as traffic ran. | See [its entry](bug-throttled-snapshot-restarts.md). |
+| 2005300 | An entry exceeded the limit | One page of 60 due messages moved in one batch. | See [its entry](bug-due-page-overfills-batch.md). |
+| 3014371 | A shard did not answer for 10 s of a lasting partition | Test: the partition began while a needed voter was 566 entries behind, with 1 KiB in flight. It answered after 17 s. | The fault waits for lagging voters, which must catch up under traffic. |
+| 3016872 | Two leaders in one term | Test: a second former member was restored 101 ms after the first, which still had outdated metadata and so counted as damaged. | The fault waits for that metadata. No broker could refuse instead: the three, cut off from the others, look exactly like current members after a power loss with one old disk, which must resume. |
 
 A wrong turn: after seed 4065 the injector briefly refused disk damage until all first replicas were verified. A review showed that
 the condition was never true and had only shifted the schedules, so it was removed.
@@ -57,7 +57,7 @@ Model testers found bugs on a commit that passed 40,000 seeds. Each addition bel
 | A limit on entry size | `batch-gate-stays-open` | The real limit is far above any simulated entry. The check allows a full batch, twice the largest request and 4 KiB. |
 
 The first drain under traffic did not end in one seed. It had drawn 8 KiB of retained log and 82 ms per snapshot chunk, so the log was
-replaced between two chunks and every transfer restarted. Traffic now stops 20 s into that fault, and the drain must still end.
+replaced between two chunks and every transfer restarted. Traffic stopped 20 s into that fault until [the restarts](bug-throttled-snapshot-restarts.md) were fixed.
 
 Raising the share of bit flips that corrupt the whole store made quarantines frequent enough for the fixed sample, but at the cost of
 flips in the log. The share is 20% again, and a corrupt store is also a fault of its own.

@@ -10,8 +10,11 @@ import dev.tiller.simulator.runtime.SimulatedProcess;
 import dev.tiller.storage.checkpoint.KeyValue;
 import dev.tiller.transport.buffer.BufferTracker;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -59,6 +62,41 @@ public final class ReplicaInspector {
       }
     }
     return verifiedReplicas.containsAll(voters);
+  }
+
+  /** Returns whether no leader reports a voter that is silent, unverified or far behind. */
+  public boolean areAllVotersCaughtUp() {
+    return cluster.listBrokers().stream()
+        .map(this::findReplicas)
+        .allMatch(
+            replicas ->
+                replicas != null
+                    && replicas.stream()
+                        .allMatch(
+                            replica ->
+                                Collections.disjoint(
+                                    replica.laggingFollowerIds(),
+                                    replica.membership().voterIds())));
+  }
+
+  /** Returns whether a broker's metadata has every shard with the replicas that it has now. */
+  public boolean hasCurrentRoutes(SimulatedBroker machine) {
+    ClusterStatus status = cluster.awaitSuccess(() -> cluster.getAdmin().getClusterStatus(true));
+    Broker broker = machine.findBroker();
+    if (broker == null) {
+      return false;
+    }
+    Map<Integer, Set<Integer>> replicaIdsByShard = new HashMap<>();
+    broker
+        .getControlAgent()
+        .getRouting()
+        .getShardsList()
+        .forEach(
+            route ->
+                replicaIdsByShard.put(route.getShardId(), Set.copyOf(route.getReplicaIdsList())));
+    return status.shards().stream()
+        .allMatch(
+            shard -> Set.copyOf(shard.replicaIds()).equals(replicaIdsByShard.get(shard.shardId())));
   }
 
   /** Returns whether a broker has started, has no replica, and has metadata that gives it none. */

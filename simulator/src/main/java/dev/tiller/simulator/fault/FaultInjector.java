@@ -122,7 +122,7 @@ public final class FaultInjector {
       new LastingPartition(cluster, workload).injectFault();
     } else {
       scheduler.addCount("fault.stale-leader", 1);
-      awaitRecovery(new StaleLeaderFault(cluster, workload).injectFault());
+      awaitRecovery(new StaleLeaderFault(cluster).injectFault());
     }
   }
 

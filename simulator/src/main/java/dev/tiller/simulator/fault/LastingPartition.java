@@ -1,5 +1,6 @@
 package dev.tiller.simulator.fault;
 
+import dev.tiller.simulator.cluster.ReplicaInspector;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.cluster.SimulatedCluster;
 import dev.tiller.simulator.network.SimulatedNetwork;
@@ -25,6 +26,11 @@ record LastingPartition(SimulatedCluster cluster, Workload workload) {
 
   void injectFault() {
     Scheduler scheduler = cluster.getScheduler();
+    // The quorum would wait for a lagging voter, whose catch-up has no time limit.
+    scheduler.runUntil(
+        new ReplicaInspector(cluster)::areAllVotersCaughtUp,
+        SimulatedCluster.PROGRESS_TIMEOUT_MS,
+        () -> "a voter did not catch up after the last fault");
     SimulatedNetwork network = cluster.getNetwork();
     List<String> hosts = cluster.listBrokers().stream().map(SimulatedBroker::toString).toList();
     String host = scheduler.drawElement(hosts);

@@ -6,7 +6,6 @@ import dev.tiller.simulator.cluster.ReplicaInspector;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import dev.tiller.simulator.cluster.SimulatedCluster;
 import dev.tiller.simulator.runtime.Scheduler;
-import dev.tiller.simulator.workload.Workload;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
@@ -18,20 +17,12 @@ final class StaleLeaderFault {
   private static final int PAUSE_STEP_MS = 100;
   private static final int MAX_ISOLATION_MS = 5000;
 
-  /**
-   * With the smallest limits, traffic replaces the retained log while one chunk of a snapshot is
-   * throttled, so a move ends only without traffic.
-   */
-  private static final int MAX_TRAFFIC_MS = 20_000;
-
   private final SimulatedCluster cluster;
-  private final Workload workload;
   private final Scheduler scheduler;
   private final AdminClient admin;
   private boolean isPaused;
 
-  StaleLeaderFault(SimulatedCluster cluster, Workload workload) {
-    this.workload = workload;
+  StaleLeaderFault(SimulatedCluster cluster) {
     this.cluster = cluster;
     scheduler = cluster.getScheduler();
     admin = cluster.getAdmin();
@@ -62,7 +53,6 @@ final class StaleLeaderFault {
     while (cluster.listBrokers().size() <= cluster.getReplicaCount() + followers.size()) {
       cluster.addBroker();
     }
-    scheduler.scheduleAfterMs(MAX_TRAFFIC_MS, workload::stopTraffic);
     isPaused = true;
     extendPause(leader);
     drainBroker(shard.leaderId());
@@ -115,8 +105,12 @@ final class StaleLeaderFault {
         .noneMatch(broker -> broker.draining() && broker.replicaCount() > 0);
   }
 
-  /** A restored replica is damaged until it is deleted again, so the next disk waits for that. */
+  /**
+   * A former member counts as damaged until its restored replicas are deleted again and it has the
+   * current metadata, so the next disk waits for that.
+   */
   private void damageDisks(List<SimulatedBroker> formerMembers) {
+    ReplicaInspector inspector = new ReplicaInspector(cluster);
     for (SimulatedBroker broker : formerMembers) {
       if (scheduler.drawChance(0.5)) {
         scheduler.addCount("fault.erased-former-member", 1);
@@ -126,8 +120,8 @@ final class StaleLeaderFault {
         restartWithDamage(broker, broker.getDisk()::restoreBackup);
       }
       waitUntil(
-          () -> new ReplicaInspector(cluster).isRunningWithoutReplicas(broker),
-          "the drained " + broker + " did not return without replicas");
+          () -> inspector.isRunningWithoutReplicas(broker) && inspector.hasCurrentRoutes(broker),
+          "the drained " + broker + " did not return with current routes and no replicas");
     }
   }
 

@@ -107,11 +107,6 @@ public final class Workload {
                 .formatted(tokens.isDone() ? "a shard" : "the controller", timeoutMs, situation));
   }
 
-  /** Ends new sends and handler failures. */
-  public void stopTraffic() {
-    traffic.stopTraffic();
-  }
-
   /** Stops sending, runs until every queue is empty, and records each key's final state. */
   public void drainQueues() {
     traffic.stopTraffic();
