@@ -7,9 +7,16 @@
 **Cause.** The shard row kept the last 16 leaders, and handles of earlier ones were accepted without a check. A lease that is neither live
 nor revoked counts as committed.
 
-**Fix.** The outcome of a forgotten leader's lease is `OUTCOME_UNKNOWN`. That also affects genuine retries, so the row now keeps 256 leaders.
+**A first fix** answered `OUTCOME_UNKNOWN` for a forgotten leader's lease, and kept 256 leaders. That broke another promise: a genuine retry
+lost its original answer after 256 leader changes, even within 10 minutes.
 
-**Cost.** About 20 bytes in each batch for each leader change within the retention of revocations. A commit that is repeated after 256 leader changes
-no longer gets its original answer.
+**Fix.** No leader is forgotten before the token horizon has passed its tokens. One that leaves the shard row gets a row of its own, which a
+new leader reads and a split copies. An unlimited list in the shard row was not built: one long lease stops the horizon, and every batch
+rewrites that row. The answer is still `OUTCOME_UNKNOWN` for a leader that the first fix has dropped.
 
-**Tests.** In `RestoredShardTest`: `lostLeaseIsNoDuplicateAfterManyLeaderChanges` and `repeatedCommitIsADuplicateAfterManyLeaderChanges`.
+**Cost.** About 20 bytes in each batch for each of up to 256 leader changes within the retention of revocations. Each further one takes a row and a map entry.
+A new leader scans one more table, which is normally empty.
+
+**Tests.** In `RestoredShardTest`: `lostLeaseIsNoDuplicateAfterManyLeaderChanges`, `lostLeaseIsNoDuplicateIfItsIssuerWasNotArchived`,
+`repeatedCommitIsADuplicateAfterManyLeaderChanges`, `repeatedCommitIsADuplicateAfterManyLeaderChangesAndASplit` and
+`archivedIssuersAreDeletedAfterTheRetentionTime`.

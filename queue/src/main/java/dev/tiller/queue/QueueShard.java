@@ -156,6 +156,8 @@ final class QueueShard implements KeyListener {
     outbox.recoverRecords(commitWriter::recoverPreparedCommit, recovery::resolveDependency);
     recovery.addDependency();
     sources.recoverWatermarks(recovery::resolveDependency);
+    recovery.addDependency();
+    metadata.getIssuers().getArchive().recoverIssuers(recovery::resolveDependency);
     recovery.start(
         () -> {
           writer.startBackgroundTasks(legacyDelays);

@@ -17,6 +17,7 @@ import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.Send;
 import dev.tiller.protocol.wire.SessionOpened;
 import dev.tiller.protocol.wire.ShardQueueStats;
+import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
 import dev.tiller.testsupport.PackedForms;
 import dev.tiller.testsupport.RecordingCall;
@@ -203,15 +204,50 @@ class RestoredShardTest extends PreparedCommitFixture {
     restoreCopy(source);
     failOverRepeatedly(failoverCount);
 
-    assertThat(getFailureCode(worker.commit(lostGrant)))
-        .isEqualTo(failoverCount == 20 ? FailureCode.LEASE_EXPIRED : FailureCode.OUTCOME_UNKNOWN);
+    assertThat(getFailureCode(worker.commit(lostGrant))).isEqualTo(FailureCode.LEASE_EXPIRED);
   }
 
   @Test
-  void repeatedCommitIsADuplicateAfterManyLeaderChanges() {
+  void lostLeaseIsNoDuplicateIfItsIssuerWasNotArchived() {
+    saveCopy(source);
+    Commit.Builder commit = leaseMessage("k");
+    restoreCopy(source);
+    failOverRepeatedly(300);
+    source.stopLeader();
+    source.rows.keySet().removeIf(key -> key.table() == Tables.TOKEN_ISSUER);
+    source.startLeader();
+
+    assertThat(getFailureCode(worker.commit(commit))).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void repeatedCommitIsADuplicateAfterManyLeaderChangesAndASplit() {
     Commit.Builder commit = leaseMessage("k");
     worker.commit(commit);
-    failOverRepeatedly(250);
+    failOverRepeatedly(300);
+
+    assertThat(cluster.splitShard(commit.getLease().getRouteKey())).isTrue();
+
+    assertThat(worker.commit(commit).getFinalResponse().getCommit().getDuplicate()).isTrue();
+  }
+
+  @Test
+  void archivedIssuersAreDeletedAfterTheRetentionTime() {
+    failOverRepeatedly(600);
+    assertThat(source.rows.keySet()).anyMatch(key -> key.table() == Tables.TOKEN_ISSUER);
+
+    cluster.loop.advanceMs(TimeUnit.MINUTES.toMillis(21));
+    cluster.sendMessages(TestCluster.AUDIT, "a", "");
+
+    assertThat(source.rows.keySet()).noneMatch(key -> key.table() == Tables.TOKEN_ISSUER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {250, 256, 1000})
+  void repeatedCommitIsADuplicateAfterManyLeaderChanges(int failoverCount) {
+    Commit.Builder commit = leaseMessage("k");
+    worker.commit(commit);
+    failOverRepeatedly(failoverCount);
 
     assertThat(worker.commit(commit).getFinalResponse().getCommit().getDuplicate()).isTrue();
   }

@@ -2,6 +2,7 @@ package dev.tiller.queue.runtime;
 
 import dev.tiller.queue.rows.Issuer;
 import dev.tiller.queue.rows.ShardRow;
+import dev.tiller.queue.rows.TokenIssuerRow;
 import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class IssuerHistory {
   private static final Logger LOG = LoggerFactory.getLogger(IssuerHistory.class);
 
-  /** Bounds the shard row. See {@link #isIssuerForgotten}. */
+  /** Bounds the shard row. Earlier issuers move to the {@link IssuerArchive}. */
   private static final int MAX_TOKEN_ISSUERS = 256;
 
   /** Exceeds the tokens and numbers that a shard issues in an hour at a million messages/s. */
@@ -35,6 +36,7 @@ public final class IssuerHistory {
 
   private final ShardRuntime runtime;
   private final ShardRow.Builder row;
+  private final IssuerArchive archive;
 
   /** The lowest token and number that this leader issues. */
   private final long minCounterValue;
@@ -43,6 +45,11 @@ public final class IssuerHistory {
   IssuerHistory(ShardRuntime runtime, ShardRow.Builder row) {
     this.runtime = runtime;
     this.row = row;
+    archive = new IssuerArchive(runtime);
+    if (row.getTokenIssuersCount() == 0) {
+      // Stands for the leaders of earlier data formats, so that they do not count as forgotten.
+      row.addTokenIssuers(Issuer.getDefaultInstance());
+    }
     long id = runtime.random.nextLong() | 1;
     List<Issuer> positionIssuers =
         appendIssuer(row.getPositionIssuersList(), id, row.getNextOutboxPosition());
@@ -53,6 +60,10 @@ public final class IssuerHistory {
     minCounterValue = elapsedMs > 0 && elapsedMs < MAX_ELAPSED_MS ? elapsedMs * VALUES_PER_MS : 0;
     row.setNextToken(Math.max(row.getNextToken(), minCounterValue))
         .setNextNumber(Math.max(row.getNextNumber(), minCounterValue));
+  }
+
+  public IssuerArchive getArchive() {
+    return archive;
   }
 
   /** Returns the leader that assigned, or will assign, a position. */
@@ -72,12 +83,21 @@ public final class IssuerHistory {
 
   /** Returns the ID of the leader that issued, or will issue, a token, or 0 if it is not known. */
   public long findTokenIssuerId(long token) {
-    return findIssuer(row.getTokenIssuersList(), token).getId();
+    if (hasIssuerInRow(token)) {
+      return findIssuer(row.getTokenIssuersList(), token).getId();
+    }
+    TokenIssuerRow archivedIssuer = archive.findIssuer(token);
+    return archivedIssuer == null ? 0 : archivedIssuer.getId();
   }
 
-  /** Returns whether too many leaders have followed to tell if a restore has lost {@code token}. */
+  /**
+   * Returns whether an earlier release has dropped the issuer of {@code token} without archiving
+   * it, so that a restore may have lost that token.
+   */
   public boolean isIssuerForgotten(long token) {
-    return row.getTokenIssuersCount() >= MAX_TOKEN_ISSUERS && findTokenIssuerId(token) == 0;
+    return row.getTokenIssuersCount() >= MAX_TOKEN_ISSUERS
+        && !hasIssuerInRow(token)
+        && archive.findIssuer(token) == null;
   }
 
   /**
@@ -114,8 +134,17 @@ public final class IssuerHistory {
     while (row.getTokenIssuersCount() > MAX_TOKEN_ISSUERS
         || (row.getTokenIssuersCount() > 1
             && row.getTokenIssuers(1).getFirstValue() <= row.getTokenHorizon())) {
+      long endToken = row.getTokenIssuers(1).getFirstValue();
+      if (endToken > row.getTokenHorizon()) {
+        archive.addIssuer(row.getTokenIssuers(0), endToken);
+      }
       row.removeTokenIssuers(0);
     }
+    archive.trimIssuers(row.getTokenHorizon());
+  }
+
+  private boolean hasIssuerInRow(long token) {
+    return token >= row.getTokenIssuers(0).getFirstValue();
   }
 
   /** Replaces a last issuer that has issued nothing. */

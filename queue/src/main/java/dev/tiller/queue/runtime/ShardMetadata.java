@@ -120,6 +120,7 @@ public final class ShardMetadata {
             .setNamedProducerCount(childProducerCount)
             .build();
     runtime.store.put(getRowKey(splitKey), childRow.toByteString());
+    issuers.getArchive().writeChildRows(splitKey);
   }
 
   private static ShardRow.Builder createFirstRow(RandomGenerator random) {

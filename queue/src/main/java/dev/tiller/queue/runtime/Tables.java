@@ -69,6 +69,9 @@ public final class Tables {
   /** The last claim of each lock for isolated attempts, by route key. */
   public static final int ISOLATION_LOCK = 18;
 
+  /** The issuers that exceed the shard row: under the start of the range, by first token. */
+  public static final int TOKEN_ISSUER = 19;
+
   private Tables() {}
 
   /** Returns a key whose suffix is a number. */
