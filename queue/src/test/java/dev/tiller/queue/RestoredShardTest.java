@@ -407,9 +407,6 @@ class RestoredShardTest extends PreparedCommitFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The watermark of a lost leader does not show which records were stored",
-      withExceptions = AssertionFailedError.class)
   void restoredOutboxRecordArrivesOnceAtANewerDestination() {
     destination.setReachable(false);
     worker.commit(leaseMessage("k", createMessage(BILLING, "b", "output")));
@@ -424,6 +421,63 @@ class RestoredShardTest extends PreparedCommitFixture {
     cluster.loop.advanceMs(4 * RETRY_TIME_MS);
 
     assertThat(drainOutputs()).isEqualTo(List.of("output", "later"));
+  }
+
+  @Test
+  void restoredRecordsOfSeveralLeadersArriveOnceAtASplitDestination() {
+    destination.setReachable(false);
+    for (int index = 0; index < 3; index++) {
+      worker.commit(leaseMessage("k" + index, createMessage(BILLING, "b", "copied" + index)));
+      cluster.failOver(DISPATCH);
+      worker.reconnect();
+    }
+    saveCopy(source);
+    restoreDestination();
+    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+    commitOutputs("lost", 2, "");
+    assertThat(drainOutputs()).hasSize(5);
+    assertThat(cluster.splitShard(createMessage(BILLING, "b", "").getRouteKey())).isTrue();
+    TestWorker billingWorker = cluster.subscribeWorker(BILLING, 1);
+
+    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+      restoreCopy(source);
+      cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+      List<String> expectedBodies = commitOutputs("new", 3, "");
+
+      assertThat(billingWorker.drainMessages()).isEqualTo(expectedBodies);
+    }
+  }
+
+  @Test
+  void recordThatOnlyTheSecondRestoredCopyHasArrives() {
+    commitOutputs("stored", 1, "");
+    saveCopy(source);
+    destination.setReachable(false);
+    worker.addCredit(1);
+    worker.commit(leaseMessage("k", createMessage(BILLING, "b", "unstored")));
+    Map<RowKey, ByteString> laterCopy = Map.copyOf(source.rows);
+    restoreCopy(source);
+    restoreDestination();
+    commitOutputs("lost", 3, "");
+    assertThat(drainOutputs()).containsExactly("stored0", "lost0", "lost1", "lost2");
+
+    copy.clear();
+    copy.putAll(laterCopy);
+    restoreCopy(source);
+    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+
+    assertThat(drainOutputs()).containsExactly("unstored");
+  }
+
+  @Test
+  void newOutputThatEqualsALostOneArrives() {
+    saveCopy(source);
+    commitOutputs("output", 1, "");
+    restoreCopy(source);
+
+    commitOutputs("output", 1, "");
+
+    assertThat(drainOutputs()).containsExactly("output0", "output0");
   }
 
   private List<String> commitOutputs(String prefix, int count, String suffix) {

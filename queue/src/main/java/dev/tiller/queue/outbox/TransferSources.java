@@ -5,6 +5,7 @@ import dev.tiller.protocol.packed.PositionIssuer;
 import dev.tiller.protocol.packed.RecordView;
 import dev.tiller.protocol.packed.TransferHeader;
 import dev.tiller.protocol.wire.TransferResponse;
+import dev.tiller.queue.rows.EarlierWatermarksRow;
 import dev.tiller.queue.rows.WatermarkRow;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.RowCodec;
@@ -12,14 +13,19 @@ import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Row;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What this shard knows of each shard that has transferred to it. All of it stays in memory. */
 public final class TransferSources {
+  /** Bounds a source's memory. The restored records of still earlier issuers are stored again. */
+  private static final int MAX_EARLIER_ISSUERS = 16;
+
   private final ShardRuntime runtime;
   private final Long2ObjectMap<Source> sources = new Long2ObjectOpenHashMap<>();
 
@@ -32,6 +38,10 @@ public final class TransferSources {
 
     /** The lower watermarks of the queues whose records the source has skipped. */
     private Map<Integer, Long> watermarksByQueue = Map.of();
+
+    /** Copies of the watermarks that apply only to the records of one issuer, oldest first. */
+    private final Long2ObjectLinkedOpenHashMap<Source> earlierWatermarksByIssuer =
+        new Long2ObjectLinkedOpenHashMap<>(0);
 
     private long issuerId;
     private long completedBelow;
@@ -56,8 +66,10 @@ public final class TransferSources {
 
     /** Returns whether {@code record}, which has its original queue, is a duplicate. */
     public boolean isStored(PositionIssuer issuer, RecordView record) {
-      return record.position()
-          <= getQueueWatermark(issuer, RouteKeys.getQueueId(record.message().routeKey()));
+      int queueId = RouteKeys.getQueueId(record.message().routeKey());
+      Source earlier = earlierWatermarksByIssuer.get(issuer.id());
+      return record.position() <= getQueueWatermark(issuer, queueId)
+          || (earlier != null && record.position() <= earlier.getQueueWatermark(issuer, queueId));
     }
 
     /** Returns the lowest watermark of the queues that the transfer with {@code header} covers. */
@@ -130,6 +142,36 @@ public final class TransferSources {
     boolean isComplete(long position) {
       return position < completedBelow;
     }
+
+    private void advancePositions(TransferHeader header, long lastPosition) {
+      if (!watermarksByQueue.isEmpty() || !header.skippedQueueIds().isEmpty()) {
+        watermarksByQueue = computeQueueWatermarks(header, lastPosition);
+      }
+      watermark = Math.max(getWatermark(header.issuer()), lastPosition);
+    }
+
+    /** Keeps an existing entry, which is at least as high because it is never replaced. */
+    private void addEarlierWatermark(WatermarkRow row) {
+      Source earlier = new Source(startKey);
+      earlier.loadPositions(row);
+      earlierWatermarksByIssuer.putIfAbsent(earlier.issuerId, earlier);
+      if (earlierWatermarksByIssuer.size() > MAX_EARLIER_ISSUERS) {
+        earlierWatermarksByIssuer.removeFirst();
+      }
+    }
+
+    private void loadPositions(WatermarkRow row) {
+      watermark = row.getPosition();
+      watermarksByQueue = row.getPositionsByQueueMap();
+      issuerId = row.getIssuerId();
+    }
+
+    private WatermarkRow.Builder encodePositions() {
+      return WatermarkRow.newBuilder()
+          .setPosition(watermark)
+          .putAllPositionsByQueue(watermarksByQueue)
+          .setIssuerId(issuerId);
+    }
   }
 
   public TransferSources(ShardRuntime runtime) {
@@ -138,14 +180,10 @@ public final class TransferSources {
 
   /** Reads the watermarks, then runs {@code onRecovered}. */
   public void recoverWatermarks(Runnable onRecovered) {
-    TableScan.scanTable(
-        runtime,
-        Tables.WATERMARK,
-        runtime.range,
-        (rows, continuation) -> {
-          rows.forEach(this::recoverWatermark);
-          continuation.run();
-        },
+    Operation recovery = new Operation();
+    scanRows(Tables.WATERMARK, this::recoverWatermark, recovery);
+    scanRows(Tables.EARLIER_WATERMARKS, this::recoverEarlierWatermarks, recovery);
+    recovery.start(
         () -> {
           recovered = true;
           onRecovered.run();
@@ -163,16 +201,25 @@ public final class TransferSources {
 
   /** Stores in the open batch the watermarks after a transfer that ends at {@code lastPosition}. */
   public void advanceWatermark(Source source, TransferHeader header, long lastPosition) {
-    long oldWatermark = source.getWatermark(header.issuer());
-    if (!source.watermarksByQueue.isEmpty() || !header.skippedQueueIds().isEmpty()) {
-      source.watermarksByQueue = source.computeQueueWatermarks(header, lastPosition);
+    boolean replacesIssuer =
+        source.issuerId != header.issuer().id()
+            && lastPosition > source.getWatermark(header.issuer());
+    Source earlier = source.earlierWatermarksByIssuer.get(header.issuer().id());
+    if (earlier != null) {
+      earlier.advancePositions(header, lastPosition);
     }
-    if (lastPosition > oldWatermark && source.issuerId != header.issuer().id()) {
+    if (replacesIssuer && source.watermark > 0) {
+      source.addEarlierWatermark(source.encodePositions().build());
+    }
+    if (earlier != null || replacesIssuer) {
+      writeEarlierWatermarks(runtime.range.start(), source);
+    }
+    source.advancePositions(header, lastPosition);
+    if (replacesIssuer) {
       // What a lost history has completed says nothing about this issuer's commits.
       source.completedBelow = header.completedBelow();
       source.issuerId = header.issuer().id();
     }
-    source.watermark = Math.max(oldWatermark, lastPosition);
     writeRow(runtime.range.start(), source);
   }
 
@@ -188,29 +235,60 @@ public final class TransferSources {
    */
   public void writeChildRows(long splitKey, long nextOutboxPosition) {
     getSource(runtime.range.start()).advanceCompletion(nextOutboxPosition);
-    sources.values().forEach(source -> writeRow(splitKey, source));
+    for (Source source : sources.values()) {
+      writeRow(splitKey, source);
+      writeEarlierWatermarks(splitKey, source);
+    }
+  }
+
+  private void scanRows(int table, Consumer<Row> rowHandler, Operation recovery) {
+    recovery.addDependency();
+    TableScan.scanTable(
+        runtime,
+        table,
+        runtime.range,
+        (rows, continuation) -> {
+          rows.forEach(rowHandler);
+          continuation.run();
+        },
+        recovery::resolveDependency);
   }
 
   private void recoverWatermark(Row row) {
     WatermarkRow watermark = RowCodec.parseRow(WatermarkRow.parser(), row.value());
     Source source = getSource(Tables.getLeadingNumber(row.key()));
-    source.watermark = watermark.getPosition();
-    source.watermarksByQueue = watermark.getPositionsByQueueMap();
-    source.issuerId = watermark.getIssuerId();
+    source.loadPositions(watermark);
     source.completedBelow = watermark.getCompletedBelow();
     source.minEpoch = watermark.getMinEpoch();
   }
 
+  private void recoverEarlierWatermarks(Row row) {
+    RowCodec.parseRow(EarlierWatermarksRow.parser(), row.value())
+        .getWatermarksList()
+        .forEach(getSource(Tables.getLeadingNumber(row.key()))::addEarlierWatermark);
+  }
+
   private void writeRow(long shardStartKey, Source source) {
     WatermarkRow row =
-        WatermarkRow.newBuilder()
-            .setPosition(source.watermark)
-            .putAllPositionsByQueue(source.watermarksByQueue)
-            .setIssuerId(source.issuerId)
+        source
+            .encodePositions()
             .setCompletedBelow(source.completedBelow)
             .setMinEpoch(source.minEpoch)
             .build();
     runtime.store.put(
         Tables.createKey(Tables.WATERMARK, shardStartKey, source.startKey), row.toByteString());
+  }
+
+  private void writeEarlierWatermarks(long shardStartKey, Source source) {
+    if (!source.earlierWatermarksByIssuer.isEmpty()) {
+      EarlierWatermarksRow.Builder row = EarlierWatermarksRow.newBuilder();
+      source
+          .earlierWatermarksByIssuer
+          .values()
+          .forEach(earlier -> row.addWatermarks(earlier.encodePositions()));
+      runtime.store.put(
+          Tables.createKey(Tables.EARLIER_WATERMARKS, shardStartKey, source.startKey),
+          row.build().toByteString());
+    }
   }
 }

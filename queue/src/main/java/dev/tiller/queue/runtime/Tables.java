@@ -72,6 +72,9 @@ public final class Tables {
   /** The issuers that exceed the shard row: under the start of the range, by first token. */
   public static final int TOKEN_ISSUER = 19;
 
+  /** The watermarks of a source's earlier leaders, with the keys of {@link #WATERMARK}. */
+  public static final int EARLIER_WATERMARKS = 20;
+
   private Tables() {}
 
   /** Returns a key whose suffix is a number. */
