@@ -7,12 +7,17 @@ They expire and count an attempt, which with `max_attempts` 1 parks a message th
 
 **Cause.** The shard compared sequences only with a subscription that was still open.
 
-**Fix.** A leader remembers the last sequence of the latest 512 workers that have reconnected, and refuses a subscription that is not later.
-A ticket was not built: it would add a round trip to every receive from every shard.
+**A first fix.** A leader remembers the last sequence of the latest 512 workers that have reconnected, and refuses a subscription that is not later.
+A copy still ran if this leader had not seen its retry, for which an ordinary partition is enough.
 
-**What remains.** A copy still runs if this leader has not seen its retry or has forgotten it. That has the effect of a consumer that dies
-after its request.
+**Fix.** A subscription also needs a ticket of the leader, which only a sender that still gets responses can return. The client repeats its request,
+and the updates of credit that it has sent meanwhile. Two other options were not built. Replicating the sequences does not help if no retry ever
+arrives. A cached ticket would save the round trip, but would be valid in a request that is sent into a partition.
 
-**Cost.** One hash lookup at the start and the end of a subscription.
+**What remains.** A partition that begins after the ticket has arrived has the effect of a consumer that dies while it is subscribed: the shard
+cannot know whether a handler ran. A request without the field `ticket`, as earlier clients send it, is not checked.
 
-**Test.** `WorkerIdentityTest.lateCopyOfAnEndedSubscriptionGetsNoGrant`. `lateCopyGetsNoGrantFromANewLeader` is expected to fail.
+**Cost.** One more round trip, without a flush, when a worker subscribes to a shard, and for each receive. The shards are asked in parallel.
+
+**Tests.** `LeaseScenarioTest.subscriptionThatAPartitionDelaysCostsNoAttempt`. In `WorkerIdentityTest`: `lateCopyOfAnEndedSubscriptionGetsNoGrant`, and
+`lateCopyGetsNoGrantFromANewLeader`, whose copy now has a client's `ticket` field.

@@ -4,17 +4,21 @@ import static dev.tiller.queue.TestCluster.AUDIT;
 import static dev.tiller.queue.TestCluster.DISPATCH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.ProtobufRequest;
 import dev.tiller.protocol.packed.SubscriptionUpdate;
 import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.protocol.wire.Ticket;
 import dev.tiller.protocol.wire.UpdateSubscription;
 import dev.tiller.shard.Principal;
+import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A worker's ID, which a reader can see, gives another principal no power over that worker. */
 class WorkerIdentityTest {
@@ -69,19 +73,8 @@ class WorkerIdentityTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void lateCopyOfAnEndedSubscriptionGetsNoGrant(int sequence) {
-    assertLateCopyGetsNoGrant(sequence, () -> {});
-  }
-
-  @Test
-  @ExpectedToFail(value = "Subscriptions are not replicated", withExceptions = AssertionError.class)
-  void lateCopyGetsNoGrantFromANewLeader() {
-    assertLateCopyGetsNoGrant(0, () -> cluster.failOver(DISPATCH));
-  }
-
-  private void assertLateCopyGetsNoGrant(int sequence, Runnable beforeCopy) {
     worker.reconnect();
     worker.updateSubscription(UpdateSubscription.newBuilder().setCancel(true));
-    beforeCopy.run();
     cluster.sendMessages(DISPATCH, "k", "input");
 
     Subscribe.Builder copy =
@@ -94,6 +87,32 @@ class WorkerIdentityTest {
 
     worker.reconnect();
     assertThat(worker.takeOnlyGrant().getAttempt()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateCopyGetsNoGrantFromANewLeader(boolean hasTicketOfFormerLeader) {
+    Request.Builder copy =
+        Request.newBuilder()
+            .setSubscribe(Subscribe.newBuilder().setWorkerId(1).addQueueIds(DISPATCH).setCredit(1))
+            .setTicket(Ticket.getDefaultInstance());
+    if (hasTicketOfFormerLeader) {
+      copy.setTicket(submitOnce(copy).getFinalResponse().getFailure().getTicket());
+    }
+    worker.reconnect();
+    worker.updateSubscription(UpdateSubscription.newBuilder().setCancel(true));
+    cluster.failOver(DISPATCH);
+    cluster.sendMessages(DISPATCH, "k", "input");
+
+    assertThat(submitOnce(copy).getDeliveries()).isEmpty();
+
+    worker.reconnect();
+    assertThat(worker.takeOnlyGrant().getAttempt()).isEqualTo(1);
+  }
+
+  private RecordingCall submitOnce(Request.Builder request) {
+    return cluster.submitRequest(
+        RouteKeys.getQueueStart(DISPATCH), ProtobufRequest.of(request), TestPrincipal.ADMIN);
   }
 
   private TestWorker subscribeWithSameId() {

@@ -19,6 +19,7 @@ import dev.tiller.queue.runtime.QueueMaps;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
+import dev.tiller.shard.TicketIssuer;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class Subscriptions {
   private final WorkerAssignment assignment;
   private final SubscriptionMemory memory;
   private final PollingWorkers pollingWorkers;
+  private final TicketIssuer<Long> tickets;
   private final EndedSubscriptions endedSubscriptions = new EndedSubscriptions();
   private final Map<WorkerKey, Subscription> subscriptionsByWorker = new LinkedHashMap<>();
   private final Int2ObjectMap<QueueSubscribers> subscribersByQueue = QueueMaps.createMap();
@@ -48,6 +50,7 @@ public final class Subscriptions {
     this.runtime = runtime;
     this.leases = leases;
     queues = keys.getQueues();
+    tickets = new TicketIssuer<>(runtime.loop, runtime.random);
     memory = new SubscriptionMemory(runtime.subscriptionPool);
     runtime.addStopAction(memory::releaseAll);
     pollingWorkers = new PollingWorkers(runtime, leases);
@@ -60,6 +63,9 @@ public final class Subscriptions {
   public void onSubscribe(Call call) {
     Subscribe request = call.getRequest().getSubscribe();
     Failure failure = checkRequest(call.getPrincipal(), request);
+    if (failure == null && call.getRequest().hasTicket()) {
+      failure = tickets.checkTicket(call.getRequest().getTicket(), request.getWorkerId());
+    }
     if (failure != null) {
       call.fail(failure);
       return;

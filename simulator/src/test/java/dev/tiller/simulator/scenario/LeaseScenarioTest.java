@@ -134,6 +134,32 @@ class LeaseScenarioTest {
   }
 
   @ScenarioTest
+  void subscriptionThatAPartitionDelaysCostsNoAttempt(Pipeline pipeline) {
+    List<SimulatedBroker> replicas = pipeline.listReplicas(INPUT);
+    Application application = pipeline.startApplication(List.of(replicas.get(1)));
+    ReceiveOptions options = ReceiveOptions.DEFAULT.withWaitTime(Duration.ZERO);
+    assertThat(pipeline.awaitResult(application.getRequests().receive(INPUT, options))).isEmpty();
+    pipeline.saveMessages(KEY, "a");
+
+    // The Subscribe is sent during a partition, and arrives when its sender gets no more responses.
+    pipeline.blockPath(application.getProcess(), replicas.get(0).getProcess(), 600);
+    CompletableFuture<List<Delivery>> receive = application.getRequests().receive(INPUT, options);
+    pipeline.runForMs(400);
+    pipeline.blockReplies(application, 100L * LEASE_MS);
+    pipeline.runForMs(400);
+    for (SimulatedBroker broker : replicas) {
+      pipeline.blockPath(application.getProcess(), broker.getProcess(), 100L * LEASE_MS);
+    }
+    assertThat(pipeline.awaitErrorCode(receive)).isNotNull();
+    pipeline.runForMs(2L * LEASE_MS);
+
+    assertThat(
+            pipeline.awaitResult(pipeline.startApplication().getRequests().receive(INPUT, options)))
+        .map(Delivery::attempt)
+        .containsExactly(1);
+  }
+
+  @ScenarioTest
   void changedQueueSettingsEndNoLeaseOfARenewingWorker(Pipeline pipeline) {
     pipeline.saveMessages(KEY, "a");
     startWorker(pipeline, pipeline.startApplication(), 2L * LEASE_MS);

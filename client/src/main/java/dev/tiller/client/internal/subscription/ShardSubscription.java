@@ -12,6 +12,8 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.protocol.wire.Ticket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,14 @@ final class ShardSubscription implements ResponseHandler {
 
   /** The end of the range at the last subscribe request, or the minimum before the first. */
   private long subscribedEndKey = Long.MIN_VALUE;
+
+  /** The request that a refusal with a ticket repeats. Null from the first deliveries on. */
+  private @Nullable Subscribe unansweredRequest;
+
+  /**
+   * The updates that followed {@link #unansweredRequest}, which a shard that refuses it ignores.
+   */
+  private final List<SubscriptionUpdate> unansweredUpdates = new ArrayList<>();
 
   private int sequence;
   private int failureCount;
@@ -135,19 +145,36 @@ final class ShardSubscription implements ResponseHandler {
             .addAllHeldTokens(heldTokens)
             .setCredit(allocator.activateAccount(account, owner.getCreditedShardCount()));
     sequence = request.getSequence();
+    unansweredRequest = request.build();
+    sendRequest(unansweredRequest, Ticket.getDefaultInstance());
+  }
+
+  private void sendRequest(Subscribe request, Ticket ticket) {
     address =
-        context.getRouter().sendToShard(shard, Request.newBuilder().setSubscribe(request), this);
+        context
+            .getRouter()
+            .sendToShard(shard, Request.newBuilder().setSubscribe(request).setTicket(ticket), this);
+    unansweredUpdates.forEach(this::sendUpdate);
+  }
+
+  private void clearUnansweredRequest() {
+    unansweredRequest = null;
+    unansweredUpdates.clear();
   }
 
   private void sendCreditChange(int addedCredit, int recalledCredit) {
-    sendUpdate(
+    SubscriptionUpdate update =
         new SubscriptionUpdate(
             owner.getWorkerId(),
             sequence,
             addedCredit,
             recalledCredit,
             owner.getRunLength(),
-            /* cancel= */ false));
+            /* cancel= */ false);
+    if (unansweredRequest != null) {
+      unansweredUpdates.add(update);
+    }
+    sendUpdate(update);
   }
 
   private void sendUpdate(SubscriptionUpdate update) {
@@ -159,7 +186,14 @@ final class ShardSubscription implements ResponseHandler {
 
   @Override
   public void onResponse(Response response) {
-    onSubscriptionEnded(response);
+    boolean hasTicket = response.getFailure().hasTicket();
+    if (hasTicket && state == State.SUBSCRIBED && unansweredRequest != null) {
+      sendRequest(unansweredRequest, response.getFailure().getTicket());
+      return;
+    }
+    clearUnansweredRequest();
+    // A subscription that was cancelled before it had a ticket has not failed.
+    onSubscriptionEnded(hasTicket ? Response.getDefaultInstance() : response);
     owner.onResponseProcessed();
   }
 
@@ -172,6 +206,7 @@ final class ShardSubscription implements ResponseHandler {
 
   @Override
   public void onDeliveries(SubscriptionStatus status, List<GrantView> grants) {
+    clearUnansweredRequest();
     failureCount = 0;
     heldTokens = null;
     answered = state == State.SUBSCRIBED;
