@@ -14,6 +14,7 @@ import dev.tiller.protocol.wire.GetRouting;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Routing;
+import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.protocol.wire.Wait;
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ public final class ShardRouter {
   private long nextRefreshMs = Long.MIN_VALUE;
   private long nextFailoverRefreshMs = Long.MIN_VALUE;
   private @Nullable Failure refreshFailure;
+  private @Nullable LostSplitDetector lostSplitDetector;
 
   /** Creates a router that first asks {@code seedAddresses}, at least one, for the routing. */
   public ShardRouter(ConnectionPool pool, List<String> seedAddresses) {
@@ -87,6 +89,11 @@ public final class ShardRouter {
   /** Undoes {@link #addRangeListener}. */
   public void removeRangeListener(Runnable listener) {
     rangeListeners.remove(listener);
+  }
+
+  /** Lets a restore of the cluster reset the table. See {@link RoutingTable#getResetCount}. */
+  public void enableLostSplitDetection() {
+    lostSplitDetector = new LostSplitDetector(this);
   }
 
   /** Merges a view of the cluster into the table. */
@@ -275,13 +282,28 @@ public final class ShardRouter {
     nextRefreshMs = loop.getMonotonicMs() + getSettings().maxRetryDelayMs();
     GetRouting.Builder request = GetRouting.newBuilder().addAllShardIds(shardIds);
     failedShardIds.clear();
-    pool.send(address, Request.newBuilder().setGetRouting(request), this::onRoutingResponse);
+    pool.send(
+        address,
+        Request.newBuilder().setGetRouting(request),
+        response -> onRoutingResponse(address, request.getShardIdsList(), response));
   }
 
-  private void onRoutingResponse(Response response) {
+  private void onRoutingResponse(
+      String address, List<Integer> requestedShardIds, Response response) {
     if (response.hasRouting()) {
       refreshFailure = null;
-      applyRouting(response.getRouting());
+      Routing view = response.getRouting();
+      if (lostSplitDetector == null) {
+        applyRouting(view);
+        return;
+      }
+      lostSplitDetector.applyView(view);
+      if (view.getPartial()
+          && view.getShardsList().stream().map(ShardRoute::getShardId).distinct().count()
+              < requestedShardIds.size()) {
+        // Only the whole view shows which shard has the range of one that the broker lacks.
+        refreshRoutingFrom(address, Set.of());
+      }
     } else if (response.getFailure().getCode() != FailureCode.OUTCOME_UNKNOWN) {
       refreshFailure = response.getFailure();
     }

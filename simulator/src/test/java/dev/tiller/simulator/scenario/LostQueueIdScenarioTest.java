@@ -8,7 +8,6 @@ import dev.tiller.client.ErrorCode;
 import dev.tiller.client.Producer;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.QueueOptions;
-import dev.tiller.simulator.cluster.SimulatedBroker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,7 +44,7 @@ class LostQueueIdScenarioTest {
             application.createHandler(1, message -> bodies.add(Pipeline.decodeBody(message))));
     pipeline.runForMs(1000);
 
-    restoreDisks();
+    pipeline.restoreDisks();
     pipeline.saveMessages(KEY, "a");
     pipeline.runForMs(10_000);
 
@@ -57,7 +56,7 @@ class LostQueueIdScenarioTest {
     Producer producer = application.client().openProducer();
     LOST_QUEUES.forEach(queue -> pipeline.awaitResult(producer.send(queue, KEY, new byte[1])));
 
-    restoreDisks();
+    pipeline.restoreDisks();
     List<CompletableFuture<?>> lostSends = new ArrayList<>();
     LOST_QUEUES.forEach(queue -> lostSends.add(producer.send(queue, KEY, new byte[1])));
     CompletableFuture<?> send = producer.send(Pipeline.createMessage(KEY, "a"));
@@ -73,7 +72,7 @@ class LostQueueIdScenarioTest {
     pipeline.awaitResult(pipeline.getAdmin().createQueue(Pipeline.INPUT, QueueOptions.DEFAULT));
     Producer producer = application.client().openProducer();
     pipeline.awaitResult(producer.send(Pipeline.createMessage(KEY, "lost")));
-    restoreDisks();
+    pipeline.restoreDisks();
     pipeline.awaitResult(producer.send(Pipeline.createMessage(KEY, "a")));
 
     CompletableFuture<?> send = producer.send(Pipeline.createMessage(KEY, "b"));
@@ -92,7 +91,7 @@ class LostQueueIdScenarioTest {
     pipeline.runForMs(100);
     pipeline.resetConnections(application);
 
-    restoreDisks();
+    pipeline.restoreDisks();
     pipeline.awaitResult(pipeline.getAdmin().createQueue(queue, QueueOptions.DEFAULT));
     pipeline.awaitResult(producer.send(queue, KEY, new byte[1]));
 
@@ -117,20 +116,11 @@ class LostQueueIdScenarioTest {
     pipeline.saveMessages(KEY, "a");
     pipeline.runUntil(() -> pipeline.getStats(queue).ready() == 1);
 
-    restoreDisks();
+    pipeline.restoreDisks();
     pipeline.awaitResult(pipeline.getAdmin().createQueue(queue, QueueOptions.DEFAULT));
     pipeline.saveMessages(KEY, "b");
     pipeline.runForMs(300_000);
 
     assertThat(pipeline.getStats(queue).ready()).isEqualTo(1);
-  }
-
-  private void restoreDisks() {
-    for (SimulatedBroker broker : pipeline.listBrokers()) {
-      broker.crashProcess(false);
-      broker.getDisk().restoreBackup();
-    }
-    pipeline.listBrokers().forEach(SimulatedBroker::startProcess);
-    pipeline.runForMs(10_000);
   }
 }

@@ -240,6 +240,16 @@ final class Pipeline {
     leader.startProcess();
   }
 
+  /** Restarts all brokers together from the backups of their disks. */
+  void restoreDisks() {
+    for (SimulatedBroker broker : listBrokers()) {
+      broker.crashProcess(false);
+      broker.getDisk().restoreBackup();
+    }
+    listBrokers().forEach(SimulatedBroker::startProcess);
+    runForMs(10_000);
+  }
+
   void runForMs(long durationMs) {
     scheduler.runForMs(durationMs);
   }

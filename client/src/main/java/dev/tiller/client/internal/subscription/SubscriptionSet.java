@@ -52,6 +52,7 @@ public final class SubscriptionSet {
   private int shardCount;
   private int creditedShardCount;
   private int routingFailureCount;
+  private int routingResetCount;
   private @Nullable Failure lastFailure;
 
   /** Every resolved queue has a subscription on each of its shards. */
@@ -363,6 +364,7 @@ public final class SubscriptionSet {
     if (cancelled || paused) {
       return;
     }
+    dropSubscriptionsIfRoutingWasReset();
     Map<Integer, List<Integer>> queueIdsByShardId = groupQueuesByShard();
     assigned = queueIdsByShardId != null;
     if (queueIdsByShardId == null) {
@@ -399,6 +401,15 @@ public final class SubscriptionSet {
     agesMs.values().removeIf(ageMs -> CreditAllocator.isMuchOlder(maxAgeMs, ageMs));
     entries.sort(Comparator.comparing(entry -> !agesMs.containsKey(entry.getKey())));
     return agesMs.size();
+  }
+
+  private void dropSubscriptionsIfRoutingWasReset() {
+    int resetCount = context.getRouter().getTable().getResetCount();
+    if (routingResetCount != resetCount) {
+      routingResetCount = resetCount;
+      subscriptionsByShardId.values().forEach(subscription -> subscription.setQueueIds(List.of()));
+      subscriptionsByShardId.clear();
+    }
   }
 
   /** Creates missing subscriptions. Returns null if the location of a shard is not known. */
