@@ -106,6 +106,27 @@ class BatchSizeTest {
   }
 
   @Test
+  void sendsOfOneProducerAreNotOvertakenByLaterCommits() {
+    cluster.sendToKeys(DISPATCH, "k", REQUEST_COUNT, 0);
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, REQUEST_COUNT);
+    TestProducer producer = cluster.openProducer(DISPATCH);
+    source.store.pauseReads(key -> true);
+    List<String> sentBodies = IntStream.range(0, 8).mapToObj(index -> index + BODY).toList();
+    for (int index = 0; index < sentBodies.size(); index++) {
+      producer.send(index + 1, createMessage(AUDIT, "a", sentBodies.get(index)));
+    }
+    worker.takeGrants().forEach(grant -> worker.commit(grant, createMessage(AUDIT, "a", BODY)));
+
+    source.store.resumeReads();
+    cluster.loop.advanceMs(1000);
+
+    assertThat(cluster.subscribeWorker(AUDIT, 1).drainMessages())
+        .map(body -> body.charAt(0))
+        .hasSize(sentBodies.size() + REQUEST_COUNT)
+        .isSorted();
+  }
+
+  @Test
   void transfersBehindOneRead() {
     TestProducer producer = cluster.openProducer(DISPATCH);
     destination.store.pauseReads(key -> true);

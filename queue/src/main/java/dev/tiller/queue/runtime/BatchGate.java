@@ -1,17 +1,22 @@
 package dev.tiller.queue.runtime;
 
 import dev.tiller.shard.RowStore;
-import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 
 /**
  * Bounds the size of a log entry. The host seals a full batch only between calls, but one task can
  * resume any number of requests that have waited. Those that find the batch full wait here, in
- * order, until it is sealed.
+ * order of their arrival at the shard, until it is sealed.
  */
 public final class BatchGate {
+  private record Waiter(long arrivalNumber, Runnable action) {}
+
   private final RowStore store;
   private final CoalescingTimer timer;
-  private final ArrayDeque<Runnable> waiters = new ArrayDeque<>(0);
+  private final PriorityQueue<Waiter> waiters =
+      new PriorityQueue<>(1, Comparator.comparingLong(Waiter::arrivalNumber));
+  private long nextArrivalNumber;
 
   BatchGate(ShardRuntime runtime) {
     store = runtime.store;
@@ -25,10 +30,19 @@ public final class BatchGate {
 
   /** Runs {@code waiter} in a later task, after the earlier waiters, when a batch has room. */
   public void awaitRoom(Runnable waiter) {
+    awaitRoom(allocateArrivalNumber(), waiter);
+  }
+
+  /** Does the same for a request that has first waited elsewhere, as for its predecessor. */
+  void awaitRoom(long arrivalNumber, Runnable waiter) {
     if (waiters.isEmpty()) {
       store.requestCommit();
     }
-    waiters.add(waiter);
+    waiters.add(new Waiter(arrivalNumber, waiter));
+  }
+
+  long allocateArrivalNumber() {
+    return nextArrivalNumber++;
   }
 
   /** Reports that the open batch is about to be sealed. */
@@ -40,7 +54,7 @@ public final class BatchGate {
 
   private void runWaiters() {
     while (!waiters.isEmpty() && !store.isBatchFull()) {
-      waiters.remove().run();
+      waiters.remove().action().run();
     }
     if (!waiters.isEmpty()) {
       store.requestCommit();

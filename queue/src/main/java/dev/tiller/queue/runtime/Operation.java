@@ -16,6 +16,7 @@ public final class Operation {
   private @Nullable Runnable body;
   private @Nullable Operation successor;
   private @Nullable BatchGate gate;
+  private long arrivalNumber;
   private boolean finished;
 
   /** Creates an operation whose body writes little or nothing. */
@@ -24,6 +25,7 @@ public final class Operation {
   /** Creates an operation whose last dependency is room in the open batch. */
   public Operation(BatchGate gate) {
     this.gate = gate;
+    arrivalNumber = gate.allocateArrivalNumber();
   }
 
   /** Orders this operation after {@code predecessor}, which must have no other successor. */
@@ -66,7 +68,7 @@ public final class Operation {
       return true;
     }
     addDependency();
-    currentGate.awaitRoom(this::resolveDependency);
+    currentGate.awaitRoom(arrivalNumber, this::resolveDependency);
     return false;
   }
 
