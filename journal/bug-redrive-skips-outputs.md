@@ -8,4 +8,8 @@
 
 **Fix.** A step asks, and waits up to 5 s. A message that is still held is skipped with a refusal that says why.
 
-**Test.** `RedriveTest.heldOutputMovesOnlyIfItsCommitIsComplete`
+**Regression.** The [pool for waiting reads](bug-outage-starves-http-reads.md) cut that wait to 20 ms while it was full, and the step skipped such outputs again.
+A model tester saw that in the code. The step now gets `OVERLOADED` and moves nothing. Its query continues, so the client's retry finds the answer.
+While the pool stays full, a redrive therefore stops at an incomplete commit's output instead of skipping it.
+
+**Tests.** `RedriveTest.heldOutputMovesOnlyIfItsCommitIsComplete`, `stepWithoutMemoryToWaitForAHoldIsRefusedAndSkipsNothing`

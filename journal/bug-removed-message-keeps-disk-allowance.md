@@ -8,4 +8,4 @@
 
 **Fix.** Dead letters, discards and redrives return it too. Each has already read the message.
 
-**Test.** `KeyResolutionTest.deadLetterOrDiscardReturnsTheAllowanceOfALowDiskReserve`. The redrive's credit has none.
+**Test.** `KeyResolutionTest.deadLetterOrDiscardReturnsTheAllowanceOfALowDiskReserve`, `RedriveTest.redriveReturnsTheAllowanceOfALowDiskReserve`.

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.AdminCursor;
+import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.RedriveMessages;
@@ -21,6 +22,7 @@ import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.queue.rows.MessageRow;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.DiskReserve;
 import dev.tiller.shard.Principal;
 import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
@@ -189,6 +191,64 @@ class RedriveTest {
   }
 
   @Test
+  void stepWithoutMemoryToWaitForAHoldIsRefusedAndSkipsNothing() {
+    cluster.sendMessages(DISPATCH, "k", "input");
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
+    RecordingCall commit =
+        worker.commit(
+            worker.takeOnlyGrant(),
+            createMessage(DEAD, "d", "x"),
+            createMessage(TRACKING, "t", "y"));
+    cluster.loop.advanceMs(500);
+    assertThat(commit.getFinalResponse().hasCommit()).isTrue();
+    targetQueueId = AUDIT;
+    AdminCursor cursor = openCursor();
+    cluster.getShard(DISPATCH).setReachable(false);
+
+    // The reservations of this many steps would exhaust the memory for deliveries.
+    for (int attemptIndex = 0; attemptIndex < 20; attemptIndex++) {
+      RecordingCall call = new RecordingCall(createStep(cursor).build(), principal);
+      call.refuseWaitReservation();
+      cluster.getShard(DEAD).service.onCall(call);
+      cluster.loop.advanceMs(50);
+      assertThat(TestCluster.getFailureCode(call)).isEqualTo(FailureCode.OVERLOADED);
+      assertThat(call.getFinalResponse().getFailure().getDetail()).contains("waiting reads");
+    }
+    cluster.getShard(DISPATCH).setReachable(true);
+
+    assertThat(runRedrive(cursor)).isEqualTo(1);
+  }
+
+  /** No step starts on a full disk, so the disk fills while one reads. */
+  @Test
+  void redriveReturnsTheAllowanceOfALowDiskReserve() {
+    OutgoingMessage output = createMessage(DISPATCH, "k", "x".repeat(70_000));
+    cluster.openProducer(DISPATCH).send(1, output);
+    cluster.sendMessages(AUDIT, "a", "1", "2");
+    TestShard shard = cluster.getShard(DISPATCH);
+    targetQueueId = TRACKING;
+    AdminCursor start =
+        AdminCursor.newBuilder().setRouteKey(RouteKeys.getQueueStart(DISPATCH)).build();
+    shard.store.pauseReads(
+        key -> key.table() == Tables.MESSAGE && key.routeKey() == output.getRouteKey());
+    RecordingCall step = submitStep(runStep(start).getNextCursor());
+    shard.store.setDiskReserve(DiskReserve.LOW);
+    TestWorker upstream = cluster.subscribeWorker(AUDIT, 2);
+    upstream.commit(upstream.takeOnlyGrant(), output);
+    cluster.loop.advanceMs(500);
+    Grant grant = upstream.takeOnlyGrant();
+    assertThat(TestCluster.getFailureCode(upstream.commit(grant, output)))
+        .isEqualTo(FailureCode.OVERLOADED);
+
+    shard.store.resumeReads();
+    cluster.loop.advanceMs(500);
+
+    assertThat(step.getFinalResponse().getShardAdmin().getRedriveProgress().getMovedCount())
+        .isEqualTo(1);
+    assertThat(upstream.commit(grant, output).getFinalResponse().hasCommit()).isTrue();
+  }
+
+  @Test
   void largeMessageDoesNotShrinkTheStepsBeforeIt() {
     cluster.sendMessages(DEAD, "k", "1", "2", "x".repeat(10_000), "4");
     targetQueueId = AUDIT;
@@ -247,11 +307,14 @@ class RedriveTest {
   }
 
   private RecordingCall submitStep(AdminCursor cursor) {
+    return cluster.submitRequest(cursor.getRouteKey(), createStep(cursor), principal);
+  }
+
+  private Request.Builder createStep(AdminCursor cursor) {
     ShardAdminRequest.Builder request =
         ShardAdminRequest.newBuilder()
             .setCursor(cursor)
             .setRedriveMessages(RedriveMessages.newBuilder().setTargetQueueId(targetQueueId));
-    return cluster.submitRequest(
-        cursor.getRouteKey(), Request.newBuilder().setShardAdmin(request), principal);
+    return Request.newBuilder().setShardAdmin(request);
   }
 }

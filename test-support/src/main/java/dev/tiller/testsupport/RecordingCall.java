@@ -30,6 +30,7 @@ public final class RecordingCall implements Call {
   private Consumer<Deliveries> deliveriesListener = deliveries -> {};
   private Runnable disconnectHandler = () -> {};
   private boolean requestReleased;
+  private boolean waitRefused;
 
   public RecordingCall(Request request, Principal principal) {
     this(new ProtobufRequest(request), principal);
@@ -99,6 +100,16 @@ public final class RecordingCall implements Call {
   public void releaseRequest() {
     requestReleased = true;
     releaseFrame();
+  }
+
+  /** Acts as if the broker's pool for waiting reads were full. */
+  public void refuseWaitReservation() {
+    waitRefused = true;
+  }
+
+  @Override
+  public boolean tryReserveWait() {
+    return !waitRefused;
   }
 
   public boolean isRequestReleased() {

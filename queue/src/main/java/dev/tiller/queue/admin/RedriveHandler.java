@@ -122,6 +122,11 @@ public final class RedriveHandler {
           ShardAdminResponse receipt = call.response.build();
           receipts.insertRow(receiptKey, receipt.toByteString());
           sendReceipt(call.call, receiptKey, receipt);
+        },
+        () -> {
+          runtime.deliveryMemory.releaseBytes(reservedBytes);
+          receipts.releaseKey(receiptKey);
+          call.fail(FailureCode.OVERLOADED, "the broker's memory for waiting reads is full");
         });
   }
 

@@ -85,15 +85,24 @@ public final class RedriveMover {
   /**
    * Moves the page at the call's cursor and counts it in the call's response. In the same task,
    * {@code callback} receives the start of the next page, or null at the end of the shard's part.
+   *
+   * @param onRefused runs instead, with nothing moved, if the call lacks the memory to wait for a
+   *     hold
    */
-  void movePage(AdminCall call, RedriveMessages request, Consumer<@Nullable RowKey> callback) {
+  void movePage(
+      AdminCall call,
+      RedriveMessages request,
+      Consumer<@Nullable RowKey> callback,
+      Runnable onRefused) {
     int maxCount = call.getPageCount(request.getMaxCount());
     KeyPage.acquirePage(
         runtime,
         keys,
         call.getCursorKey(Tables.KEY),
         maxCount,
-        page -> new PageMove(call, request.getTargetQueueId(), page, callback).readKeys(maxCount));
+        page ->
+            new PageMove(call, request.getTargetQueueId(), page, callback, onRefused)
+                .readKeys(maxCount));
   }
 
   private static int computeReadCount(
@@ -117,14 +126,21 @@ public final class RedriveMover {
     private final int targetQueueId;
     private final KeyPage page;
     private final Consumer<@Nullable RowKey> callback;
+    private final Runnable onRefused;
     private final RedriveProgress.Builder progress;
     private final List<KeyMove> moves = new ArrayList<>();
 
-    PageMove(AdminCall call, int targetQueueId, KeyPage page, Consumer<@Nullable RowKey> callback) {
+    PageMove(
+        AdminCall call,
+        int targetQueueId,
+        KeyPage page,
+        Consumer<@Nullable RowKey> callback,
+        Runnable onRefused) {
       this.call = call;
       this.targetQueueId = targetQueueId;
       this.page = page;
       this.callback = callback;
+      this.onRefused = onRefused;
       progress = call.response.getRedriveProgressBuilder();
     }
 
@@ -196,7 +212,13 @@ public final class RedriveMover {
       outbox
           .getWaitingReplies()
           .runWhenFinishedOrOverdue(
-              call.call, holds.requestReleases(pendingHolds), this::refreshCatalogIfNeeded);
+              call.call,
+              holds.requestReleases(pendingHolds),
+              this::refreshCatalogIfNeeded,
+              () -> {
+                page.entries().forEach(keys::releaseKey);
+                onRefused.run();
+              });
     }
 
     /** A source that the catalog lacks may have been created a moment ago. */

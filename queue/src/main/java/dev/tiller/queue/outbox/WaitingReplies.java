@@ -52,21 +52,24 @@ public final class WaitingReplies {
       return;
     }
     call.releaseRequest();
-    startCallWait(
-        call,
-        events,
-        answer,
+    Runnable onTimeout =
         () -> {
           cleanup.run();
           call.fail(
               timeoutCode,
               "another shard has not stored the messages that the request waits for in time");
-        });
+        };
+    startCallWait(call, events, answer, onTimeout, onTimeout);
   }
 
-  /** Runs {@code action} once all {@code events} have occurred, or else after the timeout. */
-  public void runWhenFinishedOrOverdue(Call call, List<WaiterList> events, Runnable action) {
-    startCallWait(call, events, action, action);
+  /**
+   * Runs {@code action} once all {@code events} have occurred, or else after the timeout.
+   *
+   * @param onRefused runs instead if the call lacks the memory to wait until that timeout
+   */
+  public void runWhenFinishedOrOverdue(
+      Call call, List<WaiterList> events, Runnable action, Runnable onRefused) {
+    startCallWait(call, events, action, action, onRefused);
   }
 
   /** Runs {@code action} at {@code event} of {@code group}, or after the timeout. */
@@ -81,9 +84,14 @@ public final class WaitingReplies {
   }
 
   private void startCallWait(
-      Call call, List<WaiterList> events, Runnable onFinished, Runnable onTimeout) {
+      Call call,
+      List<WaiterList> events,
+      Runnable onFinished,
+      Runnable onTimeout,
+      Runnable onShortTimeout) {
     Wait wait = startWait(events, onFinished, onTimeout);
     if (!wait.isEnded() && !call.tryReserveWait()) {
+      wait.onTimeout = onShortTimeout;
       runtime.scheduleTask(SHORT_TIMEOUT_MS, wait::expireWait);
     }
   }
