@@ -27,6 +27,11 @@ final class ConnectionMemory {
     return usedBytes + byteCount <= maxBytes.getAsLong();
   }
 
+  /** Returns the limit of one kind. Its busy connections cannot be evicted for another kind. */
+  long getMaxKindBytes() {
+    return maxBytes.getAsLong() / 8 * 7;
+  }
+
   synchronized void addBytes(int byteCount) {
     usedBytes += byteCount;
   }

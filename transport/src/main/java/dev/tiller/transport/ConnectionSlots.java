@@ -72,10 +72,10 @@ public final class ConnectionSlots {
 
   /** For lack of heap, it also evicts from the kinds that use more than this one. */
   private boolean tryMakeRoom(long nowMs, List<Slot> evictedSlots) {
-    while (slots.size() >= maxCount
+    while (isAtOwnLimit()
         || (slots.size() >= GUARANTEED_COUNT && !memory.hasRoom(connectionBytes))) {
       List<ConnectionSlots> kinds =
-          slots.size() >= maxCount ? List.of(this) : memory.listKinds(getUsedBytes());
+          isAtOwnLimit() ? List.of(this) : memory.listKinds(getUsedBytes());
       Slot idle = null;
       for (int index = 0; idle == null && index < kinds.size(); index++) {
         idle = kinds.get(index).findIdleSlot(nowMs);
@@ -87,6 +87,12 @@ public final class ConnectionSlots {
       evictedSlots.add(idle);
     }
     return true;
+  }
+
+  private boolean isAtOwnLimit() {
+    return slots.size() >= maxCount
+        || (slots.size() >= GUARANTEED_COUNT
+            && getUsedBytes() + connectionBytes > memory.getMaxKindBytes());
   }
 
   /** Moves active slots to the end, so that the next search continues after them. */

@@ -25,6 +25,7 @@ class ClientHeapTest {
   @Test
   void poolsGetOnlyWhatConnectionsAndCachesLeave() {
     openConnections(firstKind, true);
+    openConnections(secondKind, true);
     heap.addCache(() -> MAX_CACHE_BYTES);
 
     for (int accountBytes : List.of(MIB, MemoryPool.STEP_BYTES)) {
@@ -34,7 +35,7 @@ class ClientHeapTest {
       }
     }
 
-    assertThat(firstKind.getCount()).isEqualTo(MAX_CONNECTION_COUNT);
+    assertThat(firstKind.getCount() + secondKind.getCount()).isEqualTo(MAX_CONNECTION_COUNT);
     assertThat(firstPool.getChargedBytes() + secondPool.getChargedBytes()).isEqualTo(32 * MIB);
     assertThat(secondPool.isHalfFull()).isTrue();
   }
@@ -43,6 +44,7 @@ class ClientHeapTest {
   void connectionsLeaveRoomForTheLargestRequestBesideTheCaches() {
     heap.addCache(() -> MAX_CACHE_BYTES);
     openConnections(firstKind, true);
+    openConnections(secondKind, true);
 
     assertThat(firstPool.openAccount().tryReserve(ClientLimits.MAX_RESERVATION_BYTES)).isTrue();
   }
@@ -77,8 +79,19 @@ class ClientHeapTest {
     openConnections(firstKind, true);
     openConnections(secondKind, false);
 
-    assertThat(firstKind.getCount()).isEqualTo(MAX_CONNECTION_COUNT);
-    assertThat(secondKind.getCount()).isEqualTo(64);
+    assertThat(firstKind.getCount()).isEqualTo(MAX_CONNECTION_COUNT / 8 * 7);
+    assertThat(secondKind.getCount()).isEqualTo(MAX_CONNECTION_COUNT / 8);
+  }
+
+  @Test
+  void busyConnectionsOfTwoKindsDoNotLockOutAThird() {
+    ConnectionSlots thirdKind = heap.createSlots(100_000, CONNECTION_BYTES);
+    openConnections(firstKind, true);
+    openConnections(secondKind, true);
+
+    openConnections(thirdKind, false);
+
+    assertThat(thirdKind.getCount()).isEqualTo(64);
   }
 
   private static void openConnections(ConnectionSlots slots, boolean busy) {
