@@ -5,7 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.protobuf.ByteString;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.AdminCursor;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
@@ -19,8 +22,14 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -78,6 +87,82 @@ class AdminScanTest {
   }
 
   @Test
+  void purgeContinuesWhereItsPreviousRequestEnded() throws Exception {
+    String path = "/v1/queues/live/purge";
+    AdminCursor position =
+        AdminCursor.newBuilder()
+            .setRouteKey(RouteKeys.ofHash(1, 77))
+            .setSuffix(ByteString.copyFromUtf8("key"))
+            .setDelayedMessagesPurged(true)
+            .build();
+    Response.Builder step = Response.newBuilder();
+    step.getShardAdminBuilder()
+        .setNextCursor(position.toBuilder().setPurgeToken(5).setPurgeCutoff(9));
+    Response stepResponse = step.build();
+    CompletableFuture<String> first = postRequest(path);
+    while (!first.isDone()) {
+      Call call = pageCalls.poll(10, MILLISECONDS);
+      if (call != null) {
+        transport.getLoops().get(0).execute(() -> call.respond(stepResponse));
+      }
+    }
+    assertThat(first.join()).contains("\"complete\":false", "next_after");
+
+    CompletableFuture<String> second =
+        postRequest(
+            path
+                + "?after="
+                + new ObjectMapper().readTree(first.join()).get("next_after").asText());
+    Call call = await().until(pageCalls::poll, Objects::nonNull);
+
+    assertThat(call.getRequest().getShardAdmin().getCursor()).isEqualTo(position);
+    transport.getLoops().get(0).execute(() -> call.respond(Response.getDefaultInstance()));
+    assertThat(second.join()).contains("\"complete\":true").doesNotContain("next_after");
+  }
+
+  @Test
+  void purgeRefusesAMalformedCursorAndThatOfAnotherQueue() {
+    byte[] cursor =
+        AdminCursor.newBuilder().setRouteKey(RouteKeys.getQueueStart(2)).build().toByteArray();
+
+    for (String after : List.of("x", Base64.getUrlEncoder().encodeToString(cursor))) {
+      assertThat(postRequest("/v1/queues/live/purge?after=" + after).join())
+          .contains("INVALID_REQUEST", "the cursor is not from");
+    }
+    assertThat(pageCalls).isEmpty();
+  }
+
+  @Test
+  void readIsNotRetriedAfterItsCallerDisconnects() throws Exception {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), httpPort)) {
+      sendRequest(socket, "GET /v1/queues/live/keys/k/state");
+      await().until(() -> !pageCalls.isEmpty());
+      socket.shutdownOutput();
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+
+    int attemptCount = 0;
+    for (Call call = pageCalls.poll(); call != null; call = pageCalls.poll(1000, MILLISECONDS)) {
+      Call attempt = call;
+      transport.getLoops().get(0).execute(() -> attempt.fail(FailureCode.UNAVAILABLE, "scripted"));
+      attemptCount++;
+    }
+
+    // The gateway's close handler may lag. Retries until the timeout make about 75 attempts.
+    assertThat(attemptCount).isLessThan(30);
+  }
+
+  private CompletableFuture<String> postRequest(String path) {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://" + HOST + ":" + httpPort + path))
+            .POST(HttpRequest.BodyPublishers.noBody())
+            .build();
+    return HttpClient.newHttpClient()
+        .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+        .thenApply(HttpResponse::body);
+  }
+
+  @Test
   void listWithCountsLeavesOutAQueueThatWasDeletedMeanwhile() throws IOException {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), httpPort)) {
       sendRequest(socket, "GET /v1/queues?counts=true");
@@ -111,7 +196,8 @@ class AdminScanTest {
 
   private void onCall(Call call, String brokerAddress) {
     Request request = call.getRequest();
-    if (request.hasShardAdmin() && !request.getShardAdmin().hasGetQueueStats()) {
+    if (request.hasReadState()
+        || (request.hasShardAdmin() && !request.getShardAdmin().hasGetQueueStats())) {
       pageCalls.add(call);
     } else if (request.getLookupQueue().getName().equals("deleted")) {
       call.fail(FailureCode.QUEUE_NOT_FOUND, "no such queue");

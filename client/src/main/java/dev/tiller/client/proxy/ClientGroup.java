@@ -8,6 +8,7 @@ import dev.tiller.client.internal.ClientSettings;
 import dev.tiller.client.internal.DefaultClient;
 import dev.tiller.client.internal.ProxiedTickets;
 import dev.tiller.client.internal.ResponseRetention;
+import dev.tiller.client.internal.admin.DefaultMessageAdmin;
 import dev.tiller.client.internal.lowlevel.DefaultLowLevelClient;
 import dev.tiller.transport.ConnectionSlots;
 import dev.tiller.transport.LimitedNetwork;
@@ -16,9 +17,11 @@ import dev.tiller.transport.netty.NettyTransport;
 import dev.tiller.transport.netty.TlsContexts;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -100,6 +103,20 @@ public final class ClientGroup implements AutoCloseable {
    */
   public static <T> T startWithTicket(String ticket, Supplier<T> starter) {
     return ProxiedTickets.startWithTicket(ticket, starter);
+  }
+
+  /**
+   * Purges from a {@code cursor} that an earlier call has reported, or from the start if that is
+   * null.
+   */
+  public static CompletableFuture<Long> continuePurge(
+      TillerClient client,
+      String queue,
+      OptionalInt queueId,
+      @Nullable String cursor,
+      PurgeListener listener) {
+    return ((DefaultMessageAdmin) client.getAdminClient().getMessageAdmin())
+        .continuePurge(queue, queueId, cursor, listener);
   }
 
   private static DefaultLowLevelClient getOperations(TillerClient client) {

@@ -1,6 +1,7 @@
 package dev.tiller.gateway.api;
 
 import static io.vertx.core.http.HttpMethod.POST;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tiller.client.ErrorCode;
@@ -10,6 +11,8 @@ import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.Page;
 import dev.tiller.client.admin.RedriveOptions;
 import dev.tiller.client.admin.RedriveResult;
+import dev.tiller.client.proxy.ClientGroup;
+import dev.tiller.client.proxy.PurgeListener;
 import dev.tiller.gateway.http.ApiRequest;
 import dev.tiller.gateway.http.ApiRouter;
 import dev.tiller.gateway.http.ExtendedProblemException;
@@ -19,24 +22,28 @@ import dev.tiller.protocol.Limits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The routes with which an operator retries, deletes and moves messages. */
 public final class RepairApi {
-  /**
-   * The result of a purge.
-   *
-   * @param complete false if the request's time ran out; the caller then repeats the request
-   */
-  record Progress(long messageCount, boolean complete) {}
+  /** The result of a purge's steps so far. {@code nextAfter} is null after the last one. */
+  private record Progress(long messageCount, @Nullable String nextAfter) {
+    ObjectNode formatReply() {
+      ObjectNode reply =
+          JsonOutput.createObject()
+              .put("message_count", messageCount)
+              .put("complete", nextAfter == null);
+      return nextAfter == null ? reply : reply.put("next_after", nextAfter);
+    }
+  }
 
   /** Above the client's request timeout, and below the 10 s within which a request ends. */
   private static final long BULK_TIMEOUT_MS = 9000;
@@ -56,7 +63,7 @@ public final class RepairApi {
         "/v1/heads/:head/discard",
         request -> resolveHead(request, MessageAdmin::discardHead));
     api.addRoute(POST, "/v1/queues/:queue/retry", RepairApi::retryParkedKeys, "after");
-    api.addRoute(POST, "/v1/queues/:queue/purge", RepairApi::purgeQueue, "id", "ticket");
+    api.addRoute(POST, "/v1/queues/:queue/purge", RepairApi::purgeQueue, "id", "ticket", "after");
     api.addRoute(POST, "/v1/queues/:queue/redrive", RepairApi::redriveMessages);
   }
 
@@ -104,13 +111,13 @@ public final class RepairApi {
   private static CompletableFuture<?> purgeQueue(ApiRequest request) throws IOException {
     request.requireEmptyBody();
     Integer queueId = request.findQueueId();
-    AtomicLong reportedCount = new AtomicLong();
+    AtomicReference<Progress> progress = new AtomicReference<>(new Progress(0, ""));
     CompletableFuture<Void> stopSignal = new CompletableFuture<>();
     long startNanos = System.nanoTime();
     // The listener runs between two steps.
-    LongConsumer listener =
-        count -> {
-          reportedCount.set(count);
+    PurgeListener listener =
+        (count, cursor) -> {
+          progress.set(new Progress(count, cursor));
           if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)
               > Limits.LAST_HTTP_PURGE_STEP_MS) {
             stopSignal.complete(null);
@@ -118,29 +125,33 @@ public final class RepairApi {
         };
     return request
         .startWrite(() -> startPurge(request, queueId, listener, stopSignal))
-        .thenApply(count -> new Progress(count, true))
-        .exceptionally(failure -> formatInterruptedPurge(failure, reportedCount.get()));
+        .thenApply(count -> new Progress(count, null).formatReply())
+        .exceptionally(failure -> formatInterruptedPurge(failure, requireNonNull(progress.get())));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback only passes a cancellation on.
   private static CompletableFuture<Long> startPurge(
       ApiRequest request,
       @Nullable Integer queueId,
-      LongConsumer listener,
+      PurgeListener listener,
       CompletableFuture<Void> stopSignal) {
     String queue = request.getPathParameter("queue");
     CompletableFuture<Long> operation =
-        queueId == null
-            ? request.getMessageAdmin().purgeQueue(queue, listener)
-            : request.getMessageAdmin().purgeQueue(queue, queueId, listener);
+        ClientGroup.continuePurge(
+            request.getClient(),
+            queue,
+            queueId == null ? OptionalInt.empty() : OptionalInt.of(queueId),
+            request.findQueryParameter("after"),
+            listener);
     stopSignal.thenRun(() -> operation.cancel(false));
     return operation.orTimeout(BULK_TIMEOUT_MS, TimeUnit.MILLISECONDS);
   }
 
-  private static Progress formatInterruptedPurge(Throwable failure, long messageCount) {
+  private static ObjectNode formatInterruptedPurge(Throwable failure, Progress progress) {
+    long messageCount = progress.messageCount();
     Throwable cause = failure.getCause();
     if (cause instanceof CancellationException) {
-      return new Progress(messageCount, false);
+      return progress.formatReply();
     }
     if (cause instanceof TimeoutException) {
       cause =

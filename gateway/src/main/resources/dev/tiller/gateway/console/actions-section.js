@@ -131,7 +131,8 @@ async function* redriveMessages(path) {
 async function* purgeMessages(path, { id }, onCountLost) {
   let reply;
   do {
-    reply = await callApiWithTicket("POST", `${path}/purge`, { id }, onCountLost);
+    const query = reply?.next_after ? { id, after: reply.next_after } : { id };
+    reply = await callApiWithTicket("POST", `${path}/purge`, query, onCountLost);
     yield reply.message_count;
   } while (!reply.complete);
 }

@@ -18,6 +18,7 @@ import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.Operation;
 import dev.tiller.client.internal.StagedMessage;
+import dev.tiller.client.proxy.PurgeListener;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.DescribeKey;
@@ -42,7 +43,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Maps the inspection and repair of queues to requests to their shards. */
-final class DefaultMessageAdmin implements MessageAdmin {
+public final class DefaultMessageAdmin implements MessageAdmin {
   private static final long MAX_STATE_PAGE_BYTES = 4 << 20;
 
   private final ClientContext context;
@@ -191,19 +192,23 @@ final class DefaultMessageAdmin implements MessageAdmin {
 
   @Override
   public CompletableFuture<Long> purgeQueue(String queue, LongConsumer progressListener) {
-    return Operation.start(
-        context,
-        operation ->
-            new Purge(operation, progressListener).deleteMessages(queue, OptionalInt.empty()));
+    return continuePurge(
+        queue, OptionalInt.empty(), null, (count, cursor) -> progressListener.accept(count));
   }
 
   @Override
   public CompletableFuture<Long> purgeQueue(
       String queue, int queueId, LongConsumer progressListener) {
+    return continuePurge(
+        queue, OptionalInt.of(queueId), null, (count, cursor) -> progressListener.accept(count));
+  }
+
+  /** Purges from {@code cursor}, or from the start of the queue if that is null. */
+  public CompletableFuture<Long> continuePurge(
+      String queue, OptionalInt queueId, @Nullable String cursor, PurgeListener listener) {
     return Operation.start(
         context,
-        operation ->
-            new Purge(operation, progressListener).deleteMessages(queue, OptionalInt.of(queueId)));
+        operation -> new Purge(operation, listener).deleteMessages(queue, queueId, cursor));
   }
 
   @Override

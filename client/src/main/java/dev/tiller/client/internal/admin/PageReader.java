@@ -44,6 +44,18 @@ final class PageReader<T> {
   /** Ends the operation with the page at {@code cursor}, or with the first one if that is null. */
   void readPage(@Nullable String cursor) {
     AdminCursor firstCursor = requestFactory.apply(maxCount).getCursor();
+    AdminCursor position = resolveCursor(operation, cursor, firstCursor);
+    if (position != null) {
+      requestItems(position);
+    }
+  }
+
+  /**
+   * Parses {@code cursor}, whose default is {@code firstCursor}. Fails {@code operation} and
+   * returns null if it is malformed or belongs to another queue.
+   */
+  static @Nullable AdminCursor resolveCursor(
+      Operation<?> operation, @Nullable String cursor, AdminCursor firstCursor) {
     AdminCursor position = cursor == null || cursor.isEmpty() ? firstCursor : parseCursor(cursor);
     if (position == null
         || RouteKeys.getQueueId(position.getRouteKey())
@@ -51,9 +63,13 @@ final class PageReader<T> {
       operation.fail(
           new TillerException(
               ErrorCode.INVALID_REQUEST, "the cursor is not from a page of this queue"));
-    } else {
-      requestItems(position);
+      return null;
     }
+    return position;
+  }
+
+  static String formatCursor(AdminCursor cursor) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(cursor.toByteArray());
   }
 
   private void requestItems(AdminCursor cursor) {
@@ -72,10 +88,7 @@ final class PageReader<T> {
       operation.complete(new Page<>(List.copyOf(items), null));
     } else if (items.size() >= maxCount
         || (!items.isEmpty() && (remainingBytes <= 0 || operation.getRetention().isFull()))) {
-      byte[] cursor = response.getNextCursor().toByteArray();
-      operation.complete(
-          new Page<>(
-              List.copyOf(items), Base64.getUrlEncoder().withoutPadding().encodeToString(cursor)));
+      operation.complete(new Page<>(List.copyOf(items), formatCursor(response.getNextCursor())));
     } else {
       operation.restartTimeout();
       requestItems(response.getNextCursor());

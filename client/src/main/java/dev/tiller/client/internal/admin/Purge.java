@@ -4,6 +4,7 @@ import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.Operation;
+import dev.tiller.client.proxy.PurgeListener;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.RetryingRequest;
 import dev.tiller.protocol.wire.AdminCursor;
@@ -15,28 +16,34 @@ import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardAdminResponse;
 import dev.tiller.protocol.wire.Ticket;
 import java.util.OptionalInt;
-import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Has the shards of a queue delete its messages, step by step. Owned by the loop. */
 final class Purge {
   private final Operation<Long> operation;
-  private final LongConsumer progressListener;
+  private final PurgeListener progressListener;
   private long purgedCount;
   private boolean started;
 
-  Purge(Operation<Long> operation, LongConsumer progressListener) {
+  Purge(Operation<Long> operation, PurgeListener progressListener) {
     this.operation = operation;
     this.progressListener = progressListener;
   }
 
-  void deleteMessages(String queue, OptionalInt expectedQueueId) {
+  /** Starts at {@code cursor}, or at the start of the queue if that is null. */
+  void deleteMessages(String queue, OptionalInt expectedQueueId, @Nullable String cursor) {
     operation.resolveQueue(
         queue,
         queueId -> {
           if (expectedQueueId.orElse(queueId) == queueId) {
-            startStep(
-                AdminCursor.newBuilder().setRouteKey(RouteKeys.getQueueStart(queueId)).build(),
-                Ticket.getDefaultInstance());
+            AdminCursor position =
+                PageReader.resolveCursor(
+                    operation,
+                    cursor,
+                    AdminCursor.newBuilder().setRouteKey(RouteKeys.getQueueStart(queueId)).build());
+            if (position != null) {
+              startStep(removeStepFields(position), Ticket.getDefaultInstance());
+            }
           } else if (!operation.tryVerifyNames()) {
             operation.fail(
                 new TillerException(
@@ -45,6 +52,11 @@ final class Purge {
                         .formatted(queue, queueId, expectedQueueId.getAsInt())));
           }
         });
+  }
+
+  /** A continued purge starts like a new one: it is audited, and needs a new ticket and cutoff. */
+  private static AdminCursor removeStepFields(AdminCursor cursor) {
+    return cursor.toBuilder().clearPurgeToken().clearPurgeCutoff().build();
   }
 
   private void startStep(AdminCursor cursor, Ticket ticket) {
@@ -69,7 +81,11 @@ final class Purge {
   private void onStepCompleted(ShardAdminResponse response) {
     started = true;
     purgedCount += response.getPurgedCount();
-    operation.reportProgress(progressListener, purgedCount);
+    String cursor =
+        response.hasNextCursor()
+            ? PageReader.formatCursor(removeStepFields(response.getNextCursor()))
+            : null;
+    operation.reportProgress(count -> progressListener.onProgress(count, cursor), purgedCount);
     if (!response.hasNextCursor()) {
       operation.complete(purgedCount);
     } else if (operation.isOverdue()) {
