@@ -19,4 +19,4 @@ possible: most lines report a change that is already in the open batch.
 **Cost.** While both outputs fail, each audited change costs its shard up to 5 s and an election.
 
 **Test.** `BackgroundAppenderTest.blockedOutputAndFileStopNoCallerAndRefuseTheChange`, `failedOutputAndFileRefuseChangesUntilTheFileIsWritable`,
-`LeaderSessionTest.batchAndItsSuccessorsWaitForItsPrecondition`, `leaderDiscardsABatchWhosePreconditionFails`
+`LeaderSessionTest.batchAndItsSuccessorsWaitForItsPrecondition`, `leaderDiscardsABatchWhosePreconditionFails`, `AgentAuditTest`

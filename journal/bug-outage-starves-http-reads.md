@@ -18,4 +18,5 @@ separating states and routes from all other reads left 92 s: the flood repeats t
 
 **Cost.** Up to twice as many connections from the gateway. Listings and reports of callers with one token still share one connection's turns.
 
-**Test.** `OutageFloodTest`.
+**Tests.** `OutageFloodTest`, and for the parts `ClientCacheTest`, `ReadAdmissionTest`, `WaitTimeoutTest.peekWithoutMemoryToWaitTimesOutEarly` and
+`AdminScanTest.readIsNotRetriedAfterItsCallerDisconnects`.

@@ -47,6 +47,24 @@ class WaitTimeoutTest extends PreparedCommitFixture {
   }
 
   @Test
+  void peekWithoutMemoryToWaitTimesOutEarly() {
+    destination.setReachable(false);
+    worker.commit(leaseMessage("k", OUTPUT, createMessage(TRACKING, "held", "x")));
+    Request.Builder peek = Request.newBuilder();
+    peek.getShardAdminBuilder()
+        .setPeekMessages(PeekMessages.getDefaultInstance())
+        .getCursorBuilder()
+        .setRouteKey(RouteKeys.getQueueStart(TRACKING));
+    RecordingCall call = new RecordingCall(peek.build(), TestPrincipal.ADMIN);
+    call.refuseWaitReservation();
+
+    cluster.getShard(TRACKING).service.onCall(call);
+    cluster.loop.advanceMs(20);
+
+    assertThat(getFailureCode(call)).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
   void descriptionOfProducerWithForwardedSendTimesOut() {
     long homeKey = RouteKeys.ofProducerName("relay");
     int queueId = cluster.findShard(homeKey) == destination ? DISPATCH : BILLING;

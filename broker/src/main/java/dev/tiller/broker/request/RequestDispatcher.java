@@ -68,7 +68,9 @@ public final class RequestDispatcher {
             .mapToObj(index -> new BrokerLoop(index, eventLoops))
             .toList();
     watchersByLoop =
-        eventLoops.stream().map(loop -> new LeaderWatchers(loop, host::getLeaderHint)).toList();
+        eventLoops.stream()
+            .map(loop -> new LeaderWatchers(loop, shardId -> host.getLeaderHint(shardId)))
+            .toList();
     revocationMonitorsByLoop = eventLoops.stream().map(RevocationMonitor::new).toList();
     controlLoop = loops.get(eventLoops.indexOf(controlEventLoop));
     sendBudget =
