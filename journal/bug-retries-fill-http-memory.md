@@ -18,9 +18,8 @@ Three attempts are too few for a new client of the gateway, which has no routing
 
 **Cost.** Beyond 16 to 32 MiB of such requests, a failover reaches HTTP callers as a 503 that they must repeat. Each proxied call allocates one more object.
 
-**Open.** An attempt keeps its memory while it has no answer: 1.2 s for a paused broker, 5 s for a first connection to one, and up to 8 s for
-a broker that answers pings but not requests. The same holds during the lookup of a queue's name, and while a healthy shard waits to pass a send or a commit's
-outputs to an unavailable one. The gateway cannot tell that wait from a slow write. No fix was attempted; the shard would have to bound the bytes of such waits.
-`OutageFloodTest.httpSendsThatWaitForAnotherShardLeaveMemoryForOtherQueues` is expected to fail.
+**Limit.** An attempt keeps its memory while it has no answer: 1.2 s for a paused broker, 5 s for a first connection to one, and up to 8 s for
+a broker that answers pings but not requests. The same holds during the lookup of a queue's name. The attempts of sends, and of commits with outputs,
+have [a quota per destination](bug-waiting-writes-fill-http-memory.md).
 
 **Tests.** `BatchMemoryTest`, `RequestMemoryTest`, `LowLevelClientTest.commitsWithoutRetryMemoryEndEarlyWithRetriableCodes`.

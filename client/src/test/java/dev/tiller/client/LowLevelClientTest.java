@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.internal.DefaultClient;
 import dev.tiller.client.proxy.ClientGroup;
+import dev.tiller.client.proxy.DestinationSet;
 import dev.tiller.client.proxy.ResponseBudget;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.wire.Commit;
@@ -20,8 +21,11 @@ import dev.tiller.protocol.wire.Grant;
 import dev.tiller.shard.Call;
 import dev.tiller.testsupport.PackedForms;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -289,6 +293,91 @@ class LowLevelClientTest {
   }
 
   @Test
+  void successorOfACommitThatItsDestinationQuotaRefusesGetsARetriableCode() {
+    List<String> leases = receiveLeases(createGrant(QUEUE_A, 5, "x", "y"));
+    ExclusiveBudget budget = new ExclusiveBudget();
+    budget.tryAcquireDestinations(new DestinationSet(DestinationSet.Kind.SHARDS, Set.of(2)));
+
+    var first = commitWithOutputs(budget, leases.get(0), "c");
+    assertThat(cluster.takeCalls(COMMIT)).isEmpty();
+    var second = commitWithOutputs(budget, leases.get(1), "b");
+    cluster.refuseCall(cluster.takeCall(COMMIT), FailureCode.SEQUENCE_GAP);
+
+    assertThat(cluster.getErrorCode(first)).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(cluster.getErrorCode(second)).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void commitHoldsTheQuotasOfItsShardsAndQueuesUntilItEnds() {
+    ExclusiveBudget budget = new ExclusiveBudget();
+    var committed = commitWithOutputs(budget, receiveLease(), "b", "c");
+    Call call = cluster.takeCall(COMMIT);
+    assertThat(budget.acquiredSets)
+        .containsExactlyInAnyOrder(
+            new DestinationSet(DestinationSet.Kind.SHARDS, Set.of(1, 2)),
+            new DestinationSet(
+                DestinationSet.Kind.QUEUES,
+                Set.of(ScriptedCluster.QUEUE_B, ScriptedCluster.QUEUE_C)));
+
+    cluster.acceptCall(call);
+
+    assertThat(committed).isCompleted();
+    assertThat(budget.acquiredSets).isEmpty();
+  }
+
+  @Test
+  void refusalByADestinationQuotaRefreshesTheRouting() {
+    String lease = receiveLease();
+    ExclusiveBudget budget = new ExclusiveBudget();
+    budget.tryAcquireDestinations(new DestinationSet(DestinationSet.Kind.SHARDS, Set.of(1)));
+    cluster.splitAtQueue(ScriptedCluster.QUEUE_B);
+    var refused = commitWithOutputs(budget, lease, "b");
+    assertThat(cluster.takeCalls(COMMIT)).isEmpty();
+    assertThat(cluster.getErrorCode(refused)).isEqualTo(ErrorCode.OVERLOADED);
+
+    var repeated = commitWithOutputs(budget, lease, "b");
+    cluster.acceptCall(cluster.takeCall(COMMIT));
+
+    assertThat(repeated).isCompleted();
+  }
+
+  private CompletableFuture<CommitReceipt> commitWithOutputs(
+      ResponseBudget budget, String lease, String... queues) {
+    List<Message> outputs =
+        Stream.of(queues).map(queue -> Message.of(queue, "k", new byte[1])).toList();
+    return ClientGroup.startWithBudget(
+        budget, () -> operations.commit(lease, StateChange.KEEP, outputs));
+  }
+
+  /** Has no retry memory, and admits one operation per destination set. */
+  private static final class ExclusiveBudget implements ResponseBudget {
+    final Set<DestinationSet> acquiredSets = new HashSet<>();
+
+    @Override
+    public void reserveResponse(long contentBytes, long objectCount) {}
+
+    @Override
+    public boolean isFull() {
+      return false;
+    }
+
+    @Override
+    public boolean tryReserveRetryMemory() {
+      return false;
+    }
+
+    @Override
+    public boolean tryAcquireDestinations(DestinationSet destinations) {
+      return acquiredSets.add(destinations);
+    }
+
+    @Override
+    public void releaseDestinations(DestinationSet destinations) {
+      acquiredSets.remove(destinations);
+    }
+  }
+
+  @Test
   void newClientNeedsNoRetryMemoryToWaitForItsRouting() {
     String lease = receiveLease();
     cluster.stopBroker();
@@ -306,21 +395,7 @@ class LowLevelClientTest {
 
   private static CompletableFuture<CommitReceipt> commitWithoutRetryMemory(
       LowLevelClient operations, String lease) {
-    ResponseBudget budget =
-        new ResponseBudget() {
-          @Override
-          public void reserveResponse(long contentBytes, long objectCount) {}
-
-          @Override
-          public boolean isFull() {
-            return false;
-          }
-
-          @Override
-          public boolean tryReserveRetryMemory() {
-            return false;
-          }
-        };
+    ResponseBudget budget = new ExclusiveBudget();
     return ClientGroup.startWithBudget(
         budget, () -> operations.commit(lease, StateChange.KEEP, List.of()));
   }

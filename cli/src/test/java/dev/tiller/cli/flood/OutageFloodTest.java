@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.parallel.Isolated;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * While a shard is down, repeated and abandoned requests cannot end a broker with 1 GiB of heap or
@@ -139,9 +138,6 @@ class OutageFloodTest {
 
   @Test
   @Order(4)
-  @ExpectedToFail(
-      value = "The gateway cannot tell that an unanswered attempt waits for another shard",
-      withExceptions = AssertionError.class)
   void httpSendsThatWaitForAnotherShardLeaveMemoryForOtherQueues() {
     HttpCaller waitingCaller = HttpCaller.forBroker(mainBroker);
     HttpCaller healthyCaller = HttpCaller.forBroker(mainBroker);
@@ -155,7 +151,7 @@ class OutageFloodTest {
       waitingCaller.sendRequest("POST", waitingPath, waitingBody);
       waitingCaller.sendRequest("POST", waitingPath, waitingBody);
       assertThat(healthyCaller.post(healthyPath, healthyBody).body())
-          .doesNotContain("memory for HTTP requests is full");
+          .doesNotContain("memory for HTTP requests is full", "wait for the destinations");
     }
   }
 

@@ -55,6 +55,47 @@ class HttpCommitBatchTest extends HttpFixture {
   }
 
   @Test
+  void nameNumberOrNestingAboveTheParsersLimitFailsOnlyItsCommit() {
+    String name = "'" + "é}]\\'".repeat(30_000) + "\\\\'";
+    String number = "1".repeat(3 * Limits.MAX_BODY_BYTES);
+    String arrays = "[".repeat(100_000) + "]".repeat(100_000);
+    List<String> invalidFields =
+        List.of(
+            name + ":1",
+            "'outputs':[{'headers':{" + name + ":''}}]",
+            "'state':{" + name + ":1}",
+            "'state':" + "1".repeat(1001),
+            "'state':[0." + number + "]",
+            "'message_count':" + number,
+            "'state':" + arrays,
+            "'state':" + "{'a':".repeat(1001) + "1" + "}".repeat(1001));
+
+    assertThat(postBeforeValidCommit(invalidFields))
+        .hasSameSizeAs(invalidFields)
+        .containsOnly("TOO_LARGE");
+    assertThat(postBeforeValidCommit(List.of("'unknown':" + arrays)))
+        .containsExactly("INVALID_REQUEST");
+  }
+
+  @Test
+  void repeatedOrTooManyFieldsFailOnlyTheirCommit() {
+    String fields =
+        IntStream.range(0, 300_000).mapToObj(index -> "'f" + index + "':1").collect(joining(","));
+
+    assertThat(postBeforeValidCommit(List.of("'state':{'a':1,'a':2}", "'state':{" + fields + "}")))
+        .containsExactly("INVALID_REQUEST", "TOO_LARGE");
+  }
+
+  @Test
+  void malformedJsonAfterASkippedCommitFailsTheBatch() {
+    String start = "{'commits':[{'state':" + "1".repeat(1001);
+
+    for (String end : List.of(",", "}", "}{}]}", "}]}{}", "}],'commits':[]}")) {
+      http.post("/v1/commits", start + end).expectProblem(400, "INVALID_REQUEST");
+    }
+  }
+
+  @Test
   void invalidBase64FailsOnlyItsCommit() {
     assertThat(postBeforeValidCommit(List.of("'state_base64':'AA!AAAAA'")))
         .containsExactly("INVALID_REQUEST");

@@ -58,6 +58,10 @@ public final class ResponseRetention {
     return budget == null || budget.tryReserveRetryMemory();
   }
 
+  public @Nullable ResponseBudget findBudget() {
+    return budget;
+  }
+
   boolean hasBudget() {
     return budget != null;
   }

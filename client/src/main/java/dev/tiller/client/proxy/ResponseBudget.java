@@ -23,4 +23,15 @@ public interface ResponseBudget {
   default boolean tryReserveRetryMemory() {
     return true;
   }
+
+  /**
+   * Returns whether an operation may keep the request's memory while it waits for {@code
+   * destinations}.
+   */
+  default boolean tryAcquireDestinations(DestinationSet destinations) {
+    return true;
+  }
+
+  /** Undoes one successful call of {@link #tryAcquireDestinations}. */
+  default void releaseDestinations(DestinationSet destinations) {}
 }

@@ -78,7 +78,7 @@ public final class MessageApi {
 
   /** Starts independent commits together, so that they share one round trip and one flush. */
   private static CompletableFuture<?> commitLeases(ApiRequest request) throws IOException {
-    List<RequestBodies.BatchElement> elements = request.parseBody(RequestBodies::parseCommits);
+    List<RequestBodies.BatchElement> elements = request.parseBatchBody(RequestBodies::parseCommits);
     Stream<Message> outputs =
         elements.stream()
             .flatMap(

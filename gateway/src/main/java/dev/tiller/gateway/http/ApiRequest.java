@@ -1,6 +1,5 @@
 package dev.tiller.gateway.http;
 
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerClient;
@@ -8,11 +7,13 @@ import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.proxy.ClientGroup;
 import dev.tiller.client.proxy.StaleTicketException;
+import dev.tiller.gateway.json.BatchInputStream;
 import dev.tiller.gateway.json.JsonInput;
 import dev.tiller.gateway.json.JsonOutput;
 import io.vertx.core.Vertx;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CancellationException;
@@ -26,13 +27,13 @@ public final class ApiRequest {
 
   private final RoutingContext context;
   private final TillerClient client;
-  private final JsonParser parser;
+  private final InputStream body;
   private final RequestMemory memory;
 
-  ApiRequest(RoutingContext context, TillerClient client, JsonParser parser, RequestMemory memory) {
+  ApiRequest(RoutingContext context, TillerClient client, InputStream body, RequestMemory memory) {
     this.context = context;
     this.client = client;
-    this.parser = parser;
+    this.body = body;
     this.memory = memory;
   }
 
@@ -167,15 +168,34 @@ public final class ApiRequest {
    * object.
    */
   public <T> T parseBody(JsonInput.ObjectParser<T> bodyParser) throws IOException {
-    JsonInput input = new JsonInput(parser, TillerException::new);
-    JsonToken firstToken = parser.nextToken();
+    return parseStream(body, bodyParser);
+  }
+
+  /** Does {@link #parseBody} for a batch whose elements fail separately. */
+  public <T> T parseBatchBody(JsonInput.ObjectParser<T> bodyParser) throws IOException {
+    return parseStream(new BatchInputStream(body), bodyParser);
+  }
+
+  private <T> T parseStream(InputStream stream, JsonInput.ObjectParser<T> bodyParser)
+      throws IOException {
+    JsonInput input = new JsonInput(JsonInput.createParser(stream), TillerException::new);
+    try {
+      return parseRootObject(input, bodyParser);
+    } finally {
+      input.closeParser();
+    }
+  }
+
+  private <T> T parseRootObject(JsonInput input, JsonInput.ObjectParser<T> bodyParser)
+      throws IOException {
+    JsonToken firstToken = input.readToken();
     boolean isEmpty =
-        firstToken == null || (firstToken == JsonToken.VALUE_NULL && parser.nextToken() == null);
+        firstToken == null || (firstToken == JsonToken.VALUE_NULL && input.readToken() == null);
     if (!isEmpty && firstToken != JsonToken.START_OBJECT) {
       throw input.createError("the request body must be a JSON object");
     }
     T result = bodyParser.parseFields(input);
-    if (parser.nextToken() != null) {
+    if (input.readToken() != null) {
       throw input.createError("the request body has text after its JSON object");
     }
     memory.reserveBytes((long) input.getObjectCount() * RequestMemory.OBJECT_BYTES);

@@ -1,11 +1,9 @@
 package dev.tiller.gateway.http;
 
-import com.fasterxml.jackson.core.JsonParser;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.proxy.ClientGroup;
-import dev.tiller.gateway.json.JsonInput;
 import dev.tiller.gateway.json.JsonOutput;
 import dev.tiller.transport.MemoryPool;
 import io.vertx.core.Future;
@@ -43,6 +41,8 @@ public final class ApiRouter {
   /** Bounds the part of {@link #pool} that requests keep while a shard fails their attempts. */
   private final MemoryPool retryPool;
 
+  private final DestinationQuotas quotas;
+
   /** Creates a router. {@code verifier} is null on a cluster without security. */
   public ApiRouter(
       Router router, ClientCache clients, @Nullable TokenVerifier verifier, MemoryPool pool) {
@@ -50,6 +50,7 @@ public final class ApiRouter {
     this.clients = clients;
     this.pool = pool;
     retryPool = new MemoryPool(pool.getCapacityBytes() / 4);
+    quotas = new DestinationQuotas(pool.getCapacityBytes(), retryPool);
     authenticator = new Authenticator(verifier);
   }
 
@@ -74,7 +75,7 @@ public final class ApiRouter {
 
   private void serveRequest(RoutingContext context, Operation operation, String token) {
     LimitedConnection connection = LimitedConnection.of(context.request().connection());
-    RequestMemory memory = new RequestMemory(pool, retryPool);
+    RequestMemory memory = new RequestMemory(pool, retryPool, quotas);
     if (context.request().method().equals(HttpMethod.GET)) {
       context.addEndHandler(unused -> memory.markAbandoned());
     }
@@ -108,10 +109,9 @@ public final class ApiRouter {
       TillerClient client,
       InputStream body,
       RequestMemory memory) {
-    // A shared factory would keep the field names of all requests.
-    try (JsonParser parser = JsonInput.FACTORY.copy().createParser(body)) {
+    try (body) {
       memory.reserveBytes(OPERATION_BYTES);
-      return operation.start(new ApiRequest(context, client, parser, memory));
+      return operation.start(new ApiRequest(context, client, body, memory));
     } catch (IOException | RuntimeException exception) {
       return CompletableFuture.failedFuture(exception);
     }

@@ -2,6 +2,7 @@ package dev.tiller.gateway.http;
 
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.proxy.DestinationSet;
 import dev.tiller.client.proxy.ResponseBudget;
 import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.MemoryPool;
@@ -17,17 +18,28 @@ final class RequestMemory implements ResponseBudget {
 
   private final MemoryPool.Account account;
   private final MemoryPool retryPool;
+  private final DestinationQuotas quotas;
 
-  /** Null before the first retry, and empty if {@link #retryPool} has refused the request. */
+  /**
+   * Null before the first write of messages, and once {@link #retryPool} counts the request
+   * instead.
+   */
+  private DestinationQuotas.@Nullable Account quotaAccount;
+
+  /**
+   * Null before the first retry, and empty if {@link #retryPool} or a quota has refused the
+   * request.
+   */
   private MemoryPool.@Nullable Account retryAccount;
 
   private boolean full;
   private boolean released;
   private volatile boolean abandoned;
 
-  RequestMemory(MemoryPool pool, MemoryPool retryPool) {
+  RequestMemory(MemoryPool pool, MemoryPool retryPool, DestinationQuotas quotas) {
     account = pool.openAccount();
     this.retryPool = retryPool;
+    this.quotas = quotas;
   }
 
   synchronized long getUsedBytes() {
@@ -73,9 +85,42 @@ final class RequestMemory implements ResponseBudget {
     }
     retryAccount = retryPool.openAccount();
     // An empty pool grants half its capacity, so one request of any size can outlast a failover.
-    return !released
-        && retryAccount.tryReserve(
-            Math.min(account.getUsedBytes(), retryPool.getCapacityBytes() / 2));
+    boolean reserved =
+        !released
+            && retryAccount.tryReserve(
+                Math.min(account.getUsedBytes(), retryPool.getCapacityBytes() / 2));
+    if (reserved) {
+      // The shard that fails may be that of the producer or lease, and its destinations healthy.
+      releaseQuotas();
+    }
+    return reserved;
+  }
+
+  @Override
+  public synchronized boolean tryAcquireDestinations(DestinationSet destinations) {
+    if (released) {
+      return false;
+    }
+    if (retryAccount != null && retryAccount.getUsedBytes() > 0) {
+      return true;
+    }
+    if (quotaAccount == null) {
+      quotaAccount = quotas.openAccount(account.getUsedBytes());
+    }
+    boolean acquired = quotaAccount.tryAddOperation(destinations);
+    if (!acquired) {
+      // The successors of a refused commit get UNAVAILABLE instead of SEQUENCE_GAP only if the
+      // request has no retry memory.
+      retryAccount = retryPool.openAccount();
+    }
+    return acquired;
+  }
+
+  @Override
+  public synchronized void releaseDestinations(DestinationSet destinations) {
+    if (quotaAccount != null) {
+      quotaAccount.removeOperation(destinations);
+    }
   }
 
   void markAbandoned() {
@@ -88,6 +133,14 @@ final class RequestMemory implements ResponseBudget {
     account.releaseAll();
     if (retryAccount != null) {
       retryAccount.releaseAll();
+    }
+    releaseQuotas();
+  }
+
+  private void releaseQuotas() {
+    if (quotaAccount != null) {
+      quotaAccount.releaseAll();
+      quotaAccount = null;
     }
   }
 }

@@ -6,11 +6,13 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.exc.InputCoercionException;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.Message;
 import dev.tiller.client.TillerException;
@@ -18,6 +20,7 @@ import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.Quantities;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -53,7 +56,9 @@ public final class JsonInput {
   /** Above the messages and headers of the largest send. */
   private static final int MAX_OBJECT_COUNT = 80_000;
 
-  private final JsonParser parser;
+  /** Replaced after a failure within an element of a {@link BatchInputStream}. */
+  private JsonParser parser;
+
   private final BiFunction<ErrorCode, String, RuntimeException> errorFactory;
   private int objectCount;
 
@@ -61,6 +66,21 @@ public final class JsonInput {
       JsonParser parser, BiFunction<ErrorCode, String, RuntimeException> errorFactory) {
     this.parser = parser;
     this.errorFactory = errorFactory;
+  }
+
+  /** Creates the parser of one request. A shared factory would keep the field names of all. */
+  public static JsonParser createParser(InputStream body) throws IOException {
+    return FACTORY.copy().createParser(body);
+  }
+
+  /** Advances to the next token and returns it, or null at the end of the input. */
+  public @Nullable JsonToken readToken() throws IOException {
+    return parser.nextToken();
+  }
+
+  /** Closes the current parser. */
+  public void closeParser() throws IOException {
+    parser.close();
   }
 
   /** Advances to the next field's value and returns its name, or null at the end of the object. */
@@ -205,21 +225,54 @@ public final class JsonInput {
     } catch (TillerException
         | InputCoercionException
         | BoundedJsonFactory.StringLengthException refusal) {
-      if (objectCount > MAX_OBJECT_COUNT || !trySkipToContext(array)) {
+      if (objectCount > MAX_OBJECT_COUNT || !(trySkipToContext(array) || tryReplaceParser(array))) {
         throw refusal;
       }
       objectCount = previousObjectCount;
       return onRefusal.apply(refusal);
+    } catch (JsonProcessingException failure) {
+      if (isSyntaxError(failure) || !tryReplaceParser(array)) {
+        throw failure;
+      }
+      objectCount = previousObjectCount;
+      return onRefusal.apply(failure);
     }
   }
 
-  /** Gives up after too many field names, which the parser keeps to detect repeated ones. */
+  /** Jackson has no exception type for a repeated field. */
+  private static boolean isSyntaxError(JsonProcessingException failure) {
+    return !(failure instanceof StreamConstraintsException)
+        && !failure.getOriginalMessage().startsWith("Duplicate field");
+  }
+
+  /** Continues after the current element of {@code array}, which a failed parser cannot do. */
+  private boolean tryReplaceParser(JsonStreamContext array) throws IOException {
+    // The source is a Reader if the body is not UTF-8.
+    if (!(parser.getInputSource() instanceof BatchInputStream batch)) {
+      return false;
+    }
+    parser.close();
+    parser = batch.createParserAfterElement(array.getParent().getCurrentName());
+    return true;
+  }
+
+  /**
+   * Returns false at a limit of the parser, or after too many field names, which the parser keeps
+   * to detect repeated ones.
+   */
   private boolean trySkipToContext(JsonStreamContext context) throws IOException {
     int nameCount = 0;
-    while (!parser.getParsingContext().equals(context)) {
-      if (parser.nextToken() == JsonToken.FIELD_NAME && ++nameCount > MAX_OBJECT_COUNT) {
-        return false;
+    try {
+      while (!parser.getParsingContext().equals(context)) {
+        if (parser.nextToken() == JsonToken.FIELD_NAME && ++nameCount > MAX_OBJECT_COUNT) {
+          return false;
+        }
       }
+    } catch (JsonProcessingException failure) {
+      if (isSyntaxError(failure)) {
+        throw failure;
+      }
+      return false;
     }
     return true;
   }

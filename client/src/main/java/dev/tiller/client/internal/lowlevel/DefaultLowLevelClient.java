@@ -53,10 +53,12 @@ public final class DefaultLowLevelClient implements LowLevelClient {
 
   private final ClientContext context;
   private final RunSequencer sequencer = new RunSequencer();
+  private final DestinationAdmission admission;
 
   /** Creates the low-level view of a client. */
   public DefaultLowLevelClient(ClientContext context) {
     this.context = context;
+    admission = new DestinationAdmission(context);
   }
 
   /** Opens a producer name, and converts the result on the loop. */
@@ -311,14 +313,18 @@ public final class DefaultLowLevelClient implements LowLevelClient {
       Operation<?> operation, List<StagedMessage> staged, Consumer<List<MessageView>> next) {
     operation.resolveQueues(
         staged.stream().map(StagedMessage::queue).toList(),
-        queueIds ->
-            next.accept(
-                staged.stream()
-                    .map(
-                        message ->
-                            message.toOutgoingMessage(
-                                queueIds.applyAsInt(message.queue()), context.getRandom()))
-                    .toList()));
+        queueIds -> {
+          List<MessageView> routed =
+              staged.stream()
+                  .map(
+                      message ->
+                          message.toOutgoingMessage(
+                              queueIds.applyAsInt(message.queue()), context.getRandom()))
+                  .toList();
+          if (admission.tryAdmitOperation(operation, routed)) {
+            next.accept(routed);
+          }
+        });
   }
 
   private static void submitSend(

@@ -97,7 +97,9 @@ final class RunSequencer {
           routeKey,
           request,
           (response, outcomeUnknown) -> {
-            if (mayOvertake && response.getFailure().getCode() == FailureCode.SEQUENCE_GAP) {
+            // Without retry memory, the predecessor may have been refused before this step began.
+            if (response.getFailure().getCode() == FailureCode.SEQUENCE_GAP
+                && (mayOvertake || !operation.getRetention().tryReserveRetryMemory())) {
               predecessorsFinished.thenRun(() -> resendRequest(request, callback, outcomeUnknown));
             } else {
               callback.onOutcome(response, outcomeUnknown);

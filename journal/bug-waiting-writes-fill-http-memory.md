@@ -1,0 +1,20 @@
+# HTTP writes that waited for another shard made the gateway refuse other queues' requests
+
+**Found by** a review of the fix for [retries](bug-retries-fill-http-memory.md), which left it open.
+
+**Symptom.** 70 workers each repeated a batch of 1,000 commits with outputs for a killed broker's shard. With 1 GiB of heap, all 72 sends of 4 and 12 MB
+to a healthy queue got `OVERLOADED`. Sends that a healthy shard forwarded to a paused one had the same effect.
+
+**Cause.** The healthy shard answers such an attempt only after 5 s. The request never failed three times, so the bound on retries did not count it.
+
+**Fix.** Before a send or commit leaves the gateway, its request is charged to the set of shards that must store its messages (`DestinationQuotas`). With several
+shards it is also charged to the set of queues. Beyond the quota it gets `OVERLOADED` and has no effect. No timeout is involved, so a slow write is not mistaken for a failed one.
+
+**Not chosen.** Ending a waiting request in the gateway leaves its calls on the shard, where repetitions would fill the pool for frames. A bound on each broker's waits
+does not bound a gateway that uses many brokers. A quota per single shard would charge a healthy one for commits that also have outputs for the unavailable one.
+
+**Cost.** Healthy destinations have the same quota: 32 MiB in flight per gateway and size class, where the pool allowed 84 MiB or more. Each proxied write allocates a few small sets.
+
+**Limit.** Each quota admits one request, or 512 KiB, whatever the others hold. Requests for very many different sets of destinations can therefore still fill the pool.
+
+**Tests.** `OutageFloodTest.httpSendsThatWaitForAnotherShardLeaveMemoryForOtherQueues`, `RequestMemoryTest`, `LowLevelClientTest.*Quota*`.
