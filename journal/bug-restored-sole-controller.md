@@ -9,15 +9,18 @@ replica exists that it could ask.
 **Fix.** The controller never has fewer replicas than the other shards. `cluster configure` refuses such a count, and one that is already stored is
 raised. A cluster with three or five replicas thus has no time to which a restore is unsafe, and never passes through two voters.
 
-**What remains.** With `--replicas 1`, every shard trusts its disk, and the controller may have had one replica before it grew. A copy that was
-made while a lower count was configured also stays unsafe. The fault assumption says so.
+With `--replicas 1`, the controller can still have one replica before it grows or moves. After a restart, that replica is now unverified and does not campaign until each
+broker in its metadata cache has reported no later membership of the controller, or an operator vouches for it. A restored one instead follows the real leader, or is removed.
 
-**Cost.** `--controller-replicas` below `--replicas` is refused.
+**Not chosen.** A timeout for the answers: a longer partition would bring the bug back. A majority of the brokers: the controller can have moved to any one of them.
+The same wait for queue shards: with one replica, every restart beside a stopped broker would stop more queues, and a restore loses their messages anyway.
 
-**Test.** `ClusterOperationsTest.controllerNeverHasFewerReplicasThanTheOtherShards`. The test of a changed count now shrinks the controller from five
-replicas to three instead of one.
+**What remains.** A copy from before any other broker joined has no fix. Take a broker that restarts in a cluster that never grew, and that copy restored while the others are
+unreachable. Both have the same disk and receive the same messages, and the first must serve.
 
-**Why one replica has no complete fix.** Take two runs. In the first, the only controller replica restarts while the other brokers are down, or before any has joined.
-In the second, the controller grows, and a copy from that same moment is restored while the others are unreachable. The broker has the same disk and receives the same
-messages in both, and the first requires it to serve. Waiting for every known broker would stop the controller of the first run, so that the dead broker could not even be removed,
-and would still miss brokers that joined after the copy. Forbidding the growth gains nothing, since restoring the only replica then loses the queue and reuses its ID too. Neither was built.
+**Cost.** `--controller-replicas` below `--replicas` is refused. An only controller replica that restarts while another broker is down waits for that broker or a vouch.
+Two fields in the list of replicas.
+
+**Tests.** `ClusterOperationsTest.controllerNeverHasFewerReplicasThanTheOtherShards`. In `RecoveryLimitScenarioTest`,
+`brokerRestoredToWhenItWasTheOnlyControllerReplicaStartsNoSecondController` and `onlyControllerReplicaWaitsForAStoppedBrokerAfterARestart`;
+`brokerRestoredToWhenItWasTheOnlyBrokerStartsNoSecondController` is expected to fail.

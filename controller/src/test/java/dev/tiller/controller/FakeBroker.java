@@ -16,6 +16,7 @@ import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.replica.LocalRecords;
 import dev.tiller.shard.replica.MoveTarget;
+import dev.tiller.shard.replica.PeerConfirmation;
 import dev.tiller.shard.replica.ReplicaManager;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.shard.replica.ShardLoad;
@@ -290,6 +291,11 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
 
   @Override
   public void setExclusionIndexes(Map<Integer, Long> membershipIndexes) {}
+
+  @Override
+  public CompletableFuture<Boolean> setPeerConfirmation(PeerConfirmation confirmation) {
+    return CompletableFuture.completedFuture(false);
+  }
 
   @Override
   public long getFreeDiskBytes() {

@@ -334,6 +334,7 @@ final class Election {
 
   private boolean canCampaign() {
     return log.getMembership().getVotersCount() > 0
+        && !local.isSuspended()
         && !log.isBehindTombstone()
         && !log.getMetadata().isIncomplete()
         && !log.isDiskStalled();

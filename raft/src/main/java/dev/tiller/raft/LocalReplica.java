@@ -16,6 +16,7 @@ final class LocalReplica {
   private Verification earlierVerification = Verification.UNVERIFIED;
 
   private long verifiedIndex;
+  private boolean isSoleVoterSuspended;
 
   LocalReplica(
       int id,
@@ -54,6 +55,26 @@ final class LocalReplica {
 
   boolean isVoter() {
     return Memberships.isVoter(log.getMembership(), id);
+  }
+
+  boolean isSoleVoter() {
+    return log.getMembership().getVotersCount() == 1 && isVoter();
+  }
+
+  boolean isSuspended() {
+    return isSoleVoterSuspended && isSoleVoter();
+  }
+
+  void suspendSoleVoter() {
+    if (isSoleVoter() && isVerified()) {
+      isSoleVoterSuspended = true;
+      verification = earlierVerification;
+      claim = claim.withBarrierIndex(0);
+    }
+  }
+
+  void resumeSoleVoter() {
+    isSoleVoterSuspended = false;
   }
 
   ProcessClaim getClaim() {
@@ -123,5 +144,6 @@ final class LocalReplica {
     }
     verification = Verification.VERIFIED;
     claim = newClaim;
+    resumeSoleVoter();
   }
 }

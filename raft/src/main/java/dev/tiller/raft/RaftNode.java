@@ -62,7 +62,7 @@ public final class RaftNode {
     follower = new Follower(local);
     election = new Election(local, random);
     // A log behind its tombstone may predate the entries that added other voters.
-    if (getMembership().getVotersList().equals(List.of(replicaId)) && !log.isBehindTombstone()) {
+    if (local.isSoleVoter() && !log.isBehindTombstone()) {
       local.trustDisk(log.getMetadata().getLastBarrier(replicaId).getIndex());
     }
   }
@@ -78,6 +78,24 @@ public final class RaftNode {
     return message.body() instanceof AppendRequest
         || (message.body() instanceof VoteRequest request
             && LogPosition.of(tombstone).isBefore(LogPosition.of(request)));
+  }
+
+  /**
+   * Keeps a sole voter from trusting its disk. It is unverified, and does not campaign alone until
+   * {@link #resumeSoleVoter}, a vouch or another leader's barrier entry. Call it before any input.
+   */
+  public void suspendSoleVoter() {
+    local.suspendSoleVoter();
+  }
+
+  /** Reports that the group has had no later membership than the one in this log. */
+  public void resumeSoleVoter() {
+    local.resumeSoleVoter();
+    startElection();
+  }
+
+  public boolean isSuspended() {
+    return local.isSuspended();
   }
 
   /** Releases the entries in memory. The node must get no further input. */

@@ -7,6 +7,7 @@ import dev.tiller.replication.rows.BufferMemory;
 import dev.tiller.replication.store.DiskMonitor;
 import dev.tiller.replication.store.OpenStorage;
 import dev.tiller.replication.store.ShardStore;
+import dev.tiller.shard.replica.PeerConfirmation;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.transport.EventLoop;
 import java.util.ArrayList;
@@ -40,6 +41,8 @@ final class HostContext {
 
   /** By shard ID, the index of a committed membership in which this broker is no voter. */
   volatile Map<Integer, Long> exclusionIndexes = Map.of();
+
+  volatile PeerConfirmation peerConfirmation = new PeerConfirmation(List.of(), 0);
 
   HostContext(HostEnvironment environment, Recovery.Result recovered) {
     this.environment = environment;

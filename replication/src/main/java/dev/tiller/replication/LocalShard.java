@@ -3,6 +3,7 @@ package dev.tiller.replication;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.raft.Membership;
 import dev.tiller.raft.Memberships;
 import dev.tiller.raft.ProcessClaim;
@@ -85,10 +86,19 @@ final class LocalShard {
         recovered.getSkippedRange() != null || log.getHardState().getTombstone().getLastIndex() > 0;
     ShardCheckpoint checkpoint = recovered.getCheckpoint();
     if (checkpoint != null) {
-      startReplica(
-          new Replica.InitialState(
-              checkpoint, recovered.getApplied(), recovered.getBuffers(), recovered.getRaftState()),
-          Verification.UNVERIFIED);
+      Replica restored =
+          createReplica(
+              new Replica.InitialState(
+                  checkpoint,
+                  recovered.getApplied(),
+                  recovered.getBuffers(),
+                  recovered.getRaftState()),
+              Verification.UNVERIFIED);
+      if (shardId == RouteKeys.CONTROLLER_SHARD_ID
+          && !host.peerConfirmation.confirmsMembership(restored.node.getMembership().getIndex())) {
+        restored.node.suspendSoleVoter();
+      }
+      restored.start(checkpoint.getLeaderId() == loop.getBrokerId());
     } else if (isAbsenceExplained && !log.getHardState().getRemoved() && !log.hasLoss()) {
       startReplica(ShardCheckpoint.getDefaultInstance(), Verification.UNVERIFIED);
     }
@@ -155,13 +165,16 @@ final class LocalShard {
 
   /** Replaces the replica by one without a log, whose rows a durable checkpoint describes. */
   Replica startReplica(ShardCheckpoint checkpoint, Verification verification) {
-    return startReplica(
-        new Replica.InitialState(
-            checkpoint,
-            checkpoint.getApplied(),
-            new BufferStack(host.memory),
-            new RecoveredState()),
-        verification);
+    Replica started =
+        createReplica(
+            new Replica.InitialState(
+                checkpoint,
+                checkpoint.getApplied(),
+                new BufferStack(host.memory),
+                new RecoveredState()),
+            verification);
+    started.start(checkpoint.getLeaderId() == loop.getBrokerId());
+    return started;
   }
 
   /**
@@ -345,17 +358,14 @@ final class LocalShard {
     replica = null;
   }
 
-  private Replica startReplica(Replica.InitialState state, Verification verification) {
+  private Replica createReplica(Replica.InitialState state, Verification verification) {
     if (replica != null) {
       stopReplica(replica);
     }
     state.raftState().replayTerm(log.getHardState().getTerm());
     state.raftState().replayTombstone(log.getHardState().getTombstone());
     boolean hasLostData = log.hasLoss() && verification != Verification.VERIFIED;
-    Replica started =
-        new Replica(this, state, hasLostData ? Verification.EMPTY : verification, claim);
-    replica = started;
-    started.start(state.checkpoint().getLeaderId() == loop.getBrokerId());
-    return started;
+    replica = new Replica(this, state, hasLostData ? Verification.EMPTY : verification, claim);
+    return replica;
   }
 }

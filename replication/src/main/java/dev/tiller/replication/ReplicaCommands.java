@@ -1,5 +1,6 @@
 package dev.tiller.replication;
 
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.LoopTimes;
 import dev.tiller.raft.Memberships;
 import dev.tiller.raft.Verification;
@@ -10,6 +11,7 @@ import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.mutation.RowKeys;
 import dev.tiller.shard.replica.MoveTarget;
+import dev.tiller.shard.replica.PeerConfirmation;
 import dev.tiller.shard.replica.ReplicaManager;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.shard.replica.ShardLoad;
@@ -168,6 +170,20 @@ final class ReplicaCommands implements ReplicaManager {
   @Override
   public void setExclusionIndexes(Map<Integer, Long> membershipIndexes) {
     host.exclusionIndexes = Map.copyOf(membershipIndexes);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> setPeerConfirmation(PeerConfirmation confirmation) {
+    host.peerConfirmation = confirmation;
+    return runCommand(
+        RouteKeys.CONTROLLER_SHARD_ID,
+        replica -> {
+          if (replica.node.isSuspended()
+              && confirmation.confirmsMembership(replica.node.getMembership().getIndex())) {
+            replica.node.resumeSoleVoter();
+          }
+          return replica.node.isSuspended();
+        });
   }
 
   @Override

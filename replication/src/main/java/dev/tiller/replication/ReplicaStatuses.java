@@ -10,6 +10,8 @@ import dev.tiller.shard.replica.ReplicaStatus.Members;
 import dev.tiller.shard.replica.ReplicaStatus.Role;
 import dev.tiller.shard.replica.ReplicaStatus.Stall;
 import dev.tiller.shard.replica.ReplicaStatus.WaitReason;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Describes replicas in the control plane's types. */
 final class ReplicaStatuses {
@@ -55,10 +57,22 @@ final class ReplicaStatuses {
             .map(RaftStatus.FollowerStatus::replicaId)
             .filter(membership.getLearnersList()::contains)
             .toList(),
-        status.awaitedVoters().stream().map(ReplicaStatuses::describeAwaitedVoter).toList(),
+        listAwaitedBrokers(replica, status),
         replica.getOperationCount(),
         session == null ? 0 : session.getWaitingSendCount(),
         replica.rows.getStoredBytes());
+  }
+
+  private static List<AwaitedBroker> listAwaitedBrokers(Replica replica, RaftStatus status) {
+    if (!replica.node.isSuspended()) {
+      return status.awaitedVoters().stream().map(ReplicaStatuses::describeAwaitedVoter).toList();
+    }
+    ReplicaLoop loop = replica.shard.loop;
+    return Stream.concat(
+            Stream.of(new AwaitedBroker(loop.getBrokerId(), WaitReason.UNVERIFIED)),
+            loop.host.peerConfirmation.pendingBrokerIds().stream()
+                .map(brokerId -> new AwaitedBroker(brokerId, WaitReason.UNREACHABLE)))
+        .toList();
   }
 
   private static Stall findStall(Replica leader) {

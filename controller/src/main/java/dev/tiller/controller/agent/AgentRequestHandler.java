@@ -44,6 +44,7 @@ final class AgentRequestHandler {
   private final BooleanSupplier isStopping;
   private final BootstrapParticipant bootstrap;
   private final long incarnation;
+  private boolean areReplicasStarted;
 
   AgentRequestHandler(
       AgentContext context,
@@ -57,6 +58,10 @@ final class AgentRequestHandler {
     this.isStopping = isStopping;
     bootstrap = new BootstrapParticipant(context);
     this.incarnation = incarnation;
+  }
+
+  void onReplicasStarted() {
+    areReplicasStarted = true;
   }
 
   void onCall(Call call) {
@@ -140,14 +145,7 @@ final class AgentRequestHandler {
       case FETCH_METADATA ->
           sendInternalResponse(
               call, response.setMetadataPage(synchronizer.serveFetch(request.getFetchMetadata())));
-      case LIST_REPLICAS ->
-          localView.pollReplicas(
-              reports -> {
-                response
-                    .getReplicaListBuilder()
-                    .addAllReplicas(isStopping.getAsBoolean() ? List.of() : reports);
-                sendInternalResponse(call, response);
-              });
+      case LIST_REPLICAS -> sendReplicaList(call);
       case GET_INCARNATION -> sendIncarnation(call, request.getGetIncarnation());
       case PREPARE_BOOTSTRAP ->
           sendInternalResponse(
@@ -159,6 +157,21 @@ final class AgentRequestHandler {
               request.getBootstrapOrder(), () -> sendInternalResponse(call, response));
       default -> throw RequestChecks.createUnknownRequestRefusal();
     }
+  }
+
+  private void sendReplicaList(Call call) {
+    boolean isStarting = context.membership().getBrokerId() != 0 && !areReplicasStarted;
+    localView.pollReplicas(
+        reports -> {
+          InternalResponse.Builder response = InternalResponse.newBuilder();
+          response
+              .getReplicaListBuilder()
+              .addAllReplicas(isStopping.getAsBoolean() ? List.of() : reports)
+              .setControllerMembershipIndex(
+                  SoleControllerCheck.findMembershipIndex(context.metadata(), reports))
+              .setStarting(isStarting);
+          sendInternalResponse(call, response);
+        });
   }
 
   private void sendIncarnation(Call call, GetIncarnation request) {

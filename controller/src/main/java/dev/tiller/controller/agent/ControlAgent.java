@@ -258,7 +258,11 @@ public final class ControlAgent implements AutoCloseable {
     LOGGER.info("Running as broker {} of cluster {}", getBrokerId(), getClusterId());
     context.environment().listener().onJoined(getClusterId(), getBrokerId());
     localView.publishExclusions();
+    SoleControllerCheck soleControllerCheck = new SoleControllerCheck(context);
+    soleControllerCheck.publishAnswers();
     context.environment().replicas().start(getBrokerId());
+    requestHandler.onReplicasStarted();
+    soleControllerCheck.pollBrokers();
     onTopologyChanged();
     heartbeats.start();
     synchronizer.requestRefresh();

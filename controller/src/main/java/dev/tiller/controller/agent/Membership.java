@@ -80,11 +80,14 @@ final class Membership {
   void applyUpdate(MetadataUpdate update) {
     boolean needsSave = !update.records().stream().allMatch(this::changesOnlyHints);
     int previousLastBrokerId = metadata.getCluster().getLastBrokerId();
+    int previousBrokerCount = metadata.getBrokers().size();
     if (!metadata.applyUpdate(update)) {
       return;
     }
-    if (assignedBrokerId != 0 && metadata.getCluster().getLastBrokerId() > previousLastBrokerId) {
-      // Moves to the new broker wait for this.
+    if (assignedBrokerId != 0
+        && (metadata.getCluster().getLastBrokerId() > previousLastBrokerId
+            || metadata.getBrokers().size() < previousBrokerCount)) {
+      // Moves to a new broker wait for this, and SoleControllerCheck would await a removed one.
       saveMembership();
     } else if (assignedBrokerId != 0 && needsSave) {
       scheduleSave();

@@ -89,6 +89,14 @@ public interface ReplicaManager {
    */
   void setExclusionIndexes(Map<Integer, Long> membershipIndexes);
 
+  /**
+   * Updates the answers for which a restarted only voter of the controller waits: its disk may be a
+   * copy from before the controller grew or moved. Also call it before {@link #start}.
+   *
+   * @return whether such a replica still waits
+   */
+  CompletableFuture<Boolean> setPeerConfirmation(PeerConfirmation confirmation);
+
   /** Returns the free space of the data volume above its reserve. */
   long getFreeDiskBytes();
 

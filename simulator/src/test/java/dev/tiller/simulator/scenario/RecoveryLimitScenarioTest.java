@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
@@ -26,16 +28,63 @@ class RecoveryLimitScenarioTest {
   private static final int RECOVERY_TIMEOUT_MS = 60_000;
 
   @Test
-  @ExpectedToFail(
-      value = "A sole voter cannot tell a restored disk from a restarted one",
-      withExceptions = AssertionFailedError.class)
   void brokerRestoredToWhenItWasTheOnlyControllerReplicaStartsNoSecondController() {
-    Pipeline pipeline = Pipeline.createSizedPipelines(1, Map.of()).findFirst().orElseThrow();
+    Pipeline pipeline = createSingleBrokerPipeline();
+    addBroker(pipeline);
+    addBroker(pipeline);
+    pipeline.listBrokers().get(0).getDisk().takeBackup();
+
+    assertThatRestoreStartsNoSecondController(pipeline);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The copy names no other broker, like the disk of a cluster that never grew",
+      withExceptions = AssertionFailedError.class)
+  void brokerRestoredToWhenItWasTheOnlyBrokerStartsNoSecondController() {
+    Pipeline pipeline = createSingleBrokerPipeline();
+    pipeline.listBrokers().get(0).getDisk().takeBackup();
+    addBroker(pipeline);
+    addBroker(pipeline);
+
+    assertThatRestoreStartsNoSecondController(pipeline);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restart", "empty disk", "vouch"})
+  void onlyControllerReplicaWaitsForAStoppedBrokerAfterARestart(String remedy) {
+    Pipeline pipeline = createSingleBrokerPipeline();
+    AdminClient admin = pipeline.getAdmin();
+    SimulatedBroker restarted = pipeline.listBrokers().get(0);
+    SimulatedBroker stopped = addBroker(pipeline);
+    stopped.crashProcess(false);
+    restarted.crashProcess(false);
+    restarted.startProcess();
+    pipeline.runForMs(10_000);
+
+    BrokerDescription description = pipeline.awaitResult(admin.describeBroker(restarted + ":1"));
+    assertThat(description.replicas().get(0).waitReason())
+        .isEqualTo("broker 1 restarted and its disk is unverified; broker 2 is unreachable");
+    if (remedy.equals("vouch")) {
+      pipeline.awaitResult(admin.vouchForDisk(description, List.of()));
+    } else {
+      if (remedy.equals("empty disk")) {
+        stopped.getDisk().eraseData();
+      }
+      stopped.startProcess();
+    }
+
+    assertThat(pipeline.awaitResult(admin.createQueue("new", QueueOptions.DEFAULT)).name())
+        .isEqualTo("new");
+  }
+
+  private static Pipeline createSingleBrokerPipeline() {
+    return Pipeline.createSizedPipelines(1, Map.of()).findFirst().orElseThrow();
+  }
+
+  private static void assertThatRestoreStartsNoSecondController(Pipeline pipeline) {
     AdminClient admin = pipeline.getAdmin();
     SimulatedBroker restored = pipeline.listBrokers().get(0);
-    addBroker(pipeline);
-    addBroker(pipeline);
-    restored.getDisk().takeBackup();
     pipeline.awaitResult(admin.setControllerReplicaCount(3));
     pipeline.runUntil(() -> getStatus(pipeline).shards().get(0).replicaIds().size() == 3);
     int firstId = pipeline.awaitResult(admin.createQueue("first", QueueOptions.DEFAULT)).id();

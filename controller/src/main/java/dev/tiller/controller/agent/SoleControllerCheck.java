@@ -1,0 +1,101 @@
+package dev.tiller.controller.agent;
+
+import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.wire.BrokerRecord;
+import dev.tiller.controller.wire.InternalRequest;
+import dev.tiller.controller.wire.ListReplicas;
+import dev.tiller.controller.wire.ReplicaList;
+import dev.tiller.controller.wire.ReplicaReport;
+import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.shard.replica.PeerConfirmation;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Asks every other broker for the controller's membership while a restarted only voter of the
+ * controller waits here. Owned by the agent's loop.
+ */
+final class SoleControllerCheck {
+  private final AgentContext context;
+  private final Set<Integer> requestedBrokerIds = new HashSet<>();
+  private final Set<Integer> answeredBrokerIds = new HashSet<>();
+  private long membershipIndex;
+
+  SoleControllerCheck(AgentContext context) {
+    this.context = context;
+  }
+
+  /** Returns the index of the controller's latest committed membership that a broker knows. */
+  static long findMembershipIndex(ClusterMetadata metadata, List<ReplicaReport> reports) {
+    ShardRecord cached = metadata.findShard(RouteKeys.CONTROLLER_SHARD_ID);
+    return reports.stream()
+        .filter(report -> report.getRoute().getShardId() == RouteKeys.CONTROLLER_SHARD_ID)
+        .filter(ReplicaReport::getMembershipCommitted)
+        .mapToLong(ReplicaReport::getMembershipIndex)
+        .reduce(cached == null ? 0 : cached.getMembershipIndex(), Math::max);
+  }
+
+  /** Passes the answers so far to the replicas. */
+  void publishAnswers() {
+    publishAnswers(() -> {});
+  }
+
+  private void publishAnswers(Runnable onStillWaiting) {
+    membershipIndex = Math.max(membershipIndex, findMembershipIndex(context.metadata(), List.of()));
+    List<Integer> pendingIds =
+        listPendingBrokers().stream().map(BrokerRecord::getBrokerId).toList();
+    AgentEnvironment environment = context.environment();
+    environment.runWhenComplete(
+        environment
+            .replicas()
+            .setPeerConfirmation(new PeerConfirmation(pendingIds, membershipIndex)),
+        isWaiting -> {
+          if (isWaiting) {
+            onStillWaiting.run();
+          }
+        });
+  }
+
+  /** Repeats the unanswered requests until no replica waits. The replicas must have started. */
+  void pollBrokers() {
+    publishAnswers(
+        () -> {
+          listPendingBrokers().forEach(this::requestMembership);
+          context
+              .getLoop()
+              .schedule(context.getSettings().heartbeatIntervalMs() / 2, this::pollBrokers);
+        });
+  }
+
+  private void requestMembership(BrokerRecord broker) {
+    int brokerId = broker.getBrokerId();
+    if (!requestedBrokerIds.add(brokerId)) {
+      return;
+    }
+    context
+        .client()
+        .getAgent(broker.getAddress())
+        .sendRequest(
+            InternalRequest.newBuilder().setListReplicas(ListReplicas.getDefaultInstance()),
+            response -> onAnswer(brokerId, response.getReplicaList()),
+            failure -> requestedBrokerIds.remove(brokerId));
+  }
+
+  private void onAnswer(int brokerId, ReplicaList answer) {
+    requestedBrokerIds.remove(brokerId);
+    if (!answer.getStarting()) {
+      answeredBrokerIds.add(brokerId);
+      membershipIndex = Math.max(membershipIndex, answer.getControllerMembershipIndex());
+      publishAnswers();
+    }
+  }
+
+  private List<BrokerRecord> listPendingBrokers() {
+    return context.metadata().getBrokers().stream()
+        .filter(broker -> broker.getBrokerId() != context.membership().getBrokerId())
+        .filter(broker -> !answeredBrokerIds.contains(broker.getBrokerId()))
+        .toList();
+  }
+}

@@ -1,0 +1,16 @@
+package dev.tiller.shard.replica;
+
+import java.util.List;
+
+/**
+ * What the other brokers have reported about the controller's membership since this one started.
+ *
+ * @param pendingBrokerIds those that have not answered
+ * @param membershipIndex the latest committed membership that any broker knows
+ */
+public record PeerConfirmation(List<Integer> pendingBrokerIds, long membershipIndex) {
+  /** Returns whether no broker can know a later membership than that at {@code index}. */
+  public boolean confirmsMembership(long index) {
+    return pendingBrokerIds.isEmpty() && membershipIndex <= index;
+  }
+}
