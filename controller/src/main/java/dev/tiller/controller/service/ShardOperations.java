@@ -112,7 +112,9 @@ final class ShardOperations {
     if (shard.getRetargetVersion() == 0
         || report == null
         || report.getRetargetVersion() != shard.getRetargetVersion()
-        || report.getTerm() < shard.getCommandedTerm()
+        // An only voter has no successor, and its term is lower only after a restore.
+        || (report.getTerm() < shard.getCommandedTerm()
+            && report.getRoute().getReplicaIdsCount() > 1)
         || report.getMembershipIndex() != shard.getMembershipIndex()) {
       return shard;
     }

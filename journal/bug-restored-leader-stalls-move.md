@@ -1,0 +1,13 @@
+# A restored only replica kept a cancelled move pending
+
+**Found by** a model tester, by reading.
+
+**Symptom.** With `--replicas 1`, a move's target changed and the leader was then restored to an earlier term. The cancellation never ended, so the former target could not be drained.
+
+**Cause.** The controller takes no confirmation from a term below the last one that it commanded, because that leader may have been deposed.
+
+**Fix.** An only voter cannot have been deposed, so its term does not matter.
+
+**Limit.** The move still waits if the copy also lacks a membership that the controller has recorded.
+
+**Test.** `MoveReplanningTest.onlyVoterConfirmsACancellationInARestoredTerm`
