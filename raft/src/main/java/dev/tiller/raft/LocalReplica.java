@@ -92,6 +92,10 @@ final class LocalReplica {
     return getVerification() == Verification.VERIFIED;
   }
 
+  boolean wasVerifiedWithoutVouch() {
+    return verification == Verification.VERIFIED && !claim.isVouched();
+  }
+
   boolean needsBarrier() {
     return !isVerified() || claim.isVouched();
   }

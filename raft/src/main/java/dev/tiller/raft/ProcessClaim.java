@@ -19,6 +19,10 @@ public record ProcessClaim(long processId, long barrierIndex, long vouchedTerm) 
     return vouchedTerm != 0;
   }
 
+  boolean isVerifiedByBarrier() {
+    return !isVouched() && barrierIndex > 0;
+  }
+
   /** Returns whether a log that ends with {@code barrier} has since named another process. */
   boolean isSupersededBy(Barrier barrier) {
     LogPosition other = Barriers.findLastPositionOfOtherProcess(barrier, processId);

@@ -326,9 +326,11 @@ public final class RaftNode {
    * statement can lose committed entries. Returns false, and changes nothing, if the replica is
    * {@code EMPTY}, or has a leader and needs no vouch. One without a leader may lack the barrier
    * entry that supersedes it. One that waits for a snapshot honours its votes and acknowledgements.
+   * A process that a barrier entry has verified is refused too: only its replacement supersedes it.
    */
   public boolean vouchForDisk() {
     if (local.getVerification() == Verification.EMPTY
+        || local.getClaim().isVerifiedByBarrier()
         || (!local.needsBarrier() && getLeaderId() != NO_REPLICA)) {
       return false;
     }
@@ -378,6 +380,11 @@ public final class RaftNode {
 
   public boolean isVerified() {
     return local.isVerified();
+  }
+
+  /** Returns whether this replica needed no vouch, even if another process has superseded it. */
+  public boolean wasVerifiedWithoutVouch() {
+    return local.wasVerifiedWithoutVouch();
   }
 
   public ProcessClaim getClaim() {

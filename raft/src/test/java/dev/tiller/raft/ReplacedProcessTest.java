@@ -144,6 +144,26 @@ class ReplacedProcessTest {
     assertThat(replaced.getAppliedPayloads()).containsExactly("x");
   }
 
+  @Test
+  void vouchDoesNotReinstateAReplacedProcess() {
+    replaced.restart();
+    cluster.waitUntil(() -> replaced.node.isVerified());
+    replaceProcess();
+    cluster.partitionNetwork(2);
+    cluster.commitEntry("y");
+    cluster.getReplica(1).crash();
+    cluster.getReplica(3).crash();
+    cluster.healNetwork();
+    cluster.reachesReplacedProcess = senderId -> true;
+    replaced.setPaused(false);
+    cluster.advanceTime(CONVERGENCE_MS);
+
+    replaced.node.vouchForDisk();
+    cluster.advanceTime(CONVERGENCE_MS);
+
+    assertThat(cluster.findLeader()).as("a leader without the committed entry y").isEmpty();
+  }
+
   private void replaceProcess() {
     replaced.setPaused(true);
     cluster.replaceProcess(3, new TestDisk());

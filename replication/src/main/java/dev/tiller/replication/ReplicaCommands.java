@@ -34,6 +34,7 @@ final class ReplicaCommands implements ReplicaManager {
   private final List<List<RecoveredShard>> recoveredShards = new ArrayList<>();
 
   private volatile boolean isStarted;
+  private volatile boolean hasAcceptedVouch;
 
   ReplicaCommands(HostContext host, List<RecoveredShard> shards) {
     this.host = host;
@@ -144,7 +145,18 @@ final class ReplicaCommands implements ReplicaManager {
 
   @Override
   public CompletableFuture<Boolean> vouchForReplica(int shardId) {
-    return runCommand(shardId, replica -> replica.node.vouchForDisk());
+    return runCommand(shardId, this::vouchForDisk);
+  }
+
+  /** The child of a split needs a vouch only if it has inherited its verification from one. */
+  private boolean vouchForDisk(Replica replica) {
+    boolean isAccepted =
+        (hasAcceptedVouch || !replica.node.wasVerifiedWithoutVouch())
+            && replica.node.vouchForDisk();
+    if (isAccepted) {
+      hasAcceptedVouch = true;
+    }
+    return isAccepted;
   }
 
   @Override
