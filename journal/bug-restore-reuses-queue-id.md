@@ -7,21 +7,25 @@ worker committed the new queue's messages, and its producer sent there.
 
 **Cause.** Queue IDs come from a counter in the controller, clients cache them, and no request carries the name.
 
-**Options.** Only the last was built.
+**Options.** The last two were built.
 
 | Option | Assessment |
 |---|---|
 | A hash of the name beside each ID | It changes every packed request, and adds a check for each message. |
 | Clients look names up again after a reconnection | Requests that are being retried already contain their IDs. |
-| A new leader's first queue number follows the wall clock | Chosen. The skipped numbers are recorded, or shards would delete the queues that only the controller has lost. |
+| Never issue a number ahead of the clock | It allows one creation per second, and a finer clock uses up the 31 bits within years. |
+| A new leader's first queue number follows the wall clock | Failed. An ID repeated if the clock was set back, and for N seconds after a leader had created N queues at once. |
+| A new leader skips a random count of numbers | Chosen. The skipped numbers are recorded, or shards would delete the queues that only the controller has lost. |
 
-**What remains.** An ID repeats if the clock is set back, or if the lost numbers were ahead of it: for N seconds after a leader other than
-the first created N queues at once.
+**What remains.** No allocation can be certain: two leaders that start from the same copy at the same clock differ only in their random values.
+A skip has 0.26 to 2.1 million numbers, so it passes those that the copy's own leader went on to issue. If a later leader created L lost queues and
+N new ones follow, an ID repeats with a probability of about (L + N) / 1.8 million. That now also holds with a correct clock, which used to be certain without a burst.
+Skips shrink with the unused numbers: the probability doubles after every 1,200 leaders that create a queue.
 
 Another model tester found that a Java producer kept a lost ID if the restore brought back an older queue of that name, so each send took 600 ms.
 It now drops that cache entry: `LostQueueIdScenarioTest.producerReturnsToTheLowerIdOfARestoredQueue`.
 
-**Cost.** A new field in the cluster record. The clock uses up queue numbers, of which a quarter is kept out of its reach.
+**Cost.** A new field in the cluster record. Skips use up queue numbers.
 
-**Test.** `QueueCatalogTest.restoredControllerNeitherReusesNorDeletesTheIdOfALostQueue`.
-`restoredControllerReusesNoIdAfterABurstOfCreations` and `restoredControllerReusesNoIdWithTheClockSetBack` are expected to fail.
+**Tests.** In `QueueCatalogTest`: `restoredControllerNeitherReusesNorDeletesTheIdOfALostQueue`,
+`restoredControllerReusesNoIdAfterABurstOfCreations` and `restoredControllerReusesNoIdWithTheClockSetBack`.

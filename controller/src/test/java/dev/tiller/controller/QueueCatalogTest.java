@@ -35,8 +35,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 class QueueCatalogTest {
   private static final ControlSettings SMALL_BOUNDS =
@@ -87,24 +85,18 @@ class QueueCatalogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The lost queue numbers are ahead of the clock",
-      withExceptions = AssertionFailedError.class)
   void restoredControllerReusesNoIdAfterABurstOfCreations() {
     verifyNewIdAfterRestore(10, 5000, 0);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Neither the rows nor the clock reveal the restore",
-      withExceptions = AssertionFailedError.class)
   void restoredControllerReusesNoIdWithTheClockSetBack() {
     verifyNewIdAfterRestore(1, 60_000, -60_000);
   }
 
   private void verifyNewIdAfterRestore(int lostQueueCount, long elapsedMs, long clockShiftMs) {
     FakeShard controllerShard = cluster.shards.get(0);
-    // The first leader's queue numbers do not follow the clock.
+    // The first leader skips no queue numbers.
     cluster.setLeader(controllerShard, 2);
     Map<RowKey, ByteString> copy = Map.copyOf(controllerShard.rows);
     List<Integer> lostIds =

@@ -98,7 +98,7 @@ public final class ControllerService implements ShardService {
             random,
             settings,
             meters,
-            new QueueNumbers(ownShard.getAwaitingBootstrap()));
+            new QueueNumbers(ownShard.getAwaitingBootstrap(), random));
     waitingCalls.forEach(dispatcher::dispatchCall);
     waitingCalls.clear();
   }

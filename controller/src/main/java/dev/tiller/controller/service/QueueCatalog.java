@@ -211,8 +211,7 @@ final class QueueCatalog {
     barrier.checkNameReusable(request.getName());
     guard.checkQueueChange(request, ticket);
     guard.recordCreationOrDeletion(request.getName());
-    ClusterRecord.Builder cluster =
-        queueNumbers.allocateNumber(metadata.getCluster(), loop.getWallClockMs());
+    ClusterRecord.Builder cluster = queueNumbers.allocateNumber(metadata.getCluster());
     configured.getQueueBuilder().setQueueId(RouteKeys.toQueueId(cluster.getLastQueueNumber()));
     QueueRecord queue = configured.build();
     store.putQueue(queue);

@@ -2,36 +2,42 @@ package dev.tiller.controller.service;
 
 import dev.tiller.controller.wire.ClusterRecord;
 import dev.tiller.protocol.RouteKeys;
+import java.util.random.RandomGenerator;
 
 /**
  * Allocates queue numbers. A later leader may have been restored from a copy, while clients still
- * use the IDs of the queues that the copy lacks. So it starts at the number of seconds since 2025,
- * if that is higher.
+ * use the IDs of the queues that the copy lacks. Neither the rows nor a clock reveal those IDs, so
+ * it skips a random count of numbers.
  */
 final class QueueNumbers {
-  /** 2025-01-01T00:00Z. */
-  private static final long CLOCK_ORIGIN_S = 1_735_689_600L;
+  /** A leader skips at most this fraction of the unused numbers, so skips never exhaust them. */
+  private static final int SKIP_DIVISOR = 1024;
 
-  /** 51 years. A later clock is wrong, and must not exhaust the numbers. */
-  private static final int MAX_CLOCK_NUMBER = RouteKeys.MAX_QUEUE_NUMBER / 4 * 3;
+  /**
+   * The ratio of the longest skip to the shortest, which passes the copy's own leader's numbers.
+   */
+  private static final int SKIP_RATIO = 8;
 
   private static final int MAX_SKIPPED_RANGES = 16;
 
+  private final RandomGenerator random;
   private boolean mayBeRestored;
 
-  QueueNumbers(boolean isFirstLeader) {
+  QueueNumbers(boolean isFirstLeader, RandomGenerator random) {
+    this.random = random;
     mayBeRestored = !isFirstLeader;
   }
 
   /** Returns {@code cluster} with a new {@code last_queue_number}. */
-  ClusterRecord.Builder allocateNumber(ClusterRecord cluster, long wallClockMs) {
+  ClusterRecord.Builder allocateNumber(ClusterRecord cluster) {
     int nextNumber = cluster.getLastQueueNumber() + 1;
     ClusterRecord.Builder updated = cluster.toBuilder().setLastQueueNumber(nextNumber);
-    long clockNumber = wallClockMs / 1000 - CLOCK_ORIGIN_S;
+    int maxSkippedCount = (RouteKeys.MAX_QUEUE_NUMBER - nextNumber) / SKIP_DIVISOR;
     // Only consecutive numbers spread evenly over the shards, so a leader skips once.
-    if (mayBeRestored && clockNumber > nextNumber && clockNumber < MAX_CLOCK_NUMBER) {
-      updated.setLastQueueNumber((int) clockNumber);
-      updated.addSkippedQueueNumbersBuilder().setStart(nextNumber).setEnd((int) clockNumber);
+    if (mayBeRestored && maxSkippedCount >= SKIP_RATIO) {
+      int number = nextNumber + random.nextInt(maxSkippedCount / SKIP_RATIO, maxSkippedCount);
+      updated.setLastQueueNumber(number);
+      updated.addSkippedQueueNumbersBuilder().setStart(nextNumber).setEnd(number);
       if (updated.getSkippedQueueNumbersCount() > MAX_SKIPPED_RANGES) {
         updated.removeSkippedQueueNumbers(0);
       }
