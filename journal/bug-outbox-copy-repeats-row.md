@@ -14,11 +14,26 @@ instead of one batch.
 
 **Test.** `OutboxRelayTest.rowsThatACopyOfTheDatabaseMayHaveNumberedDifferentlyAreHeld`.
 
-## Still open
+## Before the first epoch since the server's start
 
-If no relay has started an epoch on the original since its server's start, the original sends the rows inserted since then, even if a
-copy has sent them. `rowThatACopySentBeforeTheFirstEpochSinceTheServersStartIsHeld` is expected to fail.
+**Symptom.** If no relay had started an epoch on the original since its server's start, the original sent the rows inserted since then, even if a
+copy had sent them.
 
-The original's tables, epoch and sequence then equal those after a restore of the server's files followed by new rows, which must be
-sent. The copy's equal those after a plain restart, which must hold nothing. Comparing the producer's last use with the row's insertion
-time could separate the cases, but depends on the clocks of two systems; it was not built.
+**Cause.** The original's tables, epoch and sequence then equal those after a restore of the server's files followed by new rows, which must be
+sent. The copy's equal those after a plain restart, which must hold nothing.
+
+**Options.** Only the last was built.
+
+| Option | Assessment |
+|---|---|
+| Hold all rows | After each restore, new rows would wait for the operator too. |
+| Record each server's start in Tiller | It needs no clock, but leaves a producer name behind for each start. |
+| Compare a row's insertion with the producer's last send | Chosen. The rule only adds held rows, so a wrong clock loses nothing. |
+
+**Fix.** An open returns the time of the name's last send. The time of its last use would not do: an open changes it, and reading it needs a right on the cluster.
+
+**What remains.** The row is still sent twice if the database's clock is ahead of the broker's by more than the time from its insertion to the copy's send.
+
+**Cost.** A field in the session row and in the open's response, and `NamedProducer.getPreviousSendTime`.
+
+**Test.** `OutboxRelayTest.rowThatACopySentBeforeTheFirstEpochSinceTheServersStartIsHeld`.

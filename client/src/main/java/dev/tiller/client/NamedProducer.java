@@ -1,5 +1,6 @@
 package dev.tiller.client;
 
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -27,6 +28,13 @@ public interface NamedProducer extends Producer {
 
   /** Returns the next sequence at the time of opening. Every lower sequence is stored. */
   long getInitialSequence();
+
+  /**
+   * Returns when the sequence before {@link #getInitialSequence} was stored, by its broker's clock,
+   * or {@link Instant#EPOCH} if there is none. A record that was created later cannot have been
+   * sent by an earlier epoch.
+   */
+  Instant getPreviousSendTime();
 
   /**
    * Sends a message with the application's sequence. A sequence that is stored already yields a

@@ -106,6 +106,9 @@ public final class OutboxRelay {
    *   <li>All, if Tiller has such a sequence and nothing shows when the restore took place.
    *   <li>Those whose sequences an unknown epoch may have used, as a copy of the database would. A
    *       copy may have numbered its rows differently, so rule 3 applies to these sequences too.
+   *   <li>In the first epoch since the server's start: those inserted before the last send of an
+   *       unknown epoch. A copy may have been taken since that start. This rule compares the
+   *       database's clock with a broker's.
    * </ol>
    *
    * <p>A copy with a new producer name is treated as if Tiller had such a sequence.
@@ -121,7 +124,7 @@ public final class OutboxRelay {
           opened.incarnation = counter.incarnation AS has_same_incarnation,
           counter.epoch = 0 AND counter.incarnation IS NOT NULL AS is_renamed
         FROM counter, (
-          SELECT ? AS epoch, ? AS saved_sequence,
+          SELECT ? AS epoch, ? AS saved_sequence, to_timestamp((? + 1) / 1000.0) AS sent_before,
             get_outbox_origin() || '/' || extract(epoch FROM pg_postmaster_start_time()) AS incarnation
         ) opened
       ), uncertain AS (
@@ -134,6 +137,8 @@ public final class OutboxRelay {
           OR has_missing_epoch AND sequence <= saved_sequence
           OR has_missing_epoch AND has_same_incarnation
             AND (SELECT min(sequence) FROM outbox) <= saved_sequence
+          OR (missing_count > 0 OR has_missing_epoch) AND has_same_incarnation IS NOT TRUE
+            AND inserted_at < sent_before
         RETURNING id, queue, key, body, sequence
       ), held AS (
         INSERT INTO outbox_held
@@ -286,7 +291,11 @@ public final class OutboxRelay {
   private boolean startEpoch(NamedProducer producer) throws SQLException {
     List<String> counts =
         updateCounter(
-            START_EPOCH, counterVersion, producer.getEpoch(), producer.getInitialSequence() - 1);
+            START_EPOCH,
+            counterVersion,
+            producer.getEpoch(),
+            producer.getInitialSequence() - 1,
+            producer.getPreviousSendTime().toEpochMilli());
     if (counts.isEmpty()) {
       return false;
     }

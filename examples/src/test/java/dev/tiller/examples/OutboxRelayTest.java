@@ -33,7 +33,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Follows "Operating the outbox relay" in README.md, against a real PostgreSQL server. */
 @ExtendWith(TillerExtension.class)
@@ -371,18 +370,19 @@ class OutboxRelayTest {
     assertThat(countHeldRows()).isEqualTo(3);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The row looks like one that was inserted after a restore of the server's files",
-      withExceptions = AssertionError.class)
-  void rowThatACopySentBeforeTheFirstEpochSinceTheServersStartIsHeld() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void rowThatACopySentBeforeTheFirstEpochSinceTheServersStartIsHeld(int laterRowCount)
+      throws SQLException {
     insertRows(QUEUE, 1, 1);
     broker.getClient().openProducer(PRODUCER, 0).send(QUEUE, "key", "1".getBytes(UTF_8)).join();
-
+    admin.createQueue("later", QueueOptions.DEFAULT).join();
+    postgres.executeSql("SELECT pg_sleep(0.002)"); // The time of a send has whole milliseconds.
+    insertRows("later", 1, laterRowCount);
     startRelay();
-
     awaitOutboxSize(0);
     assertStoredRows(QUEUE, 1);
+    assertStoredRows("later", laterRowCount);
   }
 
   @Test

@@ -183,6 +183,7 @@ public final class SessionHandler {
             SessionOpened.newBuilder()
                 .setSession(id)
                 .setEpoch(row.getEpoch())
+                .setLastSentAtMs(row.getLastSentAtMs())
                 .setNextSequence(row.getLastSequence() + 1));
   }
 

@@ -73,7 +73,7 @@ final class SessionTable {
   void writeRow(Session session, SessionRow.Builder content) {
     SessionRow row =
         session.rowKey.table() == Tables.NAMED_SESSION
-            ? content.setLastUsedAtMs(runtime.loop.getWallClockMs()).build()
+            ? setNamedSessionTimes(session.row, content).build()
             : content.setLastUsedTickClockMs(metadata.getTickClockMs()).build();
     if (session.row == null) {
       runtime.store.insert(session.rowKey, row.toByteString());
@@ -134,5 +134,17 @@ final class SessionTable {
   private void evictSession(Session session) {
     sessions.remove(session.rowKey);
     runtime.sessionMemory.releaseBytes(Session.HEAP_BYTES);
+  }
+
+  private SessionRow.Builder setNamedSessionTimes(
+      @Nullable SessionRow previous, SessionRow.Builder content) {
+    long nowMs = runtime.loop.getWallClockMs();
+    if (content.getLastSequence() != (previous == null ? 0 : previous.getLastSequence())) {
+      content.setLastSentAtMs(nowMs);
+    } else if (content.getLastSequence() > 0 && content.getLastSentAtMs() == 0) {
+      // The row of an earlier release has only this upper bound.
+      content.setLastSentAtMs(content.getLastUsedAtMs());
+    }
+    return content.setLastUsedAtMs(nowMs);
   }
 }

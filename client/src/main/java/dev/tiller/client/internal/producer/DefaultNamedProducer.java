@@ -11,6 +11,7 @@ import dev.tiller.client.internal.Operation;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.SessionOpened;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +50,11 @@ public final class DefaultNamedProducer extends AbstractProducer implements Name
   @Override
   public long getInitialSequence() {
     return opened.getNextSequence();
+  }
+
+  @Override
+  public Instant getPreviousSendTime() {
+    return Instant.ofEpochMilli(opened.getLastSentAtMs());
   }
 
   @Override
