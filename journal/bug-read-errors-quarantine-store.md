@@ -8,8 +8,10 @@ empty, so every shard waited for good.
 **Cause.** Every failed read counted as damage. That is harmless for rows, which are discarded only once a healthy majority has them. A quarantine, and
 the truncation of a log, do not wait for that.
 
-**Fix.** A start that fails because of a read error changes nothing and exits. A block of the log counts as damaged only if it fails before and after
-a successful read of a block half a segment away; otherwise the broker exits.
+**Fix.** A start that fails because of a read error changes nothing and exits. A block of the log counts as damaged only if it fails seven times, while
+126 reads of a block half a segment away succeed in between; if one of those fails, the broker exits. The first fix had two attempts around one such read. A model tester
+suspected that intermittent errors pass that, and at an error rate of 10% a test found an intact log corrupt at its 11th start. Independent errors of any rate now pass in fewer than
+2 of 10^12 blocks. The price is seven failed reads for each bad block.
 
 **Rejected.** A quarantine after a time limit: any limit is shorter than some outage of network storage.
 
@@ -17,4 +19,4 @@ a successful read of a block half a segment away; otherwise the broker exits.
 
 **Cost.** A broker with a permanently unreadable sector in a manifest, or in a table file's index or footer, does not start until its disk is replaced.
 
-**Tests.** `DamagedWalTest.temporaryReadErrorsAtTheStartQuarantineNothing`, `UnreadableBlockTest.diskThatFailsEveryReadIsNoCorruption`.
+**Tests.** `DamagedWalTest.temporaryReadErrorsAtTheStartQuarantineNothing`, and `UnreadableBlockTest` for total, intermittent and periodic errors.

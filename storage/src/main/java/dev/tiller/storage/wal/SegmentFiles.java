@@ -24,6 +24,8 @@ final class SegmentFiles implements AutoCloseable {
   /** A disk can take seconds for each failed read. */
   private static final int MAX_UNREADABLE_BLOCKS_PER_READ = 64;
 
+  private static final int BLOCK_READ_ATTEMPT_COUNT = 7;
+
   private final FileSystem fileSystem;
   private final Map<Long, BlockFile> filesById = new ConcurrentHashMap<>();
   private final boolean foundManifest;
@@ -156,18 +158,24 @@ final class SegmentFiles implements AutoCloseable {
   }
 
   /**
-   * Returns false if the block fails before and after a read of a distant one. Throws if that read
-   * fails too, since the data of a disk that fails all reads may be intact.
+   * Returns false if the block fails every attempt, while all reads of a distant one between them
+   * succeed. Throws if one of those fails, since the data of a disk that fails arbitrary reads may
+   * be intact. Their number varies, so that no periodic fault matches the sequence.
    */
   private boolean tryReadBlock(Segment segment, long position, ByteBuffer block)
       throws IOException {
-    if (tryRead(segment, position, block)) {
-      return true;
-    }
     long segmentBytes = segment.getEndPosition() - segment.startPosition();
     long distantOffset = (position - segment.startPosition() + segmentBytes / 2) % segmentBytes;
-    getFile(segment).read(block.clear(), WalFormat.alignDown(distantOffset, manifest.blockBytes()));
-    return tryRead(segment, position, block.clear());
+    for (int attempt = 1; !tryRead(segment, position, block.clear()); attempt++) {
+      if (attempt == BLOCK_READ_ATTEMPT_COUNT) {
+        return false;
+      }
+      for (int count = 0; count < 1 << attempt; count++) {
+        getFile(segment)
+            .read(block.clear(), WalFormat.alignDown(distantOffset, manifest.blockBytes()));
+      }
+    }
+    return true;
   }
 
   private boolean tryRead(Segment segment, long position, ByteBuffer destination)

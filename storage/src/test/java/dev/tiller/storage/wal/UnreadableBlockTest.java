@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.StorageException;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +77,40 @@ class UnreadableBlockTest {
 
     file.failsAllReads = false;
     assertThat(fixture.reopenLog()).containsOnlyKeys(position);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.1, 0.25, 0.5, 0.9})
+  void intermittentReadErrorsAreNoCorruption(double errorProbability) {
+    assertReadErrorsAreNoCorruption(() -> fixture.random.nextDouble() < errorProbability);
+  }
+
+  /** Like a disk with several paths, of which one has failed. */
+  @ParameterizedTest
+  @ValueSource(ints = {0b01, 0b011, 0b0111})
+  void periodicReadErrorsAreNoCorruption(int errorBits) {
+    int period = Integer.bitCount(errorBits) + 1;
+    AtomicInteger readCount = new AtomicInteger();
+    assertReadErrorsAreNoCorruption(
+        () -> ((errorBits >> (readCount.getAndIncrement() % period)) & 1) == 1);
+  }
+
+  private void assertReadErrorsAreNoCorruption(BooleanSupplier isReadFailing) {
+    long position = fixture.appendDurableRecord(1000);
+    fixture.fileSystem.interceptor =
+        operation -> {
+          if (operation == FakeFileSystem.Operation.READ && isReadFailing.getAsBoolean()) {
+            throw new IOException("Input/output error");
+          }
+        };
+
+    for (int attempt = 0; attempt < 1000; attempt++) {
+      try {
+        assertThat(fixture.reopenLog()).containsOnlyKeys(position);
+      } catch (StorageException failure) {
+        assertThat(failure).as("attempt %d", attempt).isNotInstanceOf(CorruptionException.class);
+      }
+    }
   }
 
   private void makeUnreadable(long position) {
