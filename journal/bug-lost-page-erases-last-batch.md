@@ -1,19 +1,20 @@
-# A lost page erased the last saved batch of an only replica
+# A lost end of the log erased saved batches of an only replica
 
 **Found by** a model tester, by reading.
 
 **Symptom.** One broker saved 20 messages and was killed. With 16 KiB of its log zeroed from that batch on, it started as ready with no message.
 
-**Cause.** Only a later batch tells a damaged batch from a torn one. That successor was a single block of 4 KiB next to it, so one page of a flash
-disk could hold both.
+**Cause.** Only a later batch told a damaged batch from a torn one, and one loss could take both.
 
-**Fix.** The successor's write is padded to four blocks with sectors that carry its stamp. A loss of 16 KiB that reaches an acknowledged batch leaves
-one of them, and recovery already searches for such stamps. The next batch overwrites the padding, so the log does not grow faster.
+**First attempt.** The later batch was padded to 16 KiB. Any larger loss still went unnoticed.
 
-**Not chosen.** An end position in another file would detect a loss of any size, but needs a second sync per batch under load.
+**Fix.** After each batch, the log syncs its end position to another file, and only then reports the batch as durable. A log that ends before that position is corrupt.
+This replaces the empty successor batch and its padding. The file has two blocks, written in turn, so damage to one does not prevent a start.
 
-**Limit.** A larger loss that covers all of the padding looks like a rolled-back disk, which an only replica cannot detect.
+**Not chosen.** Writing the position periodically: a crash would leave the last acknowledged batches uncovered.
 
-**Cost.** While a broker holds an only replica, a flush writes up to 12 KiB more.
+**Limit.** A disk that reverts both files is identical to one that was never written, so an only replica cannot detect that.
 
-**Test.** `WalRecoveryTest.lostAdjacentBlocksEraseNoDurableRecordIfASuccessorIsRequired`
+**Cost.** A lone write waits for two syncs, as before. Under load, a batch now takes two syncs instead of one, so batches are larger. Brokers without an only replica are unaffected.
+
+**Tests.** `DamagedWalTest.onlyReplicaDoesNotStartWithoutTheEndOfItsLog`, `WalRecoveryTest.lostAdjacentBlocksEraseNoDurableRecordWithAnEndMarker`

@@ -15,7 +15,7 @@ broker refuses to start and keeps its files.
 **Not chosen.** Writing the empty batch at a clean stop and after 100 ms of idleness costs no latency, but still loses the batch
 silently after a crash within that time.
 
-**Limit.** A disk that loses the batch and all of its [padded successor](bug-lost-page-erases-last-batch.md) has been rolled back, which an only replica cannot detect.
+**Replaced.** A larger loss took the successor too, so an [end position in another file](bug-lost-page-erases-last-batch.md) now does its job.
 
 **Cost.** Every write to such a broker waits for two flushes instead of one, and a lone write takes 4 KiB more of the log. Under load,
 each batch is the successor of the previous one. Brokers without an only replica are unaffected. A batch may now have no record, which

@@ -87,6 +87,24 @@ class DamagedWalTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void onlyReplicaDoesNotStartWithoutASectorOfItsLastCommit(boolean wasRestarted) {
+    TestBroker broker = commitRowAndCrash(wasRestarted);
+
+    broker.disk.files().zeroSectorOf(createLabel(1, 0), SECTOR_BYTES);
+
+    assertThatThrownBy(broker::start).hasMessageContaining("only replica");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyReplicaDoesNotStartWithoutTheEndOfItsLog(boolean wasRestarted) {
+    TestBroker broker = commitRowAndCrash(wasRestarted);
+
+    broker.disk.files().zeroFromBlockOf(createLabel(1, 0), SECTOR_BYTES);
+
+    assertThatThrownBy(broker::start).hasMessageContaining("only replica");
+  }
+
+  private static TestBroker commitRowAndCrash(boolean wasRestarted) {
     TestCluster cluster = new TestCluster(1, 1, 1);
     TestBroker broker = cluster.getBroker(1);
     if (wasRestarted) {
@@ -98,10 +116,7 @@ class DamagedWalTest {
     store.afterCommit(() -> commit.complete(true));
     cluster.await(commit);
     broker.crash();
-
-    broker.disk.files().zeroSectorOf(createLabel(1, 0), SECTOR_BYTES);
-
-    assertThatThrownBy(broker::start).hasMessageContaining("only replica");
+    return broker;
   }
 
   private static TestCluster writeRowsAndCrash(int brokerCount) {

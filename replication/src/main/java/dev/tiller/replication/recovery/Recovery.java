@@ -204,6 +204,15 @@ public final class Recovery implements RecordHandler {
     }
   }
 
+  /** With other replicas, this is a rolled-back disk, which the restart rule covers. */
+  @Override
+  public void onEndUnconfirmed(CorruptionException damage) {
+    if (hasOnlyReplica()) {
+      throw damage;
+    }
+    LOG.error("The replicas will get any lost entries from their peers: {}", damage.getMessage());
+  }
+
   /** Opens the store before the WAL allocates a segment, which could take the space for that. */
   @Override
   public void onReplayEnded(long releasedPosition, long endPosition) {

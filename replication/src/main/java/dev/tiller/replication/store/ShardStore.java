@@ -24,7 +24,7 @@ public final class ShardStore {
             soleCopyShardIds.add(shardId);
           }
         });
-    storage.getWal().setSuccessorRequired(!soleCopyShardIds.isEmpty());
+    storage.getWal().setEndMarkerRequired(!soleCopyShardIds.isEmpty());
   }
 
   /** Adds a checkpoint to the batch that completes the rows it describes. */
@@ -43,7 +43,7 @@ public final class ShardStore {
   private synchronized void updateMarker(int shardId, boolean isSoleCopy) {
     if (isSoleCopy ? soleCopyShardIds.add(shardId) : soleCopyShardIds.remove(shardId)) {
       // No other replica would restore a last batch that recovery takes for a torn write.
-      storage.getWal().setSuccessorRequired(!soleCopyShardIds.isEmpty());
+      storage.getWal().setEndMarkerRequired(!soleCopyShardIds.isEmpty());
       storage
           .getWriter()
           .submitTask(() -> storage.getSoleCopyMarker().setPresent(!soleCopyShardIds.isEmpty()));

@@ -57,20 +57,12 @@ final class OpenBatch {
     return recordPosition;
   }
 
-  /**
-   * Writes the header and pads to at least {@code minBlockCount} blocks. Call {@link #finishWriter}
-   * next.
-   */
-  Batch seal(RecordWriter writer, int minBlockCount) {
-    reserveHeader();
+  /** Writes the header and pads to a whole block. Call {@link #finishWriter} next. */
+  Batch seal(RecordWriter writer) {
     long dataEndPosition = position;
     position = WalFormat.alignUp(position, settings.blockBytes());
-    long writeEndPosition =
-        Math.max(position, startPosition + (long) minBlockCount * settings.blockBytes());
-    reserveBuffers(writeEndPosition);
-    writer.writeHeaderAndPadding(this, dataEndPosition, writeEndPosition);
-    return new Batch(
-        startPosition, position, writeEndPosition, Arrays.asList(buffers).subList(0, bufferCount));
+    writer.writeHeaderAndPadding(this, dataEndPosition, position);
+    return new Batch(startPosition, position, Arrays.asList(buffers).subList(0, bufferCount));
   }
 
   /** Returns whether the caller has completed the batch. Callable without the lock. */

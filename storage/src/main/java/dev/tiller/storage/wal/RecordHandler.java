@@ -20,6 +20,11 @@ public interface RecordHandler {
   /** Handles the loss of an unknown number of records that end before {@code endPosition}. */
   default void onRecordsLost(long endPosition) {}
 
+  /** Handles a log that may lack durable records at its end. No file has changed yet. */
+  default void onEndUnconfirmed(CorruptionException damage) {
+    throw damage;
+  }
+
   /**
    * Handles the extent of the replayed log. No file has changed yet, and none does if this throws.
    */

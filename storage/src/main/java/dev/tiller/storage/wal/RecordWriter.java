@@ -13,7 +13,7 @@ final class RecordWriter {
   RecordWriter(WalSettings settings) {
     sectorBytes = settings.sectorBytes();
     bufferBytes = settings.bufferBytes();
-    padding = ByteBuffer.allocate(WalFormat.SUCCESSOR_BLOCK_COUNT * settings.blockBytes());
+    padding = ByteBuffer.allocate(settings.blockBytes());
   }
 
   /** Writes a record whose payload is the remaining bytes of {@code header} and {@code body}. */

@@ -209,7 +209,7 @@ final class SegmentFiles implements AutoCloseable {
     Segment segment = manifest.findSegment(position);
     for (ByteBuffer buffer : batch.buffers()) {
       int offset = 0;
-      long usedBytes = Math.min(buffer.capacity(), batch.writeEndPosition() - position);
+      long usedBytes = Math.min(buffer.capacity(), batch.endPosition() - position);
       while (offset < usedBytes) {
         if (position == segment.getEndPosition()) {
           getFile(segment).sync();

@@ -16,12 +16,6 @@ final class WalFormat {
   static final int MAX_RECORD_BYTES = 256 << 20;
   static final int MAX_BATCH_BYTES = 1 << 30;
 
-  /**
-   * The write of a batch that makes its predecessor durable is padded to this many blocks, so the
-   * loss of as many adjacent blocks cannot hide both. The next batch overwrites that padding.
-   */
-  static final int SUCCESSOR_BLOCK_COUNT = 4;
-
   /** No sector is written with this stamp. Readers see it in each sector of an unreadable block. */
   static final long UNREADABLE_STAMP = -1;
 

@@ -47,7 +47,7 @@ final class WalRecovery {
   }
 
   /** Passes the records of every complete batch to {@code handler}, and then erases a torn one. */
-  Result replay(RecordHandler handler) throws IOException {
+  Result replay(RecordHandler handler, EndMarker endMarker) throws IOException {
     // A killed process may have left a complete batch that is readable but not yet durable.
     for (Segment segment : manifest.segments()) {
       files.getFile(segment).sync();
@@ -73,6 +73,7 @@ final class WalRecovery {
       }
       position = nextPosition;
     }
+    endMarker.verifyEnd(position, handler);
     handler.onReplayEnded(manifest.getReleasedPosition(), position);
     // The next batch gets the same stamp, so leftovers would make a second tear look like
     // corruption.

@@ -2,6 +2,7 @@ package dev.tiller.storage.wal;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
+import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
 import dev.tiller.storage.file.BlockFile;
 import io.micrometer.core.instrument.Counter;
@@ -12,8 +13,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ public final class WriteAheadLog implements AutoCloseable {
   private final WalSettings settings;
   private final WalEnvironment environment;
   private final SegmentFiles files;
+  private final EndMarker endMarker;
   private final SegmentAllocator allocator;
   private final Counter writtenBytes;
   private final Counter flushCount;
@@ -51,12 +53,10 @@ public final class WriteAheadLog implements AutoCloseable {
   /** Writes the last sealed batch. Whoever completes that batch runs it. */
   private volatile Runnable sealedBatchWrite = () -> {};
 
-  /** The last synced batch and its appenders, while it awaits a successor. */
-  private @Nullable Batch awaitingBatch;
+  /** The step of a flush that lacked the space for the end marker. */
+  private final AtomicReference<@Nullable Runnable> failedMarkerWrite = new AtomicReference<>();
 
-  private List<WalAppender> awaitingAppenders = List.of();
-
-  private boolean isSuccessorRequired;
+  private volatile boolean isEndMarkerRequired;
   private boolean flushScheduled;
   private volatile boolean stopped;
   private volatile long appendPosition;
@@ -66,10 +66,12 @@ public final class WriteAheadLog implements AutoCloseable {
       WalSettings settings,
       WalEnvironment environment,
       SegmentFiles files,
+      EndMarker endMarker,
       WalRecovery.Result recovered) {
     this.settings = settings;
     this.environment = environment;
     this.files = files;
+    this.endMarker = endMarker;
     this.allocator = new SegmentAllocator(settings, environment, files, recovered, this::onFailure);
     this.writtenBytes = environment.meterRegistry().counter("tiller.wal.bytes");
     this.flushCount = environment.meterRegistry().counter("tiller.wal.flushes");
@@ -92,10 +94,12 @@ public final class WriteAheadLog implements AutoCloseable {
     try {
       SegmentFiles files = SegmentFiles.open(environment.fileSystem(), settings);
       try {
+        EndMarker endMarker = new EndMarker(environment.fileSystem(), settings.blockBytes());
         WalRecovery.Result recovered =
-            new WalRecovery(settings, environment.fileSystem(), files).replay(replayHandler);
+            new WalRecovery(settings, environment.fileSystem(), files)
+                .replay(replayHandler, endMarker);
         files.prepareForWrites();
-        WriteAheadLog log = new WriteAheadLog(settings, environment, files, recovered);
+        WriteAheadLog log = new WriteAheadLog(settings, environment, files, endMarker, recovered);
         log.allocator.scheduleTask();
         return log;
       } catch (IOException | RuntimeException e) {
@@ -151,13 +155,17 @@ public final class WriteAheadLog implements AutoCloseable {
     return new WalUsage(
         appendPosition - startPosition,
         manifest.getAllocatedBytes(),
-        allocator.hasAllocationFailed());
+        allocator.hasAllocationFailed() || failedMarkerWrite.get() != null);
   }
 
   /** Repeats an allocation that failed for lack of space. The host calls this periodically. */
   public void retryAllocation() {
     if (!stopped) {
       allocator.retryAllocation();
+      Runnable markerWrite = failedMarkerWrite.getAndSet(null);
+      if (markerWrite != null) {
+        continueFlush(markerWrite);
+      }
     }
   }
 
@@ -169,14 +177,11 @@ public final class WriteAheadLog implements AutoCloseable {
   }
 
   /**
-   * Sets whether records count as durable only once a later batch is synced too, at the cost of a
-   * second flush. Recovery cannot tell a lost sector of the last batch from a torn write, so it
-   * erases that batch.
+   * Sets whether records count as durable only once another file has their end position, at the
+   * cost of a second sync. Recovery otherwise takes a lost end of the log for a torn write.
    */
-  public void setSuccessorRequired(boolean isRequired) {
-    synchronized (lock) {
-      isSuccessorRequired = isRequired;
-    }
+  public void setEndMarkerRequired(boolean isRequired) {
+    isEndMarkerRequired = isRequired;
   }
 
   /** Allows the space of all records before {@code position} to be reused. */
@@ -288,14 +293,12 @@ public final class WriteAheadLog implements AutoCloseable {
     Batch batch;
     List<WalAppender> batchAppenders = new ArrayList<>();
     synchronized (lock) {
-      if (stopped || (openBatch.isEmpty() && awaitingBatch == null)) {
+      if (stopped || openBatch.isEmpty()) {
         flushScheduled = false;
         return;
       }
       sealedBatch = openBatch;
-      batch =
-          sealedBatch.seal(
-              sealingWriter, awaitingBatch == null ? 1 : WalFormat.SUCCESSOR_BLOCK_COUNT);
+      batch = sealedBatch.seal(sealingWriter);
       openBatch = new OpenBatch(settings, buffers, batch.endPosition());
       appendPosition = batch.endPosition();
       for (WalAppender appender : appenders) {
@@ -307,7 +310,7 @@ public final class WriteAheadLog implements AutoCloseable {
     Runnable write = () -> writeBatch(batch, batchAppenders);
     sealedBatchWrite =
         () -> {
-          if (allocator.reserveCapacity(batch.writeEndPosition(), write)) {
+          if (allocator.reserveCapacity(batch.endPosition(), write)) {
             write.run();
           }
         };
@@ -336,45 +339,47 @@ public final class WriteAheadLog implements AutoCloseable {
       onFailure(new StorageException("WAL sync failed at position " + batch.startPosition(), e));
       return;
     }
+    if (isEndMarkerRequired) {
+      continueFlush(() -> writeEndMarker(batch, batchAppenders));
+    } else {
+      completeBatch(batch, batchAppenders);
+    }
+  }
+
+  private void writeEndMarker(Batch batch, List<WalAppender> batchAppenders) {
+    try {
+      endMarker.writePosition(batch.endPosition());
+    } catch (IOException e) {
+      if (OutOfSpaceException.isOutOfSpace(e)) {
+        failedMarkerWrite.set(() -> writeEndMarker(batch, batchAppenders));
+      } else {
+        onFailure(
+            new StorageException(
+                "cannot mark the WAL's end at position " + batch.endPosition(), e));
+      }
+      return;
+    }
+    completeBatch(batch, batchAppenders);
+  }
+
+  private void completeBatch(Batch batch, List<WalAppender> batchAppenders) {
     List<WalAppender> recipients;
-    long reportedPosition;
-    Batch predecessor;
-    boolean awaitsSuccessor;
     synchronized (lock) {
       if (stopped) {
         return;
       }
-      awaitsSuccessor = isSuccessorRequired && !batchAppenders.isEmpty();
-      recipients = selectRecipients(awaitsSuccessor ? List.of() : batchAppenders);
-      predecessor = awaitingBatch;
-      awaitingBatch = awaitsSuccessor ? batch : null;
-      awaitingAppenders = awaitsSuccessor ? batchAppenders : List.of();
-      reportedPosition = awaitsSuccessor ? batch.startPosition() : batch.endPosition();
-      durablePosition = reportedPosition;
+      recipients = isBackPressured() ? List.copyOf(appenders) : batchAppenders;
+      durablePosition = batch.endPosition();
       buffers.recycleBuffers(batch);
     }
     writtenBytes.increment((double) batch.getSizeBytes());
     flushCount.increment();
     for (WalAppender appender : recipients) {
-      appender.notifyDurable(reportedPosition);
+      appender.notifyDurable(batch.endPosition());
     }
-    if (predecessor != null) {
-      allocator.onBatchDurable(predecessor);
-    }
-    if (!awaitsSuccessor) {
-      allocator.onBatchDurable(batch);
-    }
+    allocator.onBatchDurable(batch);
     environment.flushPacer().awaitNextFlush();
     continueFlush(this::sealBatch);
-  }
-
-  private List<WalAppender> selectRecipients(List<WalAppender> batchAppenders) {
-    if (isBackPressured()) {
-      return List.copyOf(appenders);
-    }
-    return awaitingAppenders.isEmpty()
-        ? batchAppenders
-        : Stream.concat(awaitingAppenders.stream(), batchAppenders.stream()).distinct().toList();
   }
 
   /** Each step is its own task, so that a shared executor interleaves other work between them. */
@@ -401,6 +406,7 @@ public final class WriteAheadLog implements AutoCloseable {
       stopped = true;
     }
     allocator.close();
+    endMarker.close();
     files.close();
   }
 }

@@ -30,11 +30,11 @@ class WalFuzzTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void crashKeepsAPrefixWithEveryDurableRecordAndIsNeverReportedAsCorruption(
-      boolean isSuccessorRequired) {
+      boolean isEndMarkerRequired) {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       WalFixture fixture = new WalFixture(seed);
       for (int i = 0; i < CRASHES_PER_SEED; i++) {
-        fixture.log.setSuccessorRequired(isSuccessorRequired);
+        fixture.log.setEndMarkerRequired(isEndMarkerRequired);
         assertDoesNotThrow(() -> runAndCrash(fixture), "seed " + seed);
       }
     }

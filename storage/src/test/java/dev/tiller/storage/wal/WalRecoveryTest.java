@@ -4,9 +4,12 @@ import static dev.tiller.storage.wal.WalFixture.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.wal.FakeFileSystem.FakeFile;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,8 +39,8 @@ class WalRecoveryTest {
   }
 
   @Test
-  void lostSectorOfADurableBatchIsCorruptionAtAnyTimeIfASuccessorIsRequired() {
-    fixture.log.setSuccessorRequired(true);
+  void lostSectorOfADurableBatchIsCorruptionAtAnyTimeWithAnEndMarker() {
+    fixture.log.setEndMarkerRequired(true);
     long position = fixture.appendRecord(100);
     while (fixture.notifications.stream().noneMatch(durable -> durable > position)) {
       fixture.runRandomTask();
@@ -51,19 +54,22 @@ class WalRecoveryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4})
-  void lostAdjacentBlocksEraseNoDurableRecordIfASuccessorIsRequired(int blockCount) {
+  @ValueSource(ints = {1, 2, 3, 4, 5, 1000})
+  void lostAdjacentBlocksEraseNoDurableRecordWithAnEndMarker(int blockCount) {
     // The last batches take each position relative to the ends of the first segments.
     for (int recordCount = 1; recordCount <= 20; recordCount++) {
       fixture = new WalFixture(recordCount);
-      fixture.log.setSuccessorRequired(true);
+      fixture.log.setEndMarkerRequired(true);
       long position = 0;
       for (int index = 0; index < recordCount; index++) {
         position = fixture.appendDurableRecord(index % 3 == 1 ? 50 : 10);
       }
       long startPosition = WalFormat.alignDown(position, SETTINGS.blockBytes());
+      long allocatedBytes =
+          Manifest.decode(fixture.fileSystem.readFile(Manifest.FILE_NAME)).getEndPosition()
+              - startPosition;
       for (int offset = 0;
-          offset < blockCount * SETTINGS.blockBytes();
+          offset < Math.min(allocatedBytes, (long) blockCount * SETTINGS.blockBytes());
           offset += SETTINGS.sectorBytes()) {
         zeroSector(startPosition + offset);
       }
@@ -71,6 +77,56 @@ class WalRecoveryTest {
       assertThatThrownBy(fixture::reopenLog, "recordCount=%d", recordCount)
           .isInstanceOf(CorruptionException.class);
     }
+  }
+
+  @Test
+  void endMarkerIsCorruptOnlyIfBothOfItsBlocksAre() {
+    fixture.log.setEndMarkerRequired(true);
+    long position = fixture.appendDurableRecord(10);
+    byte[] content = fixture.fileSystem.openFile(EndMarker.FILE_NAME).content;
+
+    content[0] ^= 1;
+    assertThat(fixture.reopenLog()).containsOnlyKeys(position);
+    content[SETTINGS.blockBytes()] ^= 1;
+    assertThatThrownBy(fixture::reopenLog).hasMessageContaining("end-marker is damaged");
+    content[0] ^= 1;
+    assertThat(fixture.reopenLog()).containsOnlyKeys(position);
+  }
+
+  @Test
+  void acceptedLossOfTheEndIsReportedOnce() {
+    fixture.log.setEndMarkerRequired(true);
+    zeroSector(fixture.appendDurableRecord(10));
+    List<CorruptionException> reports = new ArrayList<>();
+
+    fixture.reopenLogWith(
+        new RecordHandler() {
+          @Override
+          public void onRecord(long position, ByteString payload) {}
+
+          @Override
+          public void onEndUnconfirmed(CorruptionException damage) {
+            reports.add(damage);
+          }
+        });
+
+    assertThat(reports).hasSize(1);
+    assertThat(fixture.reopenLog()).isEmpty();
+  }
+
+  @Test
+  void recordWaitsUntilTheEndMarkerHasSpace() {
+    fixture.log.setEndMarkerRequired(true);
+    fixture.fileSystem.failOn(FakeFileSystem.Operation.REPLACE, "No space left on device");
+    long position = fixture.appendDurableRecord(10);
+    assertThat(fixture.notifications).isEmpty();
+
+    fixture.fileSystem.clearInterceptor();
+    fixture.log.retryAllocation();
+    fixture.runAllTasks();
+
+    assertThat(fixture.log.getDurablePosition()).isGreaterThan(position);
+    assertThat(fixture.fatalErrors).isEmpty();
   }
 
   @Test
