@@ -23,11 +23,12 @@ the one watermark still decides them. The extra watermarks are in the same row, 
 One rule had to go: a source took its records for duplicates when a later leader had assigned the watermark. Skipped records would then be lost after
 a failover, so it now repeats the transfer, and the destination decides for each record.
 
-**Limit.** A stream skips at most 16 queues, because each may add records to the outbox of a source whose disk is full too. A further queue blocks the
-stream, and the refusal names it.
+**Limit.** A stream skips at most 64 queues. That many stopped queues use their shard's whole allowance, so no further queue could overtake them.
+The limit was 16 at first, and a 17th queue blocked the stream although the destination had space. Each skipped queue may add 64 KiB and one commit to the
+outbox of a source whose disk is full too. A destination states its limit in each deferral, because earlier brokers reject more than 16.
 
 **Cost.** 9 bytes in each transfer, and a new field in the watermark row. During a deferral, a stream has one transfer of 64 KiB in flight. Speed was not
 measured, and the Spin model has no deferrals.
 
 **Tests.** `GrowthLimitTest.outputsForAnotherQueueOvertakeADeferredTransfer`, and `DeferredTransferTest`, which includes 100 random schedules.
-Its `outputOvertakesThoseForMoreStoppedQueuesThanTheLimit` is expected to fail.
+It also covers 17 and 63 stopped queues, and a split of the destination during a deferral. The source does not split until its outbox is empty.

@@ -11,15 +11,23 @@ prevented consumption until the rest was stored. Two sources with outputs for th
 against another source. They still count against later commits of their own source, or its whole backlog would enter the full disk.
 During a deferral, a transfer ends with the first commit that it holds, so that no later commit is deferred with it.
 
-**What remains.** Nothing is lost in these cases, and they end when disk space is freed.
+**Second fix.** Two sources still blocked each other if each had two incomplete commits whose outputs shared a key. The first ones completed, but their
+outputs were then behind held ones. A queue is now *blocked* once its deliveries have waited 500 ms for holds, and a shard's blocked queues may together
+grow by a further 2 MiB. Waiting keys are the signal, because the held bytes are unknown for holds from before a failover or the full disk.
 
-- Two sources still block each other if each has stored two or more incomplete commits and their outputs share an ordering key. The first ones complete, but
-  their outputs are then behind held ones. Not counting those would leave the growth without a bound.
-- They also block each other once the shard has used its 4 MiB, or the other sources' held outputs exceed that.
-- A commit with outputs for a stopped and a consumed queue uses the latter's allowance for its source until the former has space.
+The first version waited 500 ms again for each hold, and completed two commits per second. The old expected failure did not show this bug at all: its
+second commits were refused, correctly, before they were decided.
+
+**What remains.** Commits still block each other if they need more than that, and no fixed allowance can prevent it. Let shard X have the held outputs
+A1 to An in one key, and Y have B1 to Bn, each with a further output for the other shard's key. Order within a key lets X deliver B1's output only
+after An is complete, and Y deliver A1's only after Bn is. So one shard must store all n outputs before it can free any, however large they are.
+Storing decided outputs without a limit [filled volumes beyond recovery](full-disk.md). Nothing is lost, and the commits complete when space is freed.
+
+A backlog of commits with outputs for a stopped and a consumed queue also uses the latter's allowances for its own source, until the former has space.
 
 **Cost.** A queue can take one allowance and one transfer of held outputs per source, until the shard has 4 MiB of them, and then the rest of those commits.
 During a deferral, each commit with several destinations takes its own round trip. Speed was not measured.
 
 **Tests.** In `DeferredTransferTest`: `dividedCommitIsCompletedButTheNextOneIsDeferred` and `heldOutputsOfTwoSourcesDoNotDeferEachOther`.
-`outputsBehindHeldOnesOfTwoSourcesDoNotDeferEachOther` is expected to fail.
+For the second fix: `outputsBehindHeldOnesOfTwoSourcesDoNotDeferEachOther` and `newLeadersCompleteCommitsWhoseOutputsAreBehindHeldOnes`.
+`outputsBehindHeldOnesExceedTheAllowanceOfBlockedQueues` is expected to fail.

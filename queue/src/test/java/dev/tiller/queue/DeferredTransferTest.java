@@ -1,7 +1,10 @@
 package dev.tiller.queue;
 
+import static com.google.common.base.Preconditions.checkState;
+import static dev.tiller.queue.TestCluster.AUDIT;
 import static dev.tiller.queue.TestCluster.BILLING;
 import static dev.tiller.queue.TestCluster.DISPATCH;
+import static dev.tiller.queue.TestCluster.TRACKING;
 import static dev.tiller.queue.TestCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,7 +35,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Records for other queues overtake those that a destination defers for lack of disk space. */
 class DeferredTransferTest extends PreparedCommitFixture {
@@ -61,6 +63,43 @@ class DeferredTransferTest extends PreparedCommitFixture {
 
     assertThat(drainQueue(BILLING)).containsExactly(BODY);
     assertThat(drainQueue(OTHER)).containsExactly("first", "second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deferralContinuesAfterASplitOfItsDestination(boolean deferredKeyInChild) {
+    cluster.catalog.putQueue(OTHER, "other");
+    exhaustAllowance(BILLING);
+    destination.setReachable(false);
+    List<String> expectedBodies = List.of("1" + FILLER, "2" + FILLER, "3" + FILLER);
+    for (String body : expectedBodies) {
+      String key = body.substring(0, 1);
+      worker.commit(
+          leaseInput(key, createMessage(BILLING, "b", body), createMessage(OTHER, "held", key)));
+    }
+    restoreDestination();
+    commitToOtherQueue("overtaking");
+    assertThat(cluster.splitShard(RouteKeys.getQueueStart(AUDIT)))
+        .as("the source splits")
+        .isFalse();
+    assertThat(source.countRows(Tables.OUTBOX)).isEqualTo(expectedBodies.size());
+
+    assertThat(cluster.splitShard(OUTPUT.getRouteKey() + (deferredKeyInChild ? 0 : 1))).isTrue();
+    exhaustAllReserves();
+    cluster.loop.advanceMs(2 * RETRY_TIME_MS);
+
+    assertThat(source.countRows(Tables.OUTBOX)).isPositive();
+    List<String> actualBodies = new ArrayList<>();
+    TestWorker consumer = cluster.subscribeWorker(BILLING, 10);
+    for (int round = 0; round < 4; round++) {
+      actualBodies.addAll(consumer.drainMessages());
+      cluster.loop.advanceMs(2 * RETRY_TIME_MS);
+    }
+    actualBodies.remove(FILLER);
+    assertThat(actualBodies).isEqualTo(expectedBodies);
+    assertThat(drainQueue(OTHER))
+        .containsExactlyInAnyOrder("overtaking", "1", "2", "3")
+        .containsSubsequence("1", "2", "3");
   }
 
   @Test
@@ -115,16 +154,13 @@ class DeferredTransferTest extends PreparedCommitFixture {
     RecordingCall commit = commitBehindStoppedQueues(stoppedQueueCount);
 
     assertThat(commit.getFinalResponse().getFailure().getDetail())
-        .contains(
-            "behind those for queue \"queue-" + (TestCluster.TRACKING + stoppedQueueCount) + "\"");
+        .contains("behind those for queue \"queue-" + (TRACKING + stoppedQueueCount) + "\"");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A stream skips at most MAX_SKIPPED_QUEUES queues",
-      withExceptions = AssertionFailedError.class)
-  void outputOvertakesThoseForMoreStoppedQueuesThanTheLimit() {
-    RecordingCall commit = commitBehindStoppedQueues(TransferHeader.MAX_SKIPPED_QUEUES + 1);
+  @ParameterizedTest
+  @ValueSource(ints = {17, 63})
+  void outputOvertakesThoseForStoppedQueuesWhileTheShardHasAllowance(int stoppedQueueCount) {
+    RecordingCall commit = commitBehindStoppedQueues(stoppedQueueCount);
     cluster.loop.advanceMs(RETRY_TIME_MS);
 
     assertThat(commit.getFinalResponse().hasCommit()).as("%s", commit.getFinalResponse()).isTrue();
@@ -132,13 +168,13 @@ class DeferredTransferTest extends PreparedCommitFixture {
 
   private RecordingCall commitBehindStoppedQueues(int stoppedQueueCount) {
     for (int index = 1; index <= stoppedQueueCount; index++) {
-      int queueId = TestCluster.TRACKING + index;
+      int queueId = TRACKING + index;
       cluster.catalog.putQueue(queueId, "queue-" + queueId);
       exhaustAllowance(queueId);
       worker.commit(leaseInput("k" + queueId, createMessage(queueId, "o", "deferred")));
       cluster.loop.advanceMs(10);
     }
-    return worker.commit(leaseInput("k", createMessage(TestCluster.TRACKING, "o", "")));
+    return worker.commit(leaseInput("k", createMessage(TRACKING, "o", "")));
   }
 
   @ParameterizedTest
@@ -176,62 +212,167 @@ class DeferredTransferTest extends PreparedCommitFixture {
 
   @Test
   void heldOutputsOfTwoSourcesDoNotDeferEachOther() {
-    assertCrossingCommitsComplete(1);
+    List<Commit.Builder> commits = leaseCrossingCommits(1, FILLER);
+    exhaustAllReserves();
+
+    assertCrossingCommitsComplete(commits.stream().map(worker::commit).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 20})
+  void outputsBehindHeldOnesOfTwoSourcesDoNotDeferEachOther(int commitCount) {
+    assertCrossingCommitsComplete(decideCrossingCommits(commitCount));
   }
 
   @Test
   @ExpectedToFail(
-      value = "Released outputs behind a held one of their key use the queue's allowance",
+      value = "One shard must store all outputs of the other before any can be consumed",
       withExceptions = AssertionError.class)
-  void outputsBehindHeldOnesOfTwoSourcesDoNotDeferEachOther() {
-    assertCrossingCommitsComplete(2);
+  void outputsBehindHeldOnesExceedTheAllowanceOfBlockedQueues() {
+    assertCrossingCommitsComplete(decideCrossingCommits(40));
   }
 
-  /** Two shards each decide {@code commitCount} commits with an output for both shards. */
-  private void assertCrossingCommitsComplete(int commitCount) {
+  @Test
+  void outputsBehindHeldOnesAreLimitedUntilTheReserveRecovers() {
+    List<RecordingCall> calls = decideCrossingCommits(40);
+
+    drainCrossingOutputs();
+
+    assertThat(calls.get(calls.size() - 1).isEnded()).isFalse();
+    cluster.shards.forEach(shard -> shard.store.setDiskReserve(DiskReserve.SUFFICIENT));
+    drainCrossingOutputs();
+    assertCrossingOutputsConsumed();
+  }
+
+  @Test
+  void newLeadersCompleteCommitsWhoseOutputsAreBehindHeldOnes() {
+    decideCrossingCommits(10);
+    cluster.failOver(DISPATCH);
+    cluster.failOver(BILLING);
+    exhaustAllReserves();
+
+    drainCrossingOutputs();
+
+    assertCrossingOutputsConsumed();
+  }
+
+  private List<RecordingCall> decideCrossingCommits(int commitCount) {
+    List<RecordingCall> calls =
+        leaseCrossingCommits(commitCount, "small").stream().map(worker::commit).toList();
+    checkState(calls.stream().noneMatch(RecordingCall::isEnded), "a commit was refused");
+    exhaustAllReserves();
+    return calls;
+  }
+
+  /**
+   * Returns {@code commitCount} commits for each of two shards, with an output for both, and
+   * disconnects those shards.
+   */
+  private List<Commit.Builder> leaseCrossingCommits(int commitCount, String localBody) {
     cluster.catalog.putQueue(OTHER, "other");
-    OutgoingMessage[] outputs = {
-      createMessage(TestCluster.AUDIT, "o", FILLER), createMessage(BILLING, "o", FILLER)
-    };
     List<Commit.Builder> commits = new ArrayList<>();
     for (int index = 0; index < commitCount; index++) {
-      commits.add(leaseInput(DISPATCH, "k" + index, outputs));
-      commits.add(leaseInput(OTHER, "k" + index, outputs));
+      String key = "k" + index;
+      commits.add(
+          leaseInput(
+              DISPATCH,
+              key,
+              createMessage(AUDIT, "o", localBody),
+              createMessage(BILLING, "o", FILLER)));
+      commits.add(
+          leaseInput(
+              OTHER,
+              key,
+              createMessage(AUDIT, "o", FILLER),
+              createMessage(BILLING, "o", localBody)));
     }
-    for (TestShard shard : List.of(source, destination)) {
-      shard.setReachable(false);
-    }
-    List<RecordingCall> calls = new ArrayList<>();
-    for (Commit.Builder commit : commits) {
-      if (calls.size() == commits.size() - 2) {
-        cluster.shards.forEach(shard -> shard.store.setDiskReserve(DiskReserve.EXHAUSTED));
-      }
-      calls.add(worker.commit(commit));
-    }
-    cluster.shards.forEach(shard -> shard.setReachable(true));
+    source.setReachable(false);
+    destination.setReachable(false);
+    return commits;
+  }
 
-    for (int round = 0; round < 5; round++) {
-      cluster.loop.advanceMs(500);
-      drainQueue(TestCluster.AUDIT);
-      drainQueue(BILLING);
+  private void exhaustAllReserves() {
+    cluster.shards.forEach(shard -> shard.store.setDiskReserve(DiskReserve.EXHAUSTED));
+  }
+
+  private void drainCrossingOutputs() {
+    cluster.shards.forEach(shard -> shard.setReachable(true));
+    List<TestWorker> consumers =
+        List.of(cluster.subscribeWorker(AUDIT, 10), cluster.subscribeWorker(BILLING, 10));
+    for (int round = 0; round < 250; round++) {
+      cluster.loop.advanceMs(10);
+      consumers.forEach(TestWorker::drainMessages);
     }
+    consumers.forEach(consumer -> consumer.getSubscription().disconnect());
+  }
+
+  private void assertCrossingCommitsComplete(List<RecordingCall> calls) {
+    drainCrossingOutputs();
 
     assertThat(calls).allMatch(call -> call.isEnded() && call.getFinalResponse().hasCommit());
   }
 
-  @Test
-  void heldOutputDoesNotBlockAStageThatWritesToAnotherQueue() {
-    assertThat(commitMiddleStage(TestCluster.TRACKING).hasCommit()).isTrue();
+  private void assertCrossingOutputsConsumed() {
+    for (TestShard shard : List.of(source, destination)) {
+      assertThat(shard.countRows(Tables.OUTBOX)).isZero();
+      assertThat(shard.countRows(Tables.MESSAGE)).isZero();
+    }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "GrowthLimiter.isOutOfSpace counts the held bytes of other sources",
-      withExceptions = AssertionFailedError.class)
+  void heldOutputDoesNotBlockAStageThatWritesToAnotherQueue() {
+    assertThat(commitMiddleStage(TRACKING).hasCommit()).isTrue();
+  }
+
+  @Test
   void heldOutputDoesNotBlockAStageThatWritesToTheSameQueue() {
     Response response = commitMiddleStage(OTHER);
 
     assertThat(response.hasCommit()).as("%s", response).isTrue();
+  }
+
+  @Test
+  void heldOutputDoesNotBlockAStageOnAThirdShard() {
+    exhaustAllowance(BILLING);
+    cluster.getShard(TRACKING).store.setDiskReserve(DiskReserve.EXHAUSTED);
+    worker.commit(leaseInput("both", OUTPUT, createMessage(TRACKING, "held", FILLER)));
+
+    // The first response tells the source whether the queue has space for the second commit.
+    commitFromDestination(2, createMessage(TRACKING, "o", "small"));
+  }
+
+  @Test
+  void outputsBehindAHeldOneDoNotBlockTheirStage() {
+    exhaustAllowance(BILLING);
+    cluster.getShard(TRACKING).store.setDiskReserve(DiskReserve.EXHAUSTED);
+    worker.commit(leaseInput("both", OUTPUT, createMessage(TRACKING, "o", "held")));
+    assertThat(drainQueue(TRACKING)).doesNotContain("held");
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+
+    commitFromDestination(5, createMessage(TRACKING, "o", FILLER));
+  }
+
+  @Test
+  void heldOutputDoesNotBlockAStageOnItsOwnSource() {
+    cluster.catalog.putQueue(OTHER, "other");
+    exhaustAllowance(BILLING);
+    worker.commit(leaseInput("both", OUTPUT, createMessage(OTHER, "held", FILLER)));
+    assertThat(drainQueue(OTHER)).isEmpty();
+    cluster.loop.advanceMs(2 * RETRY_TIME_MS);
+
+    commitToOtherQueue("later");
+  }
+
+  private void commitFromDestination(int commitCount, OutgoingMessage output) {
+    cluster.catalog.putQueue(OTHER, "other");
+    for (int index = 0; index < commitCount; index++) {
+      destination.store.setDiskReserve(DiskReserve.SUFFICIENT);
+      Commit.Builder commit = leaseInput(OTHER, "k" + index, output);
+      destination.store.setDiskReserve(DiskReserve.EXHAUSTED);
+      RecordingCall call = worker.commit(commit);
+      cluster.loop.advanceMs(RETRY_TIME_MS);
+      assertThat(call.getFinalResponse().hasCommit()).as("%s", call.getFinalResponse()).isTrue();
+    }
   }
 
   /**
@@ -336,7 +477,7 @@ class DeferredTransferTest extends PreparedCommitFixture {
    */
   private void exhaustAllowance(int queueId) {
     TestShard shard = cluster.getShard(queueId);
-    int inputQueueId = shard == destination ? TestCluster.TRACKING - 1 : 1000;
+    int inputQueueId = shard == destination ? TRACKING - 1 : 1000;
     cluster.catalog.putQueue(inputQueueId, "filler-input");
     shard.store.setDiskReserve(DiskReserve.SUFFICIENT);
     Commit.Builder commit =

@@ -26,8 +26,12 @@ public record TransferHeader(
     boolean hasSends,
     PositionIssuer issuer,
     List<Integer> skippedQueueIds) {
-  /** Bounds a watermark row, and the deferred records that a source with a full disk accepts. */
-  public static final int MAX_SKIPPED_QUEUES = 16;
+  /**
+   * Bounds a watermark row, and the deferred records that a source with a full disk accepts. That
+   * many stopped queues use the whole allowance of their shard, so no further queue could overtake
+   * them.
+   */
+  public static final int MAX_SKIPPED_QUEUES = 64;
 
   private static final int FIXED_BYTES = 5 * Long.BYTES + 2 + PositionIssuer.SIZE_BYTES;
 

@@ -230,7 +230,8 @@ public final class RunLoader {
       keys.resumeKey(entry);
     } else {
       runtime.metrics.heldKeys.increment();
-      holds.runWhenReleased(messages.get(0).attributes().getHold(), () -> keys.resumeKey(entry));
+      holds.resumeKeyWhenReleased(
+          entry.queue.queueId, messages.get(0).attributes().getHold(), () -> keys.resumeKey(entry));
     }
     return null;
   }

@@ -32,35 +32,68 @@ public final class GrowthLimiter {
   private static final long QUEUE_ALLOWANCE_BYTES = 64 << 10;
   private static final long SHARD_ALLOWANCE_BYTES = 4 << 20;
 
+  /**
+   * The further growth of all {@linkplain #isQueueBlocked blocked} queues together. Messages behind
+   * a held one cannot be consumed, yet its commit may depend on their being stored. It is below the
+   * shard's allowance, so that one source's held outputs cannot use that up.
+   */
+  private static final long BLOCKED_ALLOWANCE_BYTES = SHARD_ALLOWANCE_BYTES / 2;
+
+  /** A hold that ends within this time does not make its queue blocked. */
+  private static final long MIN_BLOCKED_MS = 500;
+
   /** The size of a row apart from its ordering key and its content. */
   private static final int ROW_OVERHEAD_BYTES = 64;
 
   private final RowStore store;
   private final KeyRange range;
   private final Outbox outbox;
+  private final HoldTracker holds;
   private final HeldGrowth heldGrowth;
   private final Int2LongMap growthBytesByQueue = new Int2LongOpenHashMap(0);
 
   /** Counts each queue up to its allowance, so that one large commit blocks only its queues. */
   private long shardGrowthBytes;
 
+  /** The net growth of each queue while it was blocked. */
+  private final Int2LongMap blockedBytesByQueue = new Int2LongOpenHashMap(0);
+
+  private long shardBlockedBytes;
+
   /** Creates a limiter for which no queue has grown. */
   public GrowthLimiter(RowStore store, KeyRange range, Outbox outbox, HoldTracker holds) {
     this.store = store;
     this.range = range;
     this.outbox = outbox;
+    this.holds = holds;
     heldGrowth = new HeldGrowth(holds);
   }
 
   /** Returns whether the queue of {@code routeKey}, in any shard, has used its allowance there. */
   public boolean isOutOfSpace(long routeKey) {
-    if (!range.contains(routeKey)) {
-      return outbox.isDestinationOutOfSpace(routeKey);
+    return range.contains(routeKey)
+        ? isOutOfSpace(routeKey, range.start())
+        : outbox.isDestinationOutOfSpace(routeKey);
+  }
+
+  /**
+   * Returns whether this shard has no space for an output of the shard at {@code sourceStartKey}.
+   * The held outputs of other sources do not count, because their commits may be waiting for it.
+   */
+  boolean isOutOfSpace(long routeKey, long sourceStartKey) {
+    if (shardGrowthBytes == 0 || !store.isDiskReserveLow()) {
+      return false;
     }
-    return shardGrowthBytes > 0
-        && store.isDiskReserveLow()
-        && (shardGrowthBytes >= SHARD_ALLOWANCE_BYTES
-            || growthBytesByQueue.get(RouteKeys.getQueueId(routeKey)) >= QUEUE_ALLOWANCE_BYTES);
+    int queueId = RouteKeys.getQueueId(routeKey);
+    if (shardBlockedBytes < BLOCKED_ALLOWANCE_BYTES && isQueueBlocked(queueId)) {
+      return false;
+    }
+    long exemptBytes =
+        heldGrowth.getShardBytesOfOtherSources(sourceStartKey) < SHARD_ALLOWANCE_BYTES
+            ? heldGrowth.getQueueBytesOfOtherSources(queueId, sourceStartKey)
+            : 0;
+    return shardGrowthBytes >= SHARD_ALLOWANCE_BYTES
+        || growthBytesByQueue.get(queueId) - exemptBytes >= QUEUE_ALLOWANCE_BYTES;
   }
 
   /** Returns whether {@code commit} would grow a queue that has used its allowance. */
@@ -84,24 +117,17 @@ public final class GrowthLimiter {
 
   /**
    * Returns a test of whether a record of one transfer from {@code sourceStartKey} must wait. Held
-   * outputs return their allowance only after the rest of their commit is stored. So they defer
-   * neither that rest, nor the records of another source, which their commit may be waiting for.
+   * outputs return their allowance only after the rest of their commit is stored, so that rest
+   * never waits.
    */
   Predicate<RecordView> createDeferralFilter(long sourceStartKey) {
     heldGrowth.removeReleasedHolds();
-    Int2LongMap exemptBytes = heldGrowth.sumBytesOfOtherSources(sourceStartKey);
-    boolean isShardFull =
-        Math.max(shardGrowthBytes, exemptBytes.values().longStream().sum())
-            >= SHARD_ALLOWANCE_BYTES;
     Hold.Builder hold = Hold.newBuilder().setSourceStartKey(sourceStartKey);
     return record -> {
       long routeKey = record.message().routeKey();
       int queueId = RouteKeys.getQueueId(routeKey);
-      return isOutOfSpace(routeKey)
-          && !heldGrowth.containsHold(queueId, hold.setPosition(record.holdPosition()).build())
-          && (isShardFull
-              || growthBytesByQueue.get(queueId) - exemptBytes.get(queueId)
-                  >= QUEUE_ALLOWANCE_BYTES);
+      return isOutOfSpace(routeKey, sourceStartKey)
+          && !heldGrowth.containsHold(queueId, hold.setPosition(record.holdPosition()).build());
     };
   }
 
@@ -144,6 +170,8 @@ public final class GrowthLimiter {
     if (!store.isDiskReserveLow()) {
       growthBytesByQueue.clear();
       shardGrowthBytes = 0;
+      blockedBytesByQueue.clear();
+      shardBlockedBytes = 0;
       heldGrowth.clear();
     }
     heldGrowth.removeReleasedHolds();
@@ -161,14 +189,30 @@ public final class GrowthLimiter {
     }
   }
 
+  /** Returns whether a queue's consumers wait for a hold, and such a wait has been long. */
+  private boolean isQueueBlocked(int queueId) {
+    return holds.hasWaitingKeys(
+        queueId, blockedBytesByQueue.containsKey(queueId) ? 0 : MIN_BLOCKED_MS);
+  }
+
   private void addGrowth(int queueId, long addedBytes) {
-    long oldBytes = growthBytesByQueue.remove(queueId);
-    long newBytes = Math.max(0, oldBytes + addedBytes);
-    if (newBytes > 0) {
-      growthBytesByQueue.put(queueId, newBytes);
-    }
+    long oldBytes = growthBytesByQueue.get(queueId);
+    long newBytes = oldBytes + addClampedBytes(growthBytesByQueue, queueId, addedBytes);
     shardGrowthBytes +=
         Math.min(newBytes, QUEUE_ALLOWANCE_BYTES) - Math.min(oldBytes, QUEUE_ALLOWANCE_BYTES);
+    if (addedBytes < 0 || isQueueBlocked(queueId)) {
+      shardBlockedBytes += addClampedBytes(blockedBytesByQueue, queueId, addedBytes);
+    }
+  }
+
+  /** Adds to the entry of {@code queueId}, whose minimum is 0, and returns its actual change. */
+  private static long addClampedBytes(Int2LongMap bytesByQueue, int queueId, long addedBytes) {
+    long oldBytes = bytesByQueue.remove(queueId);
+    long newBytes = Math.max(0, oldBytes + addedBytes);
+    if (newBytes > 0) {
+      bytesByQueue.put(queueId, newBytes);
+    }
+    return newBytes - oldBytes;
   }
 
   private static long computeGrowthBytes(KeyEntry entry, Lease lease, CommitView commit) {

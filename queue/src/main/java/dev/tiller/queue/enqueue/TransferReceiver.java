@@ -61,7 +61,8 @@ public final class TransferReceiver {
     TransferRequest request = call.getRequest().getTransfer();
     switch (request.getBodyCase()) {
       case AWAIT_COMPLETION -> holds.onAwaitCompletion(call, request.getAwaitCompletion());
-      case CHECK_QUEUE_ID -> onCheckQueue(call, request.getCheckQueueId());
+      case CHECK_QUEUE_ID ->
+          onCheckQueue(call, request.getCheckQueueId(), request.getSourceStartKey());
       case QUERY_WATERMARK -> onQueryWatermark(call, request.getQueryWatermark());
       case AWAIT_OUTBOX ->
           outbox.answerWhenAllStored(call, () -> call.respond(Response.newBuilder()));
@@ -90,10 +91,10 @@ public final class TransferReceiver {
     }
   }
 
-  private void onCheckQueue(Call call, int queueId) {
+  private void onCheckQueue(Call call, int queueId, long sourceStartKey) {
     TransferResponse.Builder response = TransferResponse.newBuilder();
     if (runtime.overlapsQueue(queueId)) {
-      reportIfRefusing(runtime.getQueueRange(queueId).start(), response);
+      reportIfRefusing(runtime.getQueueRange(queueId).start(), sourceStartKey, response);
     }
     // The answer is only a hint, and polls must not grow the log of a full disk.
     call.respond(Response.newBuilder().setTransfer(response));
@@ -195,6 +196,7 @@ public final class TransferReceiver {
               .setTransfer(
                   TransferResponse.newBuilder()
                       .setDeferred(true)
+                      .setMaxSkippedQueues(TransferHeader.MAX_SKIPPED_QUEUES)
                       .addAllOutOfSpaceQueueIds(queueIds)));
     }
     return !queueIds.isEmpty();
@@ -249,8 +251,8 @@ public final class TransferReceiver {
         writer.storeMessage(message, extras);
       }
       lastPosition = Math.max(lastPosition, record.position());
-      if (header.hasSends() || growth.isOutOfSpace(message.routeKey())) {
-        reportIfRefusing(message.routeKey(), response);
+      if (header.hasSends() || growth.isOutOfSpace(message.routeKey(), header.sourceStartKey())) {
+        reportIfRefusing(message.routeKey(), header.sourceStartKey(), response);
       }
     }
     writer.forwardMessages(null);
@@ -271,17 +273,14 @@ public final class TransferReceiver {
     return held.build();
   }
 
-  private void reportIfRefusing(long routeKey, TransferResponse.Builder response) {
+  private void reportIfRefusing(
+      long routeKey, long sourceStartKey, TransferResponse.Builder response) {
     int queueId = RouteKeys.getQueueId(routeKey);
     if (admission.findRefusalReason(routeKey) != null) {
       response.addRefusingQueueIds(queueId);
     }
-    reportIfOutOfSpace(routeKey, response);
-  }
-
-  private void reportIfOutOfSpace(long routeKey, TransferResponse.Builder response) {
-    int queueId = RouteKeys.getQueueId(routeKey);
-    if (growth.isOutOfSpace(routeKey) && !response.getOutOfSpaceQueueIdsList().contains(queueId)) {
+    if (growth.isOutOfSpace(routeKey, sourceStartKey)
+        && !response.getOutOfSpaceQueueIdsList().contains(queueId)) {
       response.addOutOfSpaceQueueIds(queueId);
     }
   }

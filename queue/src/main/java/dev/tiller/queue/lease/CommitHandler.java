@@ -184,7 +184,7 @@ public final class CommitHandler {
     for (MessageView output : commit.outputs()) {
       int queueId = outbox.findBlockingQueueId(output.routeKey());
       if (queueId != 0) {
-        return "the disk is full: the commit's outputs would wait behind those for queue %s, which must be consumed or purged first"
+        return "the disk is full: the commit's outputs would wait behind those for queue %s, whose shard has no space until its queues are consumed or purged"
             .formatted(runtime.describeQueue(principal, queueId));
       }
     }

@@ -1,7 +1,6 @@
 package dev.tiller.queue.outbox;
 
 import dev.tiller.protocol.RouteKeys;
-import dev.tiller.protocol.packed.TransferHeader;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
@@ -13,6 +12,9 @@ import java.util.stream.Stream;
  * until the next retry, so that those of other queues overtake them.
  */
 final class DeferredRecords {
+  /** Every destination accepts this many skipped queues, even if it states no limit. */
+  private static final int MIN_QUEUE_LIMIT = 16;
+
   /** For each deferred queue, the stream's last position at its last deferral. */
   private final Int2LongMap lastPositionsByQueue = new Int2LongOpenHashMap(0);
 
@@ -44,13 +46,16 @@ final class DeferredRecords {
     return deferralCount;
   }
 
-  /** Starts to skip {@code queueIds}. Returns false if the limit allows no further queue. */
-  boolean addQueues(List<Integer> queueIds, long lastPosition) {
+  /**
+   * Starts to skip {@code queueIds}. Returns false if the destination's {@code maxQueueCount}
+   * allows no further queue.
+   */
+  boolean addQueues(List<Integer> queueIds, int maxQueueCount, long lastPosition) {
     int oldCount = skippedQueueIds.size();
     skippedQueueIds =
         Stream.concat(skippedQueueIds.stream(), queueIds.stream())
             .distinct()
-            .limit(TransferHeader.MAX_SKIPPED_QUEUES)
+            .limit(Math.max(MIN_QUEUE_LIMIT, maxQueueCount))
             .toList();
     for (int queueId : skippedQueueIds) {
       lastPositionsByQueue.put(queueId, lastPosition);

@@ -10,6 +10,8 @@ import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.rows.MessageRow;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,10 +33,17 @@ public final class HoldTracker {
     }
   }
 
+  /** The keys of one queue that wait for a hold, and since when there has been at least one. */
+  private static final class WaitingKeys {
+    int keyCount;
+    long startMs;
+  }
+
   private final ShardRuntime runtime;
   private final Outbox outbox;
   private final TransferSources sources;
   private final Map<HoldId, WaiterList> waitersByHold = new HashMap<>();
+  private final Int2ObjectMap<WaitingKeys> waitingKeysByQueue = new Int2ObjectOpenHashMap<>(0);
 
   /** Recent commits that completed while an earlier one of their source was incomplete. */
   private final Set<HoldId> releasedHolds = new LinkedHashSet<>();
@@ -68,6 +77,31 @@ public final class HoldTracker {
     } else {
       release.addWaiter(action);
     }
+  }
+
+  /** Does {@link #runWhenReleased} for a key of {@code queueId} that a consumer would receive. */
+  public void resumeKeyWhenReleased(int queueId, Hold hold, Runnable resumeAction) {
+    WaitingKeys waitingKeys =
+        waitingKeysByQueue.computeIfAbsent(queueId, unused -> new WaitingKeys());
+    if (waitingKeys.keyCount++ == 0) {
+      waitingKeys.startMs = runtime.loop.getMonotonicMs();
+    }
+    runWhenReleased(
+        hold,
+        () -> {
+          if (--waitingKeys.keyCount == 0) {
+            waitingKeysByQueue.remove(queueId);
+          }
+          resumeAction.run();
+        });
+  }
+
+  /**
+   * Returns whether keys of a queue have waited for holds throughout the last {@code durationMs}.
+   */
+  public boolean hasWaitingKeys(int queueId, long durationMs) {
+    WaitingKeys waitingKeys = waitingKeysByQueue.get(queueId);
+    return waitingKeys != null && runtime.loop.getMonotonicMs() - waitingKeys.startMs >= durationMs;
   }
 
   /** Returns the completions of the commits that {@code holds} name, for {@link WaitingReplies}. */

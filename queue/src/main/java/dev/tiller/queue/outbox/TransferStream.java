@@ -284,7 +284,7 @@ final class TransferStream {
             successorId = OptionalLong.of(response.getTransfer().getWatermarkIssuerId());
             onTransferFailed();
           } else if (response.getTransfer().getDeferred()) {
-            onTransferDeferred(response.getTransfer().getOutOfSpaceQueueIdsList());
+            onTransferDeferred(response.getTransfer());
           } else {
             onTransferStored(lastSentPosition, response.getTransfer());
           }
@@ -309,10 +309,12 @@ final class TransferStream {
     }
   }
 
-  private void onTransferDeferred(List<Integer> queueIds) {
+  private void onTransferDeferred(TransferResponse response) {
+    List<Integer> queueIds = response.getOutOfSpaceQueueIdsList();
     outbox.onDestinationOutOfSpace();
     // A skipped queue would keep a watermark from before the restore, which may cover its records.
-    if (lostIssuerId.isPresent() || !deferredRecords.addQueues(queueIds, lastPosition)) {
+    if (lostIssuerId.isPresent()
+        || !deferredRecords.addQueues(queueIds, response.getMaxSkippedQueues(), lastPosition)) {
       blockingQueueId = queueIds.get(0);
       onTransferFailed();
       return;
@@ -423,7 +425,9 @@ final class TransferStream {
         () ->
             runtime.sendTransfer(
                 destination.getStartKey(),
-                TransferRequest.newBuilder().setCheckQueueId(queueId),
+                TransferRequest.newBuilder()
+                    .setCheckQueueId(queueId)
+                    .setSourceStartKey(runtime.range.start()),
                 response -> onAdmissionResponse(queueId, response)));
   }
 
