@@ -300,6 +300,7 @@ final class QueueShard implements KeyListener {
     runtime.flows.onTick();
     producers.trimmer.onTick();
     growth.onTick();
+    admission.onTick();
     deadLetterMover.onTick();
     cleaner.onTick();
     stateSweeps.startDueSweep();

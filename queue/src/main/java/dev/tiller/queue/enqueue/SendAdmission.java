@@ -2,11 +2,17 @@ package dev.tiller.queue.enqueue;
 
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.QueueTable;
 import dev.tiller.queue.outbox.Outbox;
+import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.Call;
 import dev.tiller.shard.RowKey;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which queues have no room for sends. {@link GrowthLimiter} limits other writes. */
@@ -15,6 +21,9 @@ public final class SendAdmission {
   private final ShardRuntime runtime;
   private final QueueTable queues;
   private final Outbox outbox;
+
+  /** For the shard's first and last queue, if they have a limit and span shards. */
+  private final Map<QueueState, RemoteDepths> remoteDepthsByQueue = new HashMap<>();
 
   /** Creates an instance. */
   public SendAdmission(ShardRuntime runtime, QueueTable queues, Outbox outbox) {
@@ -44,14 +53,59 @@ public final class SendAdmission {
         : findRefusalReason(routeKey);
   }
 
-  /** A queue that spans shards gives each the share of its limit that it has of its route keys. */
+  /** Polls other shards even without sends, so that the next send is judged by recent depths. */
+  public void onTick() {
+    pollIfDivided(runtime.range.start());
+    pollIfDivided(runtime.range.end());
+  }
+
+  /** The answer is only an estimate, so it waits for no commit. */
+  void onQueryDepth(Call call, long routeKey) {
+    if (!runtime.range.contains(routeKey)) {
+      call.fail(runtime.createWrongShard());
+      return;
+    }
+    Operation operation = new Operation();
+    QueueState queue = queues.acquireQueue(RouteKeys.getQueueId(routeKey), operation);
+    operation.start(
+        () -> {
+          queues.recountIfEstimated(queue);
+          TransferResponse.Builder response =
+              TransferResponse.newBuilder()
+                  .setDepth(Math.max(0, queue.getDepth()))
+                  .setDepthEndKey(queue.range.end());
+          call.respond(Response.newBuilder().setTransfer(response));
+        });
+  }
+
+  private void pollIfDivided(long boundaryKey) {
+    int queueId = RouteKeys.getQueueId(boundaryKey);
+    if (boundaryKey != RouteKeys.getQueueStart(queueId) && getMaxDepth(queueId) != 0) {
+      getRemoteDepths(queues.getQueue(queueId)).onTick();
+    }
+  }
+
   private boolean isAtMaxDepth(QueueState queue) {
-    QueueDescriptor descriptor = runtime.catalog.findQueue(queue.queueId);
-    long maxDepth = descriptor == null ? 0 : descriptor.getSettings().getMaxDepth();
+    long maxDepth = getMaxDepth(queue.queueId);
     if (maxDepth == 0) {
       return false;
     }
-    queues.recountIfEstimated(queue);
-    return queue.getDepth() >= maxDepth * queue.getRangeShare();
+    long freeCapacity = maxDepth - Math.max(0, queue.getDepth());
+    if (queue.getRangeShare() < 1) {
+      queues.recountIfEstimated(queue);
+      RemoteDepths remoteDepths = getRemoteDepths(queue);
+      freeCapacity -= remoteDepths.getTotalDepth();
+      remoteDepths.pollIfNearLimit(freeCapacity);
+    }
+    return freeCapacity <= 0;
+  }
+
+  private long getMaxDepth(int queueId) {
+    QueueDescriptor descriptor = runtime.catalog.findQueue(queueId);
+    return descriptor == null ? 0 : descriptor.getSettings().getMaxDepth();
+  }
+
+  private RemoteDepths getRemoteDepths(QueueState queue) {
+    return remoteDepthsByQueue.computeIfAbsent(queue, unused -> new RemoteDepths(runtime, queue));
   }
 }

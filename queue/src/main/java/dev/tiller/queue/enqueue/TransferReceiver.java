@@ -63,6 +63,7 @@ public final class TransferReceiver {
       case AWAIT_COMPLETION -> holds.onAwaitCompletion(call, request.getAwaitCompletion());
       case CHECK_QUEUE_ID ->
           onCheckQueue(call, request.getCheckQueueId(), request.getSourceStartKey());
+      case QUERY_DEPTH_KEY -> admission.onQueryDepth(call, request.getQueryDepthKey());
       case QUERY_WATERMARK -> onQueryWatermark(call, request.getQueryWatermark());
       case AWAIT_OUTBOX ->
           outbox.answerWhenAllStored(call, () -> call.respond(Response.newBuilder()));
