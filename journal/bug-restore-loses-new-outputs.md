@@ -29,20 +29,40 @@ refused new leases. Each leader now raises both counters to a multiple of the wa
 Epochs stay consecutive: `OutboxRelay` detects a restore of its database by a gap, and a first epoch above 1 would look like one. Instead each
 open gets a number, which the Java, Python and TypeScript producers send along. Over HTTP it is part of the returned `id`.
 
-**What remains.**
-
-- Data that the copies lack is lost. If a destination's copy is newer than its source's, repeated commits and sends, and the outbox records in
-  the source's copy, can arrive twice.
-- With a wall clock behind that of an earlier leader, tokens and message IDs repeat until evidence arrives. Disks and clocks are then both
-  rolled back, and a random value cannot be ordered.
-- A raw send under the bare name cannot be told from one of a new open with the same epoch.
+The outbox records in a source's copy arrived twice if the destination's watermark came from a lost leader. A destination now also keeps the last
+watermarks of a source's 16 previous leaders. Each covers only its own leader's positions, which no restore assigns again, so it cannot drop a new record.
+They take a row for each source, which is written when the leader changes. Records of a still earlier leader arrive twice. A recovered prepare does not use them:
+it may have been dropped below such a watermark, so finishing it could lose its outputs.
 
 **Cost.** Changes of the protocol and the format: 24 bytes in each transfer, and new fields in the shard, watermark and session rows. After
 a change of the leader, a stream waits one round trip between old and new records. A signature has 48 secret bits instead of 64. Tokens and message
 numbers have 14 digits, and take 7 bytes each in a key row. Speed was
 not measured, and the Spin model has no restores.
 
-**Test.** `RestoredShardTest`, `HttpProducerTest.idOfAnEarlierOpenIsFencedEvenWithTheCurrentEpoch`. `identifiersRiseBeforeAnyEvidenceWithAWrongClock` is
-expected to fail.
-So are `lostEpochStaysFencedForASendWithoutAnOpenNumber`, `outputOfARepeatedCommitArrivesOnceAtANewerDestination` and
-`restoredOutboxRecordArrivesOnceAtANewerDestination`.
+**Test.** `RestoredShardTest`, `HttpProducerTest.idOfAnEarlierOpenIsFencedEvenWithTheCurrentEpoch`.
+
+## Still open
+
+Data that the copies lack is lost. Three tests of `RestoredShardTest` are expected to fail.
+
+**A commit that the source's copy lacks is repeated, and a newer destination gets its outputs twice** (`outputOfARepeatedCommitArrivesOnceAtANewerDestination`).
+
+An attempt let the destination remember the position and content of each record, and skip an equal one. That test passed, but `newOutputThatEqualsALostOneArrives` lost a
+confirmed output. In both tests the two shards exchange the same kind of records; only the lost history differs.
+
+The input's ID in each record would separate these two cases, and was not built. A run's outputs belong to no single input, and runs form differently
+the second time. The second run of a handler may also send other outputs, or send them to another shard, beside a state that the source keeps. Dropping those is a loss.
+
+**Tokens and message IDs can repeat if the clock is set back too** (`identifiersRiseBeforeAnyEvidenceWithAWrongClock`).
+
+No fix is possible. The lost leader and the restored one start from equal rows and equal clocks, and get equal requests. Their first tokens therefore have
+the same distribution, so the second exceeds the first in at most half of the cases. Only evidence from a client breaks that symmetry, and the shard uses it.
+
+**A send under a producer's bare name can share its epoch with a later open** (`lostEpochStaysFencedForASendWithoutAnOpenNumber`).
+
+With equal epochs, the lost producer's request and its successor's have the same bytes. So either bare names are refused, although they are documented, or epochs must not repeat.
+A restored leader cannot be told from any other, so every leader would have to skip epochs.
+
+An attempt skipped up to 32,767 at random in a name's first open on each leader. That test passed, but five that expect consecutive epochs failed, in `ProducerTest`,
+`LegacyProducerTest`, `RestoredShardTest` and `OutboxRelayTest`, of which only four cases were run. It was dropped because users have copied `OutboxRelay`, which takes a gap for an epoch that its database has lost.
+By its rules, an ordinary failover could then move a whole backlog to `outbox_held`.
