@@ -63,3 +63,15 @@ CREATE TABLE outbox_counter (
 );
 CREATE UNIQUE INDEX outbox_counter_has_one_row ON outbox_counter ((true));
 INSERT INTO outbox_counter VALUES (0);
+
+-- Marks the rows of a copy that is renamed before the first epoch. Later, the relay notices a new name itself.
+CREATE FUNCTION mark_outbox_copy() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE format('UPDATE %I.outbox SET origin = %L', TG_TABLE_SCHEMA, 'copy');
+  NEW.restored_at := greatest(now(), (SELECT max(prepared) FROM pg_prepared_xacts));
+  NEW.restored_server_started_at := pg_postmaster_start_time();
+  RETURN NEW;
+END $$;
+
+CREATE TRIGGER mark_copy BEFORE UPDATE OF producer_name ON outbox_counter FOR EACH ROW
+  WHEN (OLD.incarnation IS NULL AND NEW.producer_name <> OLD.producer_name) EXECUTE FUNCTION mark_outbox_copy();

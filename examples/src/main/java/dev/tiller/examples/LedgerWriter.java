@@ -13,6 +13,7 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Properties;
 
 /**
  * Adds each message of the queue {@code payments} to a balance in PostgreSQL exactly once. The key
@@ -53,13 +54,17 @@ public final class LedgerWriter {
   static void applyPayment(String jdbcUrl, ReceivedMessage payment) throws SQLException {
     String account = requireNonNull(payment.key(), "a payment needs a key");
     long amount = Long.parseLong(new String(payment.body(), UTF_8));
-    try (Connection database = DriverManager.getConnection(jdbcUrl)) {
+    try (Connection database = connectDatabase(jdbcUrl)) {
       try (Statement statement = database.createStatement()) {
         // Otherwise a paused writer would keep the account's row lock from its successor.
         statement.execute("SET idle_in_transaction_session_timeout = '2 s'");
         // Tiller deletes the payment after this commit, so the commit must survive a crash.
         statement.execute("SET synchronous_commit = on");
+        // Otherwise each socket timeout during a long lock would leave a waiting session behind.
+        statement.execute("SET lock_timeout = '20 s'");
       }
+      // At a stricter level, payments for different accounts can conflict and use up attempts.
+      database.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
       database.setAutoCommit(false);
       if (executeUpdate(database, ADVANCE_FENCING_TOKEN, account, payment.fencingToken()) == 0) {
         throw new IllegalStateException("fencing token " + payment.fencingToken() + " is stale");
@@ -78,6 +83,16 @@ public final class LedgerWriter {
       statement.setObject(2, second);
       return statement.executeUpdate();
     }
+  }
+
+  /**
+   * The driver has no timeout by default. A {@code socketTimeout} in {@code jdbcUrl} overrides this
+   * one.
+   */
+  private static Connection connectDatabase(String jdbcUrl) throws SQLException {
+    Properties defaults = new Properties();
+    defaults.setProperty("socketTimeout", "30");
+    return DriverManager.getConnection(jdbcUrl, defaults);
   }
 
   private static TillerClient connectClient(String bootstrap) {

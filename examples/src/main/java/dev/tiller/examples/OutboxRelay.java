@@ -21,6 +21,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -111,7 +112,8 @@ public final class OutboxRelay {
    *       database's clock with a broker's.
    * </ol>
    *
-   * <p>A copy with a new producer name is treated as if Tiller had such a sequence.
+   * <p>A copy with a new producer name is treated as if Tiller had such a sequence. {@code
+   * restored_at} covers the prepared transactions, whose server may have had a faster clock.
    */
   private static final String START_EPOCH =
       """
@@ -146,7 +148,8 @@ public final class OutboxRelay {
       )
       UPDATE outbox_counter SET epoch = producer.epoch, incarnation = producer.incarnation,
         restored_at = CASE WHEN missing_count > 0 OR is_renamed OR has_missing_epoch
-          THEN now() ELSE producer.restored_at END,
+          THEN greatest(now(), (SELECT max(prepared) FROM pg_prepared_xacts))
+          ELSE producer.restored_at END,
         restored_server_started_at = CASE WHEN missing_count > 0 OR is_renamed OR has_missing_epoch
           THEN pg_postmaster_start_time() ELSE producer.restored_server_started_at END,
         lease_expires_at = (SELECT clock_timestamp() FROM (SELECT count(*) FROM uncertain) scan)
@@ -246,7 +249,7 @@ public final class OutboxRelay {
     UUID relayId = UUID.randomUUID();
     try (TillerClient client = connectClient(arguments[0])) {
       while (true) {
-        try (Connection database = DriverManager.getConnection(arguments[1])) {
+        try (Connection database = connectDatabase(arguments[1])) {
           new OutboxRelay(client, database, relayId).runEpochs();
         } catch (SQLException | TillerException | CompletionException failure) {
           LOGGER.warning("Retrying in " + RETRY_DELAY_MS + " ms after " + failure);
@@ -259,6 +262,10 @@ public final class OutboxRelay {
   private void runEpochs() throws SQLException, InterruptedException {
     // A row's sequence must survive a crash of the database, whatever the server's default is.
     executeSql("SET synchronous_commit = on");
+    // Otherwise each socket timeout during a long lock would leave a waiting session behind.
+    executeSql("SET lock_timeout = '20 s'");
+    // At a stricter level, the statements conflict with the application's inserts.
+    database.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
     try {
       while (true) {
         executeSql(REPAIR_TRIGGER);
@@ -420,6 +427,16 @@ public final class OutboxRelay {
       }
       return columns;
     }
+  }
+
+  /**
+   * The driver has no timeout by default. A {@code socketTimeout} in {@code jdbcUrl} overrides this
+   * one.
+   */
+  private static Connection connectDatabase(String jdbcUrl) throws SQLException {
+    Properties defaults = new Properties();
+    defaults.setProperty("socketTimeout", "30");
+    return DriverManager.getConnection(jdbcUrl, defaults);
   }
 
   private static TillerClient connectClient(String bootstrap) {

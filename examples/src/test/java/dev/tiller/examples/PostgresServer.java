@@ -154,9 +154,13 @@ final class PostgresServer implements AutoCloseable {
   }
 
   ChildProcess startExample(Class<?> example, EmbeddedBroker broker) {
+    return startExample(example, broker, getJdbcUrl());
+  }
+
+  ChildProcess startExample(Class<?> example, EmbeddedBroker broker, String jdbcUrl) {
     List<String> command =
         ChildProcess.buildJavaCommand(
-            List.of("-Xmx128m"), example.getName(), List.of(broker.getBootstrap(), getJdbcUrl()));
+            List.of("-Xmx128m"), example.getName(), List.of(broker.getBootstrap(), jdbcUrl));
     return ChildProcess.start(command, Map.of(), directory.resolve("example.log"));
   }
 

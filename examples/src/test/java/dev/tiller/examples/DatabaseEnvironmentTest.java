@@ -1,0 +1,142 @@
+package dev.tiller.examples;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.client.admin.QueueStats;
+import dev.tiller.junit.EmbeddedBroker;
+import dev.tiller.junit.TillerExtension;
+import dev.tiller.verifier.cluster.ChildProcess;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Runs the examples against servers that are copied, silent or unusually configured. */
+@ExtendWith(TillerExtension.class)
+class DatabaseEnvironmentTest {
+  private static final String QUEUE = "payments";
+  private static final String INSERT_ROW =
+      "INSERT INTO outbox (queue, key, body) VALUES ('payments', gen_random_uuid(), '1')";
+
+  @AutoClose private static PostgresServer postgres;
+  private EmbeddedBroker broker;
+
+  @BeforeAll
+  static void startPostgres() throws IOException, SQLException {
+    postgres = new PostgresServer();
+  }
+
+  @BeforeEach
+  void createTablesAndQueue(EmbeddedBroker embeddedBroker) throws IOException, SQLException {
+    broker = embeddedBroker;
+    broker.getClient().getAdminClient().createQueue(QUEUE, QueueOptions.DEFAULT).join();
+    postgres.executeSql("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+    postgres.executeSql(Files.readString(Path.of("sql/outbox.sql")));
+    postgres.executeSql(Files.readString(Path.of("sql/ledger.sql")));
+  }
+
+  @Test
+  void copyThatIsRenamedBeforeAnyEpochHoldsOnlyTheCopiedRows() throws SQLException {
+    postgres.executeSql(INSERT_ROW);
+    postgres.executeSql("BEGIN; " + INSERT_ROW + "; PREPARE TRANSACTION 'payment'");
+    postgres.backUpFiles("unused");
+    postgres.executeSql("UPDATE outbox_counter SET producer_name = 'copy', epoch = 0");
+    postgres.executeSql("COMMIT PREPARED 'payment'");
+    postgres.executeSql(INSERT_ROW);
+
+    try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
+      assertFinalCounts(1, 2);
+    }
+  }
+
+  @Test
+  void preparedRowIsHeldAfterAFailoverToAServerWithASlowClock() throws SQLException {
+    postgres.executeSql("BEGIN; " + INSERT_ROW + "; PREPARE TRANSACTION 'payment'");
+    postgres.backUpFiles("prepared");
+    postgres.executeSql("COMMIT PREPARED 'payment'");
+    try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
+      assertFinalCounts(1, 0);
+    }
+    postgres.restoreFiles("prepared");
+    postgres.executeSql(
+        "CREATE FUNCTION public.now() RETURNS timestamptz LANGUAGE sql AS $$ SELECT pg_catalog.now() - interval '1 day' $$");
+
+    String jdbcUrl = postgres.getJdbcUrl() + "&currentSchema=public,pg_catalog";
+    try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker, jdbcUrl)) {
+      postgres.awaitNumber("SELECT sign(epoch) FROM outbox_counter", 1);
+      postgres.executeSql("COMMIT PREPARED 'payment'");
+
+      assertFinalCounts(1, 1);
+    }
+  }
+
+  @Test
+  void examplesUseReadCommittedWhateverTheDefault() throws SQLException {
+    postgres.executeSql(
+        """
+        ALTER TABLE outbox_counter ADD CHECK (current_setting('transaction_isolation') = 'read committed');
+        ALTER TABLE accounts ADD CHECK (current_setting('transaction_isolation') = 'read committed');
+        """);
+    postgres.executeSql(INSERT_ROW);
+
+    String jdbcUrl =
+        postgres.getJdbcUrl() + "&options=-c%20default_transaction_isolation=serializable";
+    try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker, jdbcUrl);
+        ChildProcess writer = postgres.startExample(LedgerWriter.class, broker, jdbcUrl)) {
+      await().atMost(PostgresServer.TIMEOUT).until(() -> getStats().committedTotal() == 1);
+    }
+  }
+
+  @Test
+  void examplesReconnectIfTheServerIsSilent() throws IOException {
+    broker.getClient().openProducer().send(QUEUE, "account", "1".getBytes(UTF_8)).join();
+
+    try (ServerSocket relayServer = openSilentServer();
+        ServerSocket writerServer = openSilentServer();
+        ChildProcess relay = startExample(OutboxRelay.class, relayServer);
+        ChildProcess writer = startExample(LedgerWriter.class, writerServer);
+        Socket firstRelayConnection = relayServer.accept();
+        Socket firstWriterConnection = writerServer.accept();
+        Socket secondRelayConnection = relayServer.accept();
+        Socket secondWriterConnection = writerServer.accept()) {
+      assertThat(relay.isAlive()).isTrue();
+      assertThat(writer.isAlive()).isTrue();
+    }
+  }
+
+  private static ServerSocket openSilentServer() throws IOException {
+    ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+    server.setSoTimeout((int) PostgresServer.TIMEOUT.toMillis());
+    return server;
+  }
+
+  private ChildProcess startExample(Class<?> example, ServerSocket server) {
+    return postgres.startExample(
+        example,
+        broker,
+        "jdbc:postgresql://127.0.0.1:"
+            + server.getLocalPort()
+            + "/postgres?sslmode=disable&gssEncMode=disable");
+  }
+
+  private QueueStats getStats() {
+    return broker.getClient().getAdminClient().getMessageAdmin().getQueueStats(QUEUE).join();
+  }
+
+  private void assertFinalCounts(int storedCount, int heldCount) throws SQLException {
+    postgres.awaitNumber("SELECT count(*) FROM outbox", 0);
+    assertThat(getStats().storedTotal()).isEqualTo(storedCount);
+    assertThat(postgres.queryNumber("SELECT count(*) FROM outbox_held")).isEqualTo(heldCount);
+  }
+}
