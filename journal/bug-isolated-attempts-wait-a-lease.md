@@ -12,4 +12,7 @@ key would be read and rewritten in each period.
 
 **Cost.** While more than 256 keys of a queue wait on a shard that has consumers, up to 250 key rows per second are rewritten.
 
+The backoffs stay if `max_attempts` is raised. In the queue module's harness, 1,000, 4,000 and 16,000 keys then drained in 3, 15 and 63 s.
+An upper limit on the backoff was rejected for the reason above: the rewrites would grow with the square of the backlog.
+
 **Test.** `IsolationBacklogTest`.

@@ -1,5 +1,6 @@
 package dev.tiller.queue;
 
+import static com.google.common.base.Preconditions.checkState;
 import static dev.tiller.queue.TestCatalog.LEASE_MS;
 import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.TINY_SIZES;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which last attempts are isolated, and how a backlog of them drains. */
 class IsolationBacklogTest {
@@ -49,6 +51,25 @@ class IsolationBacklogTest {
     cluster.loop.advanceMs(2000);
 
     assertThat(worker.takeOnlyGrant().getIsolated()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "An expired last attempt after a nack is repeated, in case another message caused it",
+      withExceptions = AssertionError.class)
+  void messageIsNotDeliveredAgainAfterMaxAttemptsOfANackAndAnExpiry() {
+    cluster.sendMessages(DISPATCH, "k", "input");
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 2);
+    worker.nack(worker.takeOnlyGrant());
+    cluster.loop.advanceMs(2000);
+    checkState(worker.takeGrants().size() == 1, "the second attempt was not granted");
+    worker.getSubscription().disconnect();
+
+    cluster.loop.advanceMs(2 * LEASE_MS);
+    TestWorker nextWorker = cluster.subscribeWorker(DISPATCH, 1);
+    cluster.loop.advanceMs(1000);
+
+    assertThat(nextWorker.takeGrants()).as("third delivery").isEmpty();
   }
 
   @Test
