@@ -59,7 +59,7 @@ class LateRequestScenarioTest {
           peek_messages list_keys describe_key list_producers describe_producer list_states
           rank_queues list_workers get_queue list_queues get_cluster_status list_tokens get_token
           describe_broker fetch_metadata list_replicas await_completion check_queue_id await_outbox
-          check_migration_key check_isolation_claim get_incarnation
+          check_migration_key check_isolation_claim get_incarnation query_depth_key
           """);
 
   /** They precede a {@link Pipeline}. {@code BootstrapTest} delivers them late. */
