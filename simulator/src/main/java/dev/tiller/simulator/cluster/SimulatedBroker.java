@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +47,7 @@ public final class SimulatedBroker {
 
   private final SharedEnvironment shared;
   private final Scheduler scheduler;
-  private final BrokerIdentity identity;
+  private final Supplier<BrokerIdentity> identity;
   private final SimulatedDisk disk;
   private final List<SimulatedThread> diskThreads = new ArrayList<>();
   private final List<SimulatedThread> readThreads = new ArrayList<>();
@@ -57,13 +58,22 @@ public final class SimulatedBroker {
   private boolean removed;
   private int quarantineCount;
 
-  SimulatedBroker(SharedEnvironment shared, String host, BrokerIdentity identity) {
+  /** Creates a machine that reads {@code identity} at each start. */
+  SimulatedBroker(SharedEnvironment shared, String host, Supplier<BrokerIdentity> identity) {
     this(shared, host, identity, null);
   }
 
   /** Creates a machine. Without {@code hardware}, tasks take no time and disk delays are random. */
   public SimulatedBroker(
       SharedEnvironment shared, String host, BrokerIdentity identity, @Nullable Hardware hardware) {
+    this(shared, host, () -> identity, hardware);
+  }
+
+  private SimulatedBroker(
+      SharedEnvironment shared,
+      String host,
+      Supplier<BrokerIdentity> identity,
+      @Nullable Hardware hardware) {
     this.hardware = hardware;
     this.shared = shared;
     this.scheduler = shared.scheduler();
@@ -121,7 +131,7 @@ public final class SimulatedBroker {
             this::onFatalError,
             this::onRemoved);
     try {
-      broker = Broker.start(identity, shared.settings(), environment);
+      broker = Broker.start(identity.get(), shared.settings(), environment);
     } catch (StorageException exception) {
       onFatalError(exception);
     }

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The brokers of one simulation, and an operator's client that is never paused, killed or cut off.
@@ -81,8 +82,8 @@ public final class SimulatedCluster {
   /** Starts a broker with an empty disk, which joins if the cluster exists. */
   public void addBroker() {
     String host = "broker" + (brokers.size() + 1);
-    BrokerIdentity identity =
-        new BrokerIdentity(host + ":1", host + ":1", "", seedAddresses, credential);
+    Supplier<BrokerIdentity> identity =
+        () -> new BrokerIdentity(host + ":1", host + ":1", "", listBrokerSeeds(), credential);
     SimulatedBroker broker = new SimulatedBroker(shared, host, identity);
     brokers.add(broker);
     broker.startProcess();
@@ -197,6 +198,14 @@ public final class SimulatedCluster {
 
   private String getRootToken() {
     return credential.isEnabled() ? credential.deriveRootToken() : "";
+  }
+
+  /** Extends the first seeds until two of them are members, as an operator must. */
+  private List<String> listBrokerSeeds() {
+    return Stream.concat(
+            seedAddresses.stream(), listBrokers().stream().limit(2).map(broker -> broker + ":1"))
+        .distinct()
+        .toList();
   }
 
   /** Keeps removed brokers in the list, as an application's configuration would. */
