@@ -38,6 +38,7 @@ Seed numbers are those of the code at the time.
 | 3014371 | A shard did not answer for 10 s of a lasting partition | Test: the partition began while a needed voter was 566 entries behind, with 1 KiB in flight. It answered after 17 s. | The fault waits for lagging voters, which must catch up under traffic. |
 | 3016872 | Two leaders in one term | Test: a second former member was restored 101 ms after the first, which still had outdated metadata and so counted as damaged. | The fault waits for that metadata. No broker could refuse instead: the three, cut off from the others, look exactly like current members after a power loss with one old disk, which must resume. |
 | 4001734 | An emptied broker never rejoined | Test: its other seeds had been removed, although the manual requires two running ones. | A start adds members to the seeds until they include two. |
+| 4019251 | An entry exceeded the limit | Test: a split into eight parts must copy the shard's row and watermarks for each child in one entry. | The check allows the measured size of those copies, in split entries only. |
 
 A wrong turn: after seed 4065 the injector briefly refused disk damage until all first replicas were verified. A review showed that
 the condition was never true and had only shifted the schedules, so it was removed.

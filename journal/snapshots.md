@@ -67,3 +67,4 @@ Real brokers on tmpfs, one run each: 500 MB of states, 20 MB/s of sends that rew
 Its lag can shrink only if the shard slows to its speed or the replica moves. The first lets one bad disk throttle a healthy majority. The controller does the second for a
 broker that stays slow, if another has room. No client waits meanwhile, and if the quorum comes to need that replica, the writes wait and it catches up.
 `CatchUpScenarioTest.replicaThatIsSlowerThanTheWritesCatchesUp` is therefore still expected to fail; it also checks that the replica catches up once the writes end.
+Snapshots are not its cause: with the same slow disk and no erasure, the replica falls behind too.

@@ -12,6 +12,7 @@ import dev.tiller.replication.peer.ShardMessage;
 import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.shard.mutation.MutationType;
 import dev.tiller.shard.mutation.RowKeys;
+import dev.tiller.shard.mutation.Split;
 import dev.tiller.simulator.network.SimulatedNetwork.SentRequest;
 import dev.tiller.simulator.runtime.Scheduler;
 import java.util.HashMap;
@@ -28,6 +29,9 @@ public final class LogMonitor {
 
   /** The bytes of rows that one byte of a request can write. */
   private static final int REQUEST_EXPANSION = 2;
+
+  private static final Set<Integer> INHERITED_TABLES =
+      Set.of(Tables.SHARD, Tables.WATERMARK, Tables.EARLIER_WATERMARKS, Tables.TOKEN_ISSUER);
 
   private static final class ObservedLog {
     /** By term, the indexes that a leader has declared committed. */
@@ -121,12 +125,35 @@ public final class LogMonitor {
     long maxEntryBytes =
         cluster.getSettings().replication().maxBatchBytes()
             + REQUEST_EXPANSION * maxRequestBytes
-            + ENTRY_OVERHEAD_BYTES;
+            + ENTRY_OVERHEAD_BYTES
+            + countInheritedBytes(entry);
     if (entry.payload().getLength() > maxEntryBytes) {
       scheduler.reportViolation(
           "entry %d of shard %d has %d bytes, but a batch and one request explain only %d"
               .formatted(entry.index(), shardId, entry.payload().getLength(), maxEntryBytes));
     }
+  }
+
+  /** Returns the size of the rows that a split copies for its children, which must be atomic. */
+  private static long countInheritedBytes(Entry entry) {
+    MutationDecoder decoder = new MutationDecoder().reset(entry.payload());
+    Split split = decoder.getSplit();
+    long sizeBytes = 0;
+    while (split != null && decoder.readMutation()) {
+      if (!decoder.isOmitted()
+          && INHERITED_TABLES.contains(decoder.readTable())
+          && split.splitKeys().contains(readRouteKey(decoder))) {
+        sizeBytes += decoder.getKeyLength() + decoder.getValueLength();
+      }
+    }
+    return sizeBytes;
+  }
+
+  private static long readRouteKey(MutationDecoder decoder) {
+    ByteString key =
+        ByteString.copyFrom(
+            decoder.getPayload().asByteBuffer(decoder.getKeyOffset(), decoder.getKeyLength()));
+    return RowKeys.decodeKey(key).routeKey();
   }
 
   private void checkStoredMessages(int shardId, Entry entry) {
@@ -136,10 +163,7 @@ public final class LogMonitor {
           && decoder.getType() != MutationType.DELETE
           && (decoder.readTable() == Tables.MESSAGE
               || decoder.readTable() == Tables.DELAYED_MESSAGE)) {
-        ByteString key =
-            ByteString.copyFrom(
-                entry.payload().asByteBuffer(decoder.getKeyOffset(), decoder.getKeyLength()));
-        int queueId = RouteKeys.getQueueId(RowKeys.decodeKey(key).routeKey());
+        int queueId = RouteKeys.getQueueId(readRouteKey(decoder));
         if (deletedQueueIds.contains(queueId)) {
           scheduler.reportViolation(
               "P3: entry %d of shard %d stores a message in the deleted queue %d"
