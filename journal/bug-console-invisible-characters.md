@@ -4,7 +4,7 @@
 
 **Cause.** The console escaped the categories of control and format characters. Variation selectors are marks, and Hangul fillers letters.
 
-**Fix.** It also escapes all default-ignorable code points and the blank Braille pattern.
+**Fix.** It also escapes all default-ignorable code points, the blank Braille pattern, and U+FFFC, which another model tester found later.
 
 **Cost.** An emoji's variation selector appears as an escape, also in bodies. Visible characters that look alike are still not escaped.
 

@@ -9,7 +9,7 @@
 | The keys `order-1` and `order-1 ` had identical rows, each with a Discard button | HTML collapses white space. | All white space but single spaces between words is escaped. "Look up" keeps an unedited key, whose line breaks the input drops. |
 | Leaving the page during a redrive hid its progress and its skipped messages | The action wrote to elements of the old page. | A queue's section outlives its page once it has had an action. |
 | A line feed in a header looked like a second header | Values were escaped after joining. | Each name and value is escaped as one line. |
-| At 3 commits/s, the latency was blank in 16 of 17 readings | One commit in 61 is timed. | The chart keeps the last measurement while commits go on, and says so. |
+| At 3 commits/s, the latency was blank in 16 of 17 readings | One commit in 61 is timed. | The chart keeps the last measurement, and says so. The first fix erased it after 2 s without a commit, which another model tester showed with bursts. |
 | A token without the cluster's read right was told to check the controller | One hint served all failures. | `PERMISSION_DENIED` has its own. |
 
 **Test.** `ConsoleReportTest`

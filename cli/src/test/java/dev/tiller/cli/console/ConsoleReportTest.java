@@ -122,12 +122,12 @@ class ConsoleReportTest {
 
   @Test
   void invisibleCharactersOfKeysAreEscaped() {
-    for (int codePoint : List.of(0xfe0f, 0x3164, 0x34f, 0x2800)) {
+    for (int codePoint : List.of(0xfe0f, 0x3164, 0x34f, 0x2800, 0xfffc)) {
       client.openProducer().send(queue, "a" + Character.toString(codePoint), new byte[0]).join();
     }
     browser.runScript("document.querySelector('input[type=checkbox]').click()");
 
-    browser.waitForText("a\\u{fe0f}", "a\\u{3164}", "a\\u{34f}", "a\\u{2800}");
+    browser.waitForText("a\\u{fe0f}", "a\\u{3164}", "a\\u{34f}", "a\\u{2800}", "a\\u{fffc}");
   }
 
   @Test
@@ -146,6 +146,22 @@ class ConsoleReportTest {
     browser.runScript("location.hash = 'page=cluster'");
 
     browser.waitForText("read right on the whole cluster");
+    browser.waitForPattern("(?s)Stored\\s*[1-9].*p50\\s*4");
+  }
+
+  @Test
+  void clusterPageKeepsTheLastLatencyBetweenBursts() {
+    browser.runScript("window.readingCount = 0");
+    replaceResponses(
+        "/metrics",
+        """
+        Response.json({brokers: [{broker_id: 1, values: {
+          'tiller.messages.committed': Math.floor(++readingCount / 2),
+          'tiller.messages.stored': readingCount < 3 ? 0 : 1e12 * readingCount,
+          'tiller.commit.latency': Math.min(readingCount, 2),
+          'tiller.commit.latency.le.8': Math.min(readingCount, 2)}}]})""");
+    browser.runScript("location.hash = 'page=cluster'");
+
     browser.waitForPattern("(?s)Stored\\s*[1-9].*p50\\s*4");
   }
 

@@ -45,7 +45,7 @@ export function createClusterPage() {
         ),
       );
       // At a low rate, most intervals have commits but none that was timed.
-      if (rates["tiller.commit.latency"] || !rates["tiller.messages.committed"]) {
+      if (rates["tiller.commit.latency"]) {
         latenciesMs = [0.5, 0.99].map((quantile) => estimateQuantileMs(rates, "tiller.commit.latency", quantile));
       }
       latencyChart.addSample(latenciesMs);

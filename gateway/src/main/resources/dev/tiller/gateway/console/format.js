@@ -9,7 +9,7 @@ export const formatEnum = (name) => name[0] + name.slice(1).toLowerCase().replac
 
 /** Escapes control and invisible characters, other than line feeds, and so also backslashes. */
 export function escapeText(text) {
-  return text.replace(/[\\\p{Cc}\p{Cf}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}\u2800]/gu, escapeCharacter);
+  return text.replace(/[\\\p{Cc}\p{Cf}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}\u2800\ufffc]/gu, escapeCharacter);
 }
 
 /** Also escapes the white space that a table would collapse or wrap: all but single spaces between words. */
