@@ -158,3 +158,25 @@ class ProducerTest(unittest.TestCase):
             error = producer.send("queue", key, body).exception(TIMEOUT_S)
 
             self.assertRegex(str(error), "^INVALID_REQUEST")
+
+    def test_send_is_unknown_if_its_session_can_have_expired_after_a_copy(self) -> None:
+        expired = create_problem("SESSION_EXPIRED") | {"min_idle_ms": 10}
+        self.broker.routes["close"] = lambda _: expired
+        for problem in (expired, create_problem("PERMISSION_DENIED")):
+            self.broker.routes.pop("send", None)
+            producer = self.client.open_producer()
+            producer.send("queue", "key", "first").result(TIMEOUT_S)
+            self.broker.routes["send"] = lambda _: time.sleep(0.01) or problem
+
+            error = producer.send("queue", "key", "second").exception(TIMEOUT_S)
+
+            self.assertRegex(str(error), "^OUTCOME_UNKNOWN")
+        self.assertEqual(len(self.broker.list_bodies("send")), 4)
+
+    def test_refusal_is_unknown_if_the_token_cannot_close_the_session(self) -> None:
+        problem = create_problem("UNAUTHENTICATED")
+        self.broker.routes["send"] = self.broker.routes["close"] = lambda _: problem
+        for producer in (self.client.open_producer(), self.client.open_named_producer("name")):
+            error = producer.send("queue", "key", "body").exception(TIMEOUT_S)
+
+            self.assertRegex(str(error), "^OUTCOME_UNKNOWN.*UNAUTHENTICATED")

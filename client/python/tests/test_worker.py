@@ -211,6 +211,7 @@ class WorkerTest(unittest.TestCase):
     def test_whole_run_is_unknown_if_its_commit_is_refused_after_a_lost_reply(self) -> None:
         codes = iter(["OUTCOME_UNKNOWN"])
         self.broker.routes["commits"] = lambda _: create_problem(next(codes, "PERMISSION_DENIED"))
+        self.broker.routes["nack"] = lambda _: create_problem("PERMISSION_DENIED")
         outcomes: list[str] = []
         self.broker.deliver_keys("key", "key", "key")
         with mock.patch("tiller._run.MAX_COST", float("inf")):
@@ -236,3 +237,25 @@ class WorkerTest(unittest.TestCase):
 
             wait_until(lambda: outcomes)
         self.assertEqual(outcomes, [None])
+
+    def test_refused_commit_is_resolved_by_the_end_of_its_lease(self) -> None:
+        # The response to the nack, the one to a commit after it, and the outcome. None is success.
+        for nack_code, commit_code, expected_code in (
+            (None, None, "QUEUE_NOT_FOUND"),
+            ("LEASE_EXPIRED", None, None),
+            ("LEASE_EXPIRED", "LEASE_EXPIRED", "QUEUE_NOT_FOUND"),
+            ("LEASE_EXPIRED", "UNAUTHENTICATED", "OUTCOME_UNKNOWN"),
+            ("UNAUTHENTICATED", None, "OUTCOME_UNKNOWN"),
+        ):
+            codes = iter(["QUEUE_NOT_FOUND", commit_code])
+            self.broker.routes["commits"] = lambda _: {
+                "results": [create_problem(code) if (code := next(codes)) else {"duplicate": True}]
+            }
+            self.broker.routes["nack"] = lambda _: create_problem(nack_code) if nack_code else {}
+            on_commit = mock.Mock()
+            with self.client.start_worker("queue", self.handle_message, on_commit=on_commit):
+                self.broker.deliver_keys("key")
+                wait_until(lambda: on_commit.call_args)
+
+            error = on_commit.call_args.args[1]
+            self.assertEqual(error and error.code, expected_code, (nack_code, commit_code))

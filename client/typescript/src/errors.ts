@@ -46,6 +46,16 @@ export class StaleTicketError extends TillerError {
   }
 }
 
+/** The anonymous session is gone, and stored nothing in the last `minIdleMs`. */
+export class IdleSessionError extends TillerError {
+  constructor(
+    detail: string,
+    readonly minIdleMs: number,
+  ) {
+    super("SESSION_EXPIRED", detail);
+  }
+}
+
 /** An unknown outcome whose last response was `refusal`. */
 export class UnconfirmedRefusalError extends TillerError {
   constructor(

@@ -3,14 +3,16 @@ import { Condition } from "./condition.js";
 import {
   formatError,
   getFailure,
+  getRefusal,
   hasCode,
   isContentRefusal,
   isQueueRefusal,
   TillerError,
-  toTillerError,
+  UnconfirmedRefusalError,
 } from "./errors.js";
 import { checkLimits } from "./limits.js";
 import { type Content, encodeMessage, type SendOptions } from "./messages.js";
+import type { RetryOptions } from "./retry.js";
 import type { EpochSession, Session } from "./session.js";
 import { addTraceContext, type TraceHeaders } from "./tracing.js";
 
@@ -96,6 +98,9 @@ export class Producer extends Closeable {
     const endOffset = this.acceptedBytes;
     return this.condition.waitUntil(() => this.resolvedBytes >= endOffset);
   }
+
+  /** Returns the error that is true of all copies, which an anonymous session's already is. */
+  protected confirmFailure?(error: TillerError, options: RetryOptions): Promise<TillerError>;
 
   protected onSendFailed?(error: unknown, wasEnqueued: boolean): void;
 
@@ -195,7 +200,7 @@ export class Producer extends Closeable {
         await this.storeSends(part, deadline);
       }
     } else {
-      this.failSends(sends, error);
+      this.failSends(sends, (await this.confirmFailure?.(error, options)) ?? error);
     }
   }
 
@@ -214,10 +219,13 @@ export class NamedProducer extends Producer {
   /** The sequence of the first send, from 1. All lower sequences are stored. */
   readonly initialSequence: number;
 
-  constructor(session: EpochSession, settings: ProducerSettings) {
-    super(session, settings);
-    this.epoch = session.epoch;
-    this.initialSequence = session.nextSequence;
+  constructor(
+    private readonly namedSession: EpochSession,
+    settings: ProducerSettings,
+  ) {
+    super(namedSession, settings);
+    this.epoch = namedSession.epoch;
+    this.initialSequence = namedSession.nextSequence;
   }
 
   /** Every send keeps its sequence. */
@@ -225,11 +233,27 @@ export class NamedProducer extends Producer {
     return bisectList(sends);
   }
 
+  protected override async confirmFailure(
+    error: TillerError,
+    options: RetryOptions,
+  ): Promise<TillerError> {
+    const failure = await this.namedSession.resolveFailedSend(error, options, { isNamed: true });
+    if (failure && failure.code !== "OUTCOME_UNKNOWN") {
+      return failure;
+    }
+    const reason = failure
+      ? "its close failed"
+      : "its sequence is stored, perhaps by a later epoch";
+    return new UnconfirmedRefusalError(getRefusal(error), `the send failed and ${reason}`);
+  }
+
   protected override onSendFailed(error: unknown, wasEnqueued: boolean): void {
     const remedy = `open the producer again with previousEpoch ${this.epoch}`;
-    const refusal = hasCode(error, "FENCED_EPOCH")
-      ? toTillerError(error)
-      : new TillerError("SESSION_EXPIRED", `${remedy}; it stopped at ${formatError(error)}`);
+    const cause = error instanceof TillerError ? getRefusal(error) : null;
+    const refusal =
+      cause?.code === "FENCED_EPOCH"
+        ? cause
+        : new TillerError("SESSION_EXPIRED", `${remedy}; it stopped at ${formatError(error)}`);
     this.refusal ??= refusal;
     if (wasEnqueued) {
       // The rest of the batch was in the same requests.

@@ -7,6 +7,7 @@ import {
   hasCode,
   isContentRefusal,
   isRetriable,
+  NotSentError,
   TillerError,
   UnconfirmedRefusalError,
 } from "./errors.js";
@@ -50,7 +51,7 @@ export interface RunOptions {
 export class Run {
   private readonly handled: Effects[] = [];
   private nack: Nack | null = null;
-  /** A request without a broker's answer may have committed the messages below this index. */
+  /** A copy of a failed request may commit the messages below this index. */
   private unknownEnd = 0;
 
   constructor(
@@ -123,31 +124,22 @@ export class Run {
 
   /** Returns whether all were committed. Bisects a refused range to nack only the cause. */
   private async commitRange(start: number, end: number): Promise<boolean> {
-    const { reporter, commitTimeoutMs, batcher, retryBatcher, aborted } = this.options;
-    let attemptCount = 0;
-    const attempt = () =>
-      (attemptCount++ === 0 ? batcher : retryBatcher).sendCommit(this.encodeCommit(start, end));
-    const deadline = performance.now() + commitTimeoutMs;
-    // A proxy may send these briefly, as during a reload, which must not cost a delivery attempt.
-    const isRetriableFromProxy = (refusal: TillerError) =>
-      hasCode(refusal, "UNAUTHENTICATED") ||
-      (end - start === 1 && hasCode(refusal, "INVALID_REQUEST", "PERMISSION_DENIED"));
-    let error = await getFailure(
-      retryRequest(attempt, { deadline, signal: aborted, isRetriableFromProxy }),
-    );
-    if (error?.code === "OUTCOME_UNKNOWN") {
-      this.unknownEnd = Math.max(this.unknownEnd, end);
-    } else if (error?.code === "LEASE_EXPIRED") {
-      this.unknownEnd = 0;
-    } else if (error && start < this.unknownEnd) {
-      error = new UnconfirmedRefusalError(error, "an earlier request may have committed it");
+    const { reporter } = this.options;
+    let error = await this.sendCommit(start, end);
+    if (error && isContentRefusal(error) && end - start > 1) {
+      const middle = (start + end) >> 1;
+      return (await this.commitRange(start, middle)) && this.commitRange(middle, end);
     }
-    if (error && isContentRefusal(error)) {
-      if (end - start > 1) {
-        const middle = (start + end) >> 1;
-        return (await this.commitRange(start, middle)) && this.commitRange(middle, end);
-      }
-      await this.returnMessage(start, "nack", createNack(formatError(getRefusal(error))));
+    // These failures are reported before the release, which may wait for the same outage.
+    const isOutage = hasCode(error, "OUTCOME_UNKNOWN", "UNAVAILABLE");
+    if (error && !isOutage && error.code !== "LEASE_EXPIRED") {
+      error = await this.resolveRefusal(start, end, error);
+    }
+    if (error && error.code !== "OUTCOME_UNKNOWN" && start < this.unknownEnd) {
+      error = new UnconfirmedRefusalError(
+        error,
+        "another copy of the request may have committed it",
+      );
     }
     this.handled.slice(start, end).forEach(({ message }) => reporter.reportCommit(message, error));
     if (error) {
@@ -159,11 +151,50 @@ export class Run {
           reporter.reportCommit(message, end + offset < this.unknownEnd ? error : skipped),
         );
       // An expiry would count an attempt. If the commit took effect, the release is refused.
-      if (isRetriable(error)) {
+      if (isOutage) {
         await this.returnMessage(start, "release", {});
       }
     }
     return !error;
+  }
+
+  /** Returns the last response's own error, or null if the range is committed. */
+  private async sendCommit(start: number, end: number): Promise<TillerError | null> {
+    const { commitTimeoutMs, batcher, retryBatcher, aborted } = this.options;
+    let attemptCount = 0;
+    const attempt = () =>
+      (attemptCount++ === 0 ? batcher : retryBatcher).sendCommit(this.encodeCommit(start, end));
+    const deadline = performance.now() + commitTimeoutMs;
+    // A proxy may send these briefly, as during a reload, which must not cost a delivery attempt.
+    const isRetriableFromProxy = (refusal: TillerError) =>
+      hasCode(refusal, "UNAUTHENTICATED") ||
+      (end - start === 1 && hasCode(refusal, "INVALID_REQUEST", "PERMISSION_DENIED"));
+    const error = await getFailure(
+      retryRequest(attempt, { deadline, signal: aborted, isRetriableFromProxy }),
+    );
+    if (error?.code === "LEASE_EXPIRED") {
+      this.unknownEnd = 0;
+    } else if (error && !(error instanceof NotSentError)) {
+      this.unknownEnd = Math.max(this.unknownEnd, end);
+    }
+    return error && getRefusal(error);
+  }
+
+  /** Ends the lease, so that no copy of the commit can succeed. Returns null if one has. */
+  private async resolveRefusal(
+    start: number,
+    end: number,
+    refusal: TillerError,
+  ): Promise<TillerError | null> {
+    const error = isRetriable(refusal)
+      ? await this.returnMessage(start, "release", {})
+      : await this.returnMessage(start, "nack", createNack(formatError(refusal)));
+    if (!error) {
+      this.unknownEnd = 0;
+    } else if (error.code === "LEASE_EXPIRED" && !(await this.sendCommit(start, end))) {
+      return null;
+    }
+    return refusal;
   }
 
   private encodeCommit(start: number, end: number): string {
@@ -177,7 +208,11 @@ export class Run {
     return `{${fields},"outputs":[${handled.flatMap((effects) => effects.outputs).join()}]}`;
   }
 
-  private async returnMessage(index: number, action: string, body: Nack): Promise<void> {
+  private async returnMessage(
+    index: number,
+    action: string,
+    body: Nack,
+  ): Promise<TillerError | null> {
     const { queue, reporter, transport, commitTimeoutMs, aborted } = this.options;
     const delivery = this.deliveries[index]!;
     const path = formatPath("leases", delivery.lease, action);
@@ -187,5 +222,6 @@ export class Run {
     if (error && error.code !== "LEASE_EXPIRED") {
       reporter.reportError(error, decodeMessage(queue, delivery));
     }
+    return error;
   }
 }

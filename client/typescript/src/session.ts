@@ -3,14 +3,16 @@ import {
   getFailure,
   getRefusal,
   hasCode,
+  IdleSessionError,
   NotSentError,
   TillerError,
-  UnconfirmedRefusalError,
 } from "./errors.js";
 import { type RetryOptions, retryRequest } from "./retry.js";
 import { formatPath, type Transport } from "./transport.js";
 
 const CLOSE_TIMEOUT_MS = 1000;
+/** Allows for a shard's clock that advances in steps, or faster than this one. */
+const CLOCK_MARGIN_FACTOR = 2;
 
 export interface OpenReply {
   id: string;
@@ -33,7 +35,9 @@ export class EpochSession implements Session {
   readonly producerId: string;
   readonly epoch: number;
   nextSequence: number;
+  /** A copy of a failed request may store the sequences below this one. */
   private unknownEndSequence = 0;
+  private sendStartTime = 0;
 
   constructor(
     private readonly transport: Transport,
@@ -50,6 +54,7 @@ export class EpochSession implements Session {
     );
   }
 
+  /** An error describes one copy of the request, so pass it to `resolveFailedSend`. */
   async storeMessages(messages: string[], options: RetryOptions): Promise<void> {
     const endSequence = this.nextSequence + messages.length;
     if (!Number.isSafeInteger(endSequence)) {
@@ -61,17 +66,49 @@ export class EpochSession implements Session {
     const body = `{${position},"messages":[${messages.join()}]}`;
     const attempt = (timeoutMs: number) =>
       this.transport.sendBatch(path, body, messages.length, timeoutMs);
+    this.sendStartTime = performance.now();
     const error = await getFailure(retryRequest(attempt, options));
     if (!error) {
       this.nextSequence = endSequence;
       return;
     }
-    if (error.code === "OUTCOME_UNKNOWN") {
+    if (!(error instanceof NotSentError)) {
       this.unknownEndSequence = Math.max(this.unknownEndSequence, endSequence);
-    } else if (this.nextSequence < this.unknownEndSequence) {
-      throw new UnconfirmedRefusalError(error, "an earlier request may have stored it");
     }
     throw error;
+  }
+
+  /**
+   * Returns null if the failed send's sequence is stored. Otherwise fences the session, and returns
+   * the error that is true of all the send's copies.
+   */
+  async resolveFailedSend(
+    error: TillerError,
+    options: RetryOptions,
+    { isNamed }: { isNamed: boolean },
+  ): Promise<TillerError | null> {
+    if (this.nextSequence >= this.unknownEndSequence) {
+      return error;
+    }
+    const refusal = getRefusal(error);
+    const body = { unstored_sequence: this.nextSequence, epoch: isNamed ? this.epoch : undefined };
+    const closeError = await getFailure(callApi(this.transport, getClosePath(this), body, options));
+    if (closeError?.code === "CONFLICT") {
+      return null;
+    }
+    if (closeError && (error.code === "OUTCOME_UNKNOWN" || !this.wasIdleDuringSend(closeError))) {
+      const detail = `the send failed with ${refusal.message}; its close with ${closeError.message}`;
+      return new TillerError("OUTCOME_UNKNOWN", detail);
+    }
+    return hasCode(refusal, "OUTCOME_UNKNOWN")
+      ? new TillerError("UNAVAILABLE", refusal.detail)
+      : refusal;
+  }
+
+  /** Returns whether `error` proves that the session stored no copy of the last send. */
+  wasIdleDuringSend(error: TillerError): boolean {
+    const elapsedMs = performance.now() - this.sendStartTime;
+    return error instanceof IdleSessionError && elapsedMs * CLOCK_MARGIN_FACTOR < error.minIdleMs;
   }
 }
 
@@ -85,7 +122,7 @@ export class AnonymousSession implements Session {
   async storeMessages(messages: string[], options: RetryOptions, queue: string): Promise<void> {
     if (this.session && this.abandoned) {
       // Unless it was fenced, its unanswered messages could be stored after these.
-      await this.callApi(getClosePath(this.session), {}, options);
+      await callApi(this.transport, getClosePath(this.session), {}, options);
       this.session = undefined;
       this.abandoned = false;
     }
@@ -99,12 +136,20 @@ export class AnonymousSession implements Session {
       throw error;
     }
     if (getRefusal(error).code !== "SESSION_EXPIRED") {
-      await this.resolveFailedSend(session, error, options);
+      const failure = await session.resolveFailedSend(error, options, { isNamed: false });
+      if (failure) {
+        this.abandoned = true;
+        throw failure;
+      }
       session.nextSequence += messages.length;
       return;
     }
     this.session = undefined;
-    if (error.code !== "SESSION_EXPIRED" || isNew) {
+    if (!session.wasIdleDuringSend(error)) {
+      const detail = `a copy of the send may have been stored before ${getRefusal(error).message}`;
+      throw new TillerError("OUTCOME_UNKNOWN", detail);
+    }
+    if (isNew) {
       throw error;
     }
     await this.storeMessages(messages, options, queue);
@@ -118,45 +163,22 @@ export class AnonymousSession implements Session {
     }
   }
 
-  /** Resolves if a copy of the send was stored. Otherwise fences `session` and rejects. */
-  private async resolveFailedSend(
-    session: EpochSession,
-    error: TillerError,
-    options: RetryOptions,
-  ): Promise<void> {
-    const refusal = getRefusal(error);
-    const body = { unstored_sequence: session.nextSequence };
-    const closeError = await getFailure(this.callApi(getClosePath(session), body, options));
-    if (!closeError) {
-      this.abandoned = true;
-      throw hasCode(refusal, "OUTCOME_UNKNOWN")
-        ? new TillerError("UNAVAILABLE", refusal.detail)
-        : refusal;
-    }
-    if (closeError.code !== "CONFLICT") {
-      this.abandoned = true;
-      if (
-        hasCode(closeError, "UNAUTHENTICATED", "SESSION_EXPIRED") &&
-        error.code !== "OUTCOME_UNKNOWN"
-      ) {
-        throw error;
-      }
-      const detail = `the send failed with ${refusal.message}; its close with ${closeError.message}`;
-      throw new TillerError("OUTCOME_UNKNOWN", detail);
-    }
-  }
-
   private async openSession(queue: string, options: RetryOptions): Promise<EpochSession> {
     const path = formatPath("producers");
-    const reply = await this.callApi<OpenReply>(path, { queue }, options);
+    const reply = await callApi<OpenReply>(this.transport, path, { queue }, options);
     return new EpochSession(this.transport, reply);
   }
+}
 
-  private callApi<T>(path: string, body: object, options: RetryOptions): Promise<T> {
-    const attempt = (timeoutMs: number) =>
-      this.transport.sendRequest<T>("POST", path, JSON.stringify(body), timeoutMs);
-    return retryRequest(attempt, { ...options, hasEffect: false });
-  }
+function callApi<T>(
+  transport: Transport,
+  path: string,
+  body: object,
+  options: RetryOptions,
+): Promise<T> {
+  const attempt = (timeoutMs: number) =>
+    transport.sendRequest<T>("POST", path, JSON.stringify(body), timeoutMs);
+  return retryRequest(attempt, { ...options, hasEffect: false });
 }
 
 function getClosePath(session: EpochSession): string {

@@ -4,6 +4,7 @@ import type { SecureContextOptions } from "node:tls";
 import {
   ERROR_CODES,
   type ErrorCode,
+  IdleSessionError,
   isRetriable,
   NotSentError,
   StaleTicketError,
@@ -35,6 +36,7 @@ interface Problem {
   code: ErrorCode;
   detail: string;
   ticket?: string;
+  min_idle_ms?: number;
 }
 
 interface Response {
@@ -236,6 +238,9 @@ function parseReply(url: string, response: Response): object {
     return reply;
   }
   if (reply?.code && ERROR_CODES.includes(reply.code) && reply.detail !== undefined) {
+    if (reply.min_idle_ms) {
+      throw new IdleSessionError(reply.detail, reply.min_idle_ms);
+    }
     throw reply.ticket
       ? new StaleTicketError(reply.detail, reply.ticket)
       : new TillerError(reply.code, reply.detail);

@@ -94,3 +94,30 @@ test("text grows by at most a third", async (context) => {
 
   ok(broker.listRequests("send")[0].text.length < 134_000);
 });
+
+test("a send is unknown if its session can have expired after a copy", async (context) => {
+  const expired = { ...createProblem("SESSION_EXPIRED"), min_idle_ms: 10 };
+  for (const problem of [expired, createProblem("PERMISSION_DENIED")]) {
+    const { client, broker } = await startMocks(context);
+    const producer = client.openProducer();
+    await producer.send("queue", "key", "first");
+    broker.routes.send = () => sleep(10, problem);
+    broker.routes.close = () => expired;
+
+    await rejects(producer.send("queue", "key", "second"), { code: "OUTCOME_UNKNOWN" });
+
+    equal(broker.listRequests("send").length, 2);
+  }
+});
+
+test("a refusal is unknown if the token cannot close the session", async (context) => {
+  const { client, broker } = await startMocks(context);
+  broker.routes.send = broker.routes.close = () => createProblem("UNAUTHENTICATED");
+
+  for (const producer of [client.openProducer(), await client.openNamedProducer("name")]) {
+    await rejects(producer.send("queue", "key", ""), {
+      code: "OUTCOME_UNKNOWN",
+      detail: /UNAUTHENTICATED/,
+    });
+  }
+});

@@ -188,6 +188,7 @@ test("a whole run is unknown if its commit is refused after a lost reply", async
   const { client, broker } = await startMocks(context);
   const codes = ["OUTCOME_UNKNOWN"];
   broker.routes.commits = () => createProblem(codes.shift() ?? "PERMISSION_DENIED");
+  broker.routes.nack = () => createProblem("PERMISSION_DENIED");
   broker.deliverKeys(["key", "key", "key"]);
   const outcomes = [];
   const onCommit = (_, error) => outcomes.push(error.code);
@@ -209,4 +210,27 @@ test("a commit fails over from a broker that cannot reach its shard", async (con
 
   await waitUntil(() => outcomes.length > 0);
   deepEqual(outcomes, [null]);
+});
+
+test("a refused commit is resolved by the end of its lease", async (context) => {
+  // The response to the nack, the one to a commit after it, and the outcome. Null is success.
+  for (const [nackCode, commitCode, expectedCode] of [
+    [null, null, "QUEUE_NOT_FOUND"],
+    ["LEASE_EXPIRED", null, null],
+    ["LEASE_EXPIRED", "LEASE_EXPIRED", "QUEUE_NOT_FOUND"],
+    ["LEASE_EXPIRED", "UNAUTHENTICATED", "OUTCOME_UNKNOWN"],
+    ["UNAUTHENTICATED", null, "OUTCOME_UNKNOWN"],
+  ]) {
+    const { client, broker } = await startMocks(context);
+    const problems = ["QUEUE_NOT_FOUND", commitCode].map((code) => code && createProblem(code));
+    broker.routes.commits = () => problems.shift();
+    broker.routes.nack = () => nackCode && createProblem(nackCode);
+    broker.deliverKeys(["key"]);
+    const outcomes = [];
+    const onCommit = (_, error) => outcomes.push(error && error.code);
+    client.startWorker("queue", () => {}, { onCommit, onError() {} });
+
+    await waitUntil(() => outcomes.length > 0);
+    deepEqual(outcomes, [expectedCode]);
+  }
 });

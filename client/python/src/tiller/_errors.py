@@ -52,6 +52,14 @@ class StaleTicketError(TillerError):
         self.ticket = ticket
 
 
+class IdleSessionError(TillerError):
+    """The anonymous session is gone, and stored nothing in the last `min_idle_s` seconds."""
+
+    def __init__(self, detail: str, min_idle_s: float) -> None:
+        super().__init__("SESSION_EXPIRED", detail)
+        self.min_idle_s = min_idle_s
+
+
 class UnconfirmedRefusalError(TillerError):
     """An unknown outcome whose last response was `refusal`."""
 

@@ -14,6 +14,7 @@ from ._errors import (
     TillerError,
     format_error,
     get_refusal,
+    mark_unconfirmed,
 )
 from ._limits import check_limits
 from ._messages import encode_message
@@ -172,8 +173,8 @@ class Producer(Closeable):
     def _store_batch(self, batch: list[PendingSend]) -> None:
         if batch[0].future.done():
             return
+        deadline = self._batch[-1].deadline
         try:
-            deadline = self._batch[-1].deadline
             # Only the session knows whether the part of a batch may have been stored.
             if batch is self._batch and deadline <= time.monotonic():
                 raise TillerError("UNAVAILABLE", "send_timeout elapsed behind earlier sends")
@@ -184,8 +185,9 @@ class Producer(Closeable):
                 for part in self._split_batch(batch, get_refusal(error)):
                     self._store_batch(part)
             else:
-                _resolve_sends(batch, error)
-                self._on_send_failed(error, was_enqueued=True)
+                failure = self._confirm_failure(error, deadline)
+                _resolve_sends(batch, failure)
+                self._on_send_failed(failure, was_enqueued=True)
         else:
             _resolve_sends(batch, None)
 
@@ -199,6 +201,10 @@ class Producer(Closeable):
             [send for send in batch if send.queue in first_queues],
             [send for send in batch if send.queue not in first_queues],
         )
+
+    def _confirm_failure(self, error: TillerError, deadline: float) -> TillerError:
+        """Returns the error that is true of all copies, which an anonymous session's already is."""
+        return error
 
     def _on_send_failed(self, error: BaseException, *, was_enqueued: bool) -> None:
         """An anonymous producer continues after a failed send."""
@@ -242,15 +248,26 @@ class NamedProducer(Producer):
         """Save it before the first send, and pass it as `previous_epoch` after a restart."""
         self.initial_sequence = session.next_sequence
         """The sequence of the first send, from 1. All lower sequences are stored."""
+        self._named_session = session
         super().__init__(session, settings)
 
     def _split_batch(self, batch: list[PendingSend], refusal: TillerError) -> Halves:
         """Every send keeps its sequence."""
         return _bisect_sends(batch)
 
+    def _confirm_failure(self, error: TillerError, deadline: float) -> TillerError:
+        session = self._named_session
+        failure = session.resolve_failed_send(error, deadline, self._aborted, is_named=True)
+        if failure and failure.code != "OUTCOME_UNKNOWN":
+            return failure
+        reason = (
+            "its close failed" if failure else "its sequence is stored, perhaps by a later epoch"
+        )
+        return mark_unconfirmed(get_refusal(error), f"the send failed and {reason}")
+
     def _on_send_failed(self, error: BaseException, *, was_enqueued: bool) -> None:
-        if isinstance(error, TillerError) and error.code == "FENCED_EPOCH":
-            refusal = error
+        if isinstance(error, TillerError) and get_refusal(error).code == "FENCED_EPOCH":
+            refusal = get_refusal(error)
         else:
             detail = f"open the producer again with previous_epoch {self.epoch}; it stopped at"
             refusal = TillerError("SESSION_EXPIRED", f"{detail} {format_error(error)}")

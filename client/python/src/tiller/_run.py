@@ -13,6 +13,7 @@ from ._commits import CommitBatcher
 from ._errors import (
     CONTENT_REFUSAL_CODES,
     RETRIABLE_CODES,
+    NotSentError,
     TillerError,
     format_error,
     get_refusal,
@@ -40,6 +41,8 @@ TARGET_OUTPUT_COUNT = 250
 MAX_COST = 4
 # A proxy may send these briefly, as during a reload, which must not cost a delivery attempt.
 TRANSIENT_PROXY_CODES = {"INVALID_REQUEST", "PERMISSION_DENIED", "UNAUTHENTICATED"}
+# These failures are reported before the release, which may wait for the same outage.
+OUTAGE_CODES = {"OUTCOME_UNKNOWN", "UNAVAILABLE"}
 
 CommitListener = Callable[[Message, TillerError | None], None]
 ErrorListener = Callable[[BaseException, Message | None], None]
@@ -104,7 +107,7 @@ class Run:
         self._aborted = services.aborted
         self._handled: list[Effects] = []
         self._nack: JsonObject | None = None
-        # A request without a broker's answer may have committed the messages below this index.
+        # A copy of a failed request may commit the messages below this index.
         self._unknown_end = 0
         self._started_commit: Future[None] | None = None
 
@@ -169,29 +172,16 @@ class Run:
 
     def _commit_range(self, start: int, end: int) -> bool:
         """Returns whether all were committed. Bisects a refused range to nack only the cause."""
-        failure = None
         bisected_codes = CONTENT_REFUSAL_CODES if end - start > 1 else set()
-        try:
-            retry_request(
-                partial(self._attempt_commit, start, end),
-                time.monotonic() + self._options.commit_timeout,
-                self._aborted,
-                has_started=self._started_commit is not None,
-                retriable_proxy_codes=TRANSIENT_PROXY_CODES - bisected_codes,
-            )
-        except TillerError as error:
-            failure = error
-            if error.code == "OUTCOME_UNKNOWN":
-                self._unknown_end = max(self._unknown_end, end)
-            elif error.code == "LEASE_EXPIRED":
-                self._unknown_end = 0
-            elif start < self._unknown_end:
-                failure = mark_unconfirmed(error, "an earlier request may have committed it")
-        if failure and get_refusal(failure).code in CONTENT_REFUSAL_CODES:
-            if end - start > 1:
-                middle = (start + end) // 2
-                return self._commit_range(start, middle) and self._commit_range(middle, end)
-            self._return_message(start, "nack", create_nack(str(get_refusal(failure))))
+        refusal = self._send_commit(start, end, TRANSIENT_PROXY_CODES - bisected_codes)
+        if refusal and refusal.code in bisected_codes:
+            middle = (start + end) // 2
+            return self._commit_range(start, middle) and self._commit_range(middle, end)
+        if refusal and refusal.code not in OUTAGE_CODES and refusal.code != "LEASE_EXPIRED":
+            refusal = self._resolve_refusal(start, end, refusal)
+        failure = refusal
+        if refusal and refusal.code != "OUTCOME_UNKNOWN" and start < self._unknown_end:
+            failure = mark_unconfirmed(refusal, "another copy of the request may have committed it")
         for effects in self._handled[start:end]:
             self._options.report_commit(effects.message, failure)
         if failure:
@@ -201,9 +191,41 @@ class Run:
                 outcome = failure if index < self._unknown_end else skipped
                 self._options.report_commit(effects.message, outcome)
             # An expiry would count an attempt. If the commit took effect, the release is refused.
-            if get_refusal(failure).code in RETRIABLE_CODES:
+            if get_refusal(failure).code in OUTAGE_CODES:
                 self._return_message(start, "release", {})
         return failure is None
+
+    def _send_commit(
+        self, start: int, end: int, retriable_proxy_codes: set[str]
+    ) -> TillerError | None:
+        """Returns the last response's own error, or None if the range is committed."""
+        try:
+            retry_request(
+                partial(self._attempt_commit, start, end),
+                time.monotonic() + self._options.commit_timeout,
+                self._aborted,
+                has_started=self._started_commit is not None,
+                retriable_proxy_codes=retriable_proxy_codes,
+            )
+        except TillerError as error:
+            if error.code == "LEASE_EXPIRED":
+                self._unknown_end = 0
+            elif not isinstance(error, NotSentError):
+                self._unknown_end = max(self._unknown_end, end)
+            return get_refusal(error)
+        return None
+
+    def _resolve_refusal(self, start: int, end: int, refusal: TillerError) -> TillerError | None:
+        """Ends the lease, so that no copy of the commit can succeed. Returns None if one has."""
+        if refusal.code in RETRIABLE_CODES:
+            error = self._return_message(start, "release", {})
+        else:
+            error = self._return_message(start, "nack", create_nack(str(refusal)))
+        if not error:
+            self._unknown_end = 0
+        elif error.code == "LEASE_EXPIRED" and not self._send_commit(start, end, set()):
+            return None
+        return refusal
 
     def _attempt_commit(self, start: int, end: int, _: float) -> None:
         future, self._started_commit = self._started_commit, None
@@ -223,7 +245,7 @@ class Run:
         outputs = b",".join(output for effects in handled for output in effects.outputs)
         return b'{%b,"outputs":[%b]}' % (fields, outputs)
 
-    def _return_message(self, index: int, action: str, body: JsonObject) -> None:
+    def _return_message(self, index: int, action: str, body: JsonObject) -> TillerError | None:
         delivery = self._deliveries[index]
         path = format_path("leases", delivery["lease"], action)
         try:
@@ -234,6 +256,8 @@ class Run:
         except TillerError as error:
             if error.code != "LEASE_EXPIRED":
                 self._options.report_error(error, decode_message(self._options.queue, delivery))
+            return error
+        return None
 
 
 def _is_deferred_work(result: object) -> bool:

@@ -1,15 +1,18 @@
 """Producer sessions: the identities and sequences that deduplicate retries."""
 
+import time
 from contextlib import suppress
 from functools import partial
 from threading import Event
 
-from ._errors import NotSentError, TillerError, get_refusal, mark_unconfirmed
+from ._errors import IdleSessionError, NotSentError, TillerError, get_refusal
 from ._messages import JsonObject, encode_json
 from ._retry import retry_request
 from ._transport import Transport, format_path
 
 CLOSE_TIMEOUT_S = 1.0
+# Allows for a shard's clock that advances in steps, or faster than this one.
+CLOCK_MARGIN_FACTOR = 2
 
 
 class Session:
@@ -24,26 +27,62 @@ class Session:
         self.producer_id = producer_id
         self.epoch = epoch
         self.next_sequence = sequence
+        # A copy of a failed request may store the sequences below this one.
         self._unknown_end_sequence = 0
+        self._send_start_time = 0.0
 
     def store_messages(
         self, queue: str, messages: list[bytes], deadline: float, cancelled: Event
     ) -> None:
-        """Stores all the encoded `messages` or none. The first is for `queue`."""
+        """Stores all the encoded `messages` or none. The first is for `queue`.
+
+        An error describes one copy of the request, so pass it to `resolve_failed_send`.
+        """
         path = format_path("producers", self.producer_id, "send")
         fields = (self.epoch, self.next_sequence, b",".join(messages))
         body = b'{"epoch":%d,"first_sequence":%d,"messages":[%b]}' % fields
         end_sequence = self.next_sequence + len(messages)
+        self._send_start_time = time.monotonic()
         try:
             attempt = partial(self._transport.send_batch, path, body, len(messages))
             retry_request(attempt, deadline, cancelled)
         except TillerError as error:
-            if error.code == "OUTCOME_UNKNOWN":
+            if not isinstance(error, NotSentError):
                 self._unknown_end_sequence = max(self._unknown_end_sequence, end_sequence)
-            elif self.next_sequence < self._unknown_end_sequence:
-                raise mark_unconfirmed(error, "an earlier request may have stored it") from None
             raise
         self.next_sequence = end_sequence
+
+    def resolve_failed_send(
+        self, error: TillerError, deadline: float, cancelled: Event, *, is_named: bool
+    ) -> TillerError | None:
+        """Returns None if the failed send's sequence is stored.
+
+        Otherwise fences the session, and returns the error that is true of all the send's copies.
+        """
+        if self.next_sequence >= self._unknown_end_sequence:
+            return error
+        refusal = get_refusal(error)
+        body = {"unstored_sequence": self.next_sequence}
+        if is_named:
+            body["epoch"] = self.epoch
+        try:
+            _call_api(self._transport, _get_close_path(self), body, deadline, cancelled)
+        except TillerError as close_error:
+            if close_error.code == "CONFLICT":
+                return None
+            if error.code == "OUTCOME_UNKNOWN" or not self.was_idle_during_send(close_error):
+                detail = f"the send failed with {refusal}; its close with {close_error}"
+                return TillerError("OUTCOME_UNKNOWN", detail)
+        code = "UNAVAILABLE" if refusal.code == "OUTCOME_UNKNOWN" else refusal.code
+        return TillerError(code, refusal.detail)
+
+    def was_idle_during_send(self, error: TillerError) -> bool:
+        """Returns whether `error` proves that the session stored no copy of the last send."""
+        elapsed_s = time.monotonic() - self._send_start_time
+        return (
+            isinstance(error, IdleSessionError)
+            and elapsed_s * CLOCK_MARGIN_FACTOR < error.min_idle_s
+        )
 
 
 class AnonymousSession:
@@ -60,7 +99,7 @@ class AnonymousSession:
         """Stores all the encoded `messages` or none. The first is for `queue`."""
         if self._session and self._abandoned:
             # Unless it was fenced, its unanswered messages could be stored after these.
-            self._call_api(_get_close_path(self._session), {}, deadline, cancelled)
+            _call_api(self._transport, _get_close_path(self._session), {}, deadline, cancelled)
             self._session, self._abandoned = None, False
         is_new = self._session is None
         self._session = session = self._session or self._open_session(queue, deadline, cancelled)
@@ -70,11 +109,17 @@ class AnonymousSession:
             raise
         except TillerError as error:
             if get_refusal(error).code != "SESSION_EXPIRED":
-                self._resolve_failed_send(session, error, deadline, cancelled)
+                failure = session.resolve_failed_send(error, deadline, cancelled, is_named=False)
+                if failure:
+                    self._abandoned = True
+                    raise failure from None
                 session.next_sequence += len(messages)
                 return
             self._session = None
-            if error.code != "SESSION_EXPIRED" or is_new:
+            if not session.was_idle_during_send(error):
+                detail = f"a copy of the send may have been stored before {get_refusal(error)}"
+                raise TillerError("OUTCOME_UNKNOWN", detail) from None
+            if is_new:
                 raise
             self.store_messages(queue, messages, deadline, cancelled)
 
@@ -84,36 +129,17 @@ class AnonymousSession:
                 path = _get_close_path(self._session)
                 self._transport.send_request("POST", path, b"", CLOSE_TIMEOUT_S)
 
-    def _resolve_failed_send(
-        self, session: Session, error: TillerError, deadline: float, cancelled: Event
-    ) -> None:
-        """Returns if a copy of the send was stored. Otherwise fences `session` and raises."""
-        body = {"unstored_sequence": session.next_sequence}
-        try:
-            self._call_api(_get_close_path(session), body, deadline, cancelled)
-        except TillerError as close_error:
-            if close_error.code == "CONFLICT":
-                return
-            self._abandoned = True
-            is_final = close_error.code in ("UNAUTHENTICATED", "SESSION_EXPIRED")
-            if is_final and error.code != "OUTCOME_UNKNOWN":
-                raise error from None
-            detail = f"the send failed with {get_refusal(error)}; its close with {close_error}"
-            raise TillerError("OUTCOME_UNKNOWN", detail) from None
-        self._abandoned = True
-        refusal = get_refusal(error)
-        code = "UNAVAILABLE" if refusal.code == "OUTCOME_UNKNOWN" else refusal.code
-        raise TillerError(code, refusal.detail) from None
-
     def _open_session(self, queue: str, deadline: float, cancelled: Event) -> Session:
-        reply = self._call_api(format_path("producers"), {"queue": queue}, deadline, cancelled)
+        path = format_path("producers")
+        reply = _call_api(self._transport, path, {"queue": queue}, deadline, cancelled)
         return Session(self._transport, reply["id"], reply["epoch"], reply["next_sequence"])
 
-    def _call_api(
-        self, path: str, body: JsonObject, deadline: float, cancelled: Event
-    ) -> JsonObject:
-        attempt = partial(self._transport.send_request, "POST", path, encode_json(body))
-        return retry_request(attempt, deadline, cancelled, has_effect=False)
+
+def _call_api(
+    transport: Transport, path: str, body: JsonObject, deadline: float, cancelled: Event
+) -> JsonObject:
+    attempt = partial(transport.send_request, "POST", path, encode_json(body))
+    return retry_request(attempt, deadline, cancelled, has_effect=False)
 
 
 def _get_close_path(session: Session) -> str:

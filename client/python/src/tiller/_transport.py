@@ -16,6 +16,7 @@ from ._errors import (
     ERROR_CODES,
     RETRIABLE_CODES,
     ErrorCode,
+    IdleSessionError,
     NotSentError,
     StaleTicketError,
     TillerError,
@@ -214,6 +215,8 @@ def _parse_reply(url: str, status: int, content: bytes) -> JsonObject:
                 return reply
             case {"code": "CONFLICT", "detail": str(detail), "ticket": str(ticket)}:
                 raise StaleTicketError(detail, ticket)
+            case {"code": "SESSION_EXPIRED", "detail": str(detail), "min_idle_ms": int(idle_ms)}:
+                raise IdleSessionError(detail, idle_ms / 1000)
             case {"code": code, "detail": str(detail)} if code in ERROR_CODES:
                 raise TillerError(code, detail)
     raise _create_proxy_error(url, status, content)

@@ -49,9 +49,18 @@ final class TestProducer {
   }
 
   RecordingCall close() {
+    return closeUnlessStored(0);
+  }
+
+  RecordingCall closeUnlessStored(long sequence) {
     SessionId id = getOpened().getSession();
     return cluster.submitRequest(
         id.getRouteKey(),
-        Request.newBuilder().setCloseSession(CloseSession.newBuilder().setSession(id)));
+        Request.newBuilder()
+            .setCloseSession(
+                CloseSession.newBuilder()
+                    .setSession(id)
+                    .setEpoch(getOpened().getEpoch())
+                    .setUnstoredSequence(sequence)));
   }
 }

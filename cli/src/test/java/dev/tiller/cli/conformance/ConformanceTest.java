@@ -410,9 +410,7 @@ class ConformanceTest {
                       ClientProcess.Input.create(lateQueue, "k", new byte[1], Map.of())))
               .containsExactly("QUEUE_NOT_FOUND");
           observer.getAdminClient().createQueue(lateQueue, QueueOptions.DEFAULT).join();
-          proxy.getRequests().stream()
-              .filter(request -> request.body().contains(lateQueue))
-              .forEach(proxy::repeatRequest);
+          proxy.repeatRequestsContaining(lateQueue);
 
           assertThat(driver.sendMessages(queue.createInput("k", "c"))).containsExactly("SAVED");
           assertThat(queue.peekBodies("k")).containsExactly("a", "c");
@@ -423,6 +421,43 @@ class ConformanceTest {
                       .peekMessages(lateQueue, "k", 1)
                       .join())
               .isEmpty();
+        });
+  }
+
+  @Test
+  void lateCopyOfANamedProducersRefusedSendStoresNothing() {
+    runThroughProxy(
+        TIMEOUT,
+        (driver, proxy, queue) -> {
+          String lateQueue = queue.name + "-late";
+          long epoch = Long.parseLong(driver.openProducer(queue.name, 0).get(0));
+          assertThat(
+                  driver.sendMessages(
+                      queue.createInput("k", "a"),
+                      ClientProcess.Input.create(lateQueue, "k", new byte[1], Map.of()),
+                      queue.createInput("k", "c")))
+              .containsExactly("SAVED", "QUEUE_NOT_FOUND", "SESSION_EXPIRED");
+          observer.getAdminClient().createQueue(lateQueue, QueueOptions.DEFAULT).join();
+          proxy.repeatRequestsContaining(lateQueue);
+
+          assertThat(driver.openProducer(queue.name, epoch)).endsWith("2");
+          assertThat(queue.peekBodies("k")).containsExactly("a");
+        });
+  }
+
+  @Test
+  void storedSendWhoseCopyIsFencedIsUnknown() {
+    runThroughProxy(
+        TIMEOUT,
+        (driver, proxy, queue) -> {
+          driver.openProducer(queue.name, 0);
+          proxy.duplicateSends(() -> observer.getLowLevelClient().openProducer(queue.name).join());
+
+          assertThat(driver.sendMessages(queue.createInput("k", "a")))
+              .containsExactly("OUTCOME_UNKNOWN");
+          assertThat(driver.sendMessages(queue.createInput("k", "b")))
+              .containsExactly("FENCED_EPOCH");
+          assertThat(queue.peekBodies("k")).containsExactly("a");
         });
   }
 

@@ -18,6 +18,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,7 @@ final class FaultyProxy implements AutoCloseable {
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final List<Request> requests = new CopyOnWriteArrayList<>();
   private volatile Function<String, Action> policy = path -> Action.FORWARD;
+  private volatile Consumer<Request> requestListener = request -> {};
 
   FaultyProxy(LocalBroker broker) throws IOException {
     brokerUrl = broker.getHttpUrl();
@@ -83,6 +85,21 @@ final class FaultyProxy implements AutoCloseable {
     setActions("", Action.FORWARD);
   }
 
+  /** Forwards each send twice, with {@code action} in between, and returns the second response. */
+  void duplicateSends(Runnable action) {
+    requestListener =
+        request -> {
+          if (request.path().endsWith("/send")) {
+            repeatRequest(request);
+            action.run();
+          }
+        };
+  }
+
+  void repeatRequestsContaining(String text) {
+    requests.stream().filter(request -> request.body().contains(text)).forEach(this::repeatRequest);
+  }
+
   /** Delivers another copy of a recorded POST request to the broker. */
   void repeatRequest(Request request) {
     forwardRequest("POST", request.path(), request.body().getBytes(UTF_8));
@@ -98,11 +115,11 @@ final class FaultyProxy implements AutoCloseable {
     try (exchange) {
       String path = exchange.getRequestURI().getRawPath();
       byte[] body = exchange.getRequestBody().readAllBytes();
-      requests.add(
+      Request request =
           new Request(
-              path,
-              exchange.getRequestHeaders().getFirst(CLUSTER_HEADER),
-              new String(body, UTF_8)));
+              path, exchange.getRequestHeaders().getFirst(CLUSTER_HEADER), new String(body, UTF_8));
+      requests.add(request);
+      requestListener.accept(request);
       Action action = policy.apply(path);
       if (action == Action.REFUSE) {
         sendProblem(exchange, 503, "UNAVAILABLE");

@@ -3,6 +3,7 @@ package dev.tiller.cli.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** The requests with which a client library settles a failed send and keeps its leases. */
@@ -24,6 +25,20 @@ class HttpClientSupportTest extends HttpFixture {
     http.post(path + "/send", formatSend(1, 3, BODY)).expectProblem(409, "FENCED_EPOCH");
     http.post(path + "/close", "").expectSuccess();
     http.post(path + "/close", "{'unstored_sequence':1}").expectProblem(409, "SESSION_EXPIRED");
+  }
+
+  @Test
+  void expiredSessionReportsItsMinimumIdleTime() {
+    String path =
+        "/v1/producers/" + http.post("/v1/producers", "").expectSuccess().get("id").asText();
+    http.post(path + "/close", "").expectSuccess();
+
+    assertThat(
+            List.of(
+                http.post(path + "/send", formatSend(1, 1, BODY)),
+                http.post(path + "/close", "{'unstored_sequence':1}")))
+        .map(reply -> ApiDescription.parseJson(reply.body()).path("min_idle_ms").asLong())
+        .containsOnly(3_600_000L);
   }
 
   @Test

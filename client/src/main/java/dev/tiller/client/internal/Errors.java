@@ -2,6 +2,7 @@ package dev.tiller.client.internal;
 
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.proxy.IdleSessionException;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
@@ -22,7 +23,11 @@ public final class Errors {
           case FAILURE_CODE_UNSPECIFIED, UNRECOGNIZED -> ErrorCode.OUTCOME_UNKNOWN;
           default -> ErrorCode.valueOf(failure.getCode().name());
         };
-    return new TillerException(code, failure.getDetail());
+    TillerException exception = new TillerException(code, failure.getDetail());
+    if (failure.getMinIdleMs() > 0) {
+      exception.initCause(new IdleSessionException(failure.getMinIdleMs()));
+    }
+    return exception;
   }
 
   /** Converts the failure of a last attempt, which says nothing about an unanswered earlier one. */

@@ -89,12 +89,12 @@ public final class ClientGroup implements AutoCloseable {
   }
 
   /**
-   * Closes an anonymous session, or fails with {@code CONFLICT} if its message {@code sequence} is
-   * stored. No message has the sequence 0.
+   * Closes a session, or fails with {@code CONFLICT} if its message {@code sequence} is stored. No
+   * message has the sequence 0. Only a named session needs {@code epoch}.
    */
   public static CompletableFuture<Void> closeSessionUnlessStored(
-      TillerClient client, String producerId, long sequence) {
-    return getOperations(client).closeSessionUnlessStored(producerId, sequence);
+      TillerClient client, String producerId, long epoch, long sequence) {
+    return getOperations(client).closeSessionUnlessStored(producerId, epoch, sequence);
   }
 
   /**

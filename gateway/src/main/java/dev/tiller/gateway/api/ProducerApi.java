@@ -19,11 +19,13 @@ import java.util.concurrent.CompletableFuture;
 public final class ProducerApi {
   private static final int DEFAULT_LIMIT = 100;
 
+  private record CloseBody(long epoch, long unstoredSequence) {}
+
   private ProducerApi() {}
 
   public static void addRoutes(ApiRouter api) {
     api.addRoute(POST, "/v1/producers", ProducerApi::openAnonymousSession);
-    api.addRoute(POST, "/v1/producers/:id/close", ProducerApi::closeAnonymousSession);
+    api.addRoute(POST, "/v1/producers/:id/close", ProducerApi::closeSession);
     api.addRoute(POST, "/v1/producers/:id/open", ProducerApi::openProducer, "ticket");
     api.addRoute(POST, "/v1/producers/:id/reset", ProducerApi::resetProducer, "ticket");
     api.addRoute(GET, "/v1/producers", ProducerApi::listProducers, "after", "limit");
@@ -38,12 +40,25 @@ public final class ProducerApi {
     return request.getClient().getLowLevelClient().openAnonymousSession(queue.orElse(null));
   }
 
-  private static CompletableFuture<?> closeAnonymousSession(ApiRequest request) throws IOException {
-    long sequence =
-        request
-            .parseBody(input -> parseSingleField(input, "unstored_sequence", JsonInput::readLong))
-            .orElse(0L);
-    return ClientGroup.closeSessionUnlessStored(request.getClient(), getName(request), sequence);
+  private static CompletableFuture<?> closeSession(ApiRequest request) throws IOException {
+    CloseBody body = request.parseBody(ProducerApi::parseCloseBody);
+    return ClientGroup.closeSessionUnlessStored(
+        request.getClient(), getName(request), body.epoch(), body.unstoredSequence());
+  }
+
+  private static CloseBody parseCloseBody(JsonInput input) throws IOException {
+    long epoch = 0;
+    long sequence = 0;
+    for (String field = input.readNonNullFieldName();
+        field != null;
+        field = input.readNonNullFieldName()) {
+      switch (field) {
+        case "epoch" -> epoch = input.readLong();
+        case "unstored_sequence" -> sequence = input.readLong();
+        default -> throw input.createUnknownFieldError("epoch, unstored_sequence");
+      }
+    }
+    return new CloseBody(epoch, sequence);
   }
 
   private static CompletableFuture<?> openProducer(ApiRequest request) throws IOException {

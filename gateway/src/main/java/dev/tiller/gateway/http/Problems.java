@@ -1,6 +1,8 @@
 package dev.tiller.gateway.http;
 
 import dev.tiller.client.ErrorCode;
+import dev.tiller.client.TillerException;
+import dev.tiller.client.proxy.IdleSessionException;
 import dev.tiller.gateway.json.JsonOutput;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
@@ -8,6 +10,7 @@ import io.vertx.core.http.HttpServerResponse;
 import io.vertx.ext.web.Router;
 import io.vertx.ext.web.RoutingContext;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** Answers every failure with a {@link Problem}. */
@@ -41,10 +44,24 @@ public final class Problems {
   static void sendFailure(RoutingContext context, @Nullable Throwable failure) {
     if (!context.response().closed()) {
       Problem problem = Problem.fromFailure(failure);
-      Object document =
-          failure instanceof ExtendedProblemException extended ? extended.toJson() : problem;
-      sendProblem(context.response(), problem, document);
+      sendProblem(context.response(), problem, createDocument(failure, problem));
     }
+  }
+
+  private static Object createDocument(@Nullable Throwable failure, Problem problem) {
+    if (failure instanceof ExtendedProblemException extended) {
+      return extended.toJson();
+    }
+    if (failure instanceof CompletionException) {
+      return createDocument(failure.getCause(), problem);
+    }
+    if (failure instanceof TillerException refusal
+        && refusal.getCause() instanceof IdleSessionException idle) {
+      return new ExtendedProblemException(
+              refusal, JsonOutput.createObject().put("min_idle_ms", idle.getMinIdleMs()))
+          .toJson();
+    }
+    return problem;
   }
 
   private static void sendProblem(HttpServerResponse response, Problem problem) {

@@ -1,9 +1,11 @@
 package dev.tiller.queue.producer;
 
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.wire.CloseSession;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.OpenSession;
+import dev.tiller.queue.rows.EpochEnd;
 import dev.tiller.queue.rows.SessionRow;
 import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.runtime.ProducerNameMetrics;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * data format 1 lacks its first epoch, and gets the highest that is possible.
  */
 final class NameLifecycle {
+  /** Each send writes them again, as part of the row. */
+  private static final int MAX_EPOCH_END_COUNT = 8;
+
   private final ShardRow.Builder shardRow;
   private final int maxNameCount;
   private final ProducerNameMetrics.Usage usage;
@@ -80,10 +85,43 @@ final class NameLifecycle {
     }
     return changesSequence(open, row)
         ? createRow(open, epoch)
-        : row.toBuilder()
+        : recordEpochEnd(row)
             .setEpoch(epoch)
             .setFirstEpoch(getFirstEpoch(row))
             .setFirstEpochEstimated(isFirstEpochEstimated(row));
+  }
+
+  /** Returns null if the epoch of {@code close} has certainly not stored its sequence. */
+  @Nullable Failure checkClose(CloseSession close, SessionRow row) {
+    long epoch = close.getEpoch();
+    if (epoch < getFirstEpoch(row) || epoch > LostEpochs.getHighestEpoch(row)) {
+      return Failures.create(
+          FailureCode.SESSION_EXPIRED,
+          "producer \"%s\" has no record of epoch %d"
+              .formatted(close.getSession().getName(), epoch));
+    }
+    long lastSequence =
+        row.getEpochEndsList().stream()
+            .filter(end -> end.getEpoch() >= epoch)
+            .mapToLong(EpochEnd::getLastSequence)
+            .findFirst()
+            .orElse(row.getLastSequence());
+    return close.getUnstoredSequence() > lastSequence
+        ? null
+        : Failures.create(
+            FailureCode.CONFLICT, "sequence " + close.getUnstoredSequence() + " is stored");
+  }
+
+  private static SessionRow.Builder recordEpochEnd(SessionRow row) {
+    SessionRow.Builder newRow = row.toBuilder();
+    int count = row.getEpochEndsCount();
+    if (count > 0 && row.getEpochEnds(count - 1).getLastSequence() == row.getLastSequence()) {
+      newRow.removeEpochEnds(count - 1);
+    } else if (count >= MAX_EPOCH_END_COUNT) {
+      newRow.removeEpochEnds(0);
+    }
+    return newRow.addEpochEnds(
+        EpochEnd.newBuilder().setEpoch(row.getEpoch()).setLastSequence(row.getLastSequence()));
   }
 
   void recordDeletion(SessionRow row) {

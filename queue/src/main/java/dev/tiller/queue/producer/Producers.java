@@ -29,10 +29,12 @@ public final class Producers {
     NameLifecycle names = new NameLifecycle(metadata, maxNameCount, usage);
     TicketIssuer<Long> tickets = new TicketIssuer<>(runtime.loop, runtime.random);
     LostEpochs lostEpochs = new LostEpochs(metadata, sessions);
-    sessionHandler =
-        new SessionHandler(runtime, metadata, sessions, lostEpochs, names, outbox, tickets);
-    sendHandler = new SendHandler(runtime, sessions, lostEpochs, outbox, writer, admission);
-    admin = new ProducerAdmin(runtime, sessions, names, outbox, tickets);
     trimmer = new SessionTrimmer(runtime, metadata, sessions);
+    sessionHandler =
+        new SessionHandler(
+            runtime, metadata, sessions, trimmer, lostEpochs, names, outbox, tickets);
+    sendHandler =
+        new SendHandler(runtime, sessions, trimmer, lostEpochs, outbox, writer, admission);
+    admin = new ProducerAdmin(runtime, sessions, names, outbox, tickets);
   }
 }

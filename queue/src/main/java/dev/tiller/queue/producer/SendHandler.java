@@ -33,6 +33,7 @@ public final class SendHandler {
 
   private final ShardRuntime runtime;
   private final SessionTable sessions;
+  private final SessionTrimmer trimmer;
   private final LostEpochs lostEpochs;
   private final Outbox outbox;
   private final MessageWriter writer;
@@ -41,12 +42,14 @@ public final class SendHandler {
   SendHandler(
       ShardRuntime runtime,
       SessionTable sessions,
+      SessionTrimmer trimmer,
       LostEpochs lostEpochs,
       Outbox outbox,
       MessageWriter writer,
       SendAdmission admission) {
     this.runtime = runtime;
     this.sessions = sessions;
+    this.trimmer = trimmer;
     this.lostEpochs = lostEpochs;
     this.outbox = outbox;
     this.writer = writer;
@@ -118,7 +121,7 @@ public final class SendHandler {
       lostEpochs.recordEpoch(session, send.epoch(), send.session().getNumber());
     }
     if (row == null) {
-      return Failures.createResponse(FailureCode.SESSION_EXPIRED, UNKNOWN_SESSION_DETAIL).build();
+      return trimmer.createSessionExpired(session, UNKNOWN_SESSION_DETAIL).build();
     }
     long storedCount = row.getLastSequence() + 1 - send.firstSequence();
     int duplicateCount = (int) Math.min(send.messages().size(), Math.max(0, storedCount));
@@ -161,7 +164,9 @@ public final class SendHandler {
     if (openNumber != 0 && openNumber != row.getOpenNumber()) {
       return Failures.create(
           FailureCode.FENCED_EPOCH,
-          "epoch " + send.epoch() + " belongs to another open of the producer, as after a restore");
+          "epoch "
+              + send.epoch()
+              + " was closed, or belongs to another open of the producer, as after a restore");
     }
     if (row.getFenced()) {
       return Failures.create(

@@ -4,6 +4,7 @@ import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.CloseSession;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.OpenSession;
@@ -31,6 +32,7 @@ public final class SessionHandler {
   private final ShardRuntime runtime;
   private final ShardMetadata metadata;
   private final SessionTable sessions;
+  private final SessionTrimmer trimmer;
   private final LostEpochs lostEpochs;
   private final NameLifecycle names;
   private final Outbox outbox;
@@ -40,6 +42,7 @@ public final class SessionHandler {
       ShardRuntime runtime,
       ShardMetadata metadata,
       SessionTable sessions,
+      SessionTrimmer trimmer,
       LostEpochs lostEpochs,
       NameLifecycle names,
       Outbox outbox,
@@ -47,6 +50,7 @@ public final class SessionHandler {
     this.runtime = runtime;
     this.metadata = metadata;
     this.sessions = sessions;
+    this.trimmer = trimmer;
     this.lostEpochs = lostEpochs;
     this.names = names;
     this.outbox = outbox;
@@ -82,11 +86,15 @@ public final class SessionHandler {
    * Handles a {@link CloseSession}. Closing an unknown session succeeds, unless it has a condition.
    */
   public void onCloseSession(Call call) {
-    SessionId id = call.getRequest().getCloseSession().getSession();
+    CloseSession close = call.getRequest().getCloseSession();
+    SessionId id = close.getSession();
     if (!runtime.range.contains(id.getRouteKey())) {
       call.fail(runtime.createWrongShard());
-    } else if (!id.getName().isEmpty()) {
-      call.fail(FailureCode.INVALID_REQUEST, "only an anonymous session can be closed");
+    } else if (!id.getName().isEmpty()
+        && (id.getNumber() == 0 || close.getEpoch() <= 0 || close.getUnstoredSequence() <= 0)) {
+      call.fail(
+          FailureCode.INVALID_REQUEST,
+          "closing a named producer requires the id and epoch of its open, and unstored_sequence");
     } else {
       answerCall(call, id, session -> closeSession(call, session));
     }
@@ -189,16 +197,20 @@ public final class SessionHandler {
 
   private Response.Builder closeSession(Call call, Session session) {
     SessionRow row = session.row;
-    long sequence = call.getRequest().getCloseSession().getUnstoredSequence();
+    CloseSession close = call.getRequest().getCloseSession();
+    long sequence = close.getUnstoredSequence();
     if (row == null) {
       return sequence == 0
           ? Response.newBuilder()
-          : Failures.createResponse(
-              FailureCode.SESSION_EXPIRED, "the producer is gone, and with it its sequences");
+          : trimmer.createSessionExpired(
+              session, "the producer is gone, and with it its sequences");
     }
     Failure failure = checkOwner(call, row);
     if (failure != null) {
       return Response.newBuilder().setFailure(failure);
+    }
+    if (!close.getSession().getName().isEmpty()) {
+      return closeNamedSession(close, session, row);
     }
     if (sequence == 0) {
       sessions.deleteRow(session);
@@ -207,6 +219,18 @@ public final class SessionHandler {
     } else {
       // The row stays, so that a repeated request gets the same answer.
       sessions.writeRow(session, row.toBuilder().setEpoch(row.getEpoch() + 1));
+    }
+    return Response.newBuilder();
+  }
+
+  private Response.Builder closeNamedSession(CloseSession close, Session session, SessionRow row) {
+    Failure failure = names.checkClose(close, row);
+    if (failure != null) {
+      return Response.newBuilder().setFailure(failure);
+    }
+    if (close.getSession().getNumber() == row.getOpenNumber()) {
+      // The epoch stays, so that the owner can still delete the name with it.
+      sessions.writeRow(session, row.toBuilder().clearOpenNumber());
     }
     return Response.newBuilder();
   }

@@ -1,5 +1,9 @@
 package dev.tiller.queue.producer;
 
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Response;
 import dev.tiller.queue.rows.SessionRow;
 import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.runtime.Operation;
@@ -44,6 +48,23 @@ public final class SessionTrimmer {
     }
   }
 
+  /** Returns the refusal of a request for {@code session}, which has no row. */
+  Response.Builder createSessionExpired(Session session, String detail) {
+    Failure.Builder failure = Failures.create(FailureCode.SESSION_EXPIRED, detail).toBuilder();
+    if (session.rowKey.table() == Tables.ANONYMOUS_SESSION) {
+      failure.setMinIdleMs(computeMinIdleMs());
+    }
+    return Response.newBuilder().setFailure(failure);
+  }
+
+  /** An earlier leader may have had a shorter retention time. */
+  private long computeMinIdleMs() {
+    long retentionMs = runtime.timing.sessionRetentionMs();
+    return shardRow.hasTrimmedSessionUsedAtMs()
+        ? Math.min(retentionMs, shardRow.getTickClockMs() - shardRow.getTrimmedSessionUsedAtMs())
+        : retentionMs;
+  }
+
   private void trimPage(List<Row> rows, Runnable continuation) {
     List<Row> expiredRows =
         rows.stream()
@@ -57,6 +78,9 @@ public final class SessionTrimmer {
           new Operation(),
           session -> {
             if (session.row != null && isExpired(session.row)) {
+              shardRow.setTrimmedSessionUsedAtMs(
+                  Math.max(
+                      shardRow.getTrimmedSessionUsedAtMs(), session.row.getLastUsedTickClockMs()));
               sessions.deleteRow(session);
               runtime.metrics.expiredSessions.increment();
             }

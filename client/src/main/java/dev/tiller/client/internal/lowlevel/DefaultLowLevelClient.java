@@ -135,11 +135,12 @@ public final class DefaultLowLevelClient implements LowLevelClient {
 
   @Override
   public CompletableFuture<Void> closeAnonymousSession(String producerId) {
-    return closeSessionUnlessStored(producerId, 0);
+    return closeSessionUnlessStored(producerId, /* epoch= */ 0, /* sequence= */ 0);
   }
 
   /** Closes a session, or fails with {@code CONFLICT} if its message {@code sequence} is stored. */
-  public CompletableFuture<Void> closeSessionUnlessStored(String producerId, long sequence) {
+  public CompletableFuture<Void> closeSessionUnlessStored(
+      String producerId, long epoch, long sequence) {
     return Operation.catchRefusal(
         () -> {
           Errors.throwIfRefused(
@@ -154,6 +155,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
                           .setCloseSession(
                               CloseSession.newBuilder()
                                   .setSession(session)
+                                  .setEpoch(epoch)
                                   .setUnstoredSequence(sequence)),
                       operation.afterWrite(response -> operation.complete(null))));
         });
