@@ -9,7 +9,7 @@ No loss was seen. It was a regression of 28bdac9d.
 By the tester's reading, the grace period ended before the broker's next scan, and each new leader started the scan again.
 
 **Fix.** A scan reports each row. Once it is 1 s old, a row starts a grace period of 1 s, which also covers the reads that wait for its thread.
-The rows of a younger scan do not count, because they may come from the cache of a hung disk.
+The rows of a younger scan do not count, because they may come from the cache of a hung disk. In one more run of the tester's script, the leader counts did not change.
 
 **Cost.** One volatile read per scanned row. A hang beside a long scan is detected only after that scan.
 
