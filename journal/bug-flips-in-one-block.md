@@ -14,6 +14,9 @@ A replica that cannot read the first requested row takes the block's location fr
 the checksum matches. It reads the page from links to its store's files, with a corrected copy of that table file. The leader stores such
 a page once two voters have sent the same one. The store's own files never change.
 
+For worse damage, each replica sends the bytes around its block to the leader, whose next request carries all of them. A replica finds the most similar bytes there for each of its values,
+and tries the combinations of up to 14 differences until its own checksum matches. Two must still agree. Whole blocks cannot be compared, since their sequence numbers and boundaries differ.
+
 The status names each damaged replica, and a shard whose leader is damaged counts as waiting.
 
 | Not chosen | Why |
@@ -22,17 +25,18 @@ The status names each damaged replica, and a shard whose leader is damaged count
 | Correcting the file in place, without agreement | A block has 2^15 bits and a checksum of 32, so about one in 100,000 blocks with worse damage would pass as corrected. |
 | CRC32C for blocks, whose difference gives the bit directly | It would not cover existing files. |
 
-**Limit.** If the same or adjacent blocks are damaged on all replicas, and fewer than two of those have a single flipped bit, the shard
-still waits. So does one whose blob value is damaged everywhere.
+**Limit.** If the same or adjacent blocks are damaged on all replicas, two must be correctable. One is not if it has several flipped bits and one of them is outside the values, as after the loss
+of a sector, or if over half of a value is wrong. A blob value that is damaged everywhere is not corrected either. If every copy has lost the same bytes, no fix is possible: 32 bits of checksum
+cannot determine more than 32 lost bits.
 
-**Cost.** One field each in the row reply and the replica report, and the library hash4j for XXH3. A corrected read flushes the store
+**Cost.** Three fields in the row exchange and one in the replica report, and the library hash4j for XXH3. A corrected read flushes the store
 and blocks the checkpoint writer while it runs. It depends on the text of RocksDB's error, which the tests pin.
 
 ## Tests
 
-`DamagedDiskTest.sameFlippedBitInEachStoreCostsNoMessage` and `statusNamesTheDamageThatStopsAShard` use real files.
+`DamagedDiskTest.sameFlippedBitInEachStoreCostsNoMessage`, `severalFlippedBitsInTheSameBlockOfEachStoreCostNoMessage` and `statusNamesTheDamageThatStopsAShard` use real files.
 `DamagedStoreTest` has a replica that corrects wrongly, and one that corrects alone. The simulator again damages any row of one shard on
 every broker. With 30% of the faults drawn as scattered damage, half of it in one shard, seeds 1 to 1,200 passed.
 
 `DamagedStoreTest.shardResumesAlthoughNoReplicaCanCorrectABlock` shows the limit with stores in memory, and is expected to fail.
-`RocksDbCheckpointStoreTest.scanCorrectsNoBlockWithTwoFlippedBits` shows that two bits make a real block uncorrectable.
+`RocksDbCheckpointStoreTest.scanCorrectsNoBlockWithTwoFlippedBits` shows that two bits make a real block uncorrectable without another copy.

@@ -15,6 +15,7 @@ This replaces the empty successor batch and its padding. The file has two blocks
 
 **Limit.** A disk that reverts both files is identical to one that was never written, so an only replica cannot detect that.
 
-**Cost.** A lone write waits for two syncs, as before. Under load, a batch now takes two syncs instead of one, so batches are larger. Brokers without an only replica are unaffected.
+**Cost.** A lone write waits for two syncs, as before. Under load, a batch now takes two syncs instead of one, so batches are larger. One broker at 5,000 freight sends/s, on a shared machine, had in three
+alternating runs a p50 of 5.3 to 6.2 ms before and 5.1 to 7.9 ms after, and a p99 of 13 to 82 ms before and 17 to 175 ms after. Brokers without an only replica are unaffected.
 
 **Tests.** `DamagedWalTest.onlyReplicaDoesNotStartWithoutTheEndOfItsLog`, `WalRecoveryTest.lostAdjacentBlocksEraseNoDurableRecordWithAnEndMarker`

@@ -14,11 +14,13 @@ import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.checkpoint.KeyValue;
 import dev.tiller.storage.checkpoint.ScanResult;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -31,8 +33,9 @@ import org.jspecify.annotations.Nullable;
  * store's copy.
  *
  * <p>Replicas with equal rows have about equal blocks, so bits that flip in different rows can make
- * one range unreadable on all. Each then corrects its bit by the block's checksum, and the leader
- * takes the rows on which two agree. Owned by the shard's loop.
+ * one range unreadable on all. Each then corrects its block by the checksum, if necessary with the
+ * bytes of the others' damaged blocks, and the leader takes the rows on which two agree. Owned by
+ * the shard's loop.
  */
 final class RowExchange {
   private final RaftNode node;
@@ -44,6 +47,9 @@ final class RowExchange {
 
   /** The corrected replies to {@link #unansweredRequest}, by sender ID. */
   private final Map<Integer, RowReply> unconfirmedReplies = new HashMap<>();
+
+  /** The damaged bytes in the replies to {@link #unansweredRequest}, by sender ID. */
+  private final Map<Integer, ByteString> references = new TreeMap<>();
 
   RowExchange(RaftNode node, ReplicaRows rows, OpenStorage storage, Executor loop, int pageBytes) {
     this.node = node;
@@ -85,11 +91,22 @@ final class RowExchange {
         () -> {
           RepairableStore store = storage.getStore();
           ByteString startKey = request.getStartKey();
-          RowReply.Builder reply = RowReply.newBuilder().setRequest(request);
+          RowReply.Builder reply = RowReply.newBuilder().setRequest(removeReferences(request));
           ScanResult page = readPage(size -> store.scanOnce(startKey, endKey, size), pageBytes);
           if (page == null) {
+            List<ByteString> damagedBytes = new ArrayList<>();
+            page =
+                readPage(
+                    size ->
+                        store.scanWithCorrection(
+                            startKey, endKey, size, request.getReferencesList(), damagedBytes::add),
+                    pageBytes);
+            if (!damagedBytes.isEmpty()) {
+              RowReply reference =
+                  reply.clone().setLimitReached(true).setDamagedBytes(damagedBytes.get(0)).build();
+              loop.execute(() -> sender.accept(reference));
+            }
             reply.setCorrected(true);
-            page = readPage(size -> store.scanWithCorrection(startKey, endKey, size), pageBytes);
           }
           if (page != null) {
             reply.setLimitReached(page.limitReached());
@@ -105,7 +122,10 @@ final class RowExchange {
 
   /** Stores the first reliable reply to the last request, and returns whether this is that one. */
   boolean acceptReply(int senderId, RowReply reply) {
-    RowRequest request = reply.getRequest();
+    RowRequest request = removeReferences(reply.getRequest());
+    if (!reply.getDamagedBytes().isEmpty() && Objects.equals(request, unansweredRequest)) {
+      references.put(senderId, reply.getDamagedBytes());
+    }
     List<KeyValue> received =
         reply.getRowsList().stream()
             .map(row -> new KeyValue(row.getKey(), row.getValue()))
@@ -121,13 +141,15 @@ final class RowExchange {
       return false;
     }
     if (reply.getCorrected()) {
-      unconfirmedReplies.put(senderId, reply);
-      if (Collections.frequency(unconfirmedReplies.values(), reply) < 2) {
+      RowReply comparable = reply.toBuilder().setRequest(request).build();
+      unconfirmedReplies.put(senderId, comparable);
+      if (Collections.frequency(unconfirmedReplies.values(), comparable) < 2) {
         return false;
       }
     }
     unansweredRequest = null;
     unconfirmedReplies.clear();
+    references.clear();
     ScanResult page = new ScanResult(received, reply.getLimitReached());
     CheckpointBatch batch = new CheckpointBatch();
     batch.deleteRange(
@@ -143,9 +165,14 @@ final class RowExchange {
   private void sendRequest(RowRequest request, Consumer<RowRequest> sender) {
     if (!Objects.equals(request, unansweredRequest)) {
       unconfirmedReplies.clear();
+      references.clear();
     }
     unansweredRequest = request;
-    sender.accept(request);
+    sender.accept(request.toBuilder().addAllReferences(references.values()).build());
+  }
+
+  private static RowRequest removeReferences(RowRequest request) {
+    return request.toBuilder().clearReferences().build();
   }
 
   private boolean matchesAppliedState(RowRequest request) {

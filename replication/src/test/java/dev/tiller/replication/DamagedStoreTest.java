@@ -152,10 +152,12 @@ class DamagedStoreTest {
     assertThat(cluster.listBrokers()).noneMatch(broker -> isRepaired(broker.id));
   }
 
-  /** Without {@code correction}, the stores behave like blocks with several flipped bits. */
+  /**
+   * Without {@code correction}, the stores behave as if each had lost the same bytes of the row.
+   */
   @Test
   @ExpectedToFail(
-      value = "The repair does not combine the damaged copies of a block",
+      value = "No replica has the lost bytes, and no command discards the row",
       withExceptions = AssertionFailedError.class)
   void shardResumesAlthoughNoReplicaCanCorrectABlock() {
     cluster.listBrokers().forEach(broker -> damageRow(broker.id, 5));

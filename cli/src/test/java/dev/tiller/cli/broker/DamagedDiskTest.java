@@ -27,10 +27,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,6 +86,27 @@ class DamagedDiskTest {
     cluster.stopBrokers();
     for (int brokerId : BROKER_IDS) {
       flipBit(cluster.getDataDirectory(brokerId), ".sst", createLabel(1, 40));
+    }
+
+    cluster.startBrokers(EARLY_CHECKPOINTS);
+
+    assertEachMessageIsDeliveredOnce();
+    awaitMetric("stores.replaced");
+  }
+
+  /** Each store has other damaged bytes in one message, so no block has an intact copy of it. */
+  @Test
+  void severalFlippedBitsInTheSameBlockOfEachStoreCostNoMessage() throws IOException {
+    checkpointMessages(500);
+    cluster.stopBrokers();
+    for (int brokerId : BROKER_IDS) {
+      damageLabel(
+          cluster.getDataDirectory(brokerId),
+          ".sst",
+          createLabel(1, 40),
+          (content, offset) ->
+              Arrays.fill(
+                  content, offset + 100 * brokerId, offset + 100 * brokerId + 20, (byte) 0));
     }
 
     cluster.startBrokers(EARLY_CHECKPOINTS);
@@ -307,13 +330,19 @@ class DamagedDiskTest {
   }
 
   private static Path flipBit(Path directory, String fileType, String label) throws IOException {
+    return damageLabel(directory, fileType, label, (content, offset) -> content[offset] ^= 1);
+  }
+
+  private static Path damageLabel(
+      Path directory, String fileType, String label, ObjIntConsumer<byte[]> damage)
+      throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
       for (Path file :
           paths.filter(path -> path.getFileName().toString().contains(fileType)).toList()) {
         byte[] content = Files.readAllBytes(file);
         int offset = Bytes.indexOf(content, label.getBytes(UTF_8));
         if (offset >= 0) {
-          content[offset] ^= 1;
+          damage.accept(content, offset);
           // A running broker must not see the file truncated.
           Files.write(file, content, StandardOpenOption.WRITE);
           return file;

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -155,8 +156,14 @@ public final class RepairableStore implements CheckpointStore {
   }
 
   @Override
-  public ScanResult scanWithCorrection(ByteString startKey, ByteString endKey, long maxBytes) {
-    return runQuery(() -> current.scanWithCorrection(startKey, endKey, maxBytes));
+  public ScanResult scanWithCorrection(
+      ByteString startKey,
+      ByteString endKey,
+      long maxBytes,
+      List<ByteString> references,
+      Consumer<ByteString> onDamagedBytes) {
+    return runQuery(
+        () -> current.scanWithCorrection(startKey, endKey, maxBytes, references, onDamagedBytes));
   }
 
   @Override

@@ -22,6 +22,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -109,7 +110,12 @@ final class SimulatedStore implements CheckpointStore, CheckpointSnapshot {
 
   /** Each damaged key stands for one flipped bit. */
   @Override
-  public ScanResult scanWithCorrection(ByteString startKey, ByteString endKey, long maxBytes) {
+  public ScanResult scanWithCorrection(
+      ByteString startKey,
+      ByteString endKey,
+      long maxBytes,
+      List<ByteString> references,
+      Consumer<ByteString> onDamagedBytes) {
     verifyChecksums(false);
     return readPage(startKey, endKey, Integer.MAX_VALUE, maxBytes);
   }

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * An ordered key-value store for rows that outlive the write-ahead log. Keys that start with the
@@ -45,11 +47,19 @@ public interface CheckpointStore extends CheckpointReader, AutoCloseable {
   }
 
   /**
-   * Scans like {@link #scanOnce}, but also through blocks with one flipped bit, which is slow.
-   * Other damage passes for that in about one of 100,000 blocks, so the caller must confirm the
-   * rows.
+   * Scans like {@link #scanOnce}, but also through blocks with one flipped bit, or with damaged
+   * values of which {@code references} have copies. That is slow. A wrong correction passes in
+   * about one of 100,000 blocks, so the caller must confirm the rows.
+   *
+   * @param onDamagedBytes receives the bytes around the first damaged block, which stores with the
+   *     same rows can use as a reference
    */
-  ScanResult scanWithCorrection(ByteString startKey, ByteString endKey, long maxBytes);
+  ScanResult scanWithCorrection(
+      ByteString startKey,
+      ByteString endKey,
+      long maxBytes,
+      List<ByteString> references,
+      Consumer<ByteString> onDamagedBytes);
 
   /**
    * Returns whether this or an earlier process has found damage. The store then still reads its

@@ -2,10 +2,12 @@ package dev.tiller.storage.checkpoint;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,27 @@ record DamagedBlock(String fileName, long offset, int sizeBytes, int storedCheck
         return true;
       }
       content[bitIndex / Byte.SIZE] ^= mask;
+    }
+    return false;
+  }
+
+  /**
+   * Applies the combination of patches from {@code references} with which {@code content} matches
+   * its checksum. Returns false and changes nothing if there is none.
+   */
+  boolean correctValues(byte[] content, List<ByteString> references) {
+    List<ValuePatch> patches = ValuePatch.findPatches(content, references);
+    for (int patchBits = 1; patchBits < 1 << patches.size(); patchBits++) {
+      byte[] patched = content.clone();
+      for (int index = 0; index < patches.size(); index++) {
+        if ((patchBits & (1 << index)) != 0) {
+          patches.get(index).bytes().copyTo(patched, patches.get(index).offset());
+        }
+      }
+      if (computeChecksum(patched) == storedChecksum) {
+        System.arraycopy(patched, 0, content, 0, sizeBytes);
+        return true;
+      }
     }
     return false;
   }

@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -333,14 +334,22 @@ public final class RocksDbCheckpointStore implements CheckpointStore {
   }
 
   @Override
-  public ScanResult scanWithCorrection(ByteString startKey, ByteString endKey, long maxBytes) {
+  public ScanResult scanWithCorrection(
+      ByteString startKey,
+      ByteString endKey,
+      long maxBytes,
+      List<ByteString> references,
+      Consumer<ByteString> onDamagedBytes) {
     try {
       return scanOnce(startKey, endKey, maxBytes);
     } catch (CorruptionException damage) {
       synchronized (encoder) {
         try {
+          correctedFiles.readAroundDamage(damage).ifPresent(onDamagedBytes);
           return correctedFiles.repeatQuery(
-              reader -> reader.scan(startKey, endKey, Integer.MAX_VALUE, maxBytes), damage);
+              reader -> reader.scan(startKey, endKey, Integer.MAX_VALUE, maxBytes),
+              damage,
+              references);
         } catch (IOException | OutOfSpaceException e) {
           LOG.error("Cannot copy the damaged files of checkpoint store {}", directory, e);
           throw damage;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.OutOfSpaceException;
@@ -21,8 +22,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -274,7 +277,10 @@ class RocksDbCheckpointStoreTest {
     unflushed.delete(START_KEY);
     openStore().write(unflushed);
 
-    assertThat(store.scanWithCorrection(START_KEY, END_KEY, Long.MAX_VALUE).rows())
+    assertThat(
+            store
+                .scanWithCorrection(START_KEY, END_KEY, Long.MAX_VALUE, List.of(), bytes -> {})
+                .rows())
         .isEqualTo(
             createKeys(ROW_COUNT).stream()
                 .skip(1)
@@ -291,8 +297,48 @@ class RocksDbCheckpointStoreTest {
     content[100] ^= 3;
     Files.write(file, content);
 
-    assertThatThrownBy(() -> openStore().scanWithCorrection(START_KEY, END_KEY, Long.MAX_VALUE))
+    assertThatThrownBy(
+            () ->
+                openStore()
+                    .scanWithCorrection(START_KEY, END_KEY, Long.MAX_VALUE, List.of(), bytes -> {}))
         .isInstanceOf(CorruptionException.class);
+  }
+
+  @Test
+  void scanCorrectsValuesOnlyWithAReferenceThatMatchesTheChecksum() throws IOException {
+    Random random = new Random(1);
+    List<KeyValue> rows = new ArrayList<>();
+    CheckpointBatch batch = new CheckpointBatch();
+    for (ByteString key : createKeys(100)) {
+      byte[] value = new byte[100];
+      random.nextBytes(value);
+      rows.add(new KeyValue(key, ByteString.copyFrom(value)));
+      batch.put(key, ByteString.copyFrom(value));
+    }
+    store.write(batch);
+    store.flush();
+    store.close();
+    Path file = directory.toFile().listFiles((parent, name) -> name.endsWith(".sst"))[0].toPath();
+    byte[] content = Files.readAllBytes(file);
+    int firstOffset = Bytes.indexOf(content, rows.get(1).value().toByteArray());
+    int secondOffset = Bytes.indexOf(content, rows.get(2).value().toByteArray());
+    byte[] otherDamage = content.clone();
+    otherDamage[firstOffset + 80] ^= 3;
+    Arrays.fill(content, firstOffset, firstOffset + 30, (byte) 0);
+    ByteString sameDamage = ByteString.copyFrom(content);
+    content[secondOffset] ^= 3;
+    Files.write(file, content);
+    openStore();
+    Function<ByteString, List<KeyValue>> scanWithReference =
+        reference ->
+            store
+                .scanWithCorrection(
+                    START_KEY, END_KEY, Long.MAX_VALUE, List.of(reference), bytes -> {})
+                .rows();
+
+    assertThatThrownBy(() -> scanWithReference.apply(sameDamage))
+        .isInstanceOf(CorruptionException.class);
+    assertThat(scanWithReference.apply(ByteString.copyFrom(otherDamage))).isEqualTo(rows);
   }
 
   @Test
