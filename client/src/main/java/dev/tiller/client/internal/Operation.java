@@ -39,6 +39,8 @@ public final class Operation<T> implements Resource {
   /** The ticket of a proxy's caller, until a request with it has succeeded. */
   private @Nullable Ticket proxiedTicket = ProxiedTickets.getCurrent();
 
+  private final boolean proxied = proxiedTicket != null;
+
   private long deadlineMs;
   private boolean mayHaveEffect;
   private boolean ended;
@@ -79,6 +81,11 @@ public final class Operation<T> implements Resource {
 
   public ResponseRetention getRetention() {
     return retention;
+  }
+
+  /** Returns whether a proxy's caller gave the first ticket. */
+  public boolean isProxied() {
+    return proxied;
   }
 
   /** Moves the deadline to one request timeout from now. */
@@ -155,6 +162,11 @@ public final class Operation<T> implements Resource {
   public void fail(TillerException failure) {
     TillerException reported = queue == null ? failure : failure.withSubject(queue, null, null);
     endOperation(() -> future.completeExceptionally(reported));
+  }
+
+  /** Ends the operation as if its caller had cancelled it. */
+  public void cancel() {
+    endOperation(() -> future.cancel(false));
   }
 
   private void endOperation(Runnable completion) {
@@ -411,7 +423,7 @@ public final class Operation<T> implements Resource {
 
     @Override
     public boolean acceptsTicket() {
-      return proxiedTicket == null && !ended && !future.isDone();
+      return proxiedTicket == null && !ended && !future.isDone() && callback.acceptsTicket();
     }
 
     @Override

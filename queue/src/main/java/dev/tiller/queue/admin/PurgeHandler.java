@@ -10,6 +10,7 @@ import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.PurgeQueue;
 import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.Ticket;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.outbox.WaiterList;
 import dev.tiller.queue.runtime.AdminCall;
@@ -65,6 +66,8 @@ public final class PurgeHandler {
       call.call.fail(failure);
       return;
     }
+    // A ticket that is issued after a wait would hide another purge's writes during that wait.
+    Ticket renewedTicket = tickets.issueTicket();
     RowKey from =
         call.getCursorKey(
             call.cursor.getDelayedMessagesPurged() ? Tables.KEY : Tables.DELAYED_MESSAGE);
@@ -75,19 +78,19 @@ public final class PurgeHandler {
         receiptKey,
         () -> {
           call.logQueueChange("purge_queue", PurgeQueue.getDefaultInstance());
-          respondWithNextStep(call, from);
+          respondWithNextStep(call, from, renewedTicket);
         },
         receipt -> {
           // A receipt names no deleted key, so the next step starts at the same position.
           call.response.mergeFrom(receipt);
-          respondWithNextStep(call, from);
+          respondWithNextStep(call, from, renewedTicket);
         },
         () ->
             purger.purgePage(
                 from, call.cursor.getPurgeCutoff(), new RequestedStep(call, receiptKey)));
   }
 
-  private void respondWithNextStep(AdminCall call, @Nullable RowKey nextKey) {
+  private void respondWithNextStep(AdminCall call, @Nullable RowKey nextKey, Ticket nextTicket) {
     call.setNextCursor(nextKey, RouteKeys.getQueueEnd(call.getQueueId()));
     boolean delayedMessagesPurged = call.cursor.getDelayedMessagesPurged();
     if (!delayedMessagesPurged && !call.response.hasNextCursor()) {
@@ -101,8 +104,8 @@ public final class PurgeHandler {
         cursor
             .setPurgeToken(metadata.allocateTokens(1))
             .setPurgeCutoff(computeNextCutoff(call, nextKey));
-        call.response.setNextTicket(tickets.issueTicket());
       }
+      call.response.setNextTicket(nextTicket);
     }
     call.respond();
   }
@@ -164,7 +167,7 @@ public final class PurgeHandler {
       call.logMessageCount("purge_step", purgedCount, PurgeQueue.getDefaultInstance());
       call.response.setPurgedCount(purgedCount);
       receipts.insertRow(receiptKey, call.response.build().toByteString());
-      respondWithNextStep(call, nextKey);
+      respondWithNextStep(call, nextKey, tickets.issueTicket());
     }
   }
 }

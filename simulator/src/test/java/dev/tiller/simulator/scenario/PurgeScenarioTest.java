@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.Producer;
 import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.client.proxy.ClientGroup;
+import dev.tiller.client.proxy.StaleTicketException;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.simulator.scenario.Pipeline.Application;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -62,6 +65,53 @@ class PurgeScenarioTest {
             });
 
     assertThat(pipeline.awaitResult(purge)).isEqualTo(KEY_COUNT);
+  }
+
+  /** The proxy pauses after each step in turn, within a shard and between two. */
+  @ScenarioTest
+  void proxiedPurgeKeepsMessagesSavedAfterItsRepetition(Pipeline pipeline) {
+    int queueId = pipeline.awaitResult(pipeline.getAdmin().getQueue(INPUT)).id();
+    int shardId = pipeline.findShard(INPUT).shardId();
+    pipeline.awaitResult(
+        pipeline.getAdmin().splitShard(shardId, RouteKeys.ofHash(queueId, 1 << 31)));
+    pipeline.runForMs(Pipeline.LEASE_MS);
+    int keyCount = 12;
+    pipeline.saveOnManyKeys(keyCount);
+    Application proxy = pipeline.startApplication();
+
+    for (int pausedStep = 1; ; pausedStep++) {
+      AtomicInteger remainingCount = new AtomicInteger(pausedStep);
+      CompletableFuture<Long> purge =
+          startProxiedPurge(
+              pipeline,
+              proxy,
+              count -> {
+                if (remainingCount.decrementAndGet() == 0) {
+                  proxy.getProcess().pauseForMs(1000);
+                }
+              });
+      pipeline.runUntil(() -> remainingCount.get() == 0 || purge.isDone());
+      if (remainingCount.get() > 0) {
+        assertThat(purge).as("without a pause").isCompletedWithValue((long) keyCount);
+        return;
+      }
+      pipeline.awaitResult(pipeline.getAdmin().getMessageAdmin().purgeQueue(INPUT, count -> {}));
+      pipeline.saveOnManyKeys(keyCount);
+      pipeline.runUntil(purge::isDone);
+
+      assertThat(pipeline.getStats(INPUT).ready())
+          .as("after a pause at step %d", pausedStep)
+          .isEqualTo(keyCount);
+    }
+  }
+
+  private static CompletableFuture<Long> startProxiedPurge(
+      Pipeline pipeline, Application proxy, LongConsumer listener) {
+    String ticket =
+        pipeline.awaitResult(
+            ClientGroup.startWithTicket("", () -> startPurge(proxy, listener))
+                .handle((count, refusal) -> ((StaleTicketException) refusal).getTicket()));
+    return ClientGroup.startWithTicket(ticket, () -> startPurge(proxy, listener));
   }
 
   private static Application startWithMessages(Pipeline pipeline) {

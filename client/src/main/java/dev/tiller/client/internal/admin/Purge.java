@@ -12,13 +12,21 @@ import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.PurgeQueue;
 import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardAdminResponse;
 import dev.tiller.protocol.wire.Ticket;
 import java.util.OptionalInt;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Has the shards of a queue delete its messages, step by step. Owned by the loop. */
+/**
+ * Has the shards of a queue delete its messages, step by step. Owned by the loop.
+ *
+ * <p>A proxy does not know whether its caller has completed a repetition of the purge elsewhere.
+ * That would have overtaken this one, so a proxied purge is cancelled once a ticket is stale. It
+ * takes a fresh ticket only to enter a shard, and then checks its ticket of the previous shard.
+ */
 final class Purge {
   private final Operation<Long> operation;
   private final PurgeListener progressListener;
@@ -60,25 +68,51 @@ final class Purge {
   }
 
   private void startStep(AdminCursor cursor, Ticket ticket) {
+    sendStep(cursor, ticket, response -> onStepCompleted(cursor, response));
+  }
+
+  /** Neither of the two requests has a token, so they delete nothing. */
+  private void enterShard(AdminCursor cursor, long previousKey, Ticket previousTicket) {
+    if (!operation.isProxied()) {
+      startStep(cursor, Ticket.getDefaultInstance());
+      return;
+    }
+    AdminCursor previous = AdminCursor.newBuilder().setRouteKey(previousKey).build();
+    sendStep(
+        cursor,
+        Ticket.getDefaultInstance(),
+        response ->
+            sendStep(previous, previousTicket, unused -> onStepCompleted(cursor, response)));
+  }
+
+  private void sendStep(AdminCursor cursor, Ticket ticket, Consumer<ShardAdminResponse> nextStep) {
     ShardAdminRequest.Builder step =
         ShardAdminRequest.newBuilder()
             .setCursor(cursor)
             .setPurgeQueue(PurgeQueue.getDefaultInstance());
     RetryingRequest.Callback onSuccess =
-        operation.afterWrite(response -> onStepCompleted(response.getShardAdmin()));
+        operation.afterWrite(response -> nextStep.accept(response.getShardAdmin()));
     operation.callKey(
         cursor.getRouteKey(),
         Request.newBuilder().setShardAdmin(step).setTicket(ticket),
-        (response, earlierOutcomeUnknown) -> {
-          if (response.hasFailure()) {
-            onStepFailed(cursor, response.getFailure(), earlierOutcomeUnknown);
-          } else {
-            onSuccess.onOutcome(response, earlierOutcomeUnknown);
+        new RetryingRequest.Callback() {
+          @Override
+          public boolean acceptsTicket() {
+            return !operation.isProxied() || ticket.equals(Ticket.getDefaultInstance());
+          }
+
+          @Override
+          public void onOutcome(Response response, boolean earlierOutcomeUnknown) {
+            if (response.hasFailure()) {
+              onStepFailed(cursor, response.getFailure(), earlierOutcomeUnknown);
+            } else {
+              onSuccess.onOutcome(response, earlierOutcomeUnknown);
+            }
           }
         });
   }
 
-  private void onStepCompleted(ShardAdminResponse response) {
+  private void onStepCompleted(AdminCursor stepCursor, ShardAdminResponse response) {
     started = true;
     purgedCount += response.getPurgedCount();
     String cursor =
@@ -93,8 +127,11 @@ final class Purge {
       failPurge(new TillerException(ErrorCode.UNAVAILABLE, "a step's response was late"));
     } else {
       operation.restartTimeout();
+      AdminCursor next = response.getNextCursor();
       operation.runUnlessFinished(
-          () -> startStep(response.getNextCursor(), response.getNextTicket()));
+          next.getPurgeToken() == 0
+              ? () -> enterShard(next, stepCursor.getRouteKey(), response.getNextTicket())
+              : () -> startStep(next, response.getNextTicket()));
     }
   }
 
@@ -103,10 +140,13 @@ final class Purge {
       return;
     }
     // A step without a token deletes nothing.
+    boolean deletes = cursor.getPurgeToken() != 0;
+    if (cause.hasTicket() && operation.isProxied() && !(deletes && earlierOutcomeUnknown)) {
+      operation.cancel();
+      return;
+    }
     failPurge(
-        cursor.getPurgeToken() == 0
-            ? Errors.toReadException(cause)
-            : Errors.toException(cause, earlierOutcomeUnknown));
+        deletes ? Errors.toException(cause, earlierOutcomeUnknown) : Errors.toReadException(cause));
   }
 
   /** A refusal would say that the purge had no effect. */
