@@ -216,7 +216,7 @@ final class Election {
     if (log.getMetadata().isIncomplete()) {
       return List.of(new AwaitedVoter(local.getId(), WaitReason.INCOMPLETE));
     }
-    Quorum quorum = new Quorum(log.getMembership());
+    Quorum quorum = new Quorum(log.getMembership(), local.hasAllCommittedEntries());
     List<AwaitedVoter> awaitedVoters = new ArrayList<>();
     for (int voterId : log.getMembership().getVotersList()) {
       Verification verification = findRecentVerification(voterId);
@@ -355,7 +355,7 @@ final class Election {
   }
 
   private boolean hasQuorum() {
-    Quorum quorum = new Quorum(log.getMembership());
+    Quorum quorum = new Quorum(log.getMembership(), local.hasAllCommittedEntries());
     grants.forEach(quorum::addVoter);
     if (local.isVoter()) {
       quorum.addVoter(local.getId(), local.getVerification());

@@ -280,7 +280,7 @@ final class Leader {
     if (index <= log.getCommitIndex() || index < firstIndex) {
       return;
     }
-    Quorum quorum = new Quorum(log.getMembership());
+    Quorum quorum = new Quorum(log.getMembership(), local.hasAllCommittedEntries());
     if (isVoter && log.getDurableIndex() >= index) {
       quorum.addVoter(local.getId(), local.getVerification());
     }
@@ -292,6 +292,10 @@ final class Leader {
     }
     if (quorum.isReached()) {
       log.advanceCommitIndex(index);
+      // An uncommitted membership does not exclude a leader that the previous one elects.
+      if (index >= log.getMembership().getIndex()) {
+        local.setHasAllCommittedEntries(isVoter && Quorum.requiresAllVoters(log.getMembership()));
+      }
     }
   }
 
@@ -300,7 +304,7 @@ final class Leader {
   }
 
   private boolean hasQuorum(Membership membership, Predicate<Replicator> isCounted) {
-    Quorum quorum = new Quorum(membership);
+    Quorum quorum = new Quorum(membership, local.hasAllCommittedEntries());
     if (isVoter) {
       quorum.addVoter(local.getId(), local.getVerification());
     }

@@ -17,6 +17,7 @@ final class LocalReplica {
 
   private long verifiedIndex;
   private boolean isSoleVoterSuspended;
+  private boolean hasAllCommittedEntries;
 
   LocalReplica(
       int id,
@@ -75,6 +76,19 @@ final class LocalReplica {
 
   void resumeSoleVoter() {
     isSoleVoterSuspended = false;
+  }
+
+  /**
+   * Returns whether no other replica can have committed an entry that this log lacks: this
+   * incarnation, as leader, committed a membership whose every quorum contains it, and has followed
+   * no leader since.
+   */
+  boolean hasAllCommittedEntries() {
+    return hasAllCommittedEntries;
+  }
+
+  void setHasAllCommittedEntries(boolean hasAllCommittedEntries) {
+    this.hasAllCommittedEntries = hasAllCommittedEntries;
   }
 
   ProcessClaim getClaim() {

@@ -11,18 +11,31 @@ package dev.tiller.raft;
  *
  * <p>During a {@link VoterReplacement}, half of the voters are also an ordinary quorum if they are
  * verified and include neither of the two that it names. That is Raft's joint consensus.
+ *
+ * <p>One of two voters may have removed the other and committed alone. With fewer than three
+ * voters, an empty one therefore counts only if the caller's log is known to be complete.
  */
 final class Quorum {
+  private static final int MIN_REDUNDANT_VOTER_COUNT = 3;
+
   private final int voterCount;
   private final VoterReplacement replacement;
+  private final int maxEmptyCount;
   private int jointCount;
   private int verifiedCount;
   private int unverifiedCount;
   private int emptyCount;
 
-  Quorum(Membership membership) {
+  /** See {@link LocalReplica#hasAllCommittedEntries} for the second parameter. */
+  Quorum(Membership membership, boolean hasAllCommittedEntries) {
     voterCount = membership.getVotersCount();
     replacement = membership.getReplacement();
+    maxEmptyCount = requiresAllVoters(membership) && !hasAllCommittedEntries ? 0 : 1;
+  }
+
+  /** Returns whether every quorum of {@code membership} contains all of its voters. */
+  static boolean requiresAllVoters(Membership membership) {
+    return membership.getVotersCount() < MIN_REDUNDANT_VOTER_COUNT;
   }
 
   void addVoter(int voterId, Verification verification) {
@@ -42,7 +55,7 @@ final class Quorum {
   boolean isReached() {
     int majority = voterCount / 2 + 1;
     // Two empty voters may be former members that lost their tombstones, so only one counts.
-    int totalCount = verifiedCount + unverifiedCount + Math.min(1, emptyCount);
+    int totalCount = verifiedCount + unverifiedCount + Math.min(maxEmptyCount, emptyCount);
     return verifiedCount >= majority
         || jointCount > (voterCount - 1) / 2
         || totalCount >= Math.min(voterCount, majority + 1);

@@ -486,6 +486,7 @@ public final class RaftNode {
               .formatted(local.getId(), message.senderId(), getTerm()));
     }
     election.onLeaderContact();
+    local.setHasAllCommittedEntries(false);
     follower.onAppendRequest(message.senderId(), request);
   }
 

@@ -75,11 +75,14 @@ class RestartTest {
   @Test
   void unappliedEntriesOfALeaderlessShardSurviveWalReuse() {
     int otherShardId = 2;
-    cluster.createShard(otherShardId, new KeyRange(100, 101), List.of(4, 3));
+    cluster.createShard(otherShardId, new KeyRange(100, 101), List.of(4, 3, 2));
+    assertThat(cluster.awaitLeader(otherShardId)).isSameAs(cluster.getBroker(4));
+    cluster.getBroker(2).crash();
     assertThat(incrementCounter(otherShardId, 100)).isEqualTo(1);
     // The follower holds the only surviving copy of the entry, and does not know it as committed.
     cluster.getBroker(4).crash();
     cluster.getBroker(4).disk = Disk.createEmpty();
+    cluster.getBroker(2).start();
 
     cluster.incrementCounters(100);
     assertThat(follower.getMetric("log.relocations")).isPositive();
