@@ -233,8 +233,11 @@ final class Projection {
   private void countMoves(ProjectedShard shard) {
     for (ProjectedBroker voter : shard.voters) {
       if (!shard.currentVoters.contains(voter)) {
-        voter.moveCount++;
         voter.incomingBytes += shard.view.storedBytes();
+        if (isMoveSuspended(shard)) {
+          continue;
+        }
+        voter.moveCount++;
         // A new leader joins first, and then sends the other replicas.
         ProjectedBroker sender =
             shard.leader == null || shard.leader == voter
@@ -243,6 +246,16 @@ final class Projection {
         sender.moveCount++;
       }
     }
+  }
+
+  /**
+   * Returns whether a moving shard has no leader. Its move copies nothing and cannot be cancelled,
+   * so it must not count towards a move limit. A leader that has yet to report may still be
+   * copying.
+   */
+  private boolean isMoveSuspended(ProjectedShard shard) {
+    return shard.view.state() == ShardView.State.BLOCKED
+        && getBroker(shard.getRoute().getLeaderId()).view.state() != BrokerView.State.TRANSITIONING;
   }
 
   private void addAction(ProjectedShard shard, Action action) {
