@@ -183,7 +183,14 @@ final class AgentRequestHandler {
           .getAgent(address)
           .sendRequest(
               InternalRequest.newBuilder().setGetIncarnation(request.toBuilder().clearForward()),
-              response -> sendInternalResponse(call, response.toBuilder()),
+              response -> {
+                if (request.getRequireDirectLink()
+                    && !context.client().isDirectlyConnected(address)) {
+                  call.fail(FailureCode.CONFLICT, address + " is reachable only through a relay");
+                } else {
+                  sendInternalResponse(call, response.toBuilder());
+                }
+              },
               failure -> call.fail(FailureCode.CONFLICT, address + ": " + failure.getDetail()));
     } else if (address.equals(context.configuration().address())) {
       sendInternalResponse(call, InternalResponse.newBuilder().setIncarnation(incarnation));

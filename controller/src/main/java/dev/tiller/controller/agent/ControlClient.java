@@ -90,6 +90,14 @@ final class ControlClient {
     fetchPages(source, new PageAssembler(baseVersion), onSuccess, onFailure);
   }
 
+  boolean isDirectlyConnected(String address) {
+    return pool.isDirectlyConnected(address);
+  }
+
+  void closeConnection(String address) {
+    pool.closeConnection(address);
+  }
+
   /** Closes the connections. No callback runs afterwards. */
   void close() {
     closed = true;

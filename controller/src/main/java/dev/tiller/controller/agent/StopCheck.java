@@ -2,13 +2,17 @@ package dev.tiller.controller.agent;
 
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.wire.BrokerRecord;
+import dev.tiller.controller.wire.GetIncarnation;
 import dev.tiller.controller.wire.InternalRequest;
+import dev.tiller.controller.wire.InternalResponse;
 import dev.tiller.controller.wire.ListReplicas;
 import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.protocol.wire.ShardRoute;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,10 +27,14 @@ import java.util.stream.Stream;
  * after its restart. Owned by the agent's loop.
  */
 final class StopCheck {
+  private record Link(int sourceId, int targetId) {}
+
   private final AgentContext context;
   private final int brokerId;
   private final Consumer<Optional<String>> callback;
   private final Set<Integer> pendingPeerIds = new TreeSet<>();
+  private final Set<Link> pendingLinks = new LinkedHashSet<>();
+  private final Set<Link> missingLinks = new HashSet<>();
 
   /** By broker ID, then by shard ID. */
   private final Map<Integer, Map<Integer, ReplicaReport>> reports = new HashMap<>();
@@ -61,7 +69,11 @@ final class StopCheck {
             .toList();
     streamAllRoutes().forEach(route -> pendingPeerIds.addAll(route.getReplicaIdsList()));
     pendingPeerIds.add(brokerId);
+    localReports.stream()
+        .filter(ReplicaReport::getLeading)
+        .forEach(report -> addFollowerLinks(report.getRoute()));
     onReports(brokerId, localReports);
+    List.copyOf(pendingLinks).forEach(this::checkLink);
     List.copyOf(pendingPeerIds).forEach(this::requestReports);
   }
 
@@ -69,8 +81,58 @@ final class StopCheck {
     return Stream.concat(routes.stream(), joinedRoutes.stream());
   }
 
+  /** A follower's report shows only its link to the leader, but an election needs the others. */
+  private void addFollowerLinks(ShardRoute route) {
+    for (int sourceId : route.getReplicaIdsList()) {
+      for (int targetId : route.getReplicaIdsList()) {
+        if (sourceId != targetId && sourceId != brokerId && targetId != brokerId) {
+          pendingLinks.add(new Link(sourceId, targetId));
+        }
+      }
+    }
+  }
+
+  private void checkLink(Link link) {
+    BrokerRecord target = context.metadata().findBroker(link.targetId());
+    if (target == null) {
+      onLinkChecked(link, false);
+      return;
+    }
+    GetIncarnation.Builder request =
+        GetIncarnation.newBuilder()
+            .setAddress(target.getAddress())
+            .setForward(true)
+            .setRequireDirectLink(true);
+    sendRequest(
+        link.sourceId(),
+        InternalRequest.newBuilder().setGetIncarnation(request),
+        response -> onLinkChecked(link, true),
+        () -> onLinkChecked(link, false));
+  }
+
+  private void onLinkChecked(Link link, boolean isConnected) {
+    if (pendingLinks.remove(link)) {
+      if (!isConnected) {
+        missingLinks.add(link);
+      }
+      finishIfComplete();
+    }
+  }
+
   private void requestReports(int peerId) {
-    Runnable onNoAnswer = () -> onReports(peerId, List.of());
+    sendRequest(
+        peerId,
+        InternalRequest.newBuilder().setListReplicas(ListReplicas.getDefaultInstance()),
+        response -> onReports(peerId, response.getReplicaList().getReplicasList()),
+        () -> onReports(peerId, List.of()));
+  }
+
+  /** {@code onNoAnswer} also runs at the timeout of a request that has already ended. */
+  private void sendRequest(
+      int peerId,
+      InternalRequest.Builder request,
+      Consumer<InternalResponse> onAnswer,
+      Runnable onNoAnswer) {
     BrokerRecord peer = context.metadata().findBroker(peerId);
     if (peer == null) {
       onNoAnswer.run();
@@ -80,10 +142,7 @@ final class StopCheck {
     context
         .client()
         .getAgent(peer.getAddress())
-        .sendRequest(
-            InternalRequest.newBuilder().setListReplicas(ListReplicas.getDefaultInstance()),
-            response -> onReports(peerId, response.getReplicaList().getReplicasList()),
-            failure -> onNoAnswer.run());
+        .sendRequest(request, onAnswer, failure -> onNoAnswer.run());
   }
 
   private void onReports(int peerId, List<ReplicaReport> peerReports) {
@@ -93,7 +152,11 @@ final class StopCheck {
     Map<Integer, ReplicaReport> reportsByShard = new HashMap<>();
     peerReports.forEach(report -> reportsByShard.put(report.getRoute().getShardId(), report));
     reports.put(peerId, reportsByShard);
-    if (pendingPeerIds.isEmpty()) {
+    finishIfComplete();
+  }
+
+  private void finishIfComplete() {
+    if (pendingPeerIds.isEmpty() && pendingLinks.isEmpty()) {
       callback.accept(
           Stream.concat(
                   streamAllRoutes().map(this::checkQuorum),
@@ -115,14 +178,20 @@ final class StopCheck {
 
   private Optional<String> checkQuorum(ShardRoute route) {
     List<String> faults = new ArrayList<>();
+    Set<Integer> remainingIds = new TreeSet<>();
     for (int peerId : route.getReplicaIdsList()) {
       if (peerId != brokerId) {
         describeFault(peerId, route.getShardId())
-            .ifPresent(fault -> faults.add("broker " + peerId + " " + fault));
+            .ifPresentOrElse(
+                fault -> faults.add("broker " + peerId + " " + fault),
+                () -> remainingIds.add(peerId));
       }
     }
-    int remainingCount = route.getReplicaIdsCount() - 1 - faults.size();
-    if (remainingCount > route.getReplicaIdsCount() / 2) {
+    int quorumSize = route.getReplicaIdsCount() / 2 + 1;
+    if (getReport(brokerId, route.getShardId()).getLeading()) {
+      removeUnelectableVoters(remainingIds, quorumSize, faults);
+    }
+    if (remainingIds.size() >= quorumSize) {
       return Optional.empty();
     }
     return Optional.of(
@@ -130,6 +199,27 @@ final class StopCheck {
             .formatted(
                 route.getShardId(),
                 faults.isEmpty() ? "it has too few replicas" : String.join("; ", faults)));
+  }
+
+  /**
+   * Removes voters until each of the rest reaches a quorum of them: any may have the longest log.
+   */
+  private void removeUnelectableVoters(Set<Integer> voterIds, int quorumSize, List<String> faults) {
+    for (int voterId : List.copyOf(voterIds)) {
+      List<Integer> unreachableIds =
+          voterIds.stream().filter(peerId -> isLinkMissing(voterId, peerId)).toList();
+      if (!unreachableIds.isEmpty() && voterIds.size() - unreachableIds.size() < quorumSize) {
+        faults.add("broker %d has no link to brokers %s".formatted(voterId, unreachableIds));
+        voterIds.remove(voterId);
+        removeUnelectableVoters(voterIds, quorumSize, faults);
+        return;
+      }
+    }
+  }
+
+  private boolean isLinkMissing(int firstId, int secondId) {
+    return missingLinks.contains(new Link(firstId, secondId))
+        || missingLinks.contains(new Link(secondId, firstId));
   }
 
   private Optional<String> describeFault(int peerId, int shardId) {

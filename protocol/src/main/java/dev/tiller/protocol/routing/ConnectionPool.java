@@ -108,6 +108,19 @@ public final class ConnectionPool {
     }
   }
 
+  /** Returns whether requests to {@code address} use an established connection without a relay. */
+  public boolean isDirectlyConnected(String address) {
+    return address.equals(findConnectedAddress(address));
+  }
+
+  /** Closes the connection to {@code address}, so that a later request makes a new handshake. */
+  public void closeConnection(String address) {
+    Destination destination = destinations.get(address);
+    if (destination != null) {
+      destination.close("closed by this side");
+    }
+  }
+
   /** Closes all connections and fails their unanswered requests. */
   public void close() {
     closed = true;

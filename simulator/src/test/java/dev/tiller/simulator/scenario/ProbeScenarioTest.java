@@ -5,6 +5,7 @@ import static dev.tiller.simulator.scenario.Pipeline.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.controller.agent.ControlAgent;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.simulator.cluster.SimulatedBroker;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,46 @@ class ProbeScenarioTest {
         .contains("not yet copied and verified");
     restarted.setDiskDelayMs(0);
     pipeline.runUntil(() -> checkSafeToStop(pipeline, next).isEmpty());
+  }
+
+  @ScenarioTest
+  void leaderIsUnsafeToStopWhileItsFollowersHaveNoLink(Pipeline pipeline) {
+    List<SimulatedBroker> brokers = pipeline.listBrokers();
+    SimulatedBroker leader = brokers.get(0);
+    pipeline
+        .awaitResult(pipeline.getAdmin().getClusterStatus(true))
+        .shards()
+        .forEach(shard -> pipeline.transferLeadership(shard.shardId(), leader));
+    pipeline.runUntil(() -> checkSafeToStop(pipeline, leader).isEmpty());
+
+    pipeline.blockPath(brokers.get(1).getProcess(), brokers.get(2).getProcess(), 2 * DETECTION_MS);
+    pipeline.runForMs(DETECTION_MS);
+
+    assertThat(checkSafeToStop(pipeline, leader))
+        .get()
+        .asString()
+        .contains("broker 2 has no link to brokers [3]");
+    pipeline.runUntil(() -> checkSafeToStop(pipeline, leader).isEmpty());
+  }
+
+  @ScenarioTest
+  void relayToTheControllerDoesNotCountAsALink(Pipeline pipeline) {
+    pipeline.addBroker();
+    List<SimulatedBroker> brokers = pipeline.listBrokers();
+    pipeline.runUntil(() -> checkCanServe(pipeline, brokers.get(3)).isEmpty());
+    int shardId = pipeline.findShard(INPUT).shardId();
+    pipeline.transferLeadership(RouteKeys.CONTROLLER_SHARD_ID, brokers.get(1));
+    pipeline.transferLeadership(shardId, brokers.get(0));
+    pipeline.awaitResult(pipeline.getAdmin().moveReplica(shardId, 3, 4));
+    pipeline.runUntil(() -> !pipeline.findShard(INPUT).replicaIds().contains(3));
+
+    pipeline.blockPath(brokers.get(3).getProcess(), brokers.get(1).getProcess(), 2 * DETECTION_MS);
+    pipeline.runForMs(DETECTION_MS);
+
+    assertThat(checkSafeToStop(pipeline, brokers.get(0)))
+        .get()
+        .asString()
+        .contains("has no link to brokers");
   }
 
   /** Follows "Replacing a disk" in docs/operations.md. */
