@@ -17,6 +17,7 @@ final class ClusterJoiner {
 
   private final AgentContext context;
   private final MetadataSynchronizer synchronizer;
+  private int discoveryCount;
   private int failedAttemptCount;
 
   ClusterJoiner(AgentContext context, MetadataSynchronizer synchronizer) {
@@ -29,14 +30,19 @@ final class ClusterJoiner {
     if (context.membership().hasAssignedId()) {
       return;
     }
-    synchronizer.refreshFromPeer(
-        failure -> {
-          if (failure != null) {
-            scheduleRetry(failure);
-          } else if (!context.membership().hasAssignedId()) {
-            registerWithController();
-          }
-        });
+    if (context.getClusterId().isEmpty()) {
+      new ClusterDiscovery(context, this::onRefreshed).querySeeds(discoveryCount++);
+    } else {
+      synchronizer.refreshFromPeer(this::onRefreshed);
+    }
+  }
+
+  private void onRefreshed(@Nullable Failure failure) {
+    if (failure != null) {
+      scheduleRetry(failure);
+    } else if (!context.membership().hasAssignedId()) {
+      registerWithController();
+    }
   }
 
   /** Asks the controller first, because a peer may list an ID that has since been removed. */
