@@ -8,6 +8,7 @@ import dev.tiller.controller.wire.InternalRequest;
 import dev.tiller.controller.wire.InternalResponse;
 import dev.tiller.controller.wire.QueueRecord;
 import dev.tiller.controller.wire.ReplicaReport;
+import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.protocol.wire.AgentRequest;
 import dev.tiller.protocol.wire.AgentResponse;
 import dev.tiller.protocol.wire.BrokerDescription;
@@ -30,6 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -215,7 +217,29 @@ final class AgentRequestHandler {
               .setVerified(report.getVerified())
               .setWaitReason(report.getWaitReason()));
     }
+    if (!reports.isEmpty()) {
+      // Unlike an empty list, a partial one would look complete.
+      description.addAllReplicas(listMissingReplicas(brokerId, reports));
+    }
     sendResponse(call, AgentResponse.newBuilder().setBrokerDescription(description));
+  }
+
+  /** Describes each replica that only the metadata has as one without state. */
+  private List<LocalReplica> listMissingReplicas(int brokerId, List<ReplicaReport> reports) {
+    Set<Integer> localShardIds =
+        reports.stream().map(report -> report.getRoute().getShardId()).collect(Collectors.toSet());
+    return context.metadata().getShards().stream()
+        .map(ShardRecord::getRoute)
+        .filter(route -> route.getReplicaIdsList().contains(brokerId))
+        .map(ShardRoute::getShardId)
+        .filter(shardId -> !localShardIds.contains(shardId))
+        .map(
+            shardId ->
+                LocalReplica.newBuilder()
+                    .setRoute(ShardRoute.newBuilder().setShardId(shardId))
+                    .setWaitReason("the replica is missing from the data directory")
+                    .build())
+        .toList();
   }
 
   private void vouchForDisk(Call call, VouchForDisk request) {

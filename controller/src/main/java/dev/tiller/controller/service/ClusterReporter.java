@@ -141,9 +141,7 @@ final class ClusterReporter {
     listFullVoters(route).forEach(id -> reasons.add("the disk of broker " + id + " is full"));
     for (int brokerId : route.getReplicaIdsList()) {
       if (!isUsable(brokerId, leaderReport)) {
-        reasons.add(
-            describeFault(brokerId, route.getShardId())
-                .orElseGet(() -> describeLag(brokerId, route)));
+        reasons.add(describeFault(brokerId, route).orElseGet(() -> describeLag(brokerId, route)));
       }
     }
     if (route.getReplicaIdsCount() < observer.getReplicaCount(shard)) {
@@ -169,7 +167,7 @@ final class ClusterReporter {
     Set<String> faults = new LinkedHashSet<>();
     Set<String> waitReasons = new LinkedHashSet<>();
     for (int brokerId : route.getReplicaIdsList()) {
-      describeFault(brokerId, route.getShardId()).ifPresent(faults::add);
+      describeFault(brokerId, route).ifPresent(faults::add);
       ReplicaReport report = observer.findReport(brokerId, route.getShardId());
       if (report != null
           && (report.getVerified() || report.getDataMissing())
@@ -183,7 +181,7 @@ final class ClusterReporter {
     return faults.isEmpty() ? "an election is in progress" : String.join("; ", faults);
   }
 
-  private Optional<String> describeFault(int brokerId, int shardId) {
+  private Optional<String> describeFault(int brokerId, ShardRoute route) {
     String broker = "broker " + brokerId;
     if (!observer.isUp(brokerId)) {
       return Optional.of(
@@ -194,9 +192,13 @@ final class ClusterReporter {
                   + " s)"
               : broker + " has not yet reported to the new controller leader");
     }
-    ReplicaReport report = observer.findReport(brokerId, shardId);
+    ReplicaReport report = observer.findReport(brokerId, route.getShardId());
     if (report == null || report.getRoute().getStartKey() == report.getRoute().getEndKey()) {
-      return Optional.of(broker + " has an empty replica and needs a snapshot");
+      return Optional.of(
+          broker
+              + (route.getReplicaIdsCount() == 1
+                  ? " lacks the shard's only replica"
+                  : " has an empty replica and needs a snapshot"));
     }
     if (report.getEmptyVoterIdsList().contains(brokerId)) {
       return Optional.of(broker + " restarted with lost data");
