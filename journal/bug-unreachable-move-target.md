@@ -9,6 +9,7 @@ their senders' two move slots, so a dead broker's replicas were not replaced.
 
 **Rejected.** Cancelling a move that makes progress in favour of a repair: the planner cannot tell its own earlier repair from other moves, and would cancel it in each round.
 
-**Cost.** Each further attempt at such a broker occupies move slots for 12 s. One missing link excludes the broker for all shards meanwhile.
+**Cost.** Each further attempt at such a broker occupies move slots for 12 s. One missing link excluded the broker for all shards meanwhile, which
+[starved repairs](bug-missing-link-starves-repairs.md).
 
 **Test.** `MoveTargetScenarioTest.moveToAnUnreachableBrokerIsCancelled`.

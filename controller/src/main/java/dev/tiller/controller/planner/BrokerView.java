@@ -36,6 +36,7 @@ public record BrokerView(
   boolean isUnfitAsTarget(ShardView shard) {
     return isLeaving()
         || state == State.DOWN
+        || shard.unreachableIds().contains(brokerId)
         || (isRunning() && freeDiskBytes == 0 && !shard.targetExempt());
   }
 

@@ -97,6 +97,7 @@ final class ProjectedBroker {
   /** Returns whether this broker may receive a replica of {@code shard} and has the disk space. */
   boolean canStore(ProjectedShard shard) {
     return view.isEligible()
+        && !shard.view.unreachableIds().contains(getId())
         && view.freeDiskBytes() > DISK_HEADROOM_FACTOR * (incomingBytes + shard.view.storedBytes());
   }
 }

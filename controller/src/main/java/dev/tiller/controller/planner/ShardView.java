@@ -10,6 +10,7 @@ import java.util.List;
  *     {@code target_leader_id} is the transfer's target.
  * @param replicaCount the number of voters that it should have
  * @param laggingIds members that are silent, unverified or far behind
+ * @param unreachableIds brokers that its leader failed to reach during a recent move
  * @param splittable no recent split failed
  * @param newPart it is a small part of a recent split by load, and has had no action since
  * @param targetExempt an operator's move continues although its target must receive no other
@@ -23,6 +24,7 @@ public record ShardView(
     int replicaCount,
     State state,
     List<Integer> laggingIds,
+    List<Integer> unreachableIds,
     boolean splittable,
     boolean newPart,
     boolean targetExempt,

@@ -37,8 +37,11 @@ final class BrokerFaults {
     if (observer.getSlowBrokers().isSlow(brokerId)) {
       faults.add("it receives no leadership or replica because it was slow");
     }
+    List<Integer> leaderIds = observer.getMoveTargets().listDisconnectedLeaderIds(brokerId);
     if (replicaRefusals.containsKey(brokerId)) {
       faults.add("it receives no replica because " + replicaRefusals.get(brokerId));
+    } else if (!leaderIds.isEmpty()) {
+      faults.add("it receives no replica from brokers " + leaderIds + ", which could not reach it");
     }
     return String.join("; ", faults);
   }

@@ -189,7 +189,7 @@ final class ClusterAdministration {
       return;
     }
     checkTarget(targetId);
-    String refusal = observer.getMoveTargets().listRefusals().get(targetId);
+    String refusal = observer.getMoveTargets().listShardRefusals(shard).get(targetId);
     if (refusal != null && !observer.getMoveTargets().canExemptTarget(shard, targetId)) {
       throw createConflict("target broker " + targetId + " can receive no replica: " + refusal);
     }

@@ -133,7 +133,7 @@ final class ClusterObserver {
     }
     // A voter counts until it would be replaced, so that a restart changes nothing.
     List<Integer> voterIds = shard.getRoute().getReplicaIdsList();
-    Set<Integer> refusedIds = moveTargets.listRefusals().keySet();
+    Set<Integer> refusedIds = moveTargets.listShardRefusals(shard).keySet();
     List<BrokerRecord> usableBrokers =
         metadata.getBrokers().stream()
             .filter(broker -> !broker.getDraining())

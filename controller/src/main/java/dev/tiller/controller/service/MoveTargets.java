@@ -20,10 +20,12 @@ final class MoveTargets {
   /** How long a learner may be without contact to its leader, in broker timeouts. */
   private static final int CONTACT_TIMEOUT_FACTOR = 4;
 
-  /** How long such a learner's broker then gets no replica, in broker timeouts. */
+  /** How long such a learner's broker then gets no replica from that leader, in broker timeouts. */
   private static final int BACKOFF_FACTOR = 40;
 
-  private record Learner(int shardId, int brokerId) {}
+  private record Link(int leaderId, int targetId) {}
+
+  private record Learner(int shardId, Link link) {}
 
   private record BrokerProcess(int brokerId, long incarnation) {}
 
@@ -31,7 +33,7 @@ final class MoveTargets {
   private final ClusterObserver observer;
   private final EventLoop loop;
   private final long brokerTimeoutMs;
-  private final Map<Integer, Long> backoffEndsMs = new HashMap<>();
+  private final Map<Link, Long> backoffEndsMs = new HashMap<>();
   private final Map<Integer, BrokerProcess> exemptTargetsByShard = new HashMap<>();
   private Map<Learner, Long> contactLossTimesMs = Map.of();
 
@@ -54,7 +56,8 @@ final class MoveTargets {
     for (ShardRecord shard : metadata.getShards()) {
       for (int brokerId : shard.getLearnerIdsList()) {
         if (isUnreached(shard, brokerId)) {
-          Learner learner = new Learner(shard.getRoute().getShardId(), brokerId);
+          Link link = new Link(shard.getRoute().getLeaderId(), brokerId);
+          Learner learner = new Learner(shard.getRoute().getShardId(), link);
           lossTimesMs.put(learner, contactLossTimesMs.getOrDefault(learner, nowMs));
         }
       }
@@ -80,13 +83,38 @@ final class MoveTargets {
     return refusals;
   }
 
+  /** Returns the brokers that the leader of {@code shard} has recently failed to reach. */
+  List<Integer> listUnreachableTargetIds(ShardRecord shard) {
+    return backoffEndsMs.keySet().stream()
+        .filter(link -> link.leaderId() == shard.getRoute().getLeaderId())
+        .map(Link::targetId)
+        .toList();
+  }
+
+  /** Returns the leaders that have recently failed to reach broker {@code targetId}. */
+  List<Integer> listDisconnectedLeaderIds(int targetId) {
+    return backoffEndsMs.keySet().stream()
+        .filter(link -> link.targetId() == targetId)
+        .map(Link::leaderId)
+        .sorted()
+        .toList();
+  }
+
+  /** Returns by broker ID why it must receive no replica of {@code shard}. */
+  Map<Integer, String> listShardRefusals(ShardRecord shard) {
+    Map<Integer, String> refusals = listRefusals();
+    listUnreachableTargetIds(shard)
+        .forEach(id -> refusals.putIfAbsent(id, "the shard's leader could not reach it"));
+    return refusals;
+  }
+
   /**
    * Returns whether an operator may move {@code shard} to the refused broker {@code targetId}. That
    * broker may lack a waiting shard because it missed a split, which a snapshot of the parent
    * shows.
    */
   boolean canExemptTarget(ShardRecord shard, int targetId) {
-    return !listUnconditionalRefusals().containsKey(targetId)
+    return !isRefusedUnconditionally(shard, targetId)
         && metadata.getShards().stream()
             .filter(child -> child.getRoute().getReplicaIdsCount() > 1)
             .filter(child -> isPossibleParent(shard, child))
@@ -114,7 +142,12 @@ final class MoveTargets {
     return shard != null
         && shard.getTargetVoterIdsList().contains(target.brokerId())
         && target.equals(getProcess(target.brokerId()))
-        && !listUnconditionalRefusals().containsKey(target.brokerId());
+        && !isRefusedUnconditionally(shard, target.brokerId());
+  }
+
+  private boolean isRefusedUnconditionally(ShardRecord shard, int targetId) {
+    return listUnconditionalRefusals().containsKey(targetId)
+        || listUnreachableTargetIds(shard).contains(targetId);
   }
 
   /** Call it when the planner replaces the move of {@code shardId}. */
@@ -135,7 +168,12 @@ final class MoveTargets {
 
   private Map<Integer, String> listUnconditionalRefusals() {
     Map<Integer, String> refusals = new HashMap<>();
-    backoffEndsMs.keySet().forEach(id -> refusals.put(id, "a shard's leader could not reach it"));
+    for (Link link : backoffEndsMs.keySet()) {
+      // Every other leader would fail too, and occupy its move slots meanwhile.
+      if (observer.getHeartbeat(link.targetId()).getAddressUnreachable()) {
+        refusals.put(link.targetId(), "a shard's leader could not reach it");
+      }
+    }
     for (BrokerRecord broker : metadata.getBrokers()) {
       int brokerId = broker.getBrokerId();
       if (observer.isDiskFull(brokerId)) {
@@ -175,11 +213,12 @@ final class MoveTargets {
 
   private void startBackoff(Learner learner, long nowMs) {
     long backoffMs = BACKOFF_FACTOR * brokerTimeoutMs;
-    if (backoffEndsMs.putIfAbsent(learner.brokerId(), nowMs + backoffMs) == null) {
+    if (backoffEndsMs.putIfAbsent(learner.link(), nowMs + backoffMs) == null) {
       LOGGER.warn(
-          "The leader of shard {} cannot reach broker {}, which gets no replica for {} ms",
+          "The leader of shard {} cannot reach broker {}, which gets no replica from broker {} for {} ms",
           learner.shardId(),
-          learner.brokerId(),
+          learner.link().targetId(),
+          learner.link().leaderId(),
           backoffMs);
     }
   }

@@ -156,6 +156,7 @@ final class PlanningLoop {
         observer.getReplicaCount(shard),
         state,
         report.getLaggingFollowerIdsList(),
+        observer.getMoveTargets().listUnreachableTargetIds(shard),
         !operations.getSplits().isInBackoff(shardId),
         operations.getSplits().isNewPart(shardId),
         observer.getMoveTargets().hasExemptTarget(shardId),

@@ -186,6 +186,7 @@ class PlannerTest {
         3,
         ShardView.State.STABLE,
         List.of(),
+        List.of(),
         true,
         false,
         false,

@@ -100,6 +100,29 @@ class MoveTargetScenarioTest {
     pipeline.verifyEffects(Map.of(KEY, "ab"));
   }
 
+  @ScenarioTest
+  void missingLinkToOneLeaderDoesNotStopTheRepairsOfAnother(Pipeline pipeline) {
+    addBrokers(pipeline, 1);
+    List<SimulatedBroker> brokers = pipeline.listBrokers();
+    splitBeforeInput(pipeline);
+    // Repairs start in key order, so the shards of broker 1 take the move slots of broker 4 first.
+    for (ClusterStatus.Shard shard : getStatus(pipeline).shards()) {
+      pipeline.transferLeadership(
+          shard.shardId(), brokers.get(shard.endKey() == RouteKeys.END_KEY ? 1 : 0));
+    }
+    pipeline.blockPath(brokers.get(0).getProcess(), brokers.get(3).getProcess(), 3_600_000);
+
+    brokers.get(2).crashProcess(false);
+    pipeline.runForMs(120_000);
+
+    ClusterStatus status = getStatus(pipeline);
+    assertThat(status.shards())
+        .filteredOn(shard -> shard.leaderId() == 2)
+        .isNotEmpty()
+        .allSatisfy(shard -> assertThat(shard.replicaIds()).containsExactlyInAnyOrder(1, 2, 4));
+    assertThat(status.brokers().get(3).fault()).contains("no replica from brokers [1]");
+  }
+
   /**
    * Moves the input's shard to brokers 3, 5 and 6, restarts the last two empty, and returns its ID.
    */
