@@ -10,6 +10,11 @@ state got `LEASE_EXPIRED`, and the text said that the state had been replaced.
 **Fix.** If the queue has never had a state on that shard, none can have been replaced, and the commit is accepted. Otherwise the row
 cannot tell. The refusal stays, because it only delivers the message again, and its text now says "may have replaced".
 
+**Open.** A second model tester got the refusal in a queue where only another key had a state. Accepting the commit whenever the key itself has
+no state is unsafe. A key that never had a state, and one whose state the run's first commit deleted, leave the same rows of format 1, and the
+commit does not carry the state that it was computed from. In the second case, acceptance would undo the deletion.
+
 **Cost.** None.
 
-**Test.** `LegacyLeaseTest`.
+**Test.** `LegacyLeaseTest`. `firstStateOfAKeyIsAcceptedInAQueueWithStates` is expected to fail, and `stateComputedFromADeletedStateIsRefused` is the
+case that it cannot be told from.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Grant;
@@ -15,7 +16,10 @@ import dev.tiller.queue.rows.KeyRow;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The row of a lease of data format 1 does not say whether a commit has changed the state. */
 class LegacyLeaseTest {
@@ -31,9 +35,7 @@ class LegacyLeaseTest {
 
   @Test
   void refusalDoesNotClaimThatTheStateWasReplaced() throws InvalidProtocolBufferException {
-    cluster.sendMessages(DISPATCH, "other", "0");
-    worker.commit(createCommit(worker.takeOnlyGrant()).setState(ByteString.copyFromUtf8("s")));
-    worker.addCredit(1);
+    commitState("other");
 
     Failure failure = commitStateAfterUpgrade().getFailure();
 
@@ -41,10 +43,40 @@ class LegacyLeaseTest {
     assertThat(failure.getDetail()).contains("may have replaced");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "The rows equal those after a deletion of the state, which must be refused",
+      withExceptions = AssertionFailedError.class)
+  void firstStateOfAKeyIsAcceptedInAQueueWithStates() throws InvalidProtocolBufferException {
+    commitState("other");
+
+    assertThat(commitStateAfterUpgrade().hasCommit()).isTrue();
+  }
+
+  @Test
+  void stateComputedFromADeletedStateIsRefused() throws InvalidProtocolBufferException {
+    commitState("k");
+
+    assertThat(
+            commitStateAfterUpgrade(commit -> commit.setDeleteState(true)).getFailure().getCode())
+        .isEqualTo(FailureCode.LEASE_EXPIRED);
+  }
+
+  private void commitState(String key) {
+    cluster.sendMessages(DISPATCH, key, "0");
+    worker.commit(createCommit(worker.takeOnlyGrant()).setState(ByteString.copyFromUtf8("s")));
+    worker.addCredit(1);
+  }
+
   private Response commitStateAfterUpgrade() throws InvalidProtocolBufferException {
+    return commitStateAfterUpgrade(UnaryOperator.identity());
+  }
+
+  private Response commitStateAfterUpgrade(UnaryOperator<Commit.Builder> editFirstCommit)
+      throws InvalidProtocolBufferException {
     cluster.sendMessages(DISPATCH, "k", "1", "2");
     Grant grant = worker.takeOnlyGrant();
-    worker.commit(createCommit(grant).setMessageCount(1));
+    worker.commit(editFirstCommit.apply(createCommit(grant).setMessageCount(1)));
     Map<RowKey, ByteString> rows = cluster.getShard(DISPATCH).rows;
     RowKey rowKey =
         new RowKey(Tables.KEY, grant.getLease().getRouteKey(), grant.getLease().getKey());
