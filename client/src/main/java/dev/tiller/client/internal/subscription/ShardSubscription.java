@@ -18,7 +18,10 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps one consumer subscribed to one shard through failures. Owned by the loop. */
+/**
+ * Keeps one consumer subscribed to one shard through failures. For a stopped consumer it subscribes
+ * without credit, which only revokes the grants that a failure has lost. Owned by the loop.
+ */
 final class ShardSubscription implements ResponseHandler {
   private enum State {
     IDLE,
@@ -28,6 +31,11 @@ final class ShardSubscription implements ResponseHandler {
   }
 
   private static final long NO_BACKLOG = -1;
+
+  /**
+   * A new leader revokes a lost grant when it loads the lease, if the subscription is still open.
+   */
+  private static final long REVOCATION_LINGER_MS = 5000;
 
   private final ClientContext context;
   private final SubscriptionSet owner;
@@ -61,15 +69,26 @@ final class ShardSubscription implements ResponseHandler {
   private boolean answered;
   private boolean backlogReported;
 
+  /** The last request had a ticket or got deliveries, so the shard may have executed it. */
+  private boolean mayBeAccepted;
+
+  private boolean mayHaveLostGrants;
+
   ShardSubscription(
       ClientContext context,
       SubscriptionSet owner,
       CreditAllocator allocator,
-      ShardLocation shard) {
+      ShardLocation shard,
+      boolean mayHaveLostGrants) {
     this.context = context;
     this.owner = owner;
     this.allocator = allocator;
     this.shard = shard;
+    this.mayHaveLostGrants = mayHaveLostGrants;
+  }
+
+  boolean mayHaveLostGrants() {
+    return mayHaveLostGrants;
   }
 
   /** Returns whether the shard has responded to the current subscription, if one is needed. */
@@ -143,8 +162,12 @@ final class ShardSubscription implements ResponseHandler {
             .createSubscribe(shard, failureCount > 0)
             .addAllQueueIds(queueIds)
             .addAllHeldTokens(heldTokens)
-            .setCredit(allocator.activateAccount(account, owner.getCreditedShardCount()));
+            .setCredit(
+                owner.isStopped()
+                    ? 0
+                    : allocator.activateAccount(account, owner.getCreditedShardCount()));
     sequence = request.getSequence();
+    mayBeAccepted = false;
     unansweredRequest = request.build();
     sendRequest(unansweredRequest, Ticket.getDefaultInstance());
   }
@@ -188,13 +211,14 @@ final class ShardSubscription implements ResponseHandler {
   public void onResponse(Response response) {
     boolean hasTicket = response.getFailure().hasTicket();
     if (hasTicket && state == State.SUBSCRIBED && unansweredRequest != null) {
+      mayBeAccepted = true;
       sendRequest(unansweredRequest, response.getFailure().getTicket());
       return;
     }
     clearUnansweredRequest();
     // A subscription that was cancelled before it had a ticket has not failed.
     onSubscriptionEnded(hasTicket ? Response.getDefaultInstance() : response);
-    owner.onResponseProcessed();
+    owner.onResponseProcessed(this);
   }
 
   @Override
@@ -209,6 +233,13 @@ final class ShardSubscription implements ResponseHandler {
     clearUnansweredRequest();
     failureCount = 0;
     heldTokens = null;
+    mayBeAccepted = true;
+    if (!owner.isStopped()) {
+      mayHaveLostGrants = false;
+    } else if (state == State.SUBSCRIBED && !answered) {
+      int answeredSequence = sequence;
+      context.getLoop().schedule(REVOCATION_LINGER_MS, () -> finishRevocation(answeredSequence));
+    }
     answered = state == State.SUBSCRIBED;
     backlogReported = status.backlog() != 0;
     owner.recordBacklogAge(
@@ -228,10 +259,29 @@ final class ShardSubscription implements ResponseHandler {
         status.backlogAgeMs(),
         context.getMonotonicMs());
     grants.forEach(grant -> owner.onGrant(grant, account));
-    owner.onResponseProcessed();
+    owner.onResponseProcessed(this);
+  }
+
+  private void finishRevocation(int answeredSequence) {
+    if (owner.isStopped() && answered && sequence == answeredSequence) {
+      mayHaveLostGrants = false;
+      setQueueIds(List.of());
+    }
+  }
+
+  private void updateLostGrants(FailureCode code) {
+    if (code == FailureCode.OUTCOME_UNKNOWN) {
+      mayHaveLostGrants |= mayBeAccepted && hasCredit();
+    } else if (owner.isStopped() && !Failures.isRetriable(code)) {
+      mayHaveLostGrants = false;
+      queueIds = List.of();
+    }
   }
 
   private void onSubscriptionEnded(Response response) {
+    if (response.hasFailure()) {
+      updateLostGrants(response.getFailure().getCode());
+    }
     allocator.onSubscriptionEnded(account);
     answered = false;
     backlogReported = false;

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * creation of those queues. Owned by the loop.
  */
 public final class SubscriptionSet {
+  /** How long a stopped consumer tries to reach a shard whose grants it may have lost. */
+  private static final long REVOCATION_TIMEOUT_MS = 60_000;
+
   private final ClientContext context;
   private final SubscriptionListener listener;
   private final CreditAllocator allocator;
@@ -67,6 +71,14 @@ public final class SubscriptionSet {
   private boolean cancelled;
   private boolean paused;
 
+  /** The consumer is stopped, and a shard was found since then whose grants it may have lost. */
+  private boolean revoking;
+
+  private long revocationDeadlineMs;
+
+  /** A worker whose close times out forgets these, although their handlers may still run. */
+  private List<LeaseView> leasesAtCancellation = List.of();
+
   /**
    * Creates a set without subscriptions.
    *
@@ -92,19 +104,46 @@ public final class SubscriptionSet {
   public void cancelAll() {
     if (!cancelled) {
       cancelled = true;
+      if (!polling) {
+        leasesAtCancellation = listener.streamHeldLeases().toList();
+      }
       context.getRouter().removeRangeListener(rangeListener);
-      subscriptionsByShardId.values().forEach(subscription -> subscription.setQueueIds(List.of()));
+      stopSubscriptions();
     }
   }
 
   /** Ends all subscriptions as {@link #cancelAll} does, or starts them again. */
   public void setPaused(boolean newPaused) {
+    if (paused == newPaused) {
+      return;
+    }
     paused = newPaused;
     if (paused) {
-      subscriptionsByShardId.values().forEach(subscription -> subscription.setQueueIds(List.of()));
+      stopSubscriptions();
     } else {
+      // The subscriptions that only revoke grants take no credit.
+      unsubscribeShards();
       assignQueuesToShards();
     }
+  }
+
+  boolean isStopped() {
+    return cancelled || paused;
+  }
+
+  private void stopSubscriptions() {
+    unsubscribeShards();
+    revoking = mayHaveLostGrants();
+    revocationDeadlineMs = context.getMonotonicMs() + REVOCATION_TIMEOUT_MS;
+    assignQueuesToShards();
+  }
+
+  private void unsubscribeShards() {
+    subscriptionsByShardId.values().forEach(subscription -> subscription.setQueueIds(List.of()));
+  }
+
+  private boolean mayHaveLostGrants() {
+    return subscriptionsByShardId.values().stream().anyMatch(ShardSubscription::mayHaveLostGrants);
   }
 
   /** Returns the number of subscribed queues that are known to exist. */
@@ -251,8 +290,7 @@ public final class SubscriptionSet {
   }
 
   List<Long> listHeldTokens(ShardLocation shard) {
-    return listener
-        .streamHeldLeases()
+    return Stream.concat(listener.streamHeldLeases(), leasesAtCancellation.stream())
         .filter(
             lease ->
                 lease.routeKey() >= shard.getStartKey() && lease.routeKey() < shard.getEndKey())
@@ -264,7 +302,11 @@ public final class SubscriptionSet {
     listener.onGrant(getQueueName(RouteKeys.getQueueId(grant.lease().routeKey())), grant, origin);
   }
 
-  void onResponseProcessed() {
+  void onResponseProcessed(ShardSubscription subscription) {
+    if (isStopped()) {
+      revoking |= subscription.mayHaveLostGrants();
+      assignQueuesToShards();
+    }
     listener.onSubscriptionResponse();
     scheduleAllocation();
   }
@@ -361,7 +403,11 @@ public final class SubscriptionSet {
   }
 
   private void assignQueuesToShards() {
-    if (cancelled || paused) {
+    if (isStopped() && !revoking) {
+      return;
+    }
+    if (isStopped() && context.getMonotonicMs() >= revocationDeadlineMs) {
+      unsubscribeShards();
       return;
     }
     dropSubscriptionsIfRoutingWasReset();
@@ -380,7 +426,9 @@ public final class SubscriptionSet {
     Collections.rotate(entries, context.getRandom().nextInt());
     creditedShardCount = polling ? moveOldestFirst(entries, queueIdsByShardId) : shardCount;
     for (Map.Entry<Integer, ShardSubscription> entry : entries) {
-      entry.getValue().setQueueIds(queueIdsByShardId.getOrDefault(entry.getKey(), List.of()));
+      if (!isStopped() || entry.getValue().mayHaveLostGrants()) {
+        entry.getValue().setQueueIds(queueIdsByShardId.getOrDefault(entry.getKey(), List.of()));
+      }
     }
     everAssigned |= shardCount > 0;
   }
@@ -407,7 +455,7 @@ public final class SubscriptionSet {
     int resetCount = context.getRouter().getTable().getResetCount();
     if (routingResetCount != resetCount) {
       routingResetCount = resetCount;
-      subscriptionsByShardId.values().forEach(subscription -> subscription.setQueueIds(List.of()));
+      unsubscribeShards();
       subscriptionsByShardId.clear();
     }
   }
@@ -415,6 +463,8 @@ public final class SubscriptionSet {
   /** Creates missing subscriptions. Returns null if the location of a shard is not known. */
   private @Nullable Map<Integer, List<Integer>> groupQueuesByShard() {
     Map<Integer, List<Integer>> queueIdsByShardId = new HashMap<>();
+    // The child of a split inherits its parent's leases.
+    boolean inheritsLostGrants = isStopped() || mayHaveLostGrants();
     for (int queueId : queueIdsByName.values()) {
       List<ShardLocation> shards =
           context
@@ -426,7 +476,8 @@ public final class SubscriptionSet {
       }
       for (ShardLocation shard : shards) {
         subscriptionsByShardId.computeIfAbsent(
-            shard.getShardId(), shardId -> new ShardSubscription(context, this, allocator, shard));
+            shard.getShardId(),
+            shardId -> new ShardSubscription(context, this, allocator, shard, inheritsLostGrants));
         queueIdsByShardId
             .computeIfAbsent(shard.getShardId(), shardId -> new ArrayList<>())
             .add(queueId);

@@ -1,0 +1,110 @@
+package dev.tiller.simulator.scenario;
+
+import static dev.tiller.simulator.scenario.Pipeline.INPUT;
+import static dev.tiller.simulator.scenario.Pipeline.KEY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.client.Delivery;
+import dev.tiller.client.ReceiveOptions;
+import dev.tiller.client.Worker;
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.simulator.scenario.Pipeline.Application;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A consumer stops while a grant is on its way, and then its connection fails. */
+class LostGrantScenarioTest {
+  private static final ReceiveOptions OPTIONS =
+      ReceiveOptions.DEFAULT.withWaitTime(Duration.ofSeconds(10));
+
+  private final List<String> bodies = new ArrayList<>();
+
+  @ScenarioTest
+  void endedReceiveRevokesItsLostGrant(Pipeline pipeline) {
+    Application application = startApplication(pipeline);
+    CompletableFuture<?> receive = application.getRequests().receive(INPUT, OPTIONS);
+
+    loseGrant(pipeline, application, () -> receive.cancel(false));
+
+    assertFirstAttemptIsReady(pipeline);
+  }
+
+  @ScenarioTest
+  void closedWorkerRevokesItsLostGrantAtANewLeader(Pipeline pipeline) {
+    Application application = startApplication(pipeline);
+    Worker worker = startWorker(application);
+    pipeline.saveMessages("held", "h");
+
+    loseGrant(pipeline, application, () -> pipeline.awaitResult(worker.closeAsync(Duration.ZERO)));
+    pipeline.replaceLeader(INPUT);
+
+    assertFirstAttemptIsReady(pipeline);
+  }
+
+  @ScenarioTest
+  void pausedWorkerRevokesOnlyItsLostGrantAndThenUnsubscribes(Pipeline pipeline) {
+    Application application = startApplication(pipeline);
+    Worker worker = startWorker(application);
+    pipeline.saveMessages("held", "h");
+
+    loseGrant(pipeline, application, () -> assertThat(worker.pause()).isNotDone());
+    pipeline.runForMs(10_000);
+
+    assertThat(bodies).containsExactly("h");
+    assertThat(pipeline.getStats(INPUT).leased()).isEqualTo(1);
+    assertThat(pipeline.awaitResult(pipeline.getAdmin().getMessageAdmin().listWorkers(INPUT)))
+        .isEmpty();
+    assertFirstAttemptIsReady(pipeline);
+  }
+
+  @ScenarioTest
+  void workerThatResumesDuringTheRevocationReceivesTheMessage(Pipeline pipeline) {
+    Application application = startApplication(pipeline);
+    Worker worker = startWorker(application);
+    loseGrant(pipeline, application, () -> assertThat(worker.pause()).isNotDone());
+    pipeline.runForMs(3000);
+    assertThat(pipeline.getStats(INPUT).leased()).isZero();
+
+    worker.resume();
+    pipeline.runForMs(1000);
+
+    assertThat(bodies).containsExactly("a");
+  }
+
+  private static void assertFirstAttemptIsReady(Pipeline pipeline) {
+    List<Delivery> deliveries =
+        pipeline.awaitResult(
+            pipeline.startApplication().getRequests().receive(INPUT, OPTIONS.withMaxMessages(2)));
+    assertThat(deliveries).map(Pipeline::decodeBody).containsExactly("a");
+    assertThat(deliveries).map(Delivery::attempt).containsExactly(1);
+  }
+
+  /** No lease expires during a test. */
+  private static Application startApplication(Pipeline pipeline) {
+    QueueOptions options = QueueOptions.DEFAULT.withLeaseDuration(Duration.ofMinutes(5));
+    pipeline.awaitResult(pipeline.getAdmin().updateQueue(INPUT, options));
+    return pipeline.startApplication();
+  }
+
+  private Worker startWorker(Application application) {
+    return application
+        .client()
+        .newWorker(INPUT)
+        .concurrency(2)
+        .startAsync(
+            application.createHandler(60_000, message -> bodies.add(Pipeline.decodeBody(message))));
+  }
+
+  private static void loseGrant(Pipeline pipeline, Application application, Runnable stopConsumer) {
+    pipeline.runForMs(1000);
+    long leasedCount = pipeline.getStats(INPUT).leased();
+    pipeline.blockReplies(application, 1000);
+    pipeline.saveMessages(KEY, "a");
+    stopConsumer.run();
+    pipeline.runForMs(100);
+    assertThat(pipeline.getStats(INPUT).leased()).isEqualTo(leasedCount + 1);
+    pipeline.resetConnections(application);
+  }
+}
