@@ -10,7 +10,8 @@ the send to the lost queue.
 **Fix.** After 16 consecutive failures, the client asks the controller for the names, and treats an outdated ID like that of a deleted queue.
 A send that may be stored gets `OUTCOME_UNKNOWN`.
 
-A commit whose output had a lost ID failed at every attempt. It now drops the cached IDs when it times out, so the next attempt succeeds.
+A commit whose output had a lost ID failed at every attempt. The first fix dropped the cached IDs only at its timeout, which blocked the key for 60 s,
+as another model tester showed. The commit now makes the same check and starts again. One with an unanswered attempt still waits for its timeout.
 
 **Cost.** Lookups at the controller while a broker's catalog lags for that long.
 

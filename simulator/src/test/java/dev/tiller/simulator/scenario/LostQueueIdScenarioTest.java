@@ -119,7 +119,7 @@ class LostQueueIdScenarioTest {
     pipeline.restoreDisks();
     pipeline.awaitResult(pipeline.getAdmin().createQueue(queue, QueueOptions.DEFAULT));
     pipeline.saveMessages(KEY, "b");
-    pipeline.runForMs(300_000);
+    pipeline.runForMs(10_000);
 
     assertThat(pipeline.getStats(queue).ready()).isEqualTo(1);
   }
