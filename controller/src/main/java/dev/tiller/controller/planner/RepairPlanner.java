@@ -74,9 +74,11 @@ final class RepairPlanner {
   private void planRepair(ProjectedShard shard) {
     List<ProjectedBroker> voters = new ArrayList<>(shard.currentVoters);
     voters.removeIf(voter -> voter.view.isLeaving());
+    boolean lacksTarget = false;
     while (voters.size() < shard.view.replicaCount() && projection.canSendReplica(shard)) {
       ProjectedBroker target = selector.chooseTarget(shard, voters, broker -> true);
       if (target == null || !projection.hasMoveCapacity(target)) {
+        lacksTarget = target == null;
         break;
       }
       voters.add(target);
@@ -89,7 +91,20 @@ final class RepairPlanner {
     boolean unchanged = voters.size() == shard.voters.size() && voters.containsAll(shard.voters);
     if (!unchanged || shard.view.record().getLearnerIdsCount() > 0) {
       planMove(shard, voters, explainRepair(shard));
+    } else if (lacksTarget) {
+      planTransferToConnectedVoter(shard);
     }
+  }
+
+  /** Only a leader sends a replica, and replication is not relayed. */
+  private void planTransferToConnectedVoter(ProjectedShard shard) {
+    shard.listTransferTargets().stream()
+        .filter(voter -> shard.view.alternativeSenderIds().contains(voter.getId()))
+        .min(Comparator.comparingDouble(leaderMetric::getExcess))
+        .ifPresent(
+            voter ->
+                projection.planTransfer(
+                    shard, voter, "its leader reaches no broker for a new replica"));
   }
 
   private void planZoneSpread(ProjectedShard shard) {

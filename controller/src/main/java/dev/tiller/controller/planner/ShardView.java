@@ -11,6 +11,7 @@ import java.util.List;
  * @param replicaCount the number of voters that it should have
  * @param laggingIds members that are silent, unverified or far behind
  * @param unreachableIds brokers that its leader failed to reach during a recent move
+ * @param alternativeSenderIds voters that may be able to send a replica to one of those
  * @param splittable no recent split failed
  * @param newPart it is a small part of a recent split by load, and has had no action since
  * @param targetExempt an operator's move continues although its target must receive no other
@@ -25,6 +26,7 @@ public record ShardView(
     State state,
     List<Integer> laggingIds,
     List<Integer> unreachableIds,
+    List<Integer> alternativeSenderIds,
     boolean splittable,
     boolean newPart,
     boolean targetExempt,

@@ -100,6 +100,25 @@ final class MoveTargets {
         .toList();
   }
 
+  /**
+   * Returns the voters that may reach a usable target which the shard's leader failed to reach. The
+   * controller has none until the backoff is about to end, since its next leader would not know or
+   * report it.
+   */
+  List<Integer> listAlternativeSenderIds(ShardRecord shard) {
+    return listUnreachableTargetIds(shard).stream()
+        .filter(targetId -> !listRefusals().containsKey(targetId))
+        .filter(
+            targetId ->
+                shard.getRoute().getShardId() != RouteKeys.CONTROLLER_SHARD_ID
+                    || isBackoffEnding(new Link(shard.getRoute().getLeaderId(), targetId)))
+        .flatMap(
+            targetId ->
+                shard.getRoute().getReplicaIdsList().stream()
+                    .filter(voterId -> !backoffEndsMs.containsKey(new Link(voterId, targetId))))
+        .toList();
+  }
+
   /** Returns by broker ID why it must receive no replica of {@code shard}. */
   Map<Integer, String> listShardRefusals(ShardRecord shard) {
     Map<Integer, String> refusals = listRefusals();
@@ -209,6 +228,10 @@ final class MoveTargets {
         && (report == null
             || report.getRoute().getLeaderId() == 0
             || leaderReport.getInactiveLearnerIdsList().contains(learnerId));
+  }
+
+  private boolean isBackoffEnding(Link link) {
+    return backoffEndsMs.getOrDefault(link, 0L) < loop.getMonotonicMs() + brokerTimeoutMs;
   }
 
   private void startBackoff(Learner learner, long nowMs) {

@@ -157,6 +157,7 @@ final class PlanningLoop {
         state,
         report.getLaggingFollowerIdsList(),
         observer.getMoveTargets().listUnreachableTargetIds(shard),
+        observer.getMoveTargets().listAlternativeSenderIds(shard),
         !operations.getSplits().isInBackoff(shardId),
         operations.getSplits().isNewPart(shardId),
         observer.getMoveTargets().hasExemptTarget(shardId),

@@ -187,6 +187,7 @@ class PlannerTest {
         ShardView.State.STABLE,
         List.of(),
         List.of(),
+        List.of(),
         true,
         false,
         false,

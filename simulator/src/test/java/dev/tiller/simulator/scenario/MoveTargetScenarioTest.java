@@ -123,6 +123,38 @@ class MoveTargetScenarioTest {
     assertThat(status.brokers().get(3).fault()).contains("no replica from brokers [1]");
   }
 
+  @ScenarioTest
+  void leaderWithoutALinkToTheOnlyTargetHandsOverTheRepair(Pipeline pipeline) {
+    loseBrokerWithoutLinksToItsReplacement(pipeline, 1);
+
+    assertThat(getStatus(pipeline).shards())
+        .allSatisfy(shard -> assertThat(shard.replicaIds()).containsExactlyInAnyOrder(1, 2, 4));
+  }
+
+  @ScenarioTest
+  void votersWithoutALinkToTheOnlyTargetDoNotAlternateAsLeaders(Pipeline pipeline) {
+    loseBrokerWithoutLinksToItsReplacement(pipeline, 2);
+
+    int changeCount = 0;
+    for (int second = 0; second < 120; second++) {
+      int leaderId = pipeline.findShard(INPUT).leaderId();
+      pipeline.runForMs(1000);
+      changeCount += pipeline.findShard(INPUT).leaderId() == leaderId ? 0 : 1;
+    }
+    assertThat(changeCount).as("leader changes in one backoff").isLessThanOrEqualTo(2);
+  }
+
+  private static void loseBrokerWithoutLinksToItsReplacement(Pipeline pipeline, int linkCount) {
+    addBrokers(pipeline, 1);
+    List<SimulatedBroker> brokers = pipeline.listBrokers();
+    pipeline.transferLeadership(pipeline.findShard(INPUT).shardId(), brokers.get(0));
+    for (SimulatedBroker voter : brokers.subList(0, linkCount)) {
+      pipeline.blockPath(voter.getProcess(), brokers.get(3).getProcess(), 3_600_000);
+    }
+    brokers.get(2).crashProcess(false);
+    pipeline.runForMs(240_000);
+  }
+
   /**
    * Moves the input's shard to brokers 3, 5 and 6, restarts the last two empty, and returns its ID.
    */
