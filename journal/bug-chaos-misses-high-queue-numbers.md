@@ -4,6 +4,6 @@
 
 **Cause.** It recognized a row in the log by a queue number up to 32,767. Each controller leader but the first starts its numbers at the clock.
 
-**Fix.** It also accepts the IDs of the existing queues.
+**Fix.** It also accepted the IDs of the existing queues. It now [selects records by their shard ID](bug-chaos-damages-one-shard-twice.md).
 
-**Test.** `ShardDamageTest`.
+**Test.** `WalSegmentsTest`.

@@ -3,8 +3,6 @@ package dev.tiller.verifier.chaos;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.client.admin.ClusterStatus.Shard;
-import dev.tiller.client.admin.QueuePage;
-import dev.tiller.client.admin.QueueQuery;
 import dev.tiller.protocol.RouteKeys;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -15,10 +13,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -28,17 +24,13 @@ import java.util.stream.Stream;
 record ShardDamage(BrokerSelector selector, AdminClient admin) {
   private static final int BLOB_FILE_HEADER_BYTES = 30;
   private static final int BLOB_RECORD_HEADER_BYTES = 32;
-  private static final int MUTATION_HEADER_BYTES = 3;
   private static final int KEY_PREFIX_BYTES = 1 + Long.BYTES;
-  private static final int INSERT_MUTATION = 1;
-  private static final int WAL_SECTOR_BYTES = 512;
 
   ActiveFault corruptShards() throws IOException {
     ClusterStatus status = admin.getClusterStatus(true).join();
     List<Shard> shards = new ArrayList<>(status.shards());
     shards.removeIf(shard -> shard.shardId() == RouteKeys.CONTROLLER_SHARD_ID);
     Collections.shuffle(shards, selector.random());
-    Set<Integer> queueIds = listQueueIds();
     selector.brokers().parallelStream().forEach(ChaosBroker::kill);
     List<String> descriptions = new ArrayList<>();
     for (ChaosBroker broker : selector.brokers()) {
@@ -52,36 +44,22 @@ record ShardDamage(BrokerSelector selector, AdminClient admin) {
         shards.remove(shard);
         broker.allowCorruptionExits();
         descriptions.add(
-            "%s shard %d %s".formatted(broker, shard.shardId(), flipBit(broker, shard, queueIds)));
+            "%s shard %d %s".formatted(broker, shard.shardId(), flipBit(broker, shard)));
       }
     }
     return ActiveFault.withoutUndo(String.join(", ", descriptions));
   }
 
-  private Set<Integer> listQueueIds() {
-    Set<Integer> queueIds = new HashSet<>();
-    String pageAfter = "";
-    while (pageAfter != null) {
-      QueuePage page = admin.listQueues(new QueueQuery("", "", pageAfter, 10_000)).join();
-      page.queues().forEach(queue -> queueIds.add(queue.id()));
-      pageAfter = page.nextPageAfter();
-    }
-    return queueIds;
-  }
-
-  /** Damages the newest file that has a key of {@code shard}, and describes it. */
-  private String flipBit(ChaosBroker broker, Shard shard, Set<Integer> queueIds)
-      throws IOException {
+  /** Damages the newest file that has data of {@code shard}, and describes it. */
+  private String flipBit(ChaosBroker broker, Shard shard) throws IOException {
     for (Path file : listFiles(broker, selector.random().nextBoolean())) {
       ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file));
-      List<Integer> keyOffsets =
-          isBlobFile(file) ? findBlobKeys(content) : findInsertedKeys(content, queueIds);
-      keyOffsets.removeIf(
-          offset ->
-              readRouteKey(content, offset) < shard.startKey()
-                  || readRouteKey(content, offset) >= shard.endKey());
-      if (!keyOffsets.isEmpty()) {
-        int offset = selector.drawElement(keyOffsets) + KEY_PREFIX_BYTES - 1;
+      List<Integer> offsets =
+          isBlobFile(file)
+              ? findBlobOffsets(content, shard)
+              : WalSegments.findEntryOffsets(content, shard.shardId());
+      if (!offsets.isEmpty()) {
+        int offset = selector.drawElement(offsets);
         try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
           output.seek(offset);
           output.write(content.get(offset) ^ 1);
@@ -119,31 +97,13 @@ record ShardDamage(BrokerSelector selector, AdminClient admin) {
     return keyOffsets;
   }
 
-  /**
-   * Finds insertions by their type, the high byte of their key's size and a queue that has a low
-   * number or is in {@code queueIds}.
-   */
-  static List<Integer> findInsertedKeys(ByteBuffer content, Set<Integer> queueIds) {
-    List<Integer> keyOffsets = new ArrayList<>();
-    int patternBytes = MUTATION_HEADER_BYTES + KEY_PREFIX_BYTES;
-    for (int sector = 0; sector + WAL_SECTOR_BYTES <= content.limit(); sector += WAL_SECTOR_BYTES) {
-      for (int offset = sector + Long.BYTES;
-          offset + patternBytes <= sector + WAL_SECTOR_BYTES;
-          offset++) {
-        int keyOffset = offset + MUTATION_HEADER_BYTES;
-        if (content.get(offset) == INSERT_MUTATION
-            && content.get(offset + 1) == 0
-            && isPlausibleQueueId(
-                RouteKeys.getQueueId(readRouteKey(content, keyOffset)), queueIds)) {
-          keyOffsets.add(keyOffset);
-        }
-      }
-    }
-    return keyOffsets;
-  }
-
-  private static boolean isPlausibleQueueId(int queueId, Set<Integer> queueIds) {
-    return RouteKeys.toQueueNumber(queueId) <= Short.MAX_VALUE || queueIds.contains(queueId);
+  /** Returns the offset of the last byte of each route key of {@code shard} in a blob file. */
+  private static List<Integer> findBlobOffsets(ByteBuffer content, Shard shard) {
+    return findBlobKeys(content).stream()
+        .filter(keyOffset -> readRouteKey(content, keyOffset) >= shard.startKey())
+        .filter(keyOffset -> readRouteKey(content, keyOffset) < shard.endKey())
+        .map(keyOffset -> keyOffset + KEY_PREFIX_BYTES - 1)
+        .toList();
   }
 
   private static long readRouteKey(ByteBuffer content, int keyOffset) {
