@@ -176,7 +176,8 @@ final class Election {
       castVote(message, isEligible);
     } else {
       sendResponse(message, isEligible && !hasActiveLeader);
-      if (isEligible && role == Role.PRE_CANDIDATE) {
+      // If two requests cross after TIE_BREAK_TICKS, both are granted and one campaign must remain.
+      if (isEligible && role == Role.PRE_CANDIDATE && !winsTieBreak(message, position)) {
         yieldTo(message.senderId());
       }
     }
@@ -280,11 +281,12 @@ final class Election {
   }
 
   private boolean hasPriorityOver(RaftMessage request, LogPosition candidatePosition) {
-    LogPosition position = log.getLastPosition();
-    return candidatePosition.isBefore(position)
-        || (candidatePosition.equals(position)
-            && isCompetingRequest(request)
-            && local.getId() < request.senderId());
+    return candidatePosition.isBefore(log.getLastPosition())
+        || (isCompetingRequest(request) && winsTieBreak(request, candidatePosition));
+  }
+
+  private boolean winsTieBreak(RaftMessage request, LogPosition candidatePosition) {
+    return candidatePosition.equals(log.getLastPosition()) && local.getId() < request.senderId();
   }
 
   /** Returns whether this replica has just started the same phase of the same election. */

@@ -46,6 +46,22 @@ class ElectionTest {
   }
 
   @Test
+  void delayedPreVoteRequestsDoNotCancelBothCampaigns() {
+    long[] durationsMs =
+        measureFailovers(
+            3,
+            failingCluster -> {
+              // The followers' requests cross, and arrive after the tie-break by ID has ended.
+              failingCluster.networkDelayMs = () -> TICK_MS * 5 / 2;
+              failingCluster.getReplica(1).crash();
+              failingCluster.resetConnections(1);
+            });
+
+    // One election and the repair of the other follower's log take up to 11 delays of 250 ms.
+    assertThat(durationsMs[P99_INDEX]).isLessThan(3000);
+  }
+
+  @Test
   void leaderThatReceivesNothingDoesNotCancelTheCampaignsOfItsSuccessors() {
     long[] durationsMs =
         measureFailovers(
