@@ -32,8 +32,22 @@ sent. The copy's equal those after a plain restart, which must hold nothing.
 
 **Fix.** An open returns the time of the name's last send. The time of its last use would not do: an open changes it, and reading it needs a right on the cluster.
 
-**What remains.** The row is still sent twice if the database's clock is ahead of the broker's by more than the time from its insertion to the copy's send.
-
 **Cost.** A field in the session row and in the open's response, and `NamedProducer.getPreviousSendTime`.
 
 **Test.** `OutboxRelayTest.rowThatACopySentBeforeTheFirstEpochSinceTheServersStartIsHeld`.
+
+## A database's clock that is ahead
+
+**Found by** a review of the previous fix. The row was still sent twice if that clock was ahead of the broker's by more than the time from its insertion to the copy's send.
+
+**Fix.** An open also returns its own time. If the database's clock showed a later time before the open, the relay reads that clock again and adds the difference
+to the time of the last send. A clock that is behind is not corrected, so the change only adds held rows.
+
+**Not chosen.** Always adding the difference: it includes the open's latency, so new rows would be held with correct clocks too.
+
+**What remains.** The offset at the open stands for that at the send. The row is sent twice if it has shrunk by more than the time from insertion to send: the database's clock
+was set back, or the producer's shard has a leader with a faster clock. An offset below the duration of the open goes unnoticed. Nothing records the earlier offset.
+
+**Cost.** A field in the open's response, `NamedProducer.getOpenTime`, and up to two queries per epoch.
+
+**Tests.** `OutboxClockTest.rowThatACopySentIsHeldIfTheDatabaseClockIsAhead`; `rowThatACopySentIsHeldAfterTheDatabaseClockWasSetBack` is expected to fail.

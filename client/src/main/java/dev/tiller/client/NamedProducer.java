@@ -36,6 +36,9 @@ public interface NamedProducer extends Producer {
    */
   Instant getPreviousSendTime();
 
+  /** Returns when this epoch began, by its broker's clock. It relates that clock to another. */
+  Instant getOpenTime();
+
   /**
    * Sends a message with the application's sequence. A sequence that is stored already yields a
    * duplicate receipt. One that skips a sequence fails with {@link ErrorCode#SEQUENCE_GAP}, as do

@@ -108,8 +108,7 @@ public final class OutboxRelay {
    *   <li>Those whose sequences an unknown epoch may have used, as a copy of the database would. A
    *       copy may have numbered its rows differently, so rule 3 applies to these sequences too.
    *   <li>In the first epoch since the server's start: those inserted before the last send of an
-   *       unknown epoch. A copy may have been taken since that start. This rule compares the
-   *       database's clock with a broker's.
+   *       unknown epoch. A copy may have been taken since that start.
    * </ol>
    *
    * <p>A copy with a new producer name is treated as if Tiller had such a sequence. {@code
@@ -284,9 +283,10 @@ public final class OutboxRelay {
   }
 
   private void runEpoch(String name, long previousEpoch) throws SQLException, InterruptedException {
+    long openRequestedMs = readDatabaseClockMs();
     NamedProducer producer = awaitResult(client.openProducerAsync(name, previousEpoch));
     try {
-      if (startEpoch(producer)) {
+      if (startEpoch(producer, computePreviousSendMs(producer, openRequestedMs))) {
         relayRows(producer);
       }
     } finally {
@@ -294,15 +294,33 @@ public final class OutboxRelay {
     }
   }
 
+  /**
+   * Returns the time of the name's last send, plus an upper bound on the offset of the database's
+   * clock if {@code openRequestedMs} proves that it is ahead of the broker's.
+   */
+  private long computePreviousSendMs(NamedProducer producer, long openRequestedMs)
+      throws SQLException {
+    long sentMs = producer.getPreviousSendTime().toEpochMilli();
+    long openedMs = producer.getOpenTime().toEpochMilli();
+    return sentMs > 0 && openRequestedMs > openedMs
+        ? sentMs + (readDatabaseClockMs() + 1 - openedMs)
+        : sentMs;
+  }
+
+  private long readDatabaseClockMs() throws SQLException {
+    return Long.parseLong(
+        executeSql("SELECT floor(extract(epoch FROM now()) * 1000)::bigint").get(0));
+  }
+
   /** Returns whether the epoch is recorded. Until then, the relay must not send. */
-  private boolean startEpoch(NamedProducer producer) throws SQLException {
+  private boolean startEpoch(NamedProducer producer, long previousSendMs) throws SQLException {
     List<String> counts =
         updateCounter(
             START_EPOCH,
             counterVersion,
             producer.getEpoch(),
             producer.getInitialSequence() - 1,
-            producer.getPreviousSendTime().toEpochMilli());
+            previousSendMs);
     if (counts.isEmpty()) {
       return false;
     }

@@ -191,6 +191,7 @@ public final class SessionHandler {
             SessionOpened.newBuilder()
                 .setSession(id)
                 .setEpoch(row.getEpoch())
+                .setOpenedAtMs(row.getLastUsedAtMs())
                 .setLastSentAtMs(row.getLastSentAtMs())
                 .setNextSequence(row.getLastSequence() + 1));
   }

@@ -58,6 +58,11 @@ public final class DefaultNamedProducer extends AbstractProducer implements Name
   }
 
   @Override
+  public Instant getOpenTime() {
+    return Instant.ofEpochMilli(opened.getOpenedAtMs());
+  }
+
+  @Override
   public CompletableFuture<SendReceipt> send(Message message) {
     return Operation.catchRefusal(
         () -> {

@@ -1,0 +1,102 @@
+package dev.tiller.examples;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.junit.EmbeddedBroker;
+import dev.tiller.junit.TillerExtension;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** A row whose timestamp is an hour ahead of the broker's clock has been sent by a copy. */
+@ExtendWith(TillerExtension.class)
+class OutboxClockTest {
+  private static final String QUEUE = "orders";
+
+  @AutoClose private PostgresServer postgres;
+  private EmbeddedBroker broker;
+
+  @BeforeEach
+  void sendRowFromACopy(EmbeddedBroker embeddedBroker) throws IOException, SQLException {
+    broker = embeddedBroker;
+    broker.getClient().getAdminClient().createQueue(QUEUE, QueueOptions.DEFAULT).join();
+    postgres = new PostgresServer();
+    postgres.executeSql(Files.readString(Path.of("sql/outbox.sql")));
+    postgres.executeSql("UPDATE outbox_counter SET producer_name = 'relay'");
+    insertRow("copied", "1 h");
+    broker.getClient().openProducer("relay", 0).send(QUEUE, "copied", new byte[0]).join();
+  }
+
+  @Test
+  void rowThatACopySentIsHeldIfTheDatabaseClockIsAhead() throws SQLException {
+    for (String function : List.of("now", "clock_timestamp")) {
+      postgres.executeSql(
+          "CREATE FUNCTION public.%s() RETURNS timestamptz LANGUAGE sql AS $$ SELECT pg_catalog.%s() + interval '1 h' $$"
+              .formatted(function, function));
+    }
+    insertRow("later", "70 min");
+
+    // With this search path, the relay's session calls the functions above.
+    drainOutbox(postgres.getJdbcUrl() + "&currentSchema=public,pg_catalog");
+
+    assertThat(countMessages("copied")).isEqualTo(1);
+    assertThat(countMessages("later")).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The row's timestamp is later than the send, and both clocks now agree",
+      withExceptions = AssertionFailedError.class)
+  void rowThatACopySentIsHeldAfterTheDatabaseClockWasSetBack() throws SQLException {
+
+    drainOutbox(postgres.getJdbcUrl());
+
+    assertThat(countMessages("copied")).isEqualTo(1);
+  }
+
+  private void insertRow(String key, String clockOffset) throws SQLException {
+    postgres.executeSql(
+        "INSERT INTO outbox (queue, key, body) VALUES ('%s', '%s', '')".formatted(QUEUE, key));
+    postgres.executeSql(
+        "UPDATE outbox SET inserted_at = inserted_at + interval '%s' WHERE key = '%s'"
+            .formatted(clockOffset, key));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A relay ends only when it is interrupted.
+  private void drainOutbox(String jdbcUrl) {
+    ExecutorService executor = Executors.newSingleThreadExecutor();
+    try {
+      executor.submit(
+          () -> {
+            OutboxRelay.main(new String[] {broker.getBootstrap(), jdbcUrl});
+            return null;
+          });
+      postgres.awaitNumber("SELECT count(*) FROM outbox", 0);
+    } finally {
+      executor.shutdownNow();
+      await().atMost(PostgresServer.TIMEOUT).until(executor::isTerminated);
+    }
+  }
+
+  private int countMessages(String key) {
+    return broker
+        .getClient()
+        .getAdminClient()
+        .getMessageAdmin()
+        .peekMessages(QUEUE, key, 10)
+        .join()
+        .size();
+  }
+}
