@@ -43,7 +43,8 @@ not measured, and the Spin model has no restores.
 
 ## Still open
 
-Data that the copies lack is lost. Three tests of `RestoredShardTest` are expected to fail.
+Data that the copies lack is lost. A restore of all replicas is outside the fault assumption of docs/guarantees.md.
+Three tests each of `RestoredShardTest` and `RestoredOutboxTest` are expected to fail.
 
 **A commit that the source's copy lacks is repeated, and a newer destination gets its outputs twice** (`outputOfARepeatedCommitArrivesOnceAtANewerDestination`).
 
@@ -66,3 +67,17 @@ A restored leader cannot be told from any other, so every leader would have to s
 An attempt skipped up to 32,767 at random in a name's first open on each leader. That test passed, but five that expect consecutive epochs failed, in `ProducerTest`,
 `LegacyProducerTest`, `RestoredShardTest` and `OutboxRelayTest`, of which only four cases were run. It was dropped because users have copied `OutboxRelay`, which takes a gap for an epoch that its database has lost.
 By its rules, an ordinary failover could then move a whole backlog to `outbox_held`.
+
+**A record in the source's copy arrives twice if over 16 later leaders have transferred to its destination** (`restoredOutboxRecordArrivesOnceAfterMoreLeadersThanTheLimit`).
+
+A destination cannot know the age of the oldest copy, so any bound has this case. Without one, its memory and [a split's entry](bug-split-entry-too-large.md) grow with each election.
+
+**A prepare in the source's copy can be decided differently than a lost leader decided it.**
+
+| The lost leader | The restored one | Test |
+|---|---|---|
+| Finished it, and transferred a record of its own | Drops it, so the commit's retry stores the outputs again | `restoredPrepareTakesEffectOnceIfALostLeaderWroteTheWatermark` |
+| Dropped it, and transferred only later records of the prepare's issuer | Finishes it, so the outputs are lost | `restoredPrepareThatALostLeaderDroppedKeepsItsOutput` |
+
+Only the lost history has the decision: a watermark passes stored and dropped positions alike. Finishing in both cases loses more outputs, and dropping in both repeats outputs after an ordinary failover.
+A fix needs the destination to keep the positions that each query has denied, for an unknown time. That changes the commit protocol and its Spin model, and was not attempted.

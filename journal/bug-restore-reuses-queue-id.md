@@ -29,3 +29,4 @@ It now drops that cache entry: `LostQueueIdScenarioTest.producerReturnsToTheLowe
 
 **Tests.** In `QueueCatalogTest`: `restoredControllerNeitherReusesNorDeletesTheIdOfALostQueue`,
 `restoredControllerReusesNoIdAfterABurstOfCreations` and `restoredControllerReusesNoIdWithTheClockSetBack`.
+`QueueNumbersTest.restoredLeaderNeverRepeatsANumberOfALostLeader` is expected to fail: with 10,000 lost and 10,000 new queues, 7 of 500 restores repeat an ID.

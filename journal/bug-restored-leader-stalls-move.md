@@ -8,6 +8,7 @@
 
 **Fix.** An only voter cannot have been deposed, so its term does not matter.
 
-**Limit.** The move still waits if the copy also lacks a membership that the controller has recorded.
+**Limit.** The move still waits if the copy also lacks a membership that the controller has recorded. That breaks no promise: docs/guarantees.md excludes the rollback of an only replica.
+Accepting a lower membership index is unsafe, because the shard may have moved to another broker since the copy.
 
 **Test.** `MoveReplanningTest.onlyVoterConfirmsACancellationInARestoredTerm`

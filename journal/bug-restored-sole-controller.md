@@ -18,6 +18,8 @@ The same wait for queue shards: with one replica, every restart beside a stopped
 **What remains.** A copy from before any other broker joined has no fix. Take a broker that restarts in a cluster that never grew, and that copy restored while the others are
 unreachable. Both have the same disk and receive the same messages, and the first must serve.
 
+A restored only replica of a queue shard trusts its disk too, even if the shard has moved since. That breaks no promise: it is the second condition of the fault assumption in docs/recovery.md.
+
 **Cost.** `--controller-replicas` below `--replicas` is refused. An only controller replica that restarts while another broker is down waits for that broker or a vouch.
 Two fields in the list of replicas.
 

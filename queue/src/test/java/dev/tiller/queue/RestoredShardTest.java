@@ -526,10 +526,7 @@ class RestoredShardTest extends PreparedCommitFixture {
   }
 
   private void restoreCopy(TestShard shard) {
-    shard.stopLeader();
-    shard.rows.clear();
-    shard.rows.putAll(copy);
-    shard.startLeader();
+    shard.restoreRows(copy);
     worker.reconnect();
   }
 }

@@ -9,6 +9,7 @@ import dev.tiller.shard.RowKey;
 import dev.tiller.shard.ShardContext;
 import dev.tiller.testsupport.InMemoryRowStore;
 import dev.tiller.transport.EventLoop;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -50,6 +51,14 @@ final class TestShard {
   /** Replaces the leader. Its uncommitted batches are lost. */
   void failOver() {
     stopLeader();
+    startLeader();
+  }
+
+  /** Replaces the leader by one that starts from {@code copy}. */
+  void restoreRows(Map<RowKey, ByteString> copy) {
+    stopLeader();
+    rows.clear();
+    rows.putAll(copy);
     startLeader();
   }
 
