@@ -11,4 +11,6 @@ ticket, gets its own cutoffs and is audited like a new one. The same purge now c
 
 **Not chosen.** Resuming without a parameter: a broker cannot tell a repetition from a new purge, which must delete the first keys' messages too.
 
+**Limit.** A request without `after` is a new purge, so repeating it may never finish on a busy queue. That breaks no promise: each answer is true, and docs/http.md says to pass `after`.
+
 **Tests.** `AdminScanTest.purgeContinuesWhereItsPreviousRequestEnded`, `purgeRefusesAMalformedCursorAndThatOfAnotherQueue`

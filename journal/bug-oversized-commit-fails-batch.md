@@ -15,6 +15,7 @@ gives the parser a text buffer that drops the excess and throws at the string's 
 **Long names and numbers, deep nesting and repeated fields.** A second model tester found that the first three still failed the batch. Jackson cannot continue after
 any of them, and without its limits one body could take gigabytes. `BatchInputStream` tracks strings and brackets, and ends each read at the end of a commit.
 After such a failure it discards the rest of that commit, and a new parser continues. This costs one more pass over the bytes of a batch of commits.
-A body in UTF-16 or UTF-32, which RFC 8259 does not allow, still fails as a whole.
+A body in UTF-16 or UTF-32, which RFC 8259 does not allow, still fails as a whole: `numberAboveTheParsersLimitInUtf16FailsOnlyItsCommit` is expected to fail.
+Refusing those encodings would break requests that work, and transcoding them needs a detection besides Jackson's.
 
 **Tests.** `HttpCommitBatchTest`, `BoundedJsonFactoryTest`.

@@ -17,6 +17,8 @@ does not bound a gateway that uses many brokers. A quota per single shard would 
 
 **Cost.** Healthy destinations have the same quota: 32 MiB in flight per gateway and size class, where the pool allowed 84 MiB or more. Each proxied write allocates a few small sets.
 
-**Limit.** Each quota admits one request, or 512 KiB, whatever the others hold. Requests for very many different sets of destinations can therefore still fill the pool.
+**Limit.** Each quota admits one request, or 512 KiB, whatever the others hold. Requests for many different sets of destinations can therefore still fill the pool.
+A model tester showed it on three brokers, with 70 workers whose pairs of output queues differed: 38 and 39 of 40 sends of 12 MB were refused. Without that exemption the quotas would refuse the healthy destination
+instead, since they cannot tell it from the others. `RequestMemoryTest.manyUnavailableDestinationsLeaveRoomForAnother` is expected to fail.
 
 **Tests.** `OutageFloodTest.httpSendsThatWaitForAnotherShardLeaveMemoryForOtherQueues`, `RequestMemoryTest`, `LowLevelClientTest.*Quota*`.

@@ -1,15 +1,22 @@
 package dev.tiller.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tiller.client.internal.lease.LeaseReference;
 import dev.tiller.gateway.http.ClientCache;
 import dev.tiller.gateway.http.LimitedConnection;
 import dev.tiller.gateway.http.LimitedTransport;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.LeaseHandle;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Routing;
+import dev.tiller.shard.Call;
+import dev.tiller.testsupport.MockBroker;
 import dev.tiller.transport.ClientHeap;
 import dev.tiller.transport.ConnectionSlots;
 import dev.tiller.transport.MemoryPool;
+import dev.tiller.transport.netty.NettyTransport;
 import dev.tiller.transport.netty.TlsContexts;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerOptions;
@@ -21,17 +28,24 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The operations that a request starts take far more heap than its body, and are charged too. */
 class BatchMemoryTest {
   private static final int POOL_BYTES = 1 << 20;
+
+  /** A lower bound on the charge for a batch of 48 operations. */
+  private static final int BATCH_OPERATION_BYTES = 48 * 2048;
 
   private final Vertx vertx =
       Vertx.builder().withTransport(new LimitedTransport(new ConnectionSlots(16))).build();
@@ -61,7 +75,7 @@ class BatchMemoryTest {
                 "127.0.0.1:" + silentBroker.getLocalPort(),
                 TlsContexts.DISABLED,
                 ClientHeap.createUnlimited())) {
-      HttpRequest request = createRequest(clients, path, body);
+      HttpRequest request = createRequest(startServer(clients), path, body);
 
       HttpResponse<String> response =
           HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString());
@@ -92,7 +106,8 @@ class BatchMemoryTest {
               "127.0.0.1:" + stoppedBroker.getLocalPort(),
               TlsContexts.DISABLED,
               ClientHeap.createUnlimited())) {
-        HttpRequest request = createRequest(clients, path, "{\"%s\":%s}".formatted(path, elements));
+        HttpRequest request =
+            createRequest(startServer(clients), path, "{\"%s\":%s}".formatted(path, elements));
         HttpClient http = HttpClient.newHttpClient();
         var responses =
             IntStream.range(0, 6)
@@ -109,9 +124,117 @@ class BatchMemoryTest {
     }
   }
 
-  private HttpRequest createRequest(ClientCache clients, String path, String body) {
-    return HttpRequest.newBuilder(
-            URI.create("http://127.0.0.1:" + startServer(clients) + "/v1/" + path))
+  @Test
+  @ExpectedToFail(value = "Renewals have no quota", withExceptions = AssertionFailedError.class)
+  void unansweredRenewalsLeaveMemoryForAnotherShard() throws Exception {
+    verifyThatAnotherShardIsServed("renewals", "{\"lease\":\"%s\"}");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Commits without outputs have no quota",
+      withExceptions = AssertionFailedError.class)
+  void unansweredCommitsWithoutOutputsLeaveMemoryForAnotherShard() throws Exception {
+    verifyThatAnotherShardIsServed("commits", "{\"lease\":\"%s\"}");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Requests that wait for a lookup have no quota",
+      withExceptions = AssertionFailedError.class)
+  void unansweredLookupsLeaveMemoryForAnotherShard() throws Exception {
+    verifyThatAnotherShardIsServed(
+        "commits", "{\"lease\":\"%s\",\"outputs\":[{\"queue\":\"q%d\",\"body\":\"\"}]}");
+  }
+
+  /**
+   * Sends batches for the shard of queue 1, which answers none, alternating with one for queue 2.
+   */
+  private void verifyThatAnotherShardIsServed(String path, String elementFormat) throws Exception {
+    String address;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = "127.0.0.1:" + socket.getLocalPort();
+    }
+    try (NettyTransport transport =
+            new NettyTransport("mock-broker", 1, TlsContexts.DISABLED, error -> {});
+        ClientCache clients =
+            new ClientCache(address, TlsContexts.DISABLED, ClientHeap.createUnlimited())) {
+      MockBroker.listen(
+          transport, transport.getLoops().get(0), address, call -> answerCall(call, address));
+      int port = startServer(clients);
+      HttpRequest healthy = createRequest(port, path, formatBatch(path, elementFormat, 2, 0));
+      HttpClient http = HttpClient.newHttpClient();
+      assertThat(http.send(healthy, HttpResponse.BodyHandlers.ofString()).body())
+          .contains("results")
+          .doesNotContain("code");
+
+      // Ten batches fill the pool. The others replace those that time out on a slow machine.
+      for (int token = 0; token < 100; token++) {
+        submitBatch(http, createRequest(port, path, formatBatch(path, elementFormat, 1, token)));
+
+        String body = http.send(healthy, HttpResponse.BodyHandlers.ofString()).body();
+        assertThat(body.contains("memory for HTTP requests is full"))
+            .as("after %d batches: %s", token + 1, body)
+            .isFalse();
+      }
+    }
+  }
+
+  /** Returns when {@code request} is answered or its operations are charged. */
+  private void submitBatch(HttpClient http, HttpRequest request) {
+    long previousBytes = pool.getChargedBytes();
+    var response = http.sendAsync(request, HttpResponse.BodyHandlers.discarding());
+    await()
+        .pollInterval(Duration.ofMillis(5))
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                response.isDone()
+                    || pool.getChargedBytes() >= previousBytes + BATCH_OPERATION_BYTES);
+  }
+
+  private static String formatBatch(String path, String elementFormat, int queueId, int token) {
+    List<String> elements =
+        IntStream.range(0, 48)
+            .mapToObj(
+                hash ->
+                    LeaseHandle.newBuilder()
+                        .setRouteKey(RouteKeys.ofHash(queueId, 48 * token + hash))
+                        .setFirstToken(token)
+                        .setTokenCount(1)
+                        .build())
+            .map(
+                handle ->
+                    elementFormat.formatted(new LeaseReference(handle, 0).encodeText(), queueId))
+            .toList();
+    return "{\"%s\":%s}".formatted(path, elements);
+  }
+
+  private static void answerCall(Call call, String address) {
+    Response.Builder response = Response.newBuilder();
+    if (call.getShardId() == 1 || call.getRequest().getLookupQueue().getName().equals("q1")) {
+      return;
+    }
+    if (call.getRequest().hasGetRouting()) {
+      long splitKey = RouteKeys.getQueueStart(2);
+      Routing.Builder routing = response.getRoutingBuilder();
+      routing.addBrokersBuilder().setBrokerId(1).setAddress(address);
+      routing.addShardsBuilder().setStartKey(RouteKeys.CONTROLLER_KEY).addReplicaIds(1);
+      routing.addShardsBuilder().setShardId(1).setEndKey(splitKey).addReplicaIds(1);
+      routing
+          .addShardsBuilder()
+          .setShardId(2)
+          .setStartKey(splitKey)
+          .setEndKey(RouteKeys.END_KEY)
+          .addReplicaIds(1);
+    } else if (call.getRequest().hasLookupQueue()) {
+      response.getQueueBuilder().setQueueId(2);
+    }
+    call.respond(response);
+  }
+
+  private static HttpRequest createRequest(int port, String path, String body) {
+    return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/v1/" + path))
         .POST(HttpRequest.BodyPublishers.ofString(body))
         .build();
   }

@@ -1,14 +1,22 @@
 package dev.tiller.cli.http;
 
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tiller.protocol.Limits;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpMethod;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A commit that the parser refuses does not fail the others of its batch. */
 class HttpCommitBatchTest extends HttpFixture {
@@ -101,15 +109,52 @@ class HttpCommitBatchTest extends HttpFixture {
         .containsExactly("INVALID_REQUEST");
   }
 
+  @Test
+  void unknownFieldInUtf16FailsOnlyItsCommit() {
+    assertThat(postUtf16BeforeValidCommit("'unknown':1"))
+        .contains("INVALID_REQUEST", "\"duplicate\":false");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A parser can be replaced only in a UTF-8 body",
+      withExceptions = AssertionFailedError.class)
+  void numberAboveTheParsersLimitInUtf16FailsOnlyItsCommit() {
+    String body = postUtf16BeforeValidCommit("'state':" + "1".repeat(1001));
+
+    assertThat(body).contains("TOO_LARGE");
+    assertThat(body.contains("\"duplicate\":false")).as(body).isTrue();
+  }
+
+  /** Returns the body of the response. */
+  private String postUtf16BeforeValidCommit(String invalidFields) {
+    byte[] body = createBatch(List.of(invalidFields)).replace('\'', '"').getBytes(UTF_16LE);
+    return http.client()
+        .request(HttpMethod.POST, "/v1/commits")
+        .compose(
+            request -> {
+              Future<Buffer> responseBody = request.response().compose(HttpClientResponse::body);
+              request.end(Buffer.buffer(body));
+              return responseBody;
+            })
+        .timeout(60, TimeUnit.SECONDS)
+        .await()
+        .toString();
+  }
+
+  /** Returns a batch whose last commit is valid. */
+  private String createBatch(List<String> invalidFields) {
+    sendMessage("'body':''");
+    return "{'commits':["
+        + invalidFields.stream().map(fields -> "{'lease':'a'," + fields + "},").collect(joining())
+        + "{'lease':"
+        + receiveMessage().get("lease")
+        + "}]}";
+  }
+
   /** Returns the codes of the commits with {@code invalidFields}. */
   private List<String> postBeforeValidCommit(List<String> invalidFields) {
-    sendMessage("'body':''");
-    String commits =
-        invalidFields.stream().map(fields -> "{'lease':'a'," + fields + "},").collect(joining())
-            + "{'lease':"
-            + receiveMessage().get("lease")
-            + "}";
-    HttpCaller.Reply reply = http.post("/v1/commits", "{'commits':[" + commits + "]}");
+    HttpCaller.Reply reply = http.post("/v1/commits", createBatch(invalidFields));
     assertThat(reply.status()).as(reply.body()).isEqualTo(200);
     JsonNode results = ApiDescription.parseJson(reply.body()).get("results");
     assertJson(results.get(invalidFields.size()), "{'duplicate':false}");
