@@ -116,6 +116,11 @@ public final class QueueService implements ShardService {
   }
 
   @Override
+  public long estimateBytesPerChild() {
+    return shard == null ? 0 : shard.estimateBytesPerChild();
+  }
+
+  @Override
   public void prepareSplit(List<Long> splitKeys, Consumer<Boolean> onPrepared) {
     long timeoutMs = runtime.timing.splitTimeoutMs();
     if (!recovered || splitting || isOutboxStalled()) {

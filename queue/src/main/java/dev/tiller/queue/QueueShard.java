@@ -233,6 +233,11 @@ final class QueueShard implements KeyListener {
     return queues.stream().allMatch(QueueState::isLoaded) && outbox.isEmpty();
   }
 
+  /** Returns the size of the rows of {@link #writeSplit} whose number has no small bound. */
+  long estimateBytesPerChild() {
+    return sources.estimateChildBytes() + metadata.getIssuers().getArchive().estimateChildBytes();
+  }
+
   /** Writes the rows that the children inherit, and ends the subscriptions. */
   void writeSplit(List<Long> splitKeys) {
     subscriptions.failAll(

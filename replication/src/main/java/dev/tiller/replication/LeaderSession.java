@@ -44,6 +44,9 @@ final class LeaderSession extends AbstractRowStore {
    */
   static final int MAX_ENTRY_BYTES = WriteAheadLog.MAX_RECORD_BYTES / 2;
 
+  /** Leaves room for the open batch, and for rows that are added while a split is prepared. */
+  static final int MAX_INHERITED_BYTES = MAX_ENTRY_BYTES / 4;
+
   private static final Logger LOG = LoggerFactory.getLogger(LeaderSession.class);
 
   /**
@@ -359,8 +362,13 @@ final class LeaderSession extends AbstractRowStore {
     return splitRequest != null;
   }
 
-  /** Asks the service to prepare {@code split}, and proposes it if the service agrees. */
-  void startSplit(Split split, CompletableFuture<SplitResult> result) {
+  /**
+   * Asks the service to prepare as many children of {@code requestedSplit} as fit in one entry, and
+   * proposes that split if the service agrees.
+   */
+  void startSplit(Split requestedSplit, CompletableFuture<SplitResult> result) {
+    long maxChildCount = MAX_INHERITED_BYTES / Math.max(1, service.estimateBytesPerChild());
+    Split split = requestedSplit.limitChildCount((int) Math.max(1, maxChildCount));
     long catchUpMs = (long) SPLIT_CATCH_UP_TICKS * host.settings.tickMs();
     splitRequest = new SplitRequest(split, loop.eventLoop.getMonotonicMs() + catchUpMs, result);
     isStartingSplit = true;

@@ -3,6 +3,7 @@ package dev.tiller.replication;
 import static dev.tiller.replication.fixture.TestCluster.KEY_COUNT;
 import static dev.tiller.replication.fixture.TestCluster.SETTINGS;
 import static dev.tiller.replication.fixture.TestCluster.SHARD_ID;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -24,6 +25,7 @@ import dev.tiller.shard.replica.SplitResult;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SplitAndMoveTest {
@@ -60,6 +62,24 @@ class SplitAndMoveTest {
 
     assertHoldsFourParts(follower);
     assertThat(leader.getMetric("splits.applied")).isEqualTo(1);
+  }
+
+  @Test
+  void splitWhoseInheritedRowsExceedAnEntryCreatesFewerEqualParts() {
+    requireNonNull(leader.findService(SHARD_ID)).bytesPerChild =
+        LeaderSession.MAX_INHERITED_BYTES / 3;
+    SplitPoint point = new SplitPoint.AtKeys(LongStream.range(1, 16).boxed().toList());
+
+    assertThat(cluster.await(startSplit(point))).isEqualTo(SplitResult.APPLIED);
+
+    assertThat(List.of(CHILD_ID, CHILD_ID + 1, CHILD_ID + 2))
+        .map(
+            shardId ->
+                requireNonNull(cluster.awaitLeader(shardId).findService(shardId))
+                    .context
+                    .range()
+                    .start())
+        .containsExactly(4L, 8L, 12L);
   }
 
   @Test

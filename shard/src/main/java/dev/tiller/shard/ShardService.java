@@ -36,6 +36,11 @@ public interface ShardService {
     return List.of();
   }
 
+  /** Returns about how many bytes {@link #prepareSplit} would now write for each split key. */
+  default long estimateBytesPerChild() {
+    return 0;
+  }
+
   /**
    * Prepares to start a new shard at each of {@code splitKeys}, which ascend inside the range. The
    * service either passes false and continues, or writes each new shard's own rows under its key

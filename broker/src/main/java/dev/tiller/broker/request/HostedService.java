@@ -66,6 +66,11 @@ public final class HostedService implements ShardService {
   }
 
   @Override
+  public long estimateBytesPerChild() {
+    return delegate.estimateBytesPerChild();
+  }
+
+  @Override
   public void prepareSplit(List<Long> splitKeys, Consumer<Boolean> onPrepared) {
     delegate.prepareSplit(splitKeys, onPrepared);
   }

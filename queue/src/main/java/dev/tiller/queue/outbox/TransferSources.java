@@ -26,6 +26,12 @@ public final class TransferSources {
   /** Bounds a source's memory. The restored records of still earlier issuers are stored again. */
   private static final int MAX_EARLIER_ISSUERS = 16;
 
+  // Upper bounds on encoded sizes. SOURCE_BYTES has the keys and descriptors of both rows,
+  // completed_below and min_epoch.
+  private static final long SOURCE_BYTES = 80;
+  private static final long WATERMARK_BYTES = 22;
+  private static final long QUEUE_WATERMARK_BYTES = 18;
+
   private final ShardRuntime runtime;
   private final Long2ObjectMap<Source> sources = new Long2ObjectOpenHashMap<>();
 
@@ -166,6 +172,14 @@ public final class TransferSources {
       issuerId = row.getIssuerId();
     }
 
+    private long estimateWatermarkBytes() {
+      return WATERMARK_BYTES
+          + QUEUE_WATERMARK_BYTES * watermarksByQueue.size()
+          + earlierWatermarksByIssuer.values().stream()
+              .mapToLong(Source::estimateWatermarkBytes)
+              .sum();
+    }
+
     private WatermarkRow.Builder encodePositions() {
       return WatermarkRow.newBuilder()
           .setPosition(watermark)
@@ -239,6 +253,13 @@ public final class TransferSources {
       writeRow(splitKey, source);
       writeEarlierWatermarks(splitKey, source);
     }
+  }
+
+  /** Returns an upper bound on the bytes that the known sources add to a split for one child. */
+  public long estimateChildBytes() {
+    return sources.values().stream()
+        .mapToLong(source -> SOURCE_BYTES + source.estimateWatermarkBytes())
+        .sum();
   }
 
   private void scanRows(int table, Consumer<Row> rowHandler, Operation recovery) {

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class IssuerArchive {
   private static final int MAX_DELETIONS_PER_BATCH = 1024;
 
+  /** An upper bound on one row in a log entry, with its key and descriptor. */
+  private static final long ROW_BYTES = 48;
+
   private final ShardRuntime runtime;
   private final NavigableMap<Long, TokenIssuerRow> issuersByFirstToken = new TreeMap<>();
 
@@ -63,6 +66,11 @@ public final class IssuerArchive {
       runtime.store.delete(
           getRowKey(runtime.range.start(), issuersByFirstToken.pollFirstEntry().getKey()));
     }
+  }
+
+  /** Returns an upper bound on the bytes that {@link #writeChildRows} adds to a log entry. */
+  public long estimateChildBytes() {
+    return ROW_BYTES * issuersByFirstToken.size();
   }
 
   /** Copies the rows for the shard that starts at {@code splitKey}. */

@@ -5,6 +5,7 @@ import dev.tiller.shard.KeyRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Starts a new shard at each of {@code splitKeys}, after an entry's mutations. The children have
@@ -32,5 +33,17 @@ public record Split(int firstChildShardId, List<Long> splitKeys) {
     bounds.add(0, range.start());
     bounds.add(range.end());
     return bounds;
+  }
+
+  /**
+   * Returns a split at no more than {@code maxChildCount} of the keys, at evenly spaced indexes.
+   */
+  public Split limitChildCount(int maxChildCount) {
+    int childCount = Math.min(maxChildCount, splitKeys.size());
+    return new Split(
+        firstChildShardId,
+        IntStream.rangeClosed(1, childCount)
+            .mapToObj(index -> splitKeys.get(index * (splitKeys.size() + 1) / (childCount + 1) - 1))
+            .toList());
   }
 }

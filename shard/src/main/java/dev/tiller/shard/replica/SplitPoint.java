@@ -10,7 +10,10 @@ public sealed interface SplitPoint {
   /** Returns an upper bound on the number of parts, including the parent. */
   int partCount();
 
-  /** Splits at {@code routeKeys}, which must ascend inside the range and above its start. */
+  /**
+   * Splits at {@code routeKeys}, which must ascend inside the range and above its start, or at as
+   * many of them as fit in one log entry.
+   */
   record AtKeys(List<Long> routeKeys) implements SplitPoint {
     /** Checks the number of keys. */
     public AtKeys {
