@@ -10,6 +10,8 @@ import dev.tiller.protocol.packed.RequestType;
 import dev.tiller.protocol.packed.SubscriptionUpdate;
 import dev.tiller.protocol.wire.Deliveries;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Ticket;
 import dev.tiller.shard.Call;
 import dev.tiller.testsupport.PackedForms;
 import java.util.Map;
@@ -20,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** How a receive uses the backlogs that shards report. */
 class ReceiveBacklogTest {
   private static final ReceiveOptions ONE_MESSAGE = ReceiveOptions.DEFAULT.withMaxMessages(1);
+  private static final Ticket TICKET = Ticket.newBuilder().setIssuerId(7).build();
 
   private final ScriptedCluster cluster = new ScriptedCluster();
   private final LowLevelClient operations = cluster.client.getLowLevelClient();
@@ -115,12 +118,92 @@ class ReceiveBacklogTest {
     assertThat(received.getNow(null)).hasSize(1);
   }
 
+  @Test
+  void learnsTheBacklogOfAShardWhoseTicketArrivesAfterTheCancellation() {
+    splitQueue();
+    receiveBeforeTicketOfShard3();
+
+    Call probe = cluster.takeCall(SUBSCRIBE);
+    assertThat(probe.getRequest().getTicket()).isEqualTo(TICKET);
+    assertThat(probe.getRequest().getSubscribe().getCredit()).isZero();
+    assertThat(takeCancellationCount()).isZero();
+    reportBacklogs(Map.of(probe.getShardId(), probe));
+    assertThat(takeCancellationCount()).isEqualTo(1);
+    cluster.acceptCall(probe);
+
+    operations.receive("a", ONE_MESSAGE);
+    assertThat(takeInitialCredit(3)).isEqualTo(1);
+  }
+
+  @Test
+  void probesAnUnresponsiveShardOnceAtATime() {
+    splitQueue();
+    receiveBeforeTicketOfShard3();
+    cluster.takeCall(SUBSCRIBE);
+
+    receiveBeforeTicketOfShard3();
+    assertThat(cluster.takeCalls(SUBSCRIBE)).isEmpty();
+
+    cluster.loop.advanceMs(ScriptedCluster.REQUEST_TIMEOUT_MS);
+    assertThat(takeCancellationCount()).isEqualTo(1);
+    receiveBeforeTicketOfShard3();
+    assertThat(cluster.takeCalls(SUBSCRIBE)).hasSize(1);
+  }
+
+  @Test
+  void revokesLostGrantsIfItsReconnectionIsCancelledBeforeTheTicket() {
+    var received = operations.receive("a", ONE_MESSAGE);
+    cluster.deliverGrants(cluster.takeCall(SUBSCRIBE), 20);
+    cluster.resetConnections();
+    Call reconnection = cluster.takeCall(SUBSCRIBE);
+    received.cancel(false);
+    cluster.loop.advanceMs(ScriptedCluster.REQUEST_TIMEOUT_MS);
+
+    refuseWithTicket(reconnection);
+
+    assertThat(cluster.takeCalls(SUBSCRIBE))
+        .map(call -> call.getRequest().getSubscribe())
+        .allMatch(request -> request.getCredit() == 0)
+        .last()
+        .matches(request -> request.getReconnecting());
+  }
+
+  private void refuseWithTicket(Call subscription) {
+    Response.Builder refusal = Response.newBuilder();
+    refusal.getFailureBuilder().setCode(FailureCode.STALE_TICKET).setTicket(TICKET);
+    cluster.answerCall(subscription, refusal);
+  }
+
+  /** Ends a receive with a grant of shard 1, before shard 3 refuses it with a ticket. */
+  private void receiveBeforeTicketOfShard3() {
+    var received = operations.receive("a", ReceiveOptions.DEFAULT.withMaxMessages(2));
+    Map<Integer, Call> subscriptions = cluster.takeCallsByShard(SUBSCRIBE);
+    PackedForms.sendDeliveries(
+        subscriptions.get(1),
+        Deliveries.newBuilder()
+            .setBacklog(50)
+            .setBacklogAgeMs(1000)
+            .addGrants(ScriptedCluster.createGrant(QUEUE_A, 5, "x")));
+    cluster.loop.advanceMs(300);
+    assertThat(takeCancellationCount()).isEqualTo(2);
+    cluster.acceptCall(subscriptions.get(1));
+    refuseWithTicket(subscriptions.get(3));
+    assertThat(received.getNow(null)).hasSize(1);
+  }
+
+  private long takeCancellationCount() {
+    return cluster.takeCalls(RequestType.UPDATE_SUBSCRIPTION).stream()
+        .filter(call -> ((SubscriptionUpdate) call.getBody()).cancel())
+        .count();
+  }
+
   private void splitQueue() {
     cluster.splitAtKey(RouteKeys.getQueueStart(QUEUE_A) + (1L << 31));
     operations.receive("a", ReceiveOptions.DEFAULT);
     cluster.refuseCall(cluster.takeCall(SUBSCRIBE), FailureCode.WRONG_SHARD);
     cluster.loop.advanceMs(2L * ScriptedCluster.REQUEST_TIMEOUT_MS);
     cluster.takeCalls(SUBSCRIBE).forEach(cluster::acceptCall);
+    cluster.takeCalls(RequestType.UPDATE_SUBSCRIPTION);
   }
 
   private void recordOldestBacklogOnShard3() {

@@ -1,9 +1,12 @@
 package dev.tiller.client.internal.subscription;
 
+import dev.tiller.protocol.packed.SubscriptionStatus;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Since when each shard's backlog has waited, according to its last report to a receive. A receive
@@ -20,14 +23,28 @@ public final class BacklogHistory {
   private final Map<Source, Long> startTimesMs = new LinkedHashMap<>(16, 0.75f, true);
 
   private final Map<Integer, Long> backoffEndTimesMsByShardId = new HashMap<>();
+  private final Set<Source> probedSources = new HashSet<>();
 
   /** Hides the backlogs of a shard for {@link #STALL_BACKOFF_MS}. */
   void recordStall(int shardId, long nowMs) {
     backoffEndTimesMsByShardId.put(shardId, nowMs + STALL_BACKOFF_MS);
   }
 
-  void recordBacklog(int shardId, List<Integer> queueIds, long startMs) {
-    startTimesMs.put(new Source(shardId, queueIds), startMs);
+  /** Returns false if a {@link BacklogProbe} already runs for this shard and these queues. */
+  boolean tryStartProbe(int shardId, List<Integer> queueIds) {
+    return probedSources.add(new Source(shardId, queueIds));
+  }
+
+  void finishProbe(int shardId, List<Integer> queueIds) {
+    probedSources.remove(new Source(shardId, queueIds));
+  }
+
+  void recordStatus(int shardId, List<Integer> queueIds, SubscriptionStatus status, long nowMs) {
+    if (status.backlog() == 0) {
+      forgetBacklog(shardId, queueIds);
+      return;
+    }
+    startTimesMs.put(new Source(shardId, queueIds), nowMs - status.backlogAgeMs());
     if (startTimesMs.size() > MAX_ENTRY_COUNT) {
       startTimesMs.remove(startTimesMs.keySet().iterator().next());
     }

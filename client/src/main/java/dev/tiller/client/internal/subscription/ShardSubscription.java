@@ -30,8 +30,6 @@ final class ShardSubscription implements ResponseHandler {
     CANCELLING
   }
 
-  private static final long NO_BACKLOG = -1;
-
   /**
    * A new leader revokes a lost grant when it loads the lease, if the subscription is still open.
    */
@@ -215,6 +213,10 @@ final class ShardSubscription implements ResponseHandler {
       sendRequest(unansweredRequest, response.getFailure().getTicket());
       return;
     }
+    if (hasTicket && owner.isPolling() && unansweredRequest != null) {
+      new BacklogProbe(context, shard, unansweredRequest)
+          .sendRequest(response.getFailure().getTicket());
+    }
     clearUnansweredRequest();
     // A subscription that was cancelled before it had a ticket has not failed.
     onSubscriptionEnded(hasTicket ? Response.getDefaultInstance() : response);
@@ -242,8 +244,11 @@ final class ShardSubscription implements ResponseHandler {
     }
     answered = state == State.SUBSCRIBED;
     backlogReported = status.backlog() != 0;
-    owner.recordBacklogAge(
-        shard, subscribedQueueIds, backlogReported ? status.backlogAgeMs() : NO_BACKLOG);
+    if (owner.isPolling()) {
+      context
+          .getBacklogHistory()
+          .recordStatus(shard.getShardId(), subscribedQueueIds, status, context.getMonotonicMs());
+    }
     if (!grants.isEmpty()) {
       allocator.onGrants(account, grants.size());
     } else if (!status.returnsCredit()) {
@@ -285,8 +290,8 @@ final class ShardSubscription implements ResponseHandler {
     allocator.onSubscriptionEnded(account);
     answered = false;
     backlogReported = false;
-    if (response.hasFailure()) {
-      owner.recordBacklogAge(shard, subscribedQueueIds, NO_BACKLOG);
+    if (response.hasFailure() && owner.isPolling()) {
+      context.getBacklogHistory().forgetBacklog(shard.getShardId(), subscribedQueueIds);
     }
     if (queueIds.isEmpty() || (state == State.CANCELLING && !response.hasFailure())) {
       subscribe();

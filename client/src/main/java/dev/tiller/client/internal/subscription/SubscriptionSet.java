@@ -248,17 +248,9 @@ public final class SubscriptionSet {
     return creditedShardCount;
   }
 
-  /** Keeps a shard's report for later receives. A negative {@code ageMs} means no backlog. */
-  void recordBacklogAge(ShardLocation shard, List<Integer> queueIds, long ageMs) {
-    if (!polling) {
-      return;
-    }
-    BacklogHistory history = context.getBacklogHistory();
-    if (ageMs < 0) {
-      history.forgetBacklog(shard.getShardId(), queueIds);
-    } else {
-      history.recordBacklog(shard.getShardId(), queueIds, context.getMonotonicMs() - ageMs);
-    }
+  /** Returns whether the consumer is a receive, which uses the {@link BacklogHistory}. */
+  boolean isPolling() {
+    return polling;
   }
 
   public int getShardCount() {
