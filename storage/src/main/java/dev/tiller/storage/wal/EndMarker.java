@@ -77,19 +77,36 @@ final class EndMarker implements AutoCloseable {
 
   /** Returns the highest intact position, or 0. */
   private long readPosition() throws IOException {
-    ByteBuffer content = ByteBuffer.wrap(fileSystem.readFile(FILE_NAME));
-    if (content.capacity() != BLOCK_COUNT * blockBytes) {
+    try (BlockFile source = fileSystem.openFile(FILE_NAME)) {
+      if (source.getSizeBytes() != (long) BLOCK_COUNT * blockBytes) {
+        return 0;
+      }
+      long latestPosition = 0;
+      for (int blockIndex = 0; blockIndex < BLOCK_COUNT; blockIndex++) {
+        long position = readBlockPosition(source, blockIndex);
+        if (position > latestPosition) {
+          latestPosition = position;
+          latestBlockIndex = blockIndex;
+        }
+      }
+      return latestPosition;
+    }
+  }
+
+  /** Returns the position in one block, or 0 if that block is damaged or unreadable. */
+  private long readBlockPosition(BlockFile source, int blockIndex) throws IOException {
+    ByteBuffer content = fileSystem.allocateBuffer(blockBytes);
+    try {
+      source.read(content, (long) blockIndex * blockBytes);
+    } catch (IOException e) {
+      if (!CorruptionException.isUnreadable(e)) {
+        throw e;
+      }
+      LOG.warn("Cannot read block {} of WAL file {}", blockIndex, FILE_NAME, e);
       return 0;
     }
-    long latestPosition = 0;
-    for (int blockIndex = 0; blockIndex < BLOCK_COUNT; blockIndex++) {
-      long position = content.position(blockIndex * blockBytes).getLong();
-      if (content.getInt() == computeChecksum(position) && position > latestPosition) {
-        latestPosition = position;
-        latestBlockIndex = blockIndex;
-      }
-    }
-    return latestPosition;
+    long position = content.getLong(0);
+    return content.getInt(Long.BYTES) == computeChecksum(position) ? position : 0;
   }
 
   private int computeChecksum(long position) {

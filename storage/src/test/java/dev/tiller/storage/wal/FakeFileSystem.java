@@ -80,8 +80,12 @@ final class FakeFileSystem implements FileSystem {
   }
 
   @Override
-  public byte[] readFile(String name) {
-    return files.get(name).content.clone();
+  public byte[] readFile(String name) throws IOException {
+    FakeFile file = files.get(name);
+    if (file.unreadableOffset >= 0) {
+      throw new IOException("Input/output error");
+    }
+    return file.content.clone();
   }
 
   @Override

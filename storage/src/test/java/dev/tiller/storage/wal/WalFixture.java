@@ -88,7 +88,7 @@ final class WalFixture {
   }
 
   Segment findSegment(long position) {
-    return Manifest.decode(fileSystem.readFile(Manifest.FILE_NAME)).findSegment(position);
+    return Manifest.decode(fileSystem.openFile(Manifest.FILE_NAME).content).findSegment(position);
   }
 
   void flipBit(long position, int bitIndex) {

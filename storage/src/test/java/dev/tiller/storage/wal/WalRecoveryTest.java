@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.wal.FakeFileSystem.FakeFile;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -55,7 +56,7 @@ class WalRecoveryTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 1000})
-  void lostAdjacentBlocksEraseNoDurableRecordWithAnEndMarker(int blockCount) {
+  void lostAdjacentBlocksEraseNoDurableRecordWithAnEndMarker(int blockCount) throws IOException {
     // The last batches take each position relative to the ends of the first segments.
     for (int recordCount = 1; recordCount <= 20; recordCount++) {
       fixture = new WalFixture(recordCount);
@@ -91,6 +92,19 @@ class WalRecoveryTest {
     assertThatThrownBy(fixture::reopenLog).hasMessageContaining("end-marker is damaged");
     content[0] ^= 1;
     assertThat(fixture.reopenLog()).containsOnlyKeys(position);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void unreadableBlockOfTheEndMarkerCountsAsDamaged(int blockIndex) {
+    fixture.log.setEndMarkerRequired(true);
+    long position = fixture.appendDurableRecord(10);
+    FakeFileSystem.FakeFile marker = fixture.fileSystem.openFile(EndMarker.FILE_NAME);
+
+    marker.unreadableOffset = (long) blockIndex * SETTINGS.blockBytes();
+    assertThat(fixture.reopenLog()).containsOnlyKeys(position);
+    marker.failsAllReads = true;
+    assertThatThrownBy(fixture::reopenLog).hasMessageContaining("end-marker is damaged");
   }
 
   @Test
