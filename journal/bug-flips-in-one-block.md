@@ -15,7 +15,7 @@ the checksum matches. It reads the page from links to its store's files, with a 
 a page once two voters have sent the same one. The store's own files never change.
 
 For worse damage, each replica sends the bytes around its block to the leader, whose next request carries all of them. A replica finds the most similar bytes there for each of its values,
-and tries the combinations of up to 14 differences until its own checksum matches. Two must still agree. Whole blocks cannot be compared, since their sequence numbers and boundaries differ.
+and tries the combinations of up to 14 differences until its own checksum matches, first those from the bytewise majority of the copies. Two must still agree. Whole blocks cannot be compared, since their sequence numbers and boundaries differ.
 
 The status names each damaged replica, and a shard whose leader is damaged counts as waiting.
 

@@ -64,7 +64,11 @@ record DamagedBlock(String fileName, long offset, int sizeBytes, int storedCheck
    * its checksum. Returns false and changes nothing if there is none.
    */
   boolean correctValues(byte[] content, List<ByteString> references) {
-    List<ValuePatch> patches = ValuePatch.findPatches(content, references);
+    return ValuePatch.findPatchSets(content, references).stream()
+        .anyMatch(patches -> applyMatchingCombination(content, patches));
+  }
+
+  private boolean applyMatchingCombination(byte[] content, List<ValuePatch> patches) {
     for (int patchBits = 1; patchBits < 1 << patches.size(); patchBits++) {
       byte[] patched = content.clone();
       for (int index = 0; index < patches.size(); index++) {
