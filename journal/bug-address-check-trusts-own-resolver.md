@@ -13,7 +13,8 @@
 
 **Limit.** A clone that starts while the original is down runs until the original returns: it cannot be told from a broker whose
 host name has yet to reach the peers' resolvers. The status used to list it without a fault. The peer now answers `CONFLICT` if the address does not answer, which differs from
-a peer that is down. Until a peer reaches it, the status lists the broker as `degraded`, like any running broker with a wrong address.
+a peer that is down. Until a peer reaches it, the broker counts as down, and the status says why. Only naming the fault was not enough:
+a model tester showed that the clone still prevented the repair of the original's replicas.
 A first version reported the first such answer, and so marked a restarted broker while the peer was still in its reconnection backoff. The answers must last for the broker timeout.
 
 **Test.** `AddressCheckTest`.

@@ -25,7 +25,7 @@ class AddressCheckTest {
   }
 
   @Test
-  void duplicateDoesNotHideAStoppedBroker() {
+  void duplicateDoesNotKeepAStoppedBrokerUp() {
     FakeBroker original = cluster.getBroker(4);
     original.killProcess();
     FakeBroker duplicate = new FakeBroker(cluster, original.address, original.zone);
@@ -34,7 +34,12 @@ class AddressCheckTest {
     duplicate.startProcess("clone:7400");
     cluster.loop.advanceMs(60_000);
 
+    assertThat(cluster.getStatus().getBrokers(3).getUp()).as("broker 4 is up").isFalse();
     assertThat(cluster.getStatus().getBrokers(3).getFault()).contains("advertised address");
+
+    duplicate.openListener(original.address);
+    cluster.loop.advanceMs(5000);
+    assertThat(cluster.getStatus().getBrokers(3).getUp()).as("up once it is reached").isTrue();
   }
 
   @Test

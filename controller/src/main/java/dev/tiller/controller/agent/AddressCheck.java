@@ -15,6 +15,7 @@ final class AddressCheck {
   private final long incarnation;
   private boolean reachable;
   private long firstRefusalMs = Long.MAX_VALUE;
+  private long unreachedMs;
 
   AddressCheck(AgentContext context) {
     this.context = context;
@@ -28,7 +29,12 @@ final class AddressCheck {
 
   /** Returns whether this process has reached itself, and its peers do not keep failing to. */
   boolean isReachable() {
-    return reachable;
+    return reachable && unreachedMs == 0;
+  }
+
+  /** Returns for how long beyond the broker timeout its peers have failed to reach this process. */
+  long getUnreachedMs() {
+    return unreachedMs;
   }
 
   /**
@@ -60,8 +66,9 @@ final class AddressCheck {
       retry.run();
       return;
     }
-    // The offset keeps all brokers from asking the same peer.
-    int peerIndex = Math.floorMod(incarnation + attemptIndex, peerAddresses.size());
+    // The offset keeps all brokers from asking the same peer. Each is asked twice, because the
+    // first request may only make it reconnect.
+    int peerIndex = Math.floorMod(incarnation + attemptIndex / 2, peerAddresses.size());
     checkIncarnation(peerAddresses.get(peerIndex), () -> {}, retry);
   }
 
@@ -84,11 +91,12 @@ final class AddressCheck {
                         + "; stop it, or give this broker an address of its own");
               }
               reachable = true;
+              unreachedMs = 0;
               onConfirmed.run();
             },
             failure -> {
               // Any other code means that the receiver itself did not answer.
-              if (failure.getCode() == FailureCode.CONFLICT) {
+              if (request.getForward() && failure.getCode() == FailureCode.CONFLICT) {
                 recordRefusal();
               }
               onFailure.run();
@@ -99,9 +107,7 @@ final class AddressCheck {
   private void recordRefusal() {
     long nowMs = context.getLoop().getMonotonicMs();
     firstRefusalMs = Math.min(firstRefusalMs, nowMs);
-    if (nowMs - firstRefusalMs >= context.getSettings().brokerTimeoutMs()) {
-      reachable = false;
-    }
+    unreachedMs = Math.max(0, nowMs - firstRefusalMs - context.getSettings().brokerTimeoutMs());
   }
 
   private void scheduleRetry(Runnable retry) {

@@ -151,6 +151,7 @@ final class HeartbeatSender {
             .setStopping(stopping)
             .setIncarnation(addressCheck.getIncarnation())
             .setAddressUnreachable(!addressCheck.isReachable())
+            .setUnreachedMs(addressCheck.getUnreachedMs())
             .setLogDelayMs(logDelayMs.getAsLong())
             .setLastSavedBrokerId(context.membership().getLastSavedBrokerId())
             .setFreeDiskBytes(context.environment().replicas().getFreeDiskBytes())

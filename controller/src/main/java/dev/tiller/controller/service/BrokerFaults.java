@@ -18,12 +18,12 @@ final class BrokerFaults {
     replicaRefusals = observer.getMoveTargets().listRefusals();
   }
 
-  /** Returns the empty string if the broker has no fault or is not up. */
+  /** Returns the empty string if the broker has no fault or is down for its silence alone. */
   String describeFaults(int brokerId) {
-    if (!observer.isUp(brokerId)) {
+    Heartbeat heartbeat = observer.getHeartbeat(brokerId);
+    if (!observer.isUp(brokerId) && heartbeat.getUnreachedMs() == 0) {
       return "";
     }
-    Heartbeat heartbeat = observer.getHeartbeat(brokerId);
     List<String> faults = new ArrayList<>();
     if (heartbeat.getAddressUnreachable()) {
       faults.add("it cannot be reached at its advertised address");

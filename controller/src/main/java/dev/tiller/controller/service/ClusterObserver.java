@@ -108,8 +108,10 @@ final class ClusterObserver {
     return getReceivedHeartbeat(brokerId).heartbeat();
   }
 
+  /** The heartbeats of a process that no peer reaches, such as a clone, are no sign of life. */
   long getSilenceMs(int brokerId) {
-    return loop.getMonotonicMs() - getReceivedHeartbeat(brokerId).receivedAtMs();
+    ReceivedHeartbeat received = getReceivedHeartbeat(brokerId);
+    return loop.getMonotonicMs() - received.receivedAtMs() + received.heartbeat().getUnreachedMs();
   }
 
   /** Returns whether a broker timed out. Directly after an election it is neither down nor up. */
