@@ -6,7 +6,7 @@
 
 **Cause.** The driver has no default timeout for reads.
 
-**Fix.** Both programs set a socket timeout of 30 s. A lock timeout of 20 s keeps abandoned sessions from collecting behind a long lock.
+**Fix.** Both programs set a socket timeout of 30 s. A shorter lock timeout keeps abandoned sessions from collecting behind a long lock.
 
 **Cost.** A statement that takes longer fails and is repeated. For a payment, that counts an attempt.
 

@@ -51,6 +51,7 @@ import org.jspecify.annotations.Nullable;
 public final class OutboxRelay {
   private static final Logger LOGGER = Logger.getLogger(OutboxRelay.class.getName());
   private static final String NOTICE_QUEUE = "outbox.refused";
+  private static final String LOCK_TIMEOUT_SQL_STATE = "55P03";
   private static final long POLL_INTERVAL_MS = 100;
   private static final long RETRY_DELAY_MS = 1000;
   private static final Set<ErrorCode> ROW_REFUSALS =
@@ -70,6 +71,10 @@ public final class OutboxRelay {
       WHERE (relay_id = ? OR lease_expires_at < now()) AND get_outbox_origin() IS NOT NULL
       RETURNING xmin, producer_name, epoch
       """;
+
+  /** Otherwise each standby would open an epoch that it cannot record while the table is locked. */
+  private static final String AWAIT_WRITABLE_OUTBOX =
+      "DO $$ BEGIN LOCK outbox IN ROW EXCLUSIVE MODE; END $$";
 
   private static final String RENEW_LEASE =
       """
@@ -261,12 +266,13 @@ public final class OutboxRelay {
   private void runEpochs() throws SQLException, InterruptedException {
     // A row's sequence must survive a crash of the database, whatever the server's default is.
     executeSql("SET synchronous_commit = on");
-    // Otherwise each socket timeout during a long lock would leave a waiting session behind.
-    executeSql("SET lock_timeout = '20 s'");
+    // The server then responds within the socket timeout, even if a statement awaits several locks.
+    executeSql("SET lock_timeout = '5 s'");
     // At a stricter level, the statements conflict with the application's inserts.
     database.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
     try {
       while (true) {
+        executeSql(AWAIT_WRITABLE_OUTBOX);
         executeSql(REPAIR_TRIGGER);
         List<String> lease = updateCounter(ACQUIRE_LEASE, relayId, relayId);
         if (!lease.isEmpty()) {
@@ -431,8 +437,24 @@ public final class OutboxRelay {
     return columns.stream().skip(1).toList();
   }
 
-  /** Returns the columns of the first row, if the statement yields one. */
+  /**
+   * Returns the columns of the first row, if the statement yields one. It repeats a statement that
+   * a lock timeout has rolled back, because an epoch that is never recorded causes rows to be held.
+   */
   private List<String> executeSql(String sql, Object... parameters) throws SQLException {
+    while (true) {
+      try {
+        return executeSqlOnce(sql, parameters);
+      } catch (SQLException failure) {
+        if (!LOCK_TIMEOUT_SQL_STATE.equals(failure.getSQLState())) {
+          throw failure;
+        }
+        LOGGER.warning("Repeating a statement after " + failure);
+      }
+    }
+  }
+
+  private List<String> executeSqlOnce(String sql, Object... parameters) throws SQLException {
     try (PreparedStatement statement = database.prepareStatement(sql)) {
       for (int index = 0; index < parameters.length; index++) {
         statement.setObject(index + 1, parameters[index]);

@@ -115,6 +115,53 @@ class DatabaseEnvironmentTest {
     }
   }
 
+  @Test
+  void lockTimeoutsAfterASendHoldNoRow() throws SQLException {
+    postgres.executeSql(
+        """
+        CREATE TRIGGER block_delete AFTER DELETE ON outbox
+          FOR EACH ROW EXECUTE FUNCTION faults.wait_for_lock();
+        CREATE TRIGGER block_epoch AFTER UPDATE OF epoch ON outbox_counter
+          FOR EACH ROW WHEN (OLD.last_sequence > 0) EXECUTE FUNCTION faults.wait_for_lock();
+        """);
+    postgres.executeSql(INSERT_ROW);
+
+    try (ChildProcess relay =
+        postgres.interruptAtTrigger(OutboxRelay.class, broker, child -> awaitLockAttempts(3))) {
+      assertFinalCounts(1, 0);
+    }
+  }
+
+  @Test
+  void relayOpensNoEpochWhileTheOutboxIsLocked() throws SQLException {
+    postgres.executeSql(INSERT_ROW);
+    postgres.executeSql("BEGIN; LOCK outbox IN SHARE MODE");
+
+    try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
+      try {
+        awaitLockAttempts(1);
+        assertThat(postgres.queryNumber("SELECT count(relay_id) FROM outbox_counter")).isZero();
+      } finally {
+        postgres.executeSql("COMMIT");
+      }
+      assertFinalCounts(1, 0);
+    }
+  }
+
+  private static void awaitLockAttempts(int attemptCount) {
+    String startTimeQuery =
+        "SELECT coalesce(max(extract(epoch FROM waitstart)), 0)::bigint FROM pg_locks";
+    long startTimeSeconds = 0;
+    for (int index = 0; index < attemptCount; index++) {
+      long previousSeconds = startTimeSeconds;
+      startTimeSeconds =
+          await()
+              .atMost(PostgresServer.TIMEOUT)
+              .until(
+                  () -> postgres.queryNumber(startTimeQuery), seconds -> seconds > previousSeconds);
+    }
+  }
+
   private static ServerSocket openSilentServer() throws IOException {
     ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     server.setSoTimeout((int) PostgresServer.TIMEOUT.toMillis());
