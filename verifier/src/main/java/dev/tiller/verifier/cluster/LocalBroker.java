@@ -19,8 +19,10 @@ import org.slf4j.LoggerFactory;
  * configuration applies from the next start. One thread at a time may configure or start it.
  */
 public final class LocalBroker {
+  /** The main class of the {@code tiller} command. */
+  public static final String MAIN_CLASS = "dev.tiller.cli.Tiller";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(LocalBroker.class);
-  private static final String MAIN_CLASS = "dev.tiller.cli.Tiller";
   private static final List<String> DEFAULT_JVM_FLAGS =
       List.of(
           "-Xmx1g",

@@ -2,6 +2,7 @@ package dev.tiller.verifier.scenario;
 
 import dev.tiller.verifier.scenario.cluster.BrokerLossScenario;
 import dev.tiller.verifier.scenario.cluster.ControllerOutageScenario;
+import dev.tiller.verifier.scenario.cluster.FleetFaultsScenario;
 import dev.tiller.verifier.scenario.cluster.GrowAndShrinkScenario;
 import dev.tiller.verifier.scenario.cluster.OverloadedShardScenario;
 import dev.tiller.verifier.scenario.cluster.PausedBrokerScenario;
@@ -60,6 +61,7 @@ public final class Scenarios {
         new BrokerLossScenario(),
         new ZoneLossScenario(),
         new RollingRestartScenario(),
-        new ControllerOutageScenario());
+        new ControllerOutageScenario(),
+        new FleetFaultsScenario());
   }
 }

@@ -8,15 +8,18 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 
-/**
- * Derives a workload from freight.json by overriding fields, which have their names in the file.
- */
+/** Derives a workload from a file, by default freight.json, by overriding fields by name. */
 public final class WorkloadBuilder {
   private final ObjectNode root;
 
   public WorkloadBuilder(String name) {
-    try (InputStream freight = WorkloadBuilder.class.getResourceAsStream("/freight.json")) {
-      root = Json.MAPPER.readValue(freight, ObjectNode.class).put("name", name);
+    this(name, "/freight.json");
+  }
+
+  /** Starts from the workload file at {@code resourcePath} in the class path. */
+  public WorkloadBuilder(String name, String resourcePath) {
+    try (InputStream resource = WorkloadBuilder.class.getResourceAsStream(resourcePath)) {
+      root = Json.MAPPER.readValue(resource, ObjectNode.class).put("name", name);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
