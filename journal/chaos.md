@@ -150,13 +150,26 @@ Single runs of `chaos.json` with seed 15 and 2 s leases, on a machine that other
 | All | 4 | Not pinned | 180 | 3,000 | 2,609 | 1,483,026 | 0 | 16 s |
 | All | 4 | 4 | 150 | 11,000 | 3,430 | 1,631,163 | 7,779 | 37 s |
 
-- Overload rejected at most 0.5% of the commits. The 2.5 million rejections did not recur, and remain unexplained.
+- Overload rejected at most 0.5% of the commits.
 - In the last run, every stall above 20 s began when all four brokers were killed. The same episodes took 12 to 14 s in the second, so they follow the CPU that restarts get.
 - A separate history checker ran five brokers for 480 s. While a majority ran, no queue stopped committing for more than 3.9 s, but single messages waited up to 92 s.
   One queue had a backlog of that age and kept delivering. The message that waited 92 s first reached a handler in its fourth attempt. We infer that its leases of 1 s expired
   in an overloaded client, and each expiry put its key behind the backlog.
 
-None of these stalls outlasted its fault or overload, so nothing was changed. The 24 s stall with 242,000 leases, the second election terms and one client's flood were not measured again.
+None of these stalls outlasted its fault or overload, so nothing was changed. `fleet.md` has the stall with 242,000 leases and the second election terms, and `client-memory.md` the flood.
+
+Three later runs, again on saturated cores, also passed:
+
+| Workload, seed | Faults | Cores | Lease | Seconds | Offered sends/s | Commits | Rejected | Longest stall |
+|---|---|---|---|---|---|---|---|---|
+| `chaos`, 15 | None | 4 | 2 s | 100 | 11,000 | 3,436,359 | 1,437 | 8.8 s |
+| `chaos`, 15 | None | 4 | 0.2 s | 60 | 11,000 | 1,983,804 | 889,727 | 9.5 s |
+| `chaos-small`, 12 | All | 6 | 2 s | 180 | 20,000 | 5,627,696 | 5,436 | 19 s |
+
+- Mass rejections appear once scheduling delays exceed the lease. In the second run the loops lagged by up to 1.1 s, and the commit rate was an eighth of the first run's.
+  The backlog still drained, about 75 s after the load ended. We infer that load averages of 60 to 160 did the same to leases of 2 s.
+- The 87 s of seed 12 did not recur. Every stall above 10 s began in an episode that stopped or separated all three brokers.
+- The first attempt at that seed never recovered, because of [a mistake in a fault](bug-chaos-damages-one-shard-twice.md).
 
 ## The audit's own mistake
 

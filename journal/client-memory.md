@@ -58,3 +58,14 @@ The pools divide memory only. Nothing divides a loop's time among connections, w
   full, and otherwise waits for its retry timer: the slowest round was 252 ms.
 - Leases cannot use the 1/32 steps of the other pools: 500,000 of them take 83% of their budget with 1 GiB of heap. With 1/128, `failover-storm`
   held 528,970 on one broker.
+
+## The flood's delays, measured again
+
+`FloodTest` ran for 40 s per protocol with two copies of every request type, with three brokers and the flood on five shared cores.
+
+| Flood | The small client's rounds | Median | Slowest |
+|---|---|---|---|
+| Frames | 104 | 0.31 s | 2.7 s |
+| HTTP | 48 | 0.81 s | 2.1 s |
+
+The 16 s did not recur, and the small client was never starved, so nothing was changed. Both protocols at once, which had caused that delay, were not run again.

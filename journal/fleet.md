@@ -225,3 +225,30 @@ writes were discarded, with the grid on and 40,000 commits/s. It verified 5.5 mi
 | One broker loses power; then the controller's | 1.6 s; 2.1 s |
 | A zone is cut off for 12 s | 2.8 s |
 | All brokers lose power, and start again 3 s later | 10.6 s |
+
+## The fault run on one machine
+
+`fleet-faults` runs the faults of the 1,000-machine run on 50 broker processes. Other tests kept the machine saturated, and the brokers together got
+6 to 12 cores. All three complete runs verified every effect and redelivered none of the 500,000 leases, with the direct-I/O log. Only the last met the limits.
+
+| Run | Traffic | Loops per broker | Threads waiting for a CPU | Longest stall without a fault | Stall of the leases' queue after the power loss | Of other queues |
+|---|---|---|---|---|---|---|
+| 1 | 5% | 4 | About 200 | 6.2 s | 5.2 s | 9.4 s |
+| 2 | 2% | 4 | About 200 | 9.6 s | 19.5 s | 22.7 s |
+| 3 | 2% | 1 | 6 to 86 | 1.8 s | 1.1 s | 1.6 s |
+
+The stall limits were set before the first run and not changed. These parts of the scenario were:
+
+- Run 1 allowed no client error, but a pause of 15 s must expire leases of 10 s. `LEASE_EXPIRED` is now accepted.
+- Its last fault outlasted the load, which now runs 30 s longer. Run 2 still missed that, and stalled for 9.7 s after the broker's pause.
+- **Wrong guess:** that less traffic would relieve the CPUs. Before any load, the 50 brokers with four loops already used about 6 cores. One loop each did relieve them.
+
+One more attempt ended before its load, when a starting broker exited. The harness reported no crash, as after a signal; we did not find the cause.
+
+**The 24 s stall** recurred in run 2. The starved broker lost the leases' shard just before its power loss. In that period a broker's loops lagged by up to 3.5 s,
+one store read waited for 24.8 s, and neighbouring shards changed leaders repeatedly for 70 s. A new leader reads the row of every lease, and we infer that
+the waiting commits queued behind those reads. That work is finite, and the stall ended unaided. The 1,000-machine run had four loops on two cores, so the same
+cause is likely but not shown.
+
+**Second election terms** have one proven cause, [crossing pre-votes](bug-crossing-pre-votes.md), which run 1 exposed. With the fix, run 2 still had some. In the test cluster
+they remain from about 400 ms per message, where a vote takes nearly an election timeout. Whether the earlier ones on 197 brokers had either cause is unknown.
