@@ -1,5 +1,6 @@
 package dev.tiller.replication;
 
+import static com.google.common.base.Preconditions.checkState;
 import static dev.tiller.replication.fixture.TestCluster.KEY_COUNT;
 import static dev.tiller.replication.fixture.TestCluster.SHARD_ID;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +9,8 @@ import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
 import dev.tiller.shard.replica.SplitPoint;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class VouchTest {
   private static final int CHILD_ID = 2;
@@ -39,6 +42,25 @@ class VouchTest {
     cluster.advanceMs(5000);
 
     assertThat(vouchForReplica(CHILD_ID)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "After one accepted vouch, the process accepts one for every child of a split",
+      withExceptions = AssertionFailedError.class)
+  void childOfAReplicaThatWasVerifiedAfterAVouchAcceptsNoVouch() {
+    cluster.getBroker(2).crash();
+    follower.restart();
+    checkState(vouchForReplica(SHARD_ID), "the restarted replica refused the vouch");
+    cluster.getBroker(2).restart();
+    cluster.advanceMs(5000);
+    splitShard();
+    cluster.incrementCounters(1);
+    follower.isIsolated = true;
+    cluster.advanceMs(5000);
+    checkState(!vouchForReplica(SHARD_ID), "no barrier entry has verified the parent");
+
+    assertThat(vouchForReplica(CHILD_ID)).isFalse();
   }
 
   private void splitShard() {
