@@ -15,7 +15,7 @@ broker in its metadata cache has reported no later membership of the controller,
 **Not chosen.** A timeout for the answers: a longer partition would bring the bug back. A majority of the brokers: the controller can have moved to any one of them.
 The same wait for queue shards: with one replica, every restart beside a stopped broker would stop more queues, and a restore loses their messages anyway.
 
-**What remains.** A copy from before any other broker joined has no fix. Take a broker that restarts in a cluster that never grew, and that copy restored while the others are
+**What remains.** [Stale and emptied peers](bug-stale-peer-confirms-controller.md) needed a second fix. A copy from before any other broker joined has no fix. Take a broker that restarts in a cluster that never grew, and that copy restored while the others are
 unreachable. Both have the same disk and receive the same messages, and the first must serve.
 
 A restored only replica of a queue shard trusts its disk too, even if the shard has moved since. That breaks no promise: it is the second condition of the fault assumption in docs/recovery.md.

@@ -13,6 +13,7 @@ import dev.tiller.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -42,7 +43,7 @@ final class HostContext {
   /** By shard ID, the index of a committed membership in which this broker is no voter. */
   volatile Map<Integer, Long> exclusionIndexes = Map.of();
 
-  volatile PeerConfirmation peerConfirmation = new PeerConfirmation(List.of(), 0);
+  volatile PeerConfirmation peerConfirmation = new PeerConfirmation(List.of(), Set.of(), 0);
 
   HostContext(HostEnvironment environment, Recovery.Result recovered) {
     this.environment = environment;

@@ -4,6 +4,7 @@ import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.Wait;
 import dev.tiller.raft.Membership;
 import dev.tiller.raft.RaftStatus;
+import dev.tiller.shard.replica.PeerConfirmation;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.shard.replica.ReplicaStatus.AwaitedBroker;
 import dev.tiller.shard.replica.ReplicaStatus.Members;
@@ -68,10 +69,17 @@ final class ReplicaStatuses {
       return status.awaitedVoters().stream().map(ReplicaStatuses::describeAwaitedVoter).toList();
     }
     ReplicaLoop loop = replica.shard.loop;
+    PeerConfirmation confirmation = loop.host.peerConfirmation;
     return Stream.concat(
             Stream.of(new AwaitedBroker(loop.getBrokerId(), WaitReason.UNVERIFIED)),
-            loop.host.peerConfirmation.pendingBrokerIds().stream()
-                .map(brokerId -> new AwaitedBroker(brokerId, WaitReason.UNREACHABLE)))
+            confirmation.pendingBrokerIds().stream()
+                .map(
+                    brokerId ->
+                        new AwaitedBroker(
+                            brokerId,
+                            confirmation.emptyBrokerIds().contains(brokerId)
+                                ? WaitReason.EMPTY
+                                : WaitReason.UNREACHABLE)))
         .toList();
   }
 

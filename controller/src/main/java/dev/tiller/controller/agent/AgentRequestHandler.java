@@ -163,6 +163,7 @@ final class AgentRequestHandler {
 
   private void sendReplicaList(Call call) {
     boolean isStarting = context.membership().getBrokerId() != 0 && !areReplicasStarted;
+    boolean isMetadataLost = context.membership().isMetadataLost();
     localView.pollReplicas(
         reports -> {
           InternalResponse.Builder response = InternalResponse.newBuilder();
@@ -171,7 +172,9 @@ final class AgentRequestHandler {
               .addAllReplicas(isStopping.getAsBoolean() ? List.of() : reports)
               .setControllerMembershipIndex(
                   SoleControllerCheck.findMembershipIndex(context.metadata(), reports))
-              .setStarting(isStarting);
+              .setStarting(isStarting)
+              .setMetadataLost(isMetadataLost)
+              .setLastBrokerId(context.metadata().getCluster().getLastBrokerId());
           sendInternalResponse(call, response);
         });
   }

@@ -62,7 +62,7 @@ final class BootstrapParticipant {
           FailureCode.CONFLICT, "it already belongs to cluster " + clusterId);
     }
     context.membership().applyUpdate(new MetadataUpdate(order.getRecordsList(), true));
-    if (!context.membership().adoptListedId()) {
+    if (!context.membership().adoptListedId(/* isFromPeerCache= */ false)) {
       throw new RefusalException(FailureCode.CONFLICT, "it was removed from the cluster");
     }
     context.membership().runWhenJoined(() -> createReplicas(onCompleted));

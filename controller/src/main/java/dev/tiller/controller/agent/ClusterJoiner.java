@@ -62,7 +62,7 @@ final class ClusterJoiner {
   }
 
   private void adoptIdOrRetry(@Nullable Failure failure) {
-    if (!context.membership().adoptListedId()) {
+    if (!context.membership().adoptListedId(!synchronizer.isVerified())) {
       scheduleRetry(failure);
     }
   }

@@ -154,6 +154,7 @@ final class HeartbeatSender {
             .setUnreachedMs(addressCheck.getUnreachedMs())
             .setLogDelayMs(logDelayMs.getAsLong())
             .setLastSavedBrokerId(context.membership().getLastSavedBrokerId())
+            .setSavedRemovalCount(context.membership().getSavedRemovalCount())
             .setFreeDiskBytes(context.environment().replicas().getFreeDiskBytes())
             .setFlushDelayMs(context.environment().replicas().getFlushDelayMs())
             .addAllLoopTimes(context.environment().replicas().listLoopTimes())

@@ -25,6 +25,8 @@ final class Membership {
   private int assignedBrokerId;
   private volatile int durableBrokerId;
   private int lastSavedBrokerId;
+  private int savedRemovalCount;
+  private boolean isProvisional;
   private boolean saveScheduled;
   private long nextSaveMs = Long.MIN_VALUE;
 
@@ -53,6 +55,23 @@ final class Membership {
     return lastSavedBrokerId;
   }
 
+  /** Returns the number of brokers that the durable copy of the metadata has removed. */
+  int getSavedRemovalCount() {
+    return savedRemovalCount;
+  }
+
+  /** Returns whether the cache may lack what an earlier disk of this broker had saved. */
+  boolean isMetadataLost() {
+    return durableBrokerId == 0 || isProvisional;
+  }
+
+  void onRefreshedFromController() {
+    if (isProvisional) {
+      isProvisional = false;
+      saveMembership();
+    }
+  }
+
   boolean hasAssignedId() {
     return assignedBrokerId != 0;
   }
@@ -66,11 +85,16 @@ final class Membership {
     }
   }
 
-  /** Takes the ID that the metadata lists for this broker's address. Returns whether it has one. */
-  boolean adoptListedId() {
+  /**
+   * Takes the ID that the metadata lists for this broker's address. Returns whether it has one.
+   *
+   * @param isFromPeerCache whether the metadata came only from other brokers' caches
+   */
+  boolean adoptListedId(boolean isFromPeerCache) {
     if (assignedBrokerId == 0) {
       assignedBrokerId = metadata.findBrokerId(configuration.address());
       if (assignedBrokerId != 0) {
+        isProvisional = isFromPeerCache;
         saveMembership();
       }
     }
@@ -122,6 +146,8 @@ final class Membership {
     }
     metadata.applyUpdate(new MetadataUpdate(saved.getRecordsList(), true));
     lastSavedBrokerId = metadata.getCluster().getLastBrokerId();
+    savedRemovalCount = metadata.countRemovedBrokers();
+    isProvisional = saved.getProvisional();
     assignedBrokerId = saved.getBrokerId();
     durableBrokerId = assignedBrokerId;
   }
@@ -141,18 +167,21 @@ final class Membership {
 
   private void saveMembership() {
     int lastBrokerId = metadata.getCluster().getLastBrokerId();
+    int removalCount = metadata.countRemovedBrokers();
     nextSaveMs =
         environment.loop().getMonotonicMs() + configuration.settings().cacheSaveIntervalMs();
     SavedMembership saved =
         SavedMembership.newBuilder()
             .setBrokerId(assignedBrokerId)
             .setAddress(configuration.address())
+            .setProvisional(isProvisional)
             .addAllRecords(metadata.listRecords())
             .build();
     environment.runWhenComplete(
         environment.localRecords().putRecord(RECORD_NAME, saved.toByteString()),
         unused -> {
           lastSavedBrokerId = Math.max(lastSavedBrokerId, lastBrokerId);
+          savedRemovalCount = Math.max(savedRemovalCount, removalCount);
           durableBrokerId = assignedBrokerId;
           joinActions.forEach(Runnable::run);
           joinActions.clear();

@@ -150,6 +150,7 @@ final class MetadataSynchronizer {
         failure -> {
           if (failure == null) {
             verified = true;
+            context.membership().onRefreshedFromController();
           }
           firstRefresh.complete(null);
           Failure refusal =

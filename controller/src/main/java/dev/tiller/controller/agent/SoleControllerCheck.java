@@ -21,6 +21,7 @@ final class SoleControllerCheck {
   private final AgentContext context;
   private final Set<Integer> requestedBrokerIds = new HashSet<>();
   private final Set<Integer> answeredBrokerIds = new HashSet<>();
+  private final Set<Integer> emptyBrokerIds = new HashSet<>();
   private long membershipIndex;
 
   SoleControllerCheck(AgentContext context) {
@@ -50,7 +51,8 @@ final class SoleControllerCheck {
     environment.runWhenComplete(
         environment
             .replicas()
-            .setPeerConfirmation(new PeerConfirmation(pendingIds, membershipIndex)),
+            .setPeerConfirmation(
+                new PeerConfirmation(pendingIds, Set.copyOf(emptyBrokerIds), membershipIndex)),
         isWaiting -> {
           if (isWaiting) {
             onStillWaiting.run();
@@ -85,7 +87,12 @@ final class SoleControllerCheck {
 
   private void onAnswer(int brokerId, ReplicaList answer) {
     requestedBrokerIds.remove(brokerId);
-    if (!answer.getStarting()) {
+    // Brokers that only the peer knows must answer too. Failed heartbeats fetch its cache.
+    boolean areAllBrokersKnown =
+        answer.getLastBrokerId() <= context.metadata().getCluster().getLastBrokerId();
+    if (answer.getMetadataLost()) {
+      emptyBrokerIds.add(brokerId);
+    } else if (!answer.getStarting() && areAllBrokersKnown) {
       answeredBrokerIds.add(brokerId);
       membershipIndex = Math.max(membershipIndex, answer.getControllerMembershipIndex());
       publishAnswers();

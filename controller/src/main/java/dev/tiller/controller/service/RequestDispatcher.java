@@ -90,6 +90,9 @@ final class RequestDispatcher {
       } else if (request.hasPutQueue() && !response.getQueue().getCreated()) {
         // A retry changes nothing, but must wait for the change that its first attempt made.
         confirmVersion(queues.getSettingsVersion(request.getPutQueue().getName()), call, respond);
+      } else if (request.hasRemoveBroker()) {
+        rows.afterCommit(
+            () -> heartbeats.runAfterRemovalsSaved(respond, () -> failUnsavedRemoval(call)));
       } else {
         // A broker that misses a new queue or token asks for it.
         rows.afterCommit(respond);
@@ -116,6 +119,12 @@ final class RequestDispatcher {
         () ->
             heartbeats.runAfterPropagation(
                 () -> barrier.confirmVersion(version, onConfirmed, () -> failUnconfirmed(call))));
+  }
+
+  private static void failUnsavedRemoval(Call call) {
+    call.fail(
+        FailureCode.OUTCOME_UNKNOWN,
+        "the removal is recorded, and completes when the controller's broker saves its metadata cache");
   }
 
   private void failUnconfirmed(Call call) {

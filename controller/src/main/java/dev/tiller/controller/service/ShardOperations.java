@@ -6,13 +6,16 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tiller.controller.ControlSettings;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.planner.Action;
+import dev.tiller.controller.wire.BrokerRecord;
 import dev.tiller.controller.wire.Heartbeat;
 import dev.tiller.controller.wire.ReplicaCommand;
 import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.controller.wire.ShardRecord;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.transport.EventLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -160,7 +163,8 @@ final class ShardOperations {
         commands.add(getPendingCommand(shardId));
       } else if (report.getLeading()
           && shard.getTargetVoterIdsCount() > 0
-          && areTargetsSaved(shard)) {
+          && areTargetsSaved(shard)
+          && !isOldestPeerAwaited(shard)) {
         if (report.getTerm() > shard.getCommandedTerm()) {
           store.putShard(shard.toBuilder().setCommandedTerm(report.getTerm()));
         }
@@ -196,6 +200,25 @@ final class ShardOperations {
             .toList();
     return 2 * unsavedIds.size() < voterIds.size()
         || unsavedIds.stream().allMatch(observer::isDown);
+  }
+
+  /**
+   * Returns whether {@code shard} is the controller with one voter, and the oldest other broker has
+   * not saved the move's targets. A copy of the voter's disk that lists any current peer lists that
+   * one, so after a restore it learns of the targets and awaits their answers.
+   */
+  private boolean isOldestPeerAwaited(ShardRecord shard) {
+    List<Integer> voterIds = shard.getRoute().getReplicaIdsList();
+    if (shard.getRoute().getShardId() != RouteKeys.CONTROLLER_SHARD_ID || voterIds.size() > 1) {
+      return false;
+    }
+    int newestId = Collections.max(shard.getTargetVoterIdsList());
+    return metadata.getBrokers().stream()
+        .map(BrokerRecord::getBrokerId)
+        .filter(id -> !voterIds.contains(id))
+        .min(Integer::compare)
+        .filter(id -> observer.getHeartbeat(id).getLastSavedBrokerId() < newestId)
+        .isPresent();
   }
 
   private boolean isMoveComplete(ShardRecord shard) {

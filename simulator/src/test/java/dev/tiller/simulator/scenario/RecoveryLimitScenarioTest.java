@@ -51,7 +51,7 @@ class RecoveryLimitScenarioTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"restart", "empty disk", "vouch"})
+  @ValueSource(strings = {"restart", "empty disk and vouch", "vouch"})
   void onlyControllerReplicaWaitsForAStoppedBrokerAfterARestart(String remedy) {
     Pipeline pipeline = createSingleBrokerPipeline();
     AdminClient admin = pipeline.getAdmin();
@@ -65,17 +65,140 @@ class RecoveryLimitScenarioTest {
     BrokerDescription description = pipeline.awaitResult(admin.describeBroker(restarted + ":1"));
     assertThat(description.replicas().get(0).waitReason())
         .isEqualTo("broker 1 restarted and its disk is unverified; broker 2 is unreachable");
-    if (remedy.equals("vouch")) {
-      pipeline.awaitResult(admin.vouchForDisk(description, List.of()));
-    } else {
-      if (remedy.equals("empty disk")) {
-        stopped.getDisk().eraseData();
-      }
+    if (remedy.equals("empty disk and vouch")) {
+      stopped.getDisk().eraseData();
       stopped.startProcess();
+      pipeline.runForMs(30_000);
+      description = pipeline.awaitResult(admin.describeBroker(restarted + ":1"));
+      assertThat(description.replicas().get(0).waitReason())
+          .endsWith("broker 2 restarted with lost data");
+    }
+    if (remedy.equals("restart")) {
+      stopped.startProcess();
+    } else {
+      pipeline.awaitResult(admin.vouchForDisk(description, List.of()));
     }
 
     assertThat(pipeline.awaitResult(admin.createQueue("new", QueueOptions.DEFAULT)).name())
         .isEqualTo("new");
+  }
+
+  @Test
+  void stalePeerConfirmsNoRestoredOnlyControllerReplica() {
+    Pipeline pipeline = createSingleBrokerPipeline();
+    AdminClient admin = pipeline.getAdmin();
+    SimulatedBroker peer = addDrainedBroker(pipeline);
+    pipeline.listBrokers().get(0).getDisk().takeBackup();
+    addBroker(pipeline);
+    addBroker(pipeline);
+    peer.crashProcess(false);
+    growController(pipeline);
+    int queueId = pipeline.awaitResult(admin.createQueue("first", QueueOptions.DEFAULT)).id();
+
+    assertThat(restoreAndPutQueue(pipeline, peer::startProcess)).isEqualTo(queueId);
+  }
+
+  @Test
+  void emptiedPeerConfirmsNoRestoredOnlyControllerReplica() {
+    Pipeline pipeline = createSingleBrokerPipeline();
+    AdminClient admin = pipeline.getAdmin();
+    SimulatedBroker peer = addDrainedBroker(pipeline);
+    pipeline.listBrokers().get(0).getDisk().takeBackup();
+    addBroker(pipeline);
+    addBroker(pipeline);
+    growController(pipeline);
+    int queueId = pipeline.awaitResult(admin.createQueue("first", QueueOptions.DEFAULT)).id();
+    peer.crashProcess(false);
+    peer.getDisk().eraseData();
+
+    AdminClient restoredAdmin = restoreFirstBroker(pipeline, peer::startProcess);
+    CompletableFuture<Integer> firstAttempt = putQueue(restoredAdmin);
+    // Neither knows the controller's brokers, which offer metadata only after the broker timeout.
+    pipeline.runForMs(15_000);
+
+    assertThat(
+            pipeline.awaitResult(
+                firstAttempt.isCompletedExceptionally() ? putQueue(restoredAdmin) : firstAttempt))
+        .isEqualTo(queueId);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Both disks are those of a cluster that never grew",
+      withExceptions = AssertionFailedError.class)
+  void removedPeerConfirmsNoRestoredOnlyControllerReplica() {
+    Pipeline pipeline = createSingleBrokerPipeline();
+    AdminClient admin = pipeline.getAdmin();
+    SimulatedBroker peer = addDrainedBroker(pipeline);
+    pipeline.listBrokers().get(0).getDisk().takeBackup();
+    peer.crashProcess(false);
+    addBroker(pipeline);
+    addBroker(pipeline);
+    pipeline.awaitResult(admin.removeBroker(2));
+    growController(pipeline);
+    int queueId = pipeline.awaitResult(admin.createQueue("first", QueueOptions.DEFAULT)).id();
+
+    assertThat(restoreAndPutQueue(pipeline, peer::startProcess)).isEqualTo(queueId);
+  }
+
+  @Test
+  void onlyControllerReplicaGrowsOnceTheOldestPeerHasSavedTheTargets() {
+    Pipeline pipeline = createSingleBrokerPipeline();
+    SimulatedBroker peer = addDrainedBroker(pipeline);
+    peer.crashProcess(false);
+    addBroker(pipeline);
+    addBroker(pipeline);
+
+    pipeline.awaitResult(pipeline.getAdmin().setControllerReplicaCount(3));
+    pipeline.runForMs(30_000);
+    assertThat(getStatus(pipeline).shards().get(0).replicaIds()).containsExactly(1);
+
+    peer.startProcess();
+    pipeline.runUntil(() -> getStatus(pipeline).shards().get(0).replicaIds().size() == 3);
+  }
+
+  @Test
+  void emptiedPeerConfirmsRestartsAfterItHasReachedTheController() {
+    Pipeline pipeline = createSingleBrokerPipeline();
+    AdminClient admin = pipeline.getAdmin();
+    SimulatedBroker peer = addDrainedBroker(pipeline);
+    List<SimulatedBroker> brokers = pipeline.listBrokers();
+    brokers.forEach(broker -> broker.crashProcess(false));
+    peer.getDisk().eraseData();
+    brokers.forEach(SimulatedBroker::startProcess);
+    pipeline.runForMs(30_000);
+    BrokerDescription description =
+        pipeline.awaitResult(admin.describeBroker(brokers.get(0) + ":1"));
+    pipeline.awaitResult(admin.vouchForDisk(description, List.of()));
+    pipeline.runForMs(10_000);
+
+    brokers.forEach(broker -> broker.crashProcess(false));
+    brokers.forEach(SimulatedBroker::startProcess);
+
+    assertThat(pipeline.awaitErrorCode(admin.createQueue("new", QueueOptions.DEFAULT))).isNull();
+  }
+
+  @Test
+  void onlyControllerReplicaAwaitsNoBrokerThatWasRemovedJustBeforeARestart() {
+    Pipeline pipeline = createSingleBrokerPipeline();
+    AdminClient admin = pipeline.getAdmin();
+    SimulatedBroker restarted = pipeline.listBrokers().get(0);
+    addDrainedBroker(pipeline).crashProcess(false);
+    restarted.setDiskDelayMs(100);
+
+    pipeline.awaitResult(admin.removeBroker(2));
+    restarted.crashProcess(true);
+    restarted.startProcess();
+
+    assertThat(pipeline.awaitErrorCode(admin.createQueue("new", QueueOptions.DEFAULT))).isNull();
+  }
+
+  private static SimulatedBroker addDrainedBroker(Pipeline pipeline) {
+    SimulatedBroker broker = addBroker(pipeline);
+    int brokerId = pipeline.listBrokers().size();
+    pipeline.awaitResult(pipeline.getAdmin().drainBroker(brokerId));
+    pipeline.runForMs(10_000);
+    return broker;
   }
 
   private static Pipeline createSingleBrokerPipeline() {
@@ -84,20 +207,39 @@ class RecoveryLimitScenarioTest {
 
   private static void assertThatRestoreStartsNoSecondController(Pipeline pipeline) {
     AdminClient admin = pipeline.getAdmin();
-    SimulatedBroker restored = pipeline.listBrokers().get(0);
-    pipeline.awaitResult(admin.setControllerReplicaCount(3));
-    pipeline.runUntil(() -> getStatus(pipeline).shards().get(0).replicaIds().size() == 3);
+    growController(pipeline);
     int firstId = pipeline.awaitResult(admin.createQueue("first", QueueOptions.DEFAULT)).id();
 
-    restored.crashProcess(false);
-    restored.getDisk().restoreBackup();
-    pipeline.listBrokers().subList(1, 3).forEach(broker -> broker.getProcess().pauseForMs(5000));
-    restored.startProcess();
-    AdminClient restoredAdmin =
-        pipeline.startApplication(List.of(restored)).client().getAdminClient();
-    int secondId = pipeline.awaitResult(restoredAdmin.putQueue("first", QueueOptions.DEFAULT)).id();
+    int secondId = restoreAndPutQueue(pipeline, () -> {});
 
     assertThat(secondId).as("the ID of the existing queue").isEqualTo(firstId);
+  }
+
+  private static void growController(Pipeline pipeline) {
+    pipeline.awaitResult(pipeline.getAdmin().setControllerReplicaCount(3));
+    pipeline.runUntil(() -> getStatus(pipeline).shards().get(0).replicaIds().size() == 3);
+  }
+
+  private static int restoreAndPutQueue(Pipeline pipeline, Runnable beforeStart) {
+    return pipeline.awaitResult(putQueue(restoreFirstBroker(pipeline, beforeStart)));
+  }
+
+  private static CompletableFuture<Integer> putQueue(AdminClient admin) {
+    return admin.putQueue("first", QueueOptions.DEFAULT).thenApply(queue -> queue.id());
+  }
+
+  /** Restores broker 1 while the last two are paused, and returns a client with it as the seed. */
+  private static AdminClient restoreFirstBroker(Pipeline pipeline, Runnable beforeStart) {
+    List<SimulatedBroker> brokers = pipeline.listBrokers();
+    SimulatedBroker restored = brokers.get(0);
+    restored.crashProcess(false);
+    restored.getDisk().restoreBackup();
+    brokers
+        .subList(brokers.size() - 2, brokers.size())
+        .forEach(broker -> broker.getProcess().pauseForMs(5000));
+    beforeStart.run();
+    restored.startProcess();
+    return pipeline.startApplication(List.of(restored)).client().getAdminClient();
   }
 
   @Test
