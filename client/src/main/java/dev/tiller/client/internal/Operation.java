@@ -171,7 +171,8 @@ public final class Operation<T> implements Resource {
 
   private void endOperation(Runnable completion) {
     ended = true;
-    context.executeCallback(completion);
+    context.executeCallback(
+        retention.hasBudget() ? () -> retention.runCompletion(completion) : completion);
     context.getResources().unregister(this);
   }
 
@@ -201,6 +202,11 @@ public final class Operation<T> implements Resource {
   public RetryingRequest.Callback afterLeaseWrite(Consumer<Response> nextStep) {
     mayHaveEffect = true;
     return createCallback(nextStep, Errors::toLeaseException);
+  }
+
+  /** Wraps {@code callback} for a request that is not sent through {@link #callKey}. */
+  public RetryingRequest.Callback stopRetriesWhenAbandoned(RetryingRequest.Callback callback) {
+    return new TicketCallback(callback);
   }
 
   /** Retries a request to the shard of {@code routeKey} until the deadline. */

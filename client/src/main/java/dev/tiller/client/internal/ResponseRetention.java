@@ -31,13 +31,30 @@ public final class ResponseRetention {
     this.budget = budget;
   }
 
-  /** Gives {@code budget} to the operations that {@code starter} starts on this thread. */
+  /**
+   * Gives {@code budget} to the operations that {@code starter} starts on this thread, and to those
+   * that their futures' non-async stages start.
+   */
   public static <T> T startWithBudget(ResponseBudget budget, Supplier<T> starter) {
-    CURRENT.set(new ResponseRetention(budget));
+    return new ResponseRetention(budget).runInScope(starter);
+  }
+
+  /** Runs {@code completion} of a future, whose dependent stages inherit the budget. */
+  void runCompletion(Runnable completion) {
+    runInScope(
+        () -> {
+          completion.run();
+          return this;
+        });
+  }
+
+  private <T> T runInScope(Supplier<T> action) {
+    ResponseRetention previous = CURRENT.get();
+    CURRENT.set(this);
     try {
-      return starter.get();
+      return action.get();
     } finally {
-      CURRENT.remove();
+      CURRENT.set(previous);
     }
   }
 

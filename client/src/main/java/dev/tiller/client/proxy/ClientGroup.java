@@ -70,7 +70,10 @@ public final class ClientGroup implements AutoCloseable {
     return ((DefaultClient) client).estimateHeapBytes();
   }
 
-  /** Charges {@code budget} for the operations that {@code starter} starts on this thread. */
+  /**
+   * Charges {@code budget} for the operations that {@code starter} starts on this thread, and for
+   * those that their futures' non-async stages start.
+   */
   public static <T> T startWithBudget(ResponseBudget budget, Supplier<T> starter) {
     return ResponseRetention.startWithBudget(budget, starter);
   }

@@ -133,7 +133,8 @@ public final class ApiRequest {
         .timer(1)
         .compose(unused -> vertx.timer(1))
         .toCompletionStage()
-        .thenCompose(unused -> startUnlessDisconnected(starter))
+        .thenCompose(
+            unused -> ClientGroup.startWithBudget(memory, () -> startUnlessDisconnected(starter)))
         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(addFreshTicket(failure)))
         .toCompletableFuture();
   }

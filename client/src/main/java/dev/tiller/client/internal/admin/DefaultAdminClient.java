@@ -221,10 +221,18 @@ public final class DefaultAdminClient implements AdminClient {
 
   @Override
   public CompletableFuture<BrokerMetrics> getBrokerMetrics(String address) {
-    return readBroker(
-        address,
-        Request.newBuilder().setGetMetrics(GetMetrics.getDefaultInstance()),
-        ControlConversions::toBrokerMetrics);
+    // A proxy reserves the result in advance, since a refusal would report the broker as missing.
+    return Operation.start(
+        context,
+        operation ->
+            callBroker(
+                operation,
+                address,
+                Request.newBuilder().setGetMetrics(GetMetrics.getDefaultInstance()),
+                operation.stopRetriesWhenAbandoned(
+                    operation.afterTransientRead(
+                        response ->
+                            operation.complete(ControlConversions.toBrokerMetrics(response))))));
   }
 
   /** Returns the waits and incidents that a broker has logged after {@code afterSequence}. */
