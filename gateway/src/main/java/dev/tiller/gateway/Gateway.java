@@ -51,6 +51,7 @@ public final class Gateway implements AutoCloseable {
   private static final int SHUTDOWN_TIMEOUT_S = 1;
 
   private static final ClientLimits LIMITS = ClientLimits.forThisProcess();
+  private static final int PROBE_SLOT_COUNT = Math.min(32, LIMITS.maxHttpConnectionCount() / 8);
 
   private final MemoryPool outputPool;
   private final MemoryPool requestPool;
@@ -82,7 +83,8 @@ public final class Gateway implements AutoCloseable {
             .withTransport(
                 new LimitedTransport(
                     heap.createSlots(
-                        LIMITS.maxHttpConnectionCount(), ClientLimits.HTTP_CONNECTION_BYTES)))
+                        LIMITS.maxHttpConnectionCount(), ClientLimits.HTTP_CONNECTION_BYTES),
+                    heap.createSlots(PROBE_SLOT_COUNT, ClientLimits.HTTP_CONNECTION_BYTES)))
             .with(
                 new VertxOptions()
                     .setEventLoopPoolSize(THREAD_COUNT)

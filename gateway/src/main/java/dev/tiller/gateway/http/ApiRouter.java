@@ -70,6 +70,10 @@ public final class ApiRouter {
           ErrorCode.INVALID_REQUEST, "the path has an empty, \".\" or \"..\" segment");
     }
     checkQueryNames(context, queryNames);
+    if (!LimitedConnection.of(context.request().connection()).tryAdmitApiRequest()) {
+      throw new TillerException(
+          ErrorCode.OVERLOADED, "the broker is at its limit of HTTP connections");
+    }
     authenticator.authenticateRequest(context, token -> serveRequest(context, operation, token));
   }
 

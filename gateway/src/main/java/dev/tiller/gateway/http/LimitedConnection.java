@@ -37,6 +37,11 @@ public final class LimitedConnection extends ChannelDuplexHandler {
       AttributeKey.valueOf(LimitedConnection.class, "instance");
   private static final AttributeKey<ConnectionSlots.Slot> SLOT_KEY =
       AttributeKey.valueOf(LimitedConnection.class, "slot");
+
+  /** The slots that an API request needs. Set only while the connection has a probe slot. */
+  private static final AttributeKey<ConnectionSlots> API_SLOTS_KEY =
+      AttributeKey.valueOf(LimitedConnection.class, "apiSlots");
+
   private static final int MAX_UNANSWERED_REQUESTS = 32;
   private static final int MAX_HEADER_COUNT = 100;
 
@@ -52,12 +57,12 @@ public final class LimitedConnection extends ChannelDuplexHandler {
   private final Channel channel;
   private final OutputLimiter output;
   private final HeaderCounter headerCounter;
-  private final ConnectionSlots.Slot slot;
   private final MemoryPool.Account pipelineAccount;
 
   /** What each unanswered request has reserved in {@link #pipelineAccount}, oldest first. */
   private final ArrayDeque<Integer> unansweredRequestBytes = new ArrayDeque<>();
 
+  private ConnectionSlots.Slot slot;
   private boolean busy;
 
   private LimitedConnection(Channel channel, MemoryPool outputPool, MemoryPool requestPool) {
@@ -92,6 +97,21 @@ public final class LimitedConnection extends ChannelDuplexHandler {
 
   ScheduledExecutorService getLoop() {
     return channel.eventLoop();
+  }
+
+  /** Exchanges a probe slot for a regular one. Returns whether the connection has a regular one. */
+  boolean tryAdmitApiRequest() {
+    ConnectionSlots apiSlots = channel.attr(API_SLOTS_KEY).get();
+    if (apiSlots == null) {
+      return true;
+    }
+    if (!tryAcquireSlot(channel, apiSlots)) {
+      return false;
+    }
+    slot.release();
+    slot = channel.attr(SLOT_KEY).get();
+    channel.attr(API_SLOTS_KEY).set(null);
+    return true;
   }
 
   void recordActivity() {
@@ -187,8 +207,18 @@ public final class LimitedConnection extends ChannelDuplexHandler {
     }
   }
 
+  /** A probe slot never has activity, so the next socket can always evict its connection. */
+  static boolean tryAdmitSocket(
+      Channel channel, ConnectionSlots slots, ConnectionSlots probeSlots) {
+    if (tryAcquireSlot(channel, slots)) {
+      return true;
+    }
+    channel.attr(API_SLOTS_KEY).set(slots);
+    return tryAcquireSlot(channel, probeSlots);
+  }
+
   /** Gives an accepted socket a slot. Its eviction bypasses TLS, which would wait for the peer. */
-  static boolean tryAcquireSlot(Channel channel, ConnectionSlots slots) {
+  private static boolean tryAcquireSlot(Channel channel, ConnectionSlots slots) {
     Runnable close = () -> channel.unsafe().close(channel.voidPromise());
     ConnectionSlots.Slot acquired =
         slots.tryAcquire(getMonotonicMs(), evicted -> channel.eventLoop().execute(close));

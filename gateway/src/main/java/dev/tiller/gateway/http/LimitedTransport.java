@@ -17,9 +17,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LimitedTransport implements Transport {
   private final ConnectionSlots slots;
+  private final ConnectionSlots probeSlots;
 
   public LimitedTransport(ConnectionSlots slots) {
+    this(slots, new ConnectionSlots(0));
+  }
+
+  /**
+   * A socket that {@code slots} refuses takes one of {@code probeSlots}, which permit no API
+   * request.
+   */
+  public LimitedTransport(ConnectionSlots slots, ConnectionSlots probeSlots) {
     this.slots = slots;
+    this.probeSlots = probeSlots;
   }
 
   @Override
@@ -44,7 +54,11 @@ public final class LimitedTransport implements Transport {
       public ChannelFactory<ServerChannel> serverChannelFactory(boolean domainSocket) {
         return () -> {
           ServerChannel channel = super.serverChannelFactory(domainSocket).newChannel();
-          channel.pipeline().addLast(new SlotAdmission(), new AcceptLimiter(slots.getMaxCount()));
+          channel
+              .pipeline()
+              .addLast(
+                  new SlotAdmission(),
+                  new AcceptLimiter(slots.getMaxCount() + probeSlots.getMaxCount()));
           return channel;
         };
       }
@@ -55,7 +69,7 @@ public final class LimitedTransport implements Transport {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       Channel channel = (Channel) message;
-      if (LimitedConnection.tryAcquireSlot(channel, slots)) {
+      if (LimitedConnection.tryAdmitSocket(channel, slots, probeSlots)) {
         context.fireChannelRead(channel);
       } else {
         // The channel has no loop yet.
