@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.AwaitOutbox;
+import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.DescribeProducer;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.PeekMessages;
@@ -62,6 +63,24 @@ class WaitTimeoutTest extends PreparedCommitFixture {
     cluster.loop.advanceMs(20);
 
     assertThat(getFailureCode(call)).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void waitEndsWhenItsCallerDisconnects() {
+    destination.setReachable(false);
+    Commit.Builder commit = leaseMessage("k", createMessage(BILLING, "b", "x"));
+    RecordingCall abandoned = worker.commit(commit);
+    RecordingCall repeated = worker.commit(commit);
+    cluster.loop.advanceMs(100);
+    assertThat(abandoned.isEnded()).isFalse();
+
+    abandoned.disconnect();
+
+    assertThat(abandoned.isEnded()).isTrue();
+    assertThat(getFailureCode(abandoned)).isEqualTo(FailureCode.OUTCOME_UNKNOWN);
+    assertThat(repeated.isEnded()).isFalse();
+    restoreDestination();
+    assertThat(repeated.getFinalResponse().hasFailure()).isFalse();
   }
 
   @Test

@@ -1,10 +1,12 @@
 package dev.tiller.queue.outbox;
 
 import java.util.ArrayDeque;
+import java.util.function.Predicate;
 
 /** The actions that wait for one event at another shard. The event occurs once. */
 public final class WaiterList {
   private final ArrayDeque<Runnable> waiters = new ArrayDeque<>(1);
+  private int expiredCount;
   private boolean finished;
 
   WaiterList() {}
@@ -18,9 +20,16 @@ public final class WaiterList {
     }
   }
 
-  /** Waiters time out in about the order of their arrival, so the search ends early. */
-  void removeWaiter(Runnable waiter) {
-    waiters.removeFirstOccurrence(waiter);
+  /**
+   * Counts one expired waiter, which must do nothing if it is run. Removes those that match {@code
+   * isExpired} once they are half of all, which takes amortized constant time.
+   */
+  void recordExpiredWaiter(Predicate<Runnable> isExpired) {
+    expiredCount++;
+    if (2 * expiredCount >= waiters.size()) {
+      waiters.removeIf(isExpired);
+      expiredCount = 0;
+    }
   }
 
   boolean isFinished() {

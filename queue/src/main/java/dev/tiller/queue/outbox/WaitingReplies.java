@@ -9,8 +9,8 @@ import java.util.List;
 
 /**
  * The only way for a call to wait for another shard. It frees the call's request, limits the wait,
- * and keeps nothing after the timeout. The calls that an unavailable shard blocks, and their
- * retries, would otherwise take the memory of all others.
+ * and keeps nothing after the timeout or the caller's disconnect. The calls that an unavailable
+ * shard blocks, and their retries, would otherwise take the memory of all others.
  */
 public final class WaitingReplies {
   private static final long TIMEOUT_MS = 5000;
@@ -65,7 +65,8 @@ public final class WaitingReplies {
   /**
    * Runs {@code action} once all {@code events} have occurred, or else after the timeout.
    *
-   * @param onRefused runs instead if the call lacks the memory to wait until that timeout
+   * @param onRefused runs instead if the call lacks the memory to wait until that timeout, or its
+   *     caller disconnects
    */
   public void runWhenFinishedOrOverdue(
       Call call, List<WaiterList> events, Runnable action, Runnable onRefused) {
@@ -90,9 +91,20 @@ public final class WaitingReplies {
       Runnable onTimeout,
       Runnable onShortTimeout) {
     Wait wait = startWait(events, onFinished, onTimeout);
-    if (!wait.isEnded() && !call.tryReserveWait()) {
-      wait.onTimeout = onShortTimeout;
-      runtime.scheduleTask(SHORT_TIMEOUT_MS, wait::expireWait);
+    if (wait.isEnded()) {
+      return;
+    }
+    Runnable expireEarly =
+        () -> {
+          if (!wait.isEnded()) {
+            wait.onTimeout = onShortTimeout;
+            wait.expireWait();
+          }
+        };
+    if (call.tryReserveWait()) {
+      call.setDisconnectHandler(expireEarly);
+    } else {
+      runtime.scheduleTask(SHORT_TIMEOUT_MS, expireEarly);
     }
   }
 
@@ -152,7 +164,9 @@ public final class WaitingReplies {
 
     void expireWait() {
       if (!isEnded()) {
-        events.get(eventIndex).removeWaiter(this);
+        events
+            .get(eventIndex)
+            .recordExpiredWaiter(waiter -> waiter instanceof Wait wait && wait.isEnded());
         endWait(onTimeout);
       }
     }
