@@ -18,4 +18,6 @@ After such a failure it discards the rest of that commit, and a new parser conti
 A body in UTF-16 or UTF-32, which RFC 8259 does not allow, still fails as a whole: `numberAboveTheParsersLimitInUtf16FailsOnlyItsCommit` is expected to fail.
 Refusing those encodings would break requests that work, and transcoding them needs a detection besides Jackson's.
 
+**Unpaired surrogates in names.** A third model tester found that `{"a\ud83d":1}` failed the batch, because Jackson's exception was taken for malformed JSON. It now counts like a repeated field.
+
 **Tests.** `HttpCommitBatchTest`, `BoundedJsonFactoryTest`.

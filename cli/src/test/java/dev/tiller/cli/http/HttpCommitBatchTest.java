@@ -95,6 +95,21 @@ class HttpCommitBatchTest extends HttpFixture {
   }
 
   @Test
+  void unpairedSurrogateInANameFailsOnlyItsCommit() {
+    List<String> invalidFields =
+        List.of(
+            "'state':{'a\\ud83d':1}",
+            "'outputs':[{'headers':{'\\ude00':''}}]",
+            "'\\ud83d\\u0041':1",
+            "'\\ud83d\\n':1",
+            "'unknown':{'\\ud83d':1}");
+
+    assertThat(postBeforeValidCommit(invalidFields))
+        .hasSameSizeAs(invalidFields)
+        .containsOnly("INVALID_REQUEST");
+  }
+
+  @Test
   void malformedJsonAfterASkippedCommitFailsTheBatch() {
     String start = "{'commits':[{'state':" + "1".repeat(1001);
 

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,10 @@ public final class JsonInput {
 
   /** Above the messages and headers of the largest send. */
   private static final int MAX_OBJECT_COUNT = 80_000;
+
+  private static final Pattern INVALID_NAME_MESSAGE =
+      Pattern.compile(
+          "Duplicate field|(Broken surrogate pair|Unexpected low surrogate) in field name");
 
   /** Replaced after a failure within an element of a {@link BatchInputStream}. */
   private JsonParser parser;
@@ -239,10 +244,10 @@ public final class JsonInput {
     }
   }
 
-  /** Jackson has no exception type for a repeated field. */
+  /** Jackson has no exception type for a repeated field or an unpaired surrogate in a name. */
   private static boolean isSyntaxError(JsonProcessingException failure) {
     return !(failure instanceof StreamConstraintsException)
-        && !failure.getOriginalMessage().startsWith("Duplicate field");
+        && !INVALID_NAME_MESSAGE.matcher(failure.getOriginalMessage()).lookingAt();
   }
 
   /** Continues after the current element of {@code array}, which a failed parser cannot do. */
