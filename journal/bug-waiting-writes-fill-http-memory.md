@@ -17,8 +17,12 @@ does not bound a gateway that uses many brokers. A quota per single shard would 
 
 **Cost.** Healthy destinations have the same quota: 32 MiB in flight per gateway and size class, where the pool allowed 84 MiB or more. Each proxied write allocates a few small sets.
 
-**Limit.** Each quota admits one request, or 512 KiB, whatever the others hold. Requests for many different sets of destinations can therefore still fill the pool.
-A model tester showed it on three brokers, with 70 workers whose pairs of output queues differed: 38 and 39 of 40 sends of 12 MB were refused. Without that exemption the quotas would refuse the healthy destination
+**Many sets with one unavailable shard.** Each set's quota admitted one request, whatever the others held. A model tester filled the pool on three brokers, with 70 workers whose pairs
+of output queues differed: 38 and 39 of 40 sends of 12 MB were refused. Once waiting and retried requests hold 7/16 of the pool, the sets of several shards that contain one shard now share that minimum.
+A write for several healthy shards can then be refused too, while one of them is in the set of a waiting request of its size class.
+
+**Limit.** Each shard still admits one request, or 512 KiB, per size class. Requests for dozens of unavailable shards can therefore still fill the pool.
+Without that exemption the quotas would refuse the healthy destination
 instead, since they cannot tell it from the others. `RequestMemoryTest.manyUnavailableDestinationsLeaveRoomForAnother` is expected to fail.
 
 **Tests.** `OutageFloodTest.httpSendsThatWaitForAnotherShardLeaveMemoryForOtherQueues`, `RequestMemoryTest`, `LowLevelClientTest.*Quota*`.

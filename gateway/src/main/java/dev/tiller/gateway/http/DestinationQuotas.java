@@ -15,10 +15,16 @@ final class DestinationQuotas {
   /** Each size class has its own quota, so that large requests do not exclude small ones. */
   private record Key(DestinationSet destinations, int sizeClass) {}
 
+  private record ShardKey(int shardId, int sizeClass) {}
+
   private final long maxTotalBytes;
   private final long minQuotaBytes;
   private final MemoryPool retryPool;
   private final Map<Key, Long> bytesByKey = new HashMap<>();
+
+  /** The bytes of the requests that wait for a shard as a member of a set of several. */
+  private final Map<ShardKey, Long> bytesByMember = new HashMap<>();
+
   private long totalBytes;
 
   DestinationQuotas(long poolBytes, MemoryPool retryPool) {
@@ -38,12 +44,13 @@ final class DestinationQuotas {
   final class Account {
     private final long requestBytes;
     private final Map<DestinationSet, Integer> operationCounts = new HashMap<>();
+    private final Map<ShardKey, Integer> setCountsByMember = new HashMap<>();
 
     private Account(long requestBytes) {
       this.requestBytes = requestBytes;
     }
 
-    /** Adds an operation, or returns false. The first request of each quota always fits. */
+    /** Adds an operation, or returns false. The first request for a single shard always fits. */
     boolean tryAddOperation(DestinationSet destinations) {
       synchronized (DestinationQuotas.this) {
         if (!operationCounts.containsKey(destinations)) {
@@ -52,6 +59,9 @@ final class DestinationQuotas {
           long newTotalBytes = totalBytes + (operationCounts.isEmpty() ? requestBytes : 0);
           long freeBytes = maxTotalBytes - newTotalBytes - retryPool.getChargedBytes();
           if (newKeyBytes > Math.max(freeBytes, Math.max(requestBytes, minQuotaBytes))) {
+            return false;
+          }
+          if (!tryAddMembers(destinations, freeBytes)) {
             return false;
           }
           bytesByKey.put(key, newKeyBytes);
@@ -77,11 +87,51 @@ final class DestinationQuotas {
       }
     }
 
+    /**
+     * One unavailable shard is in many sets, so once {@code freeBytes} is low, the sets that
+     * contain a shard share one minimum quota.
+     */
+    private boolean tryAddMembers(DestinationSet destinations, long freeBytes) {
+      List<ShardKey> members = listMembers(destinations);
+      if (freeBytes < maxTotalBytes / 8 && members.stream().anyMatch(this::exceedsMinQuota)) {
+        return false;
+      }
+      for (ShardKey member : members) {
+        if (setCountsByMember.merge(member, 1, Integer::sum) == 1) {
+          bytesByMember.merge(member, requestBytes, Long::sum);
+        }
+      }
+      return true;
+    }
+
+    private boolean exceedsMinQuota(ShardKey member) {
+      return !setCountsByMember.containsKey(member)
+          && bytesByMember.getOrDefault(member, 0L) + requestBytes
+              > Math.max(requestBytes, minQuotaBytes);
+    }
+
+    private List<ShardKey> listMembers(DestinationSet destinations) {
+      if (destinations.kind() != DestinationSet.Kind.SHARDS || destinations.ids().size() == 1) {
+        return List.of();
+      }
+      int sizeClass = MemoryPool.getSizeClass(requestBytes);
+      return destinations.ids().stream().map(shardId -> new ShardKey(shardId, sizeClass)).toList();
+    }
+
+    private <K> void subtractRequestBytes(Map<K, Long> byteCounts, K key) {
+      byteCounts.computeIfPresent(
+          key, (unused, keyBytes) -> keyBytes == requestBytes ? null : keyBytes - requestBytes);
+    }
+
     private void releaseDestinations(DestinationSet destinations) {
       operationCounts.remove(destinations);
-      bytesByKey.computeIfPresent(
-          createKey(destinations),
-          (key, keyBytes) -> keyBytes == requestBytes ? null : keyBytes - requestBytes);
+      subtractRequestBytes(bytesByKey, createKey(destinations));
+      for (ShardKey member : listMembers(destinations)) {
+        if (setCountsByMember.merge(member, -1, Integer::sum) == 0) {
+          setCountsByMember.remove(member);
+          subtractRequestBytes(bytesByMember, member);
+        }
+      }
       if (operationCounts.isEmpty()) {
         totalBytes -= requestBytes;
       }

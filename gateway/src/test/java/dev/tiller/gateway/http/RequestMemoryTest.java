@@ -78,6 +78,26 @@ class RequestMemoryTest {
   }
 
   @Test
+  void setsThatShareAnUnavailableShardLeaveRoomForOthers() {
+    List<RequestMemory> requests = addRequestsForPairs(0);
+    assertThat(requests).hasSize(56);
+
+    assertThat(createRequest(1 << 20).tryAcquireDestinations(createDestinations(1))).isTrue();
+    assertThat(createRequest(1 << 16).tryAcquireDestinations(createPair(1, 2))).isTrue();
+    RequestMemory batch = createRequest(1 << 20);
+    assertThat(batch.tryAcquireDestinations(createPair(200, 201))).isTrue();
+    assertThat(batch.tryAcquireDestinations(createPair(200, 202))).isTrue();
+  }
+
+  @Test
+  void endedRequestsNoLongerCountForTheMembersOfTheirSets() {
+    addRequestsForPairs(0).forEach(RequestMemory::releaseAll);
+    assertThat(addRequestsForPairs(200)).hasSize(56);
+
+    assertThat(createRequest(1 << 20).tryAcquireDestinations(createPair(0, 201))).isTrue();
+  }
+
+  @Test
   void batchCountsForADestinationUntilItsLastOperationThereEnds() {
     RequestMemory batch = createRequest(1 << 20);
     for (int shardId : List.of(1, 1, 2)) {
@@ -122,6 +142,22 @@ class RequestMemoryTest {
     assertThat(request.tryReserveRetryMemory()).isFalse();
     request.releaseAll();
     return requests;
+  }
+
+  /** Pairs {@code commonShardId} with the shards 1 to 128, and returns the admitted requests. */
+  private List<RequestMemory> addRequestsForPairs(int commonShardId) {
+    List<RequestMemory> requests = new ArrayList<>();
+    for (int shardId = 1; shardId <= 128; shardId++) {
+      RequestMemory request = createRequest(1 << 20);
+      if (request.tryAcquireDestinations(createPair(commonShardId, shardId))) {
+        requests.add(request);
+      }
+    }
+    return requests;
+  }
+
+  private static DestinationSet createPair(int firstShardId, int secondShardId) {
+    return new DestinationSet(DestinationSet.Kind.SHARDS, Set.of(firstShardId, secondShardId));
   }
 
   private static DestinationSet createDestinations(int shardId) {
