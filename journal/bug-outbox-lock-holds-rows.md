@@ -14,3 +14,6 @@ before it takes the lease. That alone would not do: a migration's next lock can 
 **Cost.** One more statement for each attempt to take the lease, and a warning every 5 s during a lock.
 
 **Tests.** In `DatabaseEnvironmentTest`: `lockTimeoutsAfterASendHoldNoRow` and `relayOpensNoEpochWhileTheOutboxIsLocked`.
+
+**The same mistake in `LedgerWriter`.** Each lock timeout counted an attempt, so a long lock could park a payment. The writer now repeats its transaction.
+The test is `lockTimeoutCostsAPaymentNoAttempt`.

@@ -26,6 +26,7 @@ import java.util.Properties;
  * <p>Usage: {@code LedgerWriter BOOTSTRAP JDBC_URL}.
  */
 public final class LedgerWriter {
+  private static final String LOCK_TIMEOUT_SQL_STATE = "55P03";
   private static final String ADVANCE_FENCING_TOKEN =
       """
       INSERT INTO accounts (account, fencing_token) VALUES (?, ?)
@@ -50,8 +51,23 @@ public final class LedgerWriter {
     }
   }
 
-  /** A real service takes the connection from a pool. Closing it rolls back an open transaction. */
+  /** Repeats the transaction after a lock timeout, so that a long lock uses up no attempts. */
   static void applyPayment(String jdbcUrl, ReceivedMessage payment) throws SQLException {
+    while (true) {
+      try {
+        applyPaymentOnce(jdbcUrl, payment);
+        return;
+      } catch (SQLException failure) {
+        if (!LOCK_TIMEOUT_SQL_STATE.equals(failure.getSQLState())) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  /** A real service takes the connection from a pool. Closing it rolls back an open transaction. */
+  private static void applyPaymentOnce(String jdbcUrl, ReceivedMessage payment)
+      throws SQLException {
     String account = requireNonNull(payment.key(), "a payment needs a key");
     long amount = Long.parseLong(new String(payment.body(), UTF_8));
     try (Connection database = connectDatabase(jdbcUrl)) {
@@ -60,8 +76,8 @@ public final class LedgerWriter {
         statement.execute("SET idle_in_transaction_session_timeout = '2 s'");
         // Tiller deletes the payment after this commit, so the commit must survive a crash.
         statement.execute("SET synchronous_commit = on");
-        // Otherwise each socket timeout during a long lock would leave a waiting session behind.
-        statement.execute("SET lock_timeout = '20 s'");
+        // The server then responds within the socket timeout during a long lock.
+        statement.execute("SET lock_timeout = '5 s'");
       }
       // At a stricter level, payments for different accounts can conflict and use up attempts.
       database.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);

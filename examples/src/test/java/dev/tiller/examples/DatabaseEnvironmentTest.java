@@ -127,7 +127,8 @@ class DatabaseEnvironmentTest {
     postgres.executeSql(INSERT_ROW);
 
     try (ChildProcess relay =
-        postgres.interruptAtTrigger(OutboxRelay.class, broker, child -> awaitLockAttempts(3))) {
+        postgres.interruptAtTrigger(
+            OutboxRelay.class, broker, child -> awaitLockAttempts(child, 3))) {
       assertFinalCounts(1, 0);
     }
   }
@@ -145,6 +146,34 @@ class DatabaseEnvironmentTest {
         postgres.executeSql("COMMIT");
       }
       assertFinalCounts(1, 0);
+    }
+  }
+
+  @Test
+  void lockTimeoutCostsAPaymentNoAttempt() throws SQLException {
+    broker
+        .getClient()
+        .getAdminClient()
+        .updateQueue(QUEUE, QueueOptions.DEFAULT.withMaxAttempts(1))
+        .join();
+    postgres.executeSql(
+        "CREATE TRIGGER block_insert AFTER INSERT ON accounts EXECUTE FUNCTION faults.wait_for_lock()");
+    broker.getClient().openProducer().send(QUEUE, "account", "1".getBytes(UTF_8)).join();
+
+    try (ChildProcess writer =
+        postgres.interruptAtTrigger(
+            LedgerWriter.class, broker, child -> awaitLockAttempts(child, 2))) {
+      postgres.awaitNumber("SELECT sum(balance) FROM accounts", 1);
+    }
+  }
+
+  /** Closes {@code child} after a timeout, since the caller does not own it yet. */
+  private static void awaitLockAttempts(ChildProcess child, int attemptCount) {
+    try {
+      awaitLockAttempts(attemptCount);
+    } catch (RuntimeException failure) {
+      child.close();
+      throw failure;
     }
   }
 
