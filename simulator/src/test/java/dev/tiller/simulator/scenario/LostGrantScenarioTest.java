@@ -9,6 +9,7 @@ import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.Worker;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.simulator.scenario.Pipeline.Application;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,27 @@ class LostGrantScenarioTest {
     loseGrant(pipeline, application, () -> receive.cancel(false));
 
     assertFirstAttemptIsReady(pipeline);
+  }
+
+  @ScenarioTest
+  void revocationDoesNotRetainTheResultOfItsReceive(Pipeline pipeline) {
+    Application application = startApplication(pipeline);
+    WeakReference<CompletableFuture<?>> receive =
+        new WeakReference<>(application.getRequests().receive(INPUT, OPTIONS.withMaxMessages(2)));
+    pipeline.runForMs(1000);
+    pipeline
+        .listBrokers()
+        .forEach(
+            broker -> pipeline.blockPath(application.getProcess(), broker.getProcess(), 30_000));
+    pipeline.saveMessages(KEY, "a");
+    pipeline.runForMs(20_000);
+
+    System.gc();
+
+    assertThat(receive.get()).isNull();
+    assertThat(pipeline.getStats(INPUT).leased()).isEqualTo(1);
+    pipeline.runForMs(30_000);
+    assertThat(pipeline.getStats(INPUT).leased()).as("after the revocation").isEqualTo(1);
   }
 
   @ScenarioTest

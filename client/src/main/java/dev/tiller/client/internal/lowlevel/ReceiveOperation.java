@@ -169,6 +169,7 @@ final class ReceiveOperation implements SubscriptionListener, Resource {
         deliverGrants();
       }
       if (pendingReturnCount == 0 && resultHandled) {
+        subscriptions.detachListener();
         context.getResources().unregister(this);
       }
     }

@@ -32,11 +32,14 @@ import org.jspecify.annotations.Nullable;
  * creation of those queues. Owned by the loop.
  */
 public final class SubscriptionSet {
+  /** Unlike a {@link LeaseView}, it does not refer to the bytes of its grant. */
+  private record HeldLease(long routeKey, long firstToken) {}
+
   /** How long a stopped consumer tries to reach a shard whose grants it may have lost. */
   private static final long REVOCATION_TIMEOUT_MS = 60_000;
 
   private final ClientContext context;
-  private final SubscriptionListener listener;
+  private SubscriptionListener listener;
   private final CreditAllocator allocator;
   private final int leaseMs;
   private final Runnable rangeListener = this::assignQueuesToShards;
@@ -76,8 +79,8 @@ public final class SubscriptionSet {
 
   private long revocationDeadlineMs;
 
-  /** A worker whose close times out forgets these, although their handlers may still run. */
-  private List<LeaseView> leasesAtCancellation = List.of();
+  /** The listener forgets these if it is detached, or if it is a worker whose close times out. */
+  private List<HeldLease> leasesAtCancellation = List.of();
 
   /**
    * Creates a set without subscriptions.
@@ -105,10 +108,21 @@ public final class SubscriptionSet {
     if (!cancelled) {
       cancelled = true;
       if (!polling) {
-        leasesAtCancellation = listener.streamHeldLeases().toList();
+        leasesAtCancellation = streamHeldLeases().toList();
       }
       context.getRouter().removeRangeListener(rangeListener);
       stopSubscriptions();
+    }
+  }
+
+  /**
+   * Keeps a revocation of lost grants from retaining the listener and its messages. Call it after
+   * {@link #cancelAll}, once no credit is outstanding.
+   */
+  public void detachListener() {
+    if (revoking) {
+      leasesAtCancellation = streamHeldLeases().toList();
+      listener = DetachedListener.INSTANCE;
     }
   }
 
@@ -282,12 +296,20 @@ public final class SubscriptionSet {
   }
 
   List<Long> listHeldTokens(ShardLocation shard) {
-    return Stream.concat(listener.streamHeldLeases(), leasesAtCancellation.stream())
+    return streamHeldLeases()
         .filter(
             lease ->
                 lease.routeKey() >= shard.getStartKey() && lease.routeKey() < shard.getEndKey())
-        .map(LeaseView::firstToken)
+        .map(HeldLease::firstToken)
         .toList();
+  }
+
+  private Stream<HeldLease> streamHeldLeases() {
+    return Stream.concat(
+        listener
+            .streamHeldLeases()
+            .map(lease -> new HeldLease(lease.routeKey(), lease.firstToken())),
+        leasesAtCancellation.stream());
   }
 
   void onGrant(GrantView grant, CreditAccount origin) {
