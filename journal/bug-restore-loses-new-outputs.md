@@ -44,7 +44,7 @@ not measured, and the Spin model has no restores.
 ## Still open
 
 Data that the copies lack is lost. A restore of all replicas is outside the fault assumption of docs/guarantees.md.
-Three tests each of `RestoredShardTest` and `RestoredOutboxTest` are expected to fail.
+Three tests of `RestoredShardTest`, two of `RestoredOutboxTest` and one of `DeferredTransferTest` show the cases below, and are expected to fail.
 
 **A commit that the source's copy lacks is repeated, and a newer destination gets its outputs twice** (`outputOfARepeatedCommitArrivesOnceAtANewerDestination`).
 
@@ -72,12 +72,4 @@ By its rules, an ordinary failover could then move a whole backlog to `outbox_he
 
 A destination cannot know the age of the oldest copy, so any bound has this case. Without one, its memory and [a split's entry](bug-split-entry-too-large.md) grow with each election.
 
-**A prepare in the source's copy can be decided differently than a lost leader decided it.**
-
-| The lost leader | The restored one | Test |
-|---|---|---|
-| Finished it, and transferred a record of its own | Drops it, so the commit's retry stores the outputs again | `restoredPrepareTakesEffectOnceIfALostLeaderWroteTheWatermark` |
-| Dropped it, and transferred only later records of the prepare's issuer | Finishes it, so the outputs are lost | `restoredPrepareThatALostLeaderDroppedKeepsItsOutput` |
-
-Only the lost history has the decision: a watermark passes stored and dropped positions alike. Finishing in both cases loses more outputs, and dropping in both repeats outputs after an ordinary failover.
-A fix needs the destination to keep the positions that each query has denied, for an unknown time. That changes the commit protocol and its Spin model, and was not attempted.
+**A prepare in the source's copy can be decided differently than a lost leader decided it.** [Its own entry](bug-restored-prepare-loses-outputs.md) has the fixed and the open cases.

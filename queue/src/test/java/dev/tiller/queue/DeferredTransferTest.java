@@ -21,6 +21,7 @@ import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.DiskReserve;
+import dev.tiller.shard.RowKey;
 import dev.tiller.testsupport.RecordingCall;
 import dev.tiller.testsupport.TestPrincipal;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Records for other queues overtake those that a destination defers for lack of disk space. */
 class DeferredTransferTest extends PreparedCommitFixture {
@@ -462,6 +464,58 @@ class DeferredTransferTest extends PreparedCommitFixture {
             row ->
                 RowCodec.parseRow(WatermarkRow.parser(), row.getValue()).getPositionsByQueueCount())
         .containsOnly(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredPrepareWhoseFallbackWasSkippedKeepsItsOutput(boolean failOver) {
+    restoreAfterSkippedFallback(failOver, OUTPUT);
+
+    assertThat(drainQueue(BILLING)).isEqualTo(List.of(BODY));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A prepare's row names only the queue of its first output",
+      withExceptions = AssertionFailedError.class)
+  void restoredPrepareKeepsASkippedOutputForItsSecondQueue() {
+    restoreAfterSkippedFallback(false, createMessage(OTHER, "held", "held"), OUTPUT);
+
+    assertThat(drainQueue(BILLING)).isEqualTo(List.of(BODY));
+  }
+
+  @Test
+  void restoredPrepareKeepsASkippedOutputBelowAnEarlierWatermark() {
+    restoreAfterSkippedFallback(true, createMessage(OTHER, "held", "held"), OUTPUT);
+
+    assertThat(drainQueue(BILLING)).isEqualTo(List.of(BODY));
+  }
+
+  /**
+   * Copies the source during a prepare of {@code outputs}, lets a record overtake those for {@code
+   * BILLING}, restores the source and retries the commit. With {@code failOver}, a later leader
+   * issues that record.
+   */
+  private void restoreAfterSkippedFallback(boolean failOver, OutgoingMessage... outputs) {
+    cluster.catalog.putQueue(OTHER, "other");
+    exhaustAllowance(BILLING);
+    Commit.Builder commit = leaseInput("deferred", outputs);
+    var transfers = captureTransfers();
+    worker.commit(commit);
+    Map<RowKey, ByteString> copy = Map.copyOf(source.rows);
+    destination.setReachable(true);
+    deliverCall(transfers.get(0));
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+    if (failOver) {
+      cluster.failOver(DISPATCH);
+    }
+    commitToOtherQueue("overtaking");
+
+    source.restoreRows(copy);
+    destination.store.setDiskReserve(DiskReserve.SUFFICIENT);
+    RecordingCall retry = worker.commit(commit);
+    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+    assertThat(retry.getFinalResponse()).matches(response -> response.hasCommit());
   }
 
   private static List<String> listBodies(List<Commit.Builder> commits, int queueId) {

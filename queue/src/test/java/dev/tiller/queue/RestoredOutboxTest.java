@@ -47,10 +47,70 @@ class RestoredOutboxTest extends PreparedCommitFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A later record of its issuer has raised the watermark above the dropped prepare",
-      withExceptions = AssertionFailedError.class)
   void restoredPrepareThatALostLeaderDroppedKeepsItsOutput() {
+    assertDroppedPrepareKeepsOutput(() -> {});
+  }
+
+  @Test
+  void deniedPrepareSurvivesAFailoverOfTheDestination() {
+    assertDroppedPrepareKeepsOutput(() -> cluster.failOver(BILLING));
+  }
+
+  @Test
+  void deniedPrepareSurvivesASplitOfTheDestination() {
+    assertDroppedPrepareKeepsOutput(
+        () -> assertThat(cluster.splitShard(OUTPUT.getRouteKey())).isTrue());
+  }
+
+  @Test
+  void storedPrepareIsNotDeniedWithALaterOneOfItsIssuer() {
+    Commit.Builder storedCommit = leaseMessage("stored", OTHER_OUTPUT);
+    Commit.Builder droppedCommit = leaseMessage("dropped", OUTPUT);
+    List<Call> transfers = captureTransfers();
+    worker.commit(storedCommit);
+    worker.commit(droppedCommit);
+    deliverCopy(transfers.get(0));
+    Map<RowKey, ByteString> copy = Map.copyOf(source.rows);
+    destination.setReachable(true);
+    cluster.failOver(DISPATCH);
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+    assertThat(cluster.metrics.droppedPrepares.count()).isEqualTo(1);
+
+    source.restoreRows(copy);
+    worker.commit(storedCommit);
+    worker.commit(droppedCommit);
+    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+
+    assertThat(drainOutputs()).containsExactlyInAnyOrder(BODY, BODY + "2");
+  }
+
+  @Test
+  void denialDoesNotApplyToAPositionThatIsAssignedAgain() {
+    Commit.Builder commit = leaseMessage("k", OUTPUT);
+    Map<RowKey, ByteString> copy = Map.copyOf(source.rows);
+    captureTransfers();
+    worker.commit(commit);
+    destination.setReachable(true);
+    cluster.failOver(DISPATCH);
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+    assertThat(cluster.metrics.droppedPrepares.count()).isEqualTo(1);
+
+    source.restoreRows(copy);
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+    List<Call> transfers = captureTransfers();
+    worker.commit(commit);
+    deliverCopy(transfers.get(0));
+    destination.setReachable(true);
+    cluster.failOver(DISPATCH);
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+
+    assertThat(cluster.metrics.recoveredPrepares.count()).isEqualTo(1);
+    assertThat(worker.commit(commit).getFinalResponse().getCommit().getDuplicate()).isTrue();
+    assertThat(drainOutputs()).containsExactly(BODY);
+  }
+
+  /** Drops a prepare, runs {@code beforeRestore}, restores the source and retries the commit. */
+  private void assertDroppedPrepareKeepsOutput(Runnable beforeRestore) {
     Commit.Builder commit = leaseMessage("k", OUTPUT);
     Commit.Builder laterCommit = leaseMessage("later", createMessage(BILLING, "b", "later"));
     captureTransfers();
@@ -62,6 +122,8 @@ class RestoredOutboxTest extends PreparedCommitFixture {
     cluster.loop.advanceMs(4 * RETRY_TIME_MS);
     TestWorker billingWorker = cluster.subscribeWorker(BILLING, 1);
     assertThat(billingWorker.drainMessages()).hasSize(1).contains("later");
+    beforeRestore.run();
+    billingWorker.reconnect();
 
     source.restoreRows(copy);
     RecordingCall retry = worker.commit(commit);

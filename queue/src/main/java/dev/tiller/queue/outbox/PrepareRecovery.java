@@ -2,7 +2,9 @@ package dev.tiller.queue.outbox;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.ShardLocation;
+import dev.tiller.protocol.wire.PositionRange;
 import dev.tiller.protocol.wire.QueryWatermark;
 import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.protocol.wire.TransferResponse;
@@ -62,6 +64,10 @@ final class PrepareRecovery {
             .setSourceEpoch(outbox.getEpoch())
             .setMinRouteKey(routeKeys.getMin())
             .setMaxRouteKey(routeKeys.getMax());
+    groups.stream()
+        .collect(Collectors.groupingBy(this::findIssuerId, TreeMap::new, Collectors.toList()))
+        .values()
+        .forEach(issuerGroups -> query.addPrepares(computePositionRange(issuerGroups)));
     runtime.sendTransfer(
         routeKeys.getMin(),
         TransferRequest.newBuilder().setQueryWatermark(query),
@@ -80,13 +86,35 @@ final class PrepareRecovery {
         });
   }
 
-  /** A watermark from before a restore covers only the positions of its own issuer. */
+  private long findIssuerId(PreparedGroup group) {
+    return outbox.getIssuers().findPositionIssuer(group.position).getId();
+  }
+
+  /** Returns the span of {@code groups}, which have one issuer. */
+  private PositionRange computePositionRange(List<PreparedGroup> groups) {
+    LongSummaryStatistics positions =
+        groups.stream().mapToLong(group -> group.position).summaryStatistics();
+    return PositionRange.newBuilder()
+        .setIssuerId(findIssuerId(groups.get(0)))
+        .setFirstPosition(positions.getMin())
+        .setLastPosition(positions.getMax())
+        .build();
+  }
+
+  /**
+   * A watermark from before a restore covers only the positions of its own issuer. It may have
+   * passed a prepare that a lost leader dropped, or skipped after a fallback.
+   */
   private boolean isStored(PreparedGroup group, TransferResponse response) {
     IssuerHistory issuers = outbox.getIssuers();
     long issuerId = response.getWatermarkIssuerId();
-    return group.position <= response.getWatermark()
+    int queueId = RouteKeys.getQueueId(group.commit.outputRouteKey());
+    return group.position
+            <= response.getWatermarksByQueueOrDefault(queueId, response.getWatermark())
+        && !DeniedPrepares.containsRange(
+            response.getDeniedPreparesList(), computePositionRange(List.of(group)))
         && (issuers.findPositionIssuer(response.getWatermark()).getId() == issuerId
-            || issuers.findPositionIssuer(group.position).getId() == issuerId);
+            || findIssuerId(group) == issuerId);
   }
 
   private void decideGroup(PreparedGroup group, boolean committed) {

@@ -4,6 +4,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.PositionIssuer;
 import dev.tiller.protocol.packed.RecordView;
 import dev.tiller.protocol.packed.TransferHeader;
+import dev.tiller.protocol.wire.PositionRange;
 import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.rows.EarlierWatermarksRow;
 import dev.tiller.queue.rows.WatermarkRow;
@@ -16,6 +17,7 @@ import dev.tiller.shard.Row;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -48,6 +50,8 @@ public final class TransferSources {
     /** Copies of the watermarks that apply only to the records of one issuer, oldest first. */
     private final Long2ObjectLinkedOpenHashMap<Source> earlierWatermarksByIssuer =
         new Long2ObjectLinkedOpenHashMap<>(0);
+
+    private final DeniedPrepares deniedPrepares = new DeniedPrepares();
 
     private long issuerId;
     private long completedBelow;
@@ -119,9 +123,13 @@ public final class TransferSources {
       return issuer.replacedId() != issuerId && getWatermark(issuer) < watermark;
     }
 
-    /** Returns a response with the watermark and its issuer. */
+    /** Returns a response with the watermarks, their issuer and the denied prepares. */
     public TransferResponse.Builder describeWatermark() {
-      return TransferResponse.newBuilder().setWatermark(watermark).setWatermarkIssuerId(issuerId);
+      return TransferResponse.newBuilder()
+          .setWatermark(watermark)
+          .putAllWatermarksByQueue(watermarksByQueue)
+          .setWatermarkIssuerId(issuerId)
+          .addAllDeniedPrepares(deniedPrepares.getRanges());
     }
 
     /** Returns whether a later leader of the source has queried the watermark. */
@@ -244,6 +252,22 @@ public final class TransferSources {
   }
 
   /**
+   * Stores in the open batch the parts of {@code prepares} above the watermark. Their issuers must
+   * be fenced.
+   */
+  public void denyUnstoredPrepares(Source source, List<PositionRange> prepares) {
+    boolean changed = false;
+    for (PositionRange range : prepares) {
+      long firstPosition = Math.max(range.getFirstPosition(), source.watermark + 1);
+      changed |=
+          source.deniedPrepares.addRange(range.toBuilder().setFirstPosition(firstPosition).build());
+    }
+    if (changed) {
+      writeEarlierWatermarks(runtime.range.start(), source);
+    }
+  }
+
+  /**
    * Copies the watermarks and fences for the shard that starts at {@code splitKey}, and tells it
    * that this shard's commits below {@code nextOutboxPosition} are complete.
    */
@@ -258,7 +282,11 @@ public final class TransferSources {
   /** Returns an upper bound on the bytes that the known sources add to a split for one child. */
   public long estimateChildBytes() {
     return sources.values().stream()
-        .mapToLong(source -> SOURCE_BYTES + source.estimateWatermarkBytes())
+        .mapToLong(
+            source ->
+                SOURCE_BYTES
+                    + source.estimateWatermarkBytes()
+                    + source.deniedPrepares.estimateEncodedBytes())
         .sum();
   }
 
@@ -284,9 +312,10 @@ public final class TransferSources {
   }
 
   private void recoverEarlierWatermarks(Row row) {
-    RowCodec.parseRow(EarlierWatermarksRow.parser(), row.value())
-        .getWatermarksList()
-        .forEach(getSource(Tables.getLeadingNumber(row.key()))::addEarlierWatermark);
+    EarlierWatermarksRow earlier = RowCodec.parseRow(EarlierWatermarksRow.parser(), row.value());
+    Source source = getSource(Tables.getLeadingNumber(row.key()));
+    earlier.getWatermarksList().forEach(source::addEarlierWatermark);
+    earlier.getDeniedPreparesList().forEach(source.deniedPrepares::addRange);
   }
 
   private void writeRow(long shardStartKey, Source source) {
@@ -301,8 +330,10 @@ public final class TransferSources {
   }
 
   private void writeEarlierWatermarks(long shardStartKey, Source source) {
-    if (!source.earlierWatermarksByIssuer.isEmpty()) {
-      EarlierWatermarksRow.Builder row = EarlierWatermarksRow.newBuilder();
+    List<PositionRange> deniedRanges = source.deniedPrepares.getRanges();
+    if (!source.earlierWatermarksByIssuer.isEmpty() || !deniedRanges.isEmpty()) {
+      EarlierWatermarksRow.Builder row =
+          EarlierWatermarksRow.newBuilder().addAllDeniedPrepares(deniedRanges);
       source
           .earlierWatermarksByIssuer
           .values()

@@ -1,0 +1,49 @@
+package dev.tiller.queue.outbox;
+
+import dev.tiller.protocol.wire.PositionRange;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The prepares of one source that were above the watermark when a query fenced their issuer. They
+ * are never stored, although later records raise the watermark past them. A source that is restored
+ * from a copy may query them again.
+ */
+final class DeniedPrepares {
+  /** Bounds a source's memory and row. The oldest range is evicted first. */
+  private static final int MAX_RANGE_COUNT = 16;
+
+  private static final long MAX_ENCODED_RANGE_BYTES = 33;
+
+  private final List<PositionRange> ranges = new ArrayList<>();
+
+  /** Returns whether one of {@code ranges} contains all of {@code subrange}, with its issuer. */
+  static boolean containsRange(List<PositionRange> ranges, PositionRange subrange) {
+    return ranges.stream()
+        .anyMatch(
+            range ->
+                range.getIssuerId() == subrange.getIssuerId()
+                    && range.getFirstPosition() <= subrange.getFirstPosition()
+                    && range.getLastPosition() >= subrange.getLastPosition());
+  }
+
+  /** Adds {@code range} unless it is empty or known, and returns whether it was added. */
+  boolean addRange(PositionRange range) {
+    if (range.getFirstPosition() > range.getLastPosition() || containsRange(ranges, range)) {
+      return false;
+    }
+    ranges.add(range);
+    if (ranges.size() > MAX_RANGE_COUNT) {
+      ranges.remove(0);
+    }
+    return true;
+  }
+
+  List<PositionRange> getRanges() {
+    return ranges;
+  }
+
+  long estimateEncodedBytes() {
+    return MAX_ENCODED_RANGE_BYTES * ranges.size();
+  }
+}
