@@ -222,6 +222,19 @@ class WorkerTest(unittest.TestCase):
 
         self.assertEqual(outcomes, ["OUTCOME_UNKNOWN"] * 3)
 
+    def test_run_is_refused_after_a_lost_reply_if_its_nack_succeeds(self) -> None:
+        codes = iter(["OUTCOME_UNKNOWN"])
+        self.broker.routes["commits"] = lambda _: create_problem(next(codes, "PERMISSION_DENIED"))
+        outcomes: list[str] = []
+        self.broker.deliver_keys("key", "key", "key")
+        with mock.patch("tiller._run.MAX_COST", float("inf")):
+            self.client.start_worker(
+                "queue", self.handle_message, on_commit=lambda _, error: outcomes.append(error.code)
+            )
+            wait_until(lambda: len(outcomes) == 3)
+
+        self.assertEqual(outcomes, ["PERMISSION_DENIED", "LEASE_EXPIRED", "LEASE_EXPIRED"])
+
     def test_commit_fails_over_from_a_broker_that_cannot_reach_its_shard(self) -> None:
         brokers = [self.broker, MockBroker()]
         self.addCleanup(brokers[1].close)
