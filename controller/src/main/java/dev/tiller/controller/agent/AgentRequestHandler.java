@@ -173,6 +173,7 @@ final class AgentRequestHandler {
               .setControllerMembershipIndex(
                   SoleControllerCheck.findMembershipIndex(context.metadata(), reports))
               .setStarting(isStarting)
+              .setSavedRemovalCount(context.membership().getSavedRemovalCount())
               .setMetadataLost(isMetadataLost)
               .setLastBrokerId(context.metadata().getCluster().getLastBrokerId());
           sendInternalResponse(call, response);

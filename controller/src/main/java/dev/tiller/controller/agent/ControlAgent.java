@@ -277,7 +277,7 @@ public final class ControlAgent implements AutoCloseable {
       LOGGER.warn(
           "Broker {} was removed from the cluster; empty its data directory to join again",
           brokerId);
-      context.environment().listener().onRemoved();
+      new RemovalCheck(context, context.environment().listener()::onRemoved).pollVoter();
     }
   }
 }

@@ -193,6 +193,22 @@ class RecoveryLimitScenarioTest {
     assertThat(pipeline.awaitErrorCode(admin.createQueue("new", QueueOptions.DEFAULT))).isNull();
   }
 
+  @Test
+  void removedBrokerExitsOnlyAfterTheOnlyControllerReplicaHasSavedItsRemoval() {
+    Pipeline pipeline = createSingleBrokerPipeline();
+    AdminClient admin = pipeline.getAdmin();
+    SimulatedBroker restarted = pipeline.listBrokers().get(0);
+    SimulatedBroker removed = addDrainedBroker(pipeline);
+    restarted.setDiskDelayMs(100);
+
+    CompletableFuture<Void> removal = admin.removeBroker(2);
+    pipeline.runUntil(() -> removed.isRemoved() && !removal.isCompletedExceptionally());
+    restarted.crashProcess(true);
+    restarted.startProcess();
+
+    assertThat(pipeline.awaitErrorCode(admin.createQueue("new", QueueOptions.DEFAULT))).isNull();
+  }
+
   private static SimulatedBroker addDrainedBroker(Pipeline pipeline) {
     SimulatedBroker broker = addBroker(pipeline);
     int brokerId = pipeline.listBrokers().size();
