@@ -7,8 +7,8 @@ shard's messages were unreachable once the volume was mounted. With three replic
 
 **Fix.** `MoveTargets` names the brokers that must receive no replica. The planner chooses none of them and cancels moves to them, and `move-replica` is refused.
 
-**Limit.** A broker for which no shard waits cannot be told from one with a replaced disk, and is refilled. A move that was running when its target
-restarted empty is cancelled only in the next planning round.
+**Limit.** A broker for which no shard waits cannot be told from one with a replaced disk, and is refilled. Running moves have
+[their own entry](bug-sole-replica-on-missing-volume.md).
 
 **Cost.** A broker whose only replica of a shard is lost for good receives no further replicas.
 

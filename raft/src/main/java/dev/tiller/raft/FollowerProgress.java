@@ -148,6 +148,6 @@ final class FollowerProgress {
   }
 
   RaftStatus.FollowerStatus getStatus() {
-    return new RaftStatus.FollowerStatus(id, matchIndex, isVerified(), isActive());
+    return new RaftStatus.FollowerStatus(id, matchIndex, isVerified(), isActive(), processId);
   }
 }

@@ -25,8 +25,10 @@ public record RaftStatus(
    * The leader's view of another member.
    *
    * @param active whether the member responded within the election timeout
+   * @param processId the process that responded last, or 0 before the first response
    */
-  public record FollowerStatus(int replicaId, long matchIndex, boolean verified, boolean active) {}
+  public record FollowerStatus(
+      int replicaId, long matchIndex, boolean verified, boolean active, long processId) {}
 
   /** A voter that does not count towards an ordinary quorum. */
   public record AwaitedVoter(int replicaId, WaitReason reason) {}

@@ -6,7 +6,9 @@ import dev.tiller.raft.RaftNode;
 import dev.tiller.raft.RaftStatus.FollowerStatus;
 import dev.tiller.raft.Role;
 import dev.tiller.shard.replica.MoveTarget;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 
 /**
@@ -26,6 +28,7 @@ final class MembershipDriver {
   private final int brokerId;
   private final IntPredicate isFollowerDamaged;
   private final long[] recentCommitIndexes = new long[LAG_TICKS + 1];
+  private final Map<Integer, Long> targetProcessIds = new HashMap<>();
   private long tickCount;
   private long lastProgressTick;
   private List<Integer> targetVoterIds = List.of();
@@ -45,13 +48,17 @@ final class MembershipDriver {
     this.brokerId = brokerId;
   }
 
-  /** Sets the target for the rest of the term; returns false unless this replica leads. */
+  /**
+   * Sets the target until the term ends or one of its voters restarts; returns false unless this
+   * replica leads.
+   */
   boolean setTarget(MoveTarget target) {
     if (node.getRole() != Role.LEADER) {
       return false;
     }
     if (targetVoterIds.isEmpty()) {
       urgencyEndTick = target.urgent() ? tickCount + MAX_URGENT_TICKS : 0;
+      targetProcessIds.clear();
     }
     targetVoterIds = target.voterIds();
     targetLeaderId = target.leaderId();
@@ -81,7 +88,7 @@ final class MembershipDriver {
         || (node.isGroupAvailable() && node.getCommitIndex() == node.getLastIndex())) {
       lastProgressTick = tickCount;
     }
-    if (node.getTerm() != targetTerm) {
+    if (node.getTerm() != targetTerm || detectTargetRestart()) {
       targetVoterIds = List.of();
     }
     if (tickCount >= successorExpiryTick) {
@@ -173,6 +180,27 @@ final class MembershipDriver {
                     || follower.matchIndex() < Math.max(1, requiredIndex))
         .map(FollowerStatus::replicaId)
         .toList();
+  }
+
+  /**
+   * Returns whether a target voter has restarted since the last call. It may now run without its
+   * volume, which only the controller can detect, so the move needs a new command. A first response
+   * after the election timeout counts as a restart.
+   */
+  private boolean detectTargetRestart() {
+    if (targetVoterIds.isEmpty()) {
+      return false;
+    }
+    for (FollowerStatus follower : node.getStatus().followers()) {
+      boolean awaitsFirstResponse = follower.processId() == 0 && follower.active();
+      if (!awaitsFirstResponse && targetVoterIds.contains(follower.replicaId())) {
+        Long previousId = targetProcessIds.put(follower.replicaId(), follower.processId());
+        if (previousId != null && previousId != follower.processId()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private boolean isHandingOver() {

@@ -6,6 +6,7 @@ package dev.tiller.controller.planner;
  * @param warmingUp it became the leader of a shard, or had an unverified replica, within the last
  *     load window
  * @param freeDiskBytes the space that new replicas may take, or 0 if it must receive none
+ * @param missingData a shard waits for data that it lacks, so it may run without its volume
  */
 public record BrokerView(
     int brokerId,
@@ -14,6 +15,7 @@ public record BrokerView(
     boolean draining,
     boolean warmingUp,
     long freeDiskBytes,
+    boolean missingData,
     BrokerCapacity capacity) {
   /** A broker's liveness, from best to worst. */
   public enum State {

@@ -296,6 +296,13 @@ final class Projection {
         id ->
             new ProjectedBroker(
                 new BrokerView(
-                    id, "", BrokerView.State.FAILED, false, false, 0, BrokerCapacity.UNKNOWN)));
+                    id,
+                    "",
+                    BrokerView.State.FAILED,
+                    false,
+                    false,
+                    0,
+                    false,
+                    BrokerCapacity.UNKNOWN)));
   }
 }

@@ -51,7 +51,8 @@ final class RepairPlanner {
       return shard.voters.stream()
               .filter(voter -> !shard.currentVoters.contains(voter))
               .anyMatch(voter -> voter.view.isUnfitAsTarget(shard.view))
-          || removesWrongVoter(shard);
+          || removesWrongVoter(shard)
+          || shard.voters.stream().anyMatch(voter -> isUnfitAsSoleVoter(shard, voter));
     }
     return shard.voters.size() != shard.view.replicaCount()
         || shard.view.record().getLearnerIdsCount() > 0
@@ -63,6 +64,15 @@ final class RepairPlanner {
     return shard.voters.stream().anyMatch(voter -> voter.view.state() == BrokerView.State.FAILED)
         && shard.currentVoters.stream()
             .anyMatch(voter -> !shard.voters.contains(voter) && !voter.view.isLeaving());
+  }
+
+  /** Mounting its volume would hide the only replica, so even a draining voter is preferable. */
+  private static boolean isUnfitAsSoleVoter(ProjectedShard shard, ProjectedBroker voter) {
+    return shard.view.replicaCount() == 1
+        && voter.view.missingData()
+        && !shard.view.targetExempt()
+        && shard.currentVoters.stream()
+            .anyMatch(other -> other.view.isRunning() && !other.view.missingData());
   }
 
   private static long countFailedVoters(ProjectedShard shard) {
@@ -131,8 +141,10 @@ final class RepairPlanner {
       ProjectedShard shard, List<ProjectedBroker> voters) {
     return Collections.max(
         voters,
-        Comparator.comparing((ProjectedBroker voter) -> voter.view.isLeaving())
+        Comparator.comparing((ProjectedBroker voter) -> isUnfitAsSoleVoter(shard, voter))
+            .thenComparing(voter -> voter.view.isLeaving())
             .thenComparing(voter -> voter.view.state())
+            .thenComparing(voter -> voter.view.missingData())
             .thenComparingInt(voter -> voter.countInSameZone(voters))
             .thenComparing(voter -> !shard.isCaughtUp(voter))
             .thenComparing(voter -> voter != shard.leader)

@@ -10,6 +10,8 @@ import dev.tiller.transport.EventLoop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,6 +83,28 @@ final class MoveTargets {
       }
     }
     return refusals;
+  }
+
+  /** Returns the running brokers that lack the data for which a shard waits. */
+  Set<Integer> listBrokersMissingData() {
+    return metadata.getShards().stream()
+        .flatMap(shard -> listAwaitedEmptyVoterIds(shard).stream())
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns whether the move of {@code shard} could remove an intact voter and leave the only
+   * replica on a broker without its volume. That includes a target without a recent heartbeat.
+   */
+  boolean hasUnsafeSoleTarget(ShardRecord shard) {
+    if (shard.getTargetVoterIdsCount() != 1 || hasExemptTarget(shard.getRoute().getShardId())) {
+      return false;
+    }
+    int targetId = shard.getTargetVoterIds(0);
+    Set<Integer> missingDataIds = listBrokersMissingData();
+    return (missingDataIds.contains(targetId) || !observer.isUp(targetId))
+        && shard.getRoute().getReplicaIdsList().stream()
+            .anyMatch(id -> id != targetId && !missingDataIds.contains(id));
   }
 
   /** Returns the brokers that the leader of {@code shard} has recently failed to reach. */

@@ -62,12 +62,13 @@ final class PlanningLoop {
     observer.getMoveTargets().trackLearners();
     observer.getMoveTargets().retireExemptions();
     Set<Integer> refusedIds = observer.getMoveTargets().listRefusals().keySet();
+    Set<Integer> missingDataIds = observer.getMoveTargets().listBrokersMissingData();
     LoadEstimator loads = observer.updateLoadEstimates();
     ClusterView view =
         new ClusterView(
             loop.getMonotonicMs(),
             metadata.getBrokers().stream()
-                .map(broker -> createBrokerView(broker, refusedIds))
+                .map(broker -> createBrokerView(broker, refusedIds, missingDataIds))
                 .toList(),
             metadata.getShards().stream().map(shard -> createShardView(shard, loads)).toList(),
             loads.getLoadVariance(),
@@ -111,7 +112,8 @@ final class PlanningLoop {
     }
   }
 
-  private BrokerView createBrokerView(BrokerRecord broker, Set<Integer> refusedIds) {
+  private BrokerView createBrokerView(
+      BrokerRecord broker, Set<Integer> refusedIds, Set<Integer> missingDataIds) {
     int brokerId = broker.getBrokerId();
     Heartbeat heartbeat = observer.getHeartbeat(brokerId);
     BrokerView.State state = BrokerView.State.TRANSITIONING;
@@ -131,6 +133,7 @@ final class PlanningLoop {
         broker.getDraining(),
         observer.isWarmingUp(brokerId),
         refusedIds.contains(brokerId) ? 0 : heartbeat.getFreeDiskBytes(),
+        missingDataIds.contains(brokerId),
         observer.getCapacity(brokerId));
   }
 

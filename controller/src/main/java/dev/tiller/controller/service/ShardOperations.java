@@ -164,6 +164,7 @@ final class ShardOperations {
       } else if (report.getLeading()
           && shard.getTargetVoterIdsCount() > 0
           && areTargetsSaved(shard)
+          && !observer.getMoveTargets().hasUnsafeSoleTarget(shard)
           && !isOldestPeerAwaited(shard)) {
         if (report.getTerm() > shard.getCommandedTerm()) {
           store.putShard(shard.toBuilder().setCommandedTerm(report.getTerm()));

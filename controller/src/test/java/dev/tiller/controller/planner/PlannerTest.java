@@ -49,6 +49,7 @@ class PlannerTest {
               false,
               false,
               FREE_DISK_BYTES,
+              false,
               BrokerCapacity.UNKNOWN));
     }
     InitialPlacement.placeShards(records, 3, 3, 3)
@@ -134,6 +135,7 @@ class PlannerTest {
             false,
             false,
             FREE_DISK_BYTES,
+            false,
             BrokerCapacity.UNKNOWN));
 
     assertThat(runRounds(10)).isZero();
@@ -243,6 +245,7 @@ class PlannerTest {
             draining,
             false,
             freeDiskBytes,
+            false,
             BrokerCapacity.UNKNOWN));
   }
 

@@ -35,7 +35,8 @@ public interface ReplicaManager {
   /**
    * Sets the voters towards which a shard led here moves, replacing any earlier target. Each new
    * member is added as a learner, caught up and promoted, and then the surplus members are removed.
-   * A surplus leader finally transfers leadership, and its successor needs the command again.
+   * A surplus leader finally transfers leadership, and its successor needs the command again. So
+   * does a leader after one of the target's voters has restarted.
    *
    * @return whether this broker leads the shard; the change itself takes longer
    */
