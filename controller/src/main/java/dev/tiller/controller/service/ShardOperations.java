@@ -210,7 +210,9 @@ final class ShardOperations {
    */
   private boolean isOldestPeerAwaited(ShardRecord shard) {
     List<Integer> voterIds = shard.getRoute().getReplicaIdsList();
-    if (shard.getRoute().getShardId() != RouteKeys.CONTROLLER_SHARD_ID || voterIds.size() > 1) {
+    if (shard.getRoute().getShardId() != RouteKeys.CONTROLLER_SHARD_ID
+        || voterIds.size() > 1
+        || voterIds.containsAll(shard.getTargetVoterIdsList())) {
       return false;
     }
     int newestId = Collections.max(shard.getTargetVoterIdsList());

@@ -209,6 +209,28 @@ class RecoveryLimitScenarioTest {
     assertThat(pipeline.awaitErrorCode(admin.createQueue("new", QueueOptions.DEFAULT))).isNull();
   }
 
+  @Test
+  void moveOfTheOnlyControllerReplicaToADeadBrokerIsCancelled() {
+    Pipeline pipeline = createSingleBrokerPipeline();
+    AdminClient admin = pipeline.getAdmin();
+    SimulatedBroker source = pipeline.listBrokers().get(0);
+    SimulatedBroker target = addBroker(pipeline);
+    target.setDiskDelayMs(5000);
+    pipeline.awaitResult(admin.moveReplica(0, 1, 2));
+    pipeline.runForMs(1500);
+    target.crashProcess(false);
+    source.crashProcess(false);
+    source.startProcess();
+    pipeline.runForMs(5000);
+    pipeline.awaitResult(
+        admin.vouchForDisk(pipeline.awaitResult(admin.describeBroker(source + ":1")), List.of()));
+
+    pipeline.awaitResult(admin.drainBroker(2));
+    pipeline.runForMs(30_000);
+
+    assertThat(pipeline.awaitErrorCode(admin.removeBroker(2))).isNull();
+  }
+
   private static SimulatedBroker addDrainedBroker(Pipeline pipeline) {
     SimulatedBroker broker = addBroker(pipeline);
     int brokerId = pipeline.listBrokers().size();
