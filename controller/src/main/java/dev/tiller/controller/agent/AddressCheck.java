@@ -11,11 +11,14 @@ import java.util.List;
  * address would get its ID. Owned by the agent's loop.
  */
 final class AddressCheck {
+  private static final int ATTEMPTS_PER_PEER = 2;
+
   private final AgentContext context;
   private final long incarnation;
   private boolean reachable;
   private long firstRefusalMs = Long.MAX_VALUE;
   private long unreachedMs;
+  private int attemptsSinceRefusal;
 
   AddressCheck(AgentContext context) {
     this.context = context;
@@ -62,13 +65,19 @@ final class AddressCheck {
             .filter(address -> !address.equals(context.configuration().address()))
             .toList();
     Runnable retry = () -> scheduleRetry(() -> checkFromPeer(attemptIndex + 1));
+    if (attemptsSinceRefusal++ >= ATTEMPTS_PER_PEER * peerAddresses.size()) {
+      // No peer that refused the address still answers.
+      firstRefusalMs = Long.MAX_VALUE;
+      unreachedMs = 0;
+    }
     if (peerAddresses.isEmpty()) {
       retry.run();
       return;
     }
     // The offset keeps all brokers from asking the same peer. Each is asked twice, because the
     // first request may only make it reconnect.
-    int peerIndex = Math.floorMod(incarnation + attemptIndex / 2, peerAddresses.size());
+    int peerIndex =
+        Math.floorMod(incarnation + attemptIndex / ATTEMPTS_PER_PEER, peerAddresses.size());
     checkIncarnation(peerAddresses.get(peerIndex), () -> {}, retry);
   }
 
@@ -95,7 +104,7 @@ final class AddressCheck {
               onConfirmed.run();
             },
             failure -> {
-              // Any other code means that the receiver itself did not answer.
+              // Any other code means that the receiver did not try the address.
               if (request.getForward() && failure.getCode() == FailureCode.CONFLICT) {
                 recordRefusal();
               }
@@ -106,6 +115,7 @@ final class AddressCheck {
   /** After a restart, a peer refuses the address until it has reconnected. */
   private void recordRefusal() {
     long nowMs = context.getLoop().getMonotonicMs();
+    attemptsSinceRefusal = 0;
     firstRefusalMs = Math.min(firstRefusalMs, nowMs);
     unreachedMs = Math.max(0, nowMs - firstRefusalMs - context.getSettings().brokerTimeoutMs());
   }

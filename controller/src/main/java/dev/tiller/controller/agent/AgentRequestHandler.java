@@ -201,7 +201,7 @@ final class AgentRequestHandler {
     } else if (address.equals(context.configuration().address())) {
       sendInternalResponse(call, InternalResponse.newBuilder().setIncarnation(incarnation));
     } else {
-      throw new RefusalException(FailureCode.CONFLICT, "the broker does not advertise " + address);
+      throw new RefusalException(FailureCode.NOT_FOUND, "the broker does not advertise " + address);
     }
   }
 
