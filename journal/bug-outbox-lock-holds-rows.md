@@ -8,7 +8,7 @@
 beside sent rows is the trace of a copy of the database. Standbys that took over during the lock left the same trace.
 
 **Fix.** The relay repeats a statement after a lock timeout, on the same connection and in the same epoch. Each statement is its own transaction, so the timeout
-has rolled it back. The timeout is 5 s, so that several waits in one statement stay below the socket timeout. A relay also waits until the outbox is writable
+has rolled it back. The timeout is 5 s, so that several waits in one statement stay below the socket timeout. A relay also waits until `outbox` and `outbox_held` are writable
 before it takes the lease. That alone would not do: a migration's next lock can arrive before the epoch is recorded.
 
 **Cost.** One more statement for each attempt to take the lease, and a warning every 5 s during a lock.

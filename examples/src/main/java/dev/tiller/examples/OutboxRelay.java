@@ -72,9 +72,9 @@ public final class OutboxRelay {
       RETURNING xmin, producer_name, epoch
       """;
 
-  /** Otherwise each standby would open an epoch that it cannot record while the table is locked. */
+  /** Otherwise each standby would open an epoch that it cannot record while a table is locked. */
   private static final String AWAIT_WRITABLE_OUTBOX =
-      "DO $$ BEGIN LOCK outbox IN ROW EXCLUSIVE MODE; END $$";
+      "DO $$ BEGIN LOCK outbox, outbox_held IN ROW EXCLUSIVE MODE; END $$";
 
   private static final String RENEW_LEASE =
       """

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the examples against servers that are copied, silent or unusually configured. */
 @ExtendWith(TillerExtension.class)
@@ -133,10 +135,11 @@ class DatabaseEnvironmentTest {
     }
   }
 
-  @Test
-  void relayOpensNoEpochWhileTheOutboxIsLocked() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(strings = {"outbox", "outbox_held"})
+  void relayOpensNoEpochWhileTheOutboxIsLocked(String table) throws SQLException {
     postgres.executeSql(INSERT_ROW);
-    postgres.executeSql("BEGIN; LOCK outbox IN SHARE MODE");
+    postgres.executeSql("BEGIN; LOCK " + table + " IN SHARE MODE");
 
     try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
       try {
