@@ -17,6 +17,21 @@ and at most 2.1 s from any other.
 Only the allocation is worse in every run. An earlier comparison with 9475eea7 had peaks of 242, 248 and 239 against 245, 244 and 246.
 Five-minute runs, larger clusters and clusters with one replica were not measured.
 
+## The later fixes
+
+The same comparison with 63308f56 ran on a busy host, which withheld 759, 68 and 56 s of CPU time from 14245a5, and 106, 182 and 38 s from 63308f56.
+
+| | 14245a5 | 63308f56 |
+|---|---|---|
+| Peak, thousand commits/s | 91, 240, 236 | 222, 183, 217 |
+| p99 at 2,000 sends/s, ms | 602, 13.5, 8.7 | 10.2, 37.6, 10.8 |
+| p99 at 100,000 commits/s, ms | 11,207, 69, 52 | 41, 104, 38 |
+| p99 at 160,000 commits/s, ms | 16,318, 100, 46 | 69, 74, 61 |
+| p99 at 200,000 commits/s, ms | 14,418, 1,245, 139 | 287, 211, 4,555 |
+| Broker CPU per commit at 160,000 commits/s, µs | 64, 49, 47 | 51, 50, 51 |
+
+Without the first run, the peak is lower in every run, by at least 6%. That may be a cost of these fixes: the comparison needs repeating on an idle host.
+
 ## Availability
 
 | Change | Cost |
@@ -26,3 +41,7 @@ Five-minute runs, larger clusters and clusters with one replica were not measure
 | [A read error at the start](bug-read-errors-quarantine-store.md), or [a stalled event loop](bug-blocked-log-output.md) | The broker exits. |
 | [Tickets](bug-late-administrative-requests.md) | One more round trip for an administrative write |
 | [An only replica's log](bug-lost-sector-erases-last-batch.md) | Two flushes for each write |
+| [Tickets for subscriptions](bug-late-subscribe.md) | One more round trip for each receive, which was not timed |
+| [A restored only controller](bug-restored-sole-controller.md) | After a restart it waits for all other brokers, or a vouch. |
+| [An empty voter of two](bug-empty-voter-of-two.md) | The shard can wait for the old disk. |
+| [Quotas for waiting HTTP writes](bug-waiting-writes-fill-http-memory.md) | During an outage, a healthy write for several shards can get `OVERLOADED`. |
