@@ -14,3 +14,7 @@ in one batch reports nothing.
 **Cost.** One subscription and one cancellation per probe. A client runs at most one probe per shard and queue at a time.
 
 **Tests.** In `ReceiveBacklogTest`: `learnsTheBacklogOfAShardWhoseTicketArrivesAfterTheCancellation` and `probesAnUnresponsiveShardOnceAtATime`.
+
+**What remains.** The ticket and the grant take a round trip each, and both count toward the stall timeout of 500 ms. Above about 250 ms per round trip,
+a receive bypasses the distant shard, takes a near shard's newer message and returns the distant grant. That repeats after each backoff, while the near
+shard has a backlog. No fix was attempted. `returnsTheOldestBacklogAtARoundTripOf300Ms` shows it with a mock broker, and is expected to fail. With 200 ms it passes.

@@ -17,4 +17,5 @@ those 60 s or loads the lease later than those 5 s, or if it refuses the subscri
 **Cost.** One subscription for each receive and shard that a fault interrupts. Without a fault, a receive scans its subscriptions once more when it ends.
 Speed was not measured.
 
-**Test.** `LostGrantScenarioTest`.
+**Test.** `LostGrantScenarioTest`. Its `lostGrantCostsNoAttemptAfterAPartitionOf70Seconds` is expected to fail: the first delivery is attempt 2.
+With 50 s it passes.

@@ -3,6 +3,7 @@ package dev.tiller.client;
 import static dev.tiller.client.ScriptedCluster.QUEUE_A;
 import static dev.tiller.protocol.wire.Request.BodyCase.NACK;
 import static dev.tiller.protocol.wire.Request.BodyCase.SUBSCRIBE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.RouteKeys;
@@ -14,10 +15,14 @@ import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Ticket;
 import dev.tiller.shard.Call;
 import dev.tiller.testsupport.PackedForms;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** How a receive uses the backlogs that shards report. */
 class ReceiveBacklogTest {
@@ -166,6 +171,49 @@ class ReceiveBacklogTest {
         .allMatch(request -> request.getCredit() == 0)
         .last()
         .matches(request -> request.getReconnecting());
+  }
+
+  @Test
+  void returnsTheOldestBacklogAtARoundTripOf200Ms() {
+    verifyDeliveryFromDistantShard(200);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The round trips of the ticket and the grant exceed the stall timeout of 500 ms",
+      withExceptions = AssertionFailedError.class)
+  void returnsTheOldestBacklogAtARoundTripOf300Ms() {
+    verifyDeliveryFromDistantShard(300);
+  }
+
+  /** Each shard grants if it has credit. Each receive starts after the stall backoff of 10 s. */
+  private void verifyDeliveryFromDistantShard(int roundTripMs) {
+    recordOldestBacklogOnShard3();
+    List<String> bodies = new ArrayList<>();
+    for (int round = 0; round < 3; round++) {
+      var received = operations.receive("a", ONE_MESSAGE);
+      Map<Integer, Call> subscriptions = cluster.takeCallsByShard(SUBSCRIBE);
+      reportBacklogs(Map.of(1, subscriptions.get(1)));
+      cluster.loop.advanceMs(roundTripMs);
+      refuseWithTicket(subscriptions.get(3));
+      subscriptions.put(3, cluster.takeCall(SUBSCRIBE));
+      cluster.loop.advanceMs(roundTripMs);
+      if (takeAddedCredit(1) > 0) {
+        cluster.deliverGrants(
+            subscriptions.get(1), 49, ScriptedCluster.createGrant(QUEUE_A, 10 + round, "new"));
+      }
+      if (subscriptions.get(3).getRequest().getSubscribe().getCredit() > 0) {
+        cluster.deliverGrants(
+            subscriptions.get(3), 49, ScriptedCluster.createGrant(QUEUE_A, 20 + round, "old"));
+      }
+      reportBacklogs(subscriptions);
+      subscriptions.values().forEach(cluster::acceptCall);
+      cluster.takeCalls(NACK).forEach(cluster::acceptCall);
+      bodies.add(new String(received.getNow(null).get(0).body(), UTF_8));
+      cluster.loop.advanceMs(11_000);
+      cluster.takeCalls(RequestType.UPDATE_SUBSCRIPTION);
+    }
+    assertThat(bodies).containsExactly("old", "old", "old");
   }
 
   private void refuseWithTicket(Call subscription) {

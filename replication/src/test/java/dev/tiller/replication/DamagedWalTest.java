@@ -15,12 +15,15 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Each of three shards has three rows that are only in the WAL, one per entry. */
 class DamagedWalTest {
   private static final List<Integer> SHARD_IDS = List.of(101, 102, 103);
   private static final int ROW_COUNT = 3;
   private static final int SECTOR_BYTES = 32;
+  private static final byte SHARD_ID_TAG = 8;
 
   @ParameterizedTest
   @ValueSource(ints = {0, ROW_COUNT - 1})
@@ -59,6 +62,20 @@ class DamagedWalTest {
 
     assertThat(cluster.findLeader(101)).isNull();
     assertRowsArePresent(cluster, 102);
+  }
+
+  @Test
+  void oneFlippedBitInAShardIdOnTwoBrokersStopsNoShard() {
+    verifyRecoveryFromDamagedShardIds(0x40);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A record without a valid shard ID counts as lost for each shard without a later entry",
+      withExceptions = AssertionFailedError.class)
+  void twoFlippedBitsInAShardIdOnTwoBrokersStopNoShard() {
+    verifyRecoveryFromDamagedShardIds(0x60);
   }
 
   @Test
@@ -102,6 +119,31 @@ class DamagedWalTest {
     broker.disk.files().zeroFromBlockOf(createLabel(1, 0), SECTOR_BYTES);
 
     assertThatThrownBy(broker::start).hasMessageContaining("only replica");
+  }
+
+  /** XORs {@code mask} into the ID in the last entry of shard 101 on broker 1, and 102 on 2. */
+  private static void verifyRecoveryFromDamagedShardIds(int mask) {
+    TestCluster cluster = writeRowsAndCrash(3);
+    for (int brokerId : List.of(1, 2)) {
+      int shardId = 100 + brokerId;
+      byte[] shardIdField = {SHARD_ID_TAG, (byte) shardId};
+      cluster
+          .getBroker(brokerId)
+          .disk
+          .files()
+          .flipBitsBefore(createLabel(shardId, ROW_COUNT - 1), shardIdField, mask);
+    }
+
+    cluster.listBrokers().forEach(TestBroker::start);
+    cluster.advanceMs(30_000);
+
+    assertThat(List.of(1, 2))
+        .allMatch(id -> cluster.getBroker(id).getMetric("wal.batches.damaged") == 1);
+    List<Integer> expectedIds = List.of(TestCluster.SHARD_ID, 101, 102, 103);
+    assertThat(expectedIds.stream().filter(id -> cluster.findLeader(id) != null).toList())
+        .as("IDs of the shards with a leader")
+        .isEqualTo(expectedIds);
+    SHARD_IDS.forEach(shardId -> assertRowsArePresent(cluster, shardId));
   }
 
   private static TestBroker commitRowAndCrash(boolean wasRestarted) {

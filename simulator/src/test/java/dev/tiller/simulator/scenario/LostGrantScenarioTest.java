@@ -14,9 +14,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A consumer stops while a grant is on its way, and then its connection fails. */
 class LostGrantScenarioTest {
+  private static final Duration LEASE_DURATION = Duration.ofMinutes(5);
   private static final ReceiveOptions OPTIONS =
       ReceiveOptions.DEFAULT.withWaitTime(Duration.ofSeconds(10));
 
@@ -95,6 +99,36 @@ class LostGrantScenarioTest {
     assertThat(bodies).containsExactly("a");
   }
 
+  @Test
+  void lostGrantCostsNoAttemptAfterAPartitionOf50Seconds() {
+    verifyAttemptAfterPartition(50_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A stopped consumer tries to revoke its lost grants for only 60 s",
+      withExceptions = AssertionFailedError.class)
+  void lostGrantCostsNoAttemptAfterAPartitionOf70Seconds() {
+    verifyAttemptAfterPartition(70_000);
+  }
+
+  private static void verifyAttemptAfterPartition(long partitionMs) {
+    Pipeline pipeline = Pipeline.createPipelines().findFirst().orElseThrow();
+    Application application = startApplication(pipeline);
+    CompletableFuture<?> receive = application.getRequests().receive(INPUT, OPTIONS);
+    loseGrant(pipeline, application, () -> receive.cancel(false));
+
+    pipeline
+        .listBrokers()
+        .forEach(
+            broker ->
+                pipeline.blockPath(application.getProcess(), broker.getProcess(), partitionMs));
+    pipeline.blockReplies(application, partitionMs);
+    pipeline.runForMs(LEASE_DURATION.plusMinutes(1).toMillis());
+
+    assertFirstAttemptIsReady(pipeline);
+  }
+
   private static void assertFirstAttemptIsReady(Pipeline pipeline) {
     List<Delivery> deliveries =
         pipeline.awaitResult(
@@ -103,9 +137,9 @@ class LostGrantScenarioTest {
     assertThat(deliveries).map(Delivery::attempt).containsExactly(1);
   }
 
-  /** No lease expires during a test. */
+  /** A lease expires only in a test that runs for {@link #LEASE_DURATION}. */
   private static Application startApplication(Pipeline pipeline) {
-    QueueOptions options = QueueOptions.DEFAULT.withLeaseDuration(Duration.ofMinutes(5));
+    QueueOptions options = QueueOptions.DEFAULT.withLeaseDuration(LEASE_DURATION);
     pipeline.awaitResult(pipeline.getAdmin().updateQueue(INPUT, options));
     return pipeline.startApplication();
   }
