@@ -63,3 +63,10 @@ replaced between two chunks and every transfer restarted. Traffic stopped 20 s i
 
 Raising the share of bit flips that corrupt the whole store made quarantines frequent enough for the fixed sample, but at the cost of
 flips in the log. The share is 20% again, and a corrupt store is also a fault of its own.
+
+## Seeds 5000001 to 5020000 and 6000001 to 6020000
+
+The first range had one failure on f4ec2409: 5018905, in which an only controller replica awaited a removed broker. That is fixed.
+The second had eight on c3280b20, all of progress. Seven are an [interrupted join](bug-interrupted-join-stops-sole-controller.md).
+In 6003844, the check during a lasting partition visits 19 shards in turn. Each answered within 2 s, but the sum exceeded its 10 s.
+The check should ask all shards at once. It is unchanged, so that seed still fails.

@@ -231,6 +231,31 @@ class RecoveryLimitScenarioTest {
     assertThat(pipeline.awaitErrorCode(admin.removeBroker(2))).isNull();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A broker that never saved its ID cannot be told from an emptied one",
+      withExceptions = AssertionFailedError.class)
+  void onlyControllerReplicaResumesAfterAPowerLossDuringAJoin() {
+    Pipeline pipeline = createSingleBrokerPipeline();
+    pipeline.addBroker();
+    List<SimulatedBroker> brokers = pipeline.listBrokers();
+    brokers.get(1).setNetworkDelayMs(200);
+    while (getStatus(pipeline).brokers().size() == 1) {
+      pipeline.runForMs(10);
+    }
+    brokers.get(1).crashProcess(true);
+    brokers.get(1).setNetworkDelayMs(0);
+    pipeline.runForMs(5000);
+
+    brokers.get(0).crashProcess(true);
+    brokers.forEach(SimulatedBroker::startProcess);
+    pipeline.runForMs(RECOVERY_TIMEOUT_MS);
+
+    BrokerDescription description =
+        pipeline.awaitResult(pipeline.getAdmin().describeBroker(brokers.get(0) + ":1"));
+    assertThat(description.replicas().get(0).waitReason()).isEqualTo("");
+  }
+
   private static SimulatedBroker addDrainedBroker(Pipeline pipeline) {
     SimulatedBroker broker = addBroker(pipeline);
     int brokerId = pipeline.listBrokers().size();
