@@ -10,6 +10,7 @@
 That alone left the seed failing: the removed broker exited first, and the power failed before the reply. The exit now waits for the same save.
 
 **Limit.** If the removed broker is down and the controller crashes before the reply, it still needs that broker or a vouch, as if the removal had not begun.
+The caller gets `OUTCOME_UNKNOWN`; see `interruptedRemovalOfADeadBrokerCompletesAfterAVouch`.
 
 **Cost.** One field in the heartbeat, one in the list of replicas, and one save of the cache before the reply.
 

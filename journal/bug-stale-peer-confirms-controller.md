@@ -14,7 +14,7 @@ and so asks the targets too. An emptied broker does not count until it has had m
 
 **What remains.** The peer was restored too, or was removed while it was down and is started again. Both disks are then those of a cluster that never grew, which must serve.
 
-**Cost.** The growth or move waits while the oldest other broker is down, until it is started, replaced or removed. A restart beside an emptied broker, or one that had not finished joining, needs a vouch.
+**Cost.** The growth or move waits while the oldest other broker is down, until it is started, replaced or removed; the status says so. A restart beside an emptied broker needs a vouch.
 Two fields in the list of replicas, and one in the saved membership.
 
 **Tests.** In `RecoveryLimitScenarioTest`: `stalePeerConfirmsNoRestoredOnlyControllerReplica`, `emptiedPeerConfirmsNoRestoredOnlyControllerReplica` and

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.metadata.MetadataUpdate;
+import dev.tiller.controller.wire.BrokerRecord;
 import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.controller.wire.SavedMembership;
 import dev.tiller.controller.wire.ShardRecord;
@@ -50,7 +51,7 @@ final class Membership {
     return durableBrokerId;
   }
 
-  /** Returns the highest broker ID that the durable copy of the metadata has issued. */
+  /** Returns the highest broker ID that the durable copy has issued, or 0 if it is provisional. */
   int getLastSavedBrokerId() {
     return lastSavedBrokerId;
   }
@@ -105,13 +106,15 @@ final class Membership {
     boolean needsSave = !update.records().stream().allMatch(this::changesOnlyHints);
     int previousLastBrokerId = metadata.getCluster().getLastBrokerId();
     int previousBrokerCount = metadata.getBrokers().size();
+    boolean hasCompletedJoin = update.records().stream().anyMatch(this::completesJoin);
     if (!metadata.applyUpdate(update)) {
       return;
     }
     if (assignedBrokerId != 0
         && (metadata.getCluster().getLastBrokerId() > previousLastBrokerId
-            || metadata.getBrokers().size() < previousBrokerCount)) {
-      // Moves to a new broker wait for this, and SoleControllerCheck would await a removed one.
+            || metadata.getBrokers().size() < previousBrokerCount
+            || hasCompletedJoin)) {
+      // Moves to a new broker wait for this, and SoleControllerCheck relies on the saved brokers.
       saveMembership();
     } else if (assignedBrokerId != 0 && needsSave) {
       scheduleSave();
@@ -119,6 +122,11 @@ final class Membership {
     if (update.records().stream().anyMatch(record -> record.hasShard() || record.hasBroker())) {
       onTopologyChanged.run();
     }
+  }
+
+  private boolean completesJoin(MetadataRecord record) {
+    BrokerRecord cached = metadata.findBroker(record.getBroker().getBrokerId());
+    return cached != null && cached.getJoining() && !record.getBroker().getJoining();
   }
 
   /** A new leader or move target is not worth rewriting a cache of megabytes. */
@@ -145,9 +153,9 @@ final class Membership {
               .formatted(configuration.address(), saved.getBrokerId(), saved.getAddress()));
     }
     metadata.applyUpdate(new MetadataUpdate(saved.getRecordsList(), true));
-    lastSavedBrokerId = metadata.getCluster().getLastBrokerId();
-    savedRemovalCount = metadata.countRemovedBrokers();
     isProvisional = saved.getProvisional();
+    lastSavedBrokerId = getLastConfirmedBrokerId();
+    savedRemovalCount = metadata.countRemovedBrokers();
     assignedBrokerId = saved.getBrokerId();
     durableBrokerId = assignedBrokerId;
   }
@@ -165,8 +173,12 @@ final class Membership {
     saveMembership();
   }
 
+  private int getLastConfirmedBrokerId() {
+    return isProvisional ? 0 : metadata.getCluster().getLastBrokerId();
+  }
+
   private void saveMembership() {
-    int lastBrokerId = metadata.getCluster().getLastBrokerId();
+    int lastBrokerId = getLastConfirmedBrokerId();
     int removalCount = metadata.countRemovedBrokers();
     nextSaveMs =
         environment.loop().getMonotonicMs() + configuration.settings().cacheSaveIntervalMs();

@@ -22,6 +22,10 @@ final class SoleControllerCheck {
   private final Set<Integer> requestedBrokerIds = new HashSet<>();
   private final Set<Integer> answeredBrokerIds = new HashSet<>();
   private final Set<Integer> emptyBrokerIds = new HashSet<>();
+
+  /** Brokers whose answer counts only while they are joining, and so had no metadata to lose. */
+  private final Set<Integer> provisionalAnswerIds = new HashSet<>();
+
   private long membershipIndex;
 
   SoleControllerCheck(AgentContext context) {
@@ -92,8 +96,9 @@ final class SoleControllerCheck {
         answer.getLastBrokerId() <= context.metadata().getCluster().getLastBrokerId();
     if (answer.getMetadataLost()) {
       emptyBrokerIds.add(brokerId);
-    } else if (!answer.getStarting() && areAllBrokersKnown) {
-      answeredBrokerIds.add(brokerId);
+    }
+    if (!answer.getStarting() && areAllBrokersKnown) {
+      (answer.getMetadataLost() ? provisionalAnswerIds : answeredBrokerIds).add(brokerId);
       membershipIndex = Math.max(membershipIndex, answer.getControllerMembershipIndex());
       publishAnswers();
     }
@@ -103,6 +108,8 @@ final class SoleControllerCheck {
     return context.metadata().getBrokers().stream()
         .filter(broker -> broker.getBrokerId() != context.membership().getBrokerId())
         .filter(broker -> !answeredBrokerIds.contains(broker.getBrokerId()))
+        .filter(
+            broker -> !broker.getJoining() || !provisionalAnswerIds.contains(broker.getBrokerId()))
         .toList();
   }
 }

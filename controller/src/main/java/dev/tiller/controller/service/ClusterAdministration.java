@@ -70,19 +70,25 @@ final class ClusterAdministration {
         BrokerRecord.newBuilder()
             .setBrokerId(brokerId)
             .setAddress(request.getAddress())
-            .setZone(request.getZone()));
+            .setZone(request.getZone())
+            .setJoining(metadata.getCluster().getReplicaCount() == 1));
     store.putCluster(metadata.getCluster().toBuilder().setLastBrokerId(brokerId));
   }
 
   void acceptHeartbeat(Call call, Heartbeat heartbeat) {
     checkClusterId(heartbeat.getClusterId());
     BrokerRecord broker = requireBroker(heartbeat.getBrokerId());
-    if (!broker.getZone().equals(heartbeat.getZone())) {
-      store.putBroker(broker.toBuilder().setZone(heartbeat.getZone()));
+    boolean isJoining = broker.getJoining() && heartbeat.getLastSavedBrokerId() == 0;
+    if (!broker.getZone().equals(heartbeat.getZone()) || broker.getJoining() != isJoining) {
+      store.putBroker(broker.toBuilder().setZone(heartbeat.getZone()).setJoining(isJoining));
     }
     observer.recordHeartbeat(heartbeat);
     heartbeat.getSplitFailuresList().forEach(operations.getSplits()::recordFailure);
     heartbeats.holdHeartbeat(call, heartbeat);
+    if (broker.getJoining() != isJoining) {
+      // A copy of a disk that still lists the broker as joining would accept it as emptied.
+      heartbeats.runAfterPropagation(() -> {});
+    }
   }
 
   void drainBroker(DrainBroker request) {

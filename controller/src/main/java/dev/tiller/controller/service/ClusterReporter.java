@@ -24,10 +24,12 @@ import java.util.Set;
 final class ClusterReporter {
   private final ClusterMetadata metadata;
   private final ClusterObserver observer;
+  private final ShardOperations operations;
 
-  ClusterReporter(ClusterMetadata metadata, ClusterObserver observer) {
+  ClusterReporter(ClusterMetadata metadata, ClusterObserver observer, ShardOperations operations) {
     this.metadata = metadata;
     this.observer = observer;
+    this.operations = operations;
   }
 
   ClusterReport createReport(GetClusterStatus request) {
@@ -151,8 +153,15 @@ final class ClusterReporter {
     }
     if (shard.getTargetVoterIdsCount() > 0) {
       reasons.add("moving to brokers " + shard.getTargetVoterIdsList());
+      operations.findAwaitedPeerId(shard).map(this::describeAwaitedPeer).ifPresent(reasons::add);
     }
     return String.join("; ", reasons);
+  }
+
+  private String describeAwaitedPeer(int brokerId) {
+    return "the move waits until broker %d has saved its targets%s"
+        .formatted(
+            brokerId, observer.isDown(brokerId) ? " (start, replace or remove that broker)" : "");
   }
 
   private String describeLag(int brokerId, ShardRoute route) {

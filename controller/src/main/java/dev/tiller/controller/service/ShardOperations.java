@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -165,7 +166,7 @@ final class ShardOperations {
           && shard.getTargetVoterIdsCount() > 0
           && areTargetsSaved(shard)
           && !observer.getMoveTargets().hasUnsafeSoleTarget(shard)
-          && !isOldestPeerAwaited(shard)) {
+          && findAwaitedPeerId(shard).isEmpty()) {
         if (report.getTerm() > shard.getCommandedTerm()) {
           store.putShard(shard.toBuilder().setCommandedTerm(report.getTerm()));
         }
@@ -204,24 +205,23 @@ final class ShardOperations {
   }
 
   /**
-   * Returns whether {@code shard} is the controller with one voter, and the oldest other broker has
-   * not saved the move's targets. A copy of the voter's disk that lists any current peer lists that
-   * one, so after a restore it learns of the targets and awaits their answers.
+   * Returns the oldest other broker if {@code shard} is the controller with one voter, and that
+   * broker has not saved the move's targets. A copy of the voter's disk that lists any current peer
+   * lists that one, so after a restore it learns of the targets and awaits their answers.
    */
-  private boolean isOldestPeerAwaited(ShardRecord shard) {
+  Optional<Integer> findAwaitedPeerId(ShardRecord shard) {
     List<Integer> voterIds = shard.getRoute().getReplicaIdsList();
     if (shard.getRoute().getShardId() != RouteKeys.CONTROLLER_SHARD_ID
         || voterIds.size() > 1
         || voterIds.containsAll(shard.getTargetVoterIdsList())) {
-      return false;
+      return Optional.empty();
     }
     int newestId = Collections.max(shard.getTargetVoterIdsList());
     return metadata.getBrokers().stream()
         .map(BrokerRecord::getBrokerId)
         .filter(id -> !voterIds.contains(id))
         .min(Integer::compare)
-        .filter(id -> observer.getHeartbeat(id).getLastSavedBrokerId() < newestId)
-        .isPresent();
+        .filter(id -> observer.getHeartbeat(id).getLastSavedBrokerId() < newestId);
   }
 
   private boolean isMoveComplete(ShardRecord shard) {

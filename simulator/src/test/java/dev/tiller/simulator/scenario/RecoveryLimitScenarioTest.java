@@ -4,6 +4,7 @@ import static dev.tiller.simulator.scenario.Pipeline.INPUT;
 import static dev.tiller.simulator.scenario.Pipeline.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.client.ErrorCode;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.BrokerDescription;
 import dev.tiller.client.admin.ClusterStatus;
@@ -152,6 +153,8 @@ class RecoveryLimitScenarioTest {
     pipeline.awaitResult(pipeline.getAdmin().setControllerReplicaCount(3));
     pipeline.runForMs(30_000);
     assertThat(getStatus(pipeline).shards().get(0).replicaIds()).containsExactly(1);
+    assertThat(getStatus(pipeline).shards().get(0).reason())
+        .contains("waits until broker 2 has saved its targets (start, replace or remove");
 
     peer.startProcess();
     pipeline.runUntil(() -> getStatus(pipeline).shards().get(0).replicaIds().size() == 3);
@@ -232,9 +235,6 @@ class RecoveryLimitScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A broker that never saved its ID cannot be told from an emptied one",
-      withExceptions = AssertionFailedError.class)
   void onlyControllerReplicaResumesAfterAPowerLossDuringAJoin() {
     Pipeline pipeline = createSingleBrokerPipeline();
     pipeline.addBroker();
@@ -254,6 +254,50 @@ class RecoveryLimitScenarioTest {
     BrokerDescription description =
         pipeline.awaitResult(pipeline.getAdmin().describeBroker(brokers.get(0) + ":1"));
     assertThat(description.replicas().get(0).waitReason()).isEqualTo("");
+  }
+
+  @Test
+  void peerThatIsEmptiedJustAfterItsJoinConfirmsNoRestart() {
+    Pipeline pipeline = createSingleBrokerPipeline();
+    pipeline.addBroker();
+    List<SimulatedBroker> brokers = pipeline.listBrokers();
+    while (getStatus(pipeline).brokers().stream().filter(broker -> broker.up()).count() < 2) {
+      pipeline.runForMs(10);
+    }
+    pipeline.runForMs(100);
+
+    brokers.forEach(broker -> broker.crashProcess(true));
+    brokers.get(1).getDisk().eraseData();
+    brokers.forEach(SimulatedBroker::startProcess);
+    pipeline.runForMs(RECOVERY_TIMEOUT_MS);
+
+    BrokerDescription description =
+        pipeline.awaitResult(pipeline.getAdmin().describeBroker(brokers.get(0) + ":1"));
+    assertThat(description.replicas().get(0).waitReason())
+        .endsWith("broker 2 restarted with lost data");
+  }
+
+  @Test
+  void interruptedRemovalOfADeadBrokerCompletesAfterAVouch() {
+    Pipeline pipeline = createSingleBrokerPipeline();
+    AdminClient admin = pipeline.getAdmin();
+    SimulatedBroker restarted = pipeline.listBrokers().get(0);
+    addDrainedBroker(pipeline).crashProcess(false);
+    restarted.setDiskDelayMs(100);
+    CompletableFuture<Void> removal = admin.removeBroker(2);
+    while (getStatus(pipeline).brokers().size() == 2) {
+      pipeline.runForMs(1);
+    }
+
+    restarted.crashProcess(true);
+    restarted.startProcess();
+    pipeline.runForMs(RECOVERY_TIMEOUT_MS);
+
+    assertThat(pipeline.awaitErrorCode(removal)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    BrokerDescription description = pipeline.awaitResult(admin.describeBroker(restarted + ":1"));
+    assertThat(description.replicas().get(0).waitReason()).endsWith("broker 2 is unreachable");
+    pipeline.awaitResult(admin.vouchForDisk(description, List.of()));
+    assertThat(getStatus(pipeline).brokers()).hasSize(1);
   }
 
   private static SimulatedBroker addDrainedBroker(Pipeline pipeline) {
