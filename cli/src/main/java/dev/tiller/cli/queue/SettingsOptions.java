@@ -25,7 +25,7 @@ final class SettingsOptions {
       names = "--retry-backoff",
       paramLabel = "DURATION",
       converter = Durations.class,
-      description = "The delay after the first failed attempt.")
+      description = "The delay after the first nack. An expired lease has none.")
   private @Nullable Duration retryBackoff;
 
   @Option(
@@ -45,7 +45,7 @@ final class SettingsOptions {
   @Option(
       names = "--max-depth",
       paramLabel = "COUNT",
-      description = "Refuse sends above this many messages. 0 is unlimited.")
+      description = "Refuse sends at about this many messages. 0 is unlimited.")
   private @Nullable Long maxDepth;
 
   @Option(

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leaseDuration how long a delivery stays leased without a renewal
  * @param maxAttempts the attempts before a message is parked or dead-lettered; 0 is unlimited
- * @param retryBackoff the delay after the first failed attempt
+ * @param retryBackoff the delay after the first nack
  * @param maxRetryBackoff the limit to which that delay grows
  * @param maxHoldTime the time after a delivery beyond which renewals cannot extend its lease
  * @param maxDepth the number of messages, delayed ones included, above which sends are refused; 0
