@@ -68,5 +68,7 @@ flips in the log. The share is 20% again, and a corrupt store is also a fault of
 
 The first range had one failure on f4ec2409: 5018905, in which an only controller replica awaited a removed broker. That is fixed.
 The second had eight on c3280b20, all of progress. Seven are an [interrupted join](bug-interrupted-join-stops-sole-controller.md).
-In 6003844, the check during a lasting partition visits 19 shards in turn. Each answered within 2 s, but the sum exceeded its 10 s.
-The check should ask all shards at once. It is unchanged, so that seed still fails.
+In 6003844, the check during a lasting partition visited 19 shards in turn. Each answered within 2 s, but the sum exceeded its 10 s.
+`ShardProbe` now asks all shards at once, with the same timeout, and that schedule passes.
+
+Waiting for lagging voters (seed 3014371) had removed a case. Half of the partitions that find one now start at once, with 60 s to serve.

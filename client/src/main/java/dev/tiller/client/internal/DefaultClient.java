@@ -51,6 +51,10 @@ public final class DefaultClient extends ClosingResource implements TillerClient
     context.getLoop().execute(this::refreshRouting);
   }
 
+  public ClientContext getContext() {
+    return context;
+  }
+
   /** Creates a client that shares only its threads with this one. Close it before this one. */
   public TillerClient createSibling() {
     return new DefaultClient(context.createSibling());

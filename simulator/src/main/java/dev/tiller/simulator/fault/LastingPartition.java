@@ -18,6 +18,9 @@ record LastingPartition(SimulatedCluster cluster, Workload workload) {
 
   private static final int FAILOVER_TIMEOUT_MS = 10_000;
 
+  /** Applies if the quorum may need a voter that must first catch up under traffic. */
+  private static final int CATCH_UP_TIMEOUT_MS = 60_000;
+
   private enum Blockage {
     INCOMING_CONNECTIONS,
     INCOMING_FRAMES,
@@ -26,11 +29,17 @@ record LastingPartition(SimulatedCluster cluster, Workload workload) {
 
   void injectFault() {
     Scheduler scheduler = cluster.getScheduler();
-    // The quorum would wait for a lagging voter, whose catch-up has no time limit.
-    scheduler.runUntil(
-        new ReplicaInspector(cluster)::areAllVotersCaughtUp,
-        SimulatedCluster.PROGRESS_TIMEOUT_MS,
-        () -> "a voter did not catch up after the last fault");
+    ReplicaInspector inspector = new ReplicaInspector(cluster);
+    boolean hasLaggingVoter = !inspector.areAllVotersCaughtUp() && scheduler.drawChance(0.5);
+    if (hasLaggingVoter) {
+      scheduler.addCount("fault.lasting-partition-with-lagging-voter", 1);
+    } else {
+      scheduler.runUntil(
+          inspector::areAllVotersCaughtUp,
+          SimulatedCluster.PROGRESS_TIMEOUT_MS,
+          () -> "a voter did not catch up after the last fault");
+    }
+    int timeoutMs = hasLaggingVoter ? CATCH_UP_TIMEOUT_MS : FAILOVER_TIMEOUT_MS;
     SimulatedNetwork network = cluster.getNetwork();
     List<String> hosts = cluster.listBrokers().stream().map(SimulatedBroker::toString).toList();
     String host = scheduler.drawElement(hosts);
@@ -40,7 +49,7 @@ record LastingPartition(SimulatedCluster cluster, Workload workload) {
     int delayMs = scheduler.drawValue(0, 60);
     scheduler.writeTrace(() -> "block " + blockage + " of " + host + ", delay " + delayMs + " ms");
 
-    int durationMs = STEP_DOWN_MS + FAILOVER_TIMEOUT_MS;
+    int durationMs = STEP_DOWN_MS + timeoutMs;
     long endMs = scheduler.getNowMs() + durationMs;
     hosts.forEach(sender -> network.setSendDelayMs(sender, delayMs));
     switch (blockage) {
@@ -51,7 +60,7 @@ record LastingPartition(SimulatedCluster cluster, Workload workload) {
           otherHosts.forEach(other -> network.blockPath(host, other, durationMs));
     }
     scheduler.runForMs(STEP_DOWN_MS);
-    workload.awaitServingShards(FAILOVER_TIMEOUT_MS, "during the one-way partition of " + host);
+    workload.awaitServingShards(timeoutMs, "during the one-way partition of " + host);
     hosts.forEach(sender -> network.setSendDelayMs(sender, 0));
     scheduler.runForMs(Math.max(0, endMs - scheduler.getNowMs()));
   }

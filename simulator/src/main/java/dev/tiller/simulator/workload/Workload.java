@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** The client processes of one simulation, from creating the queues to reading the final state. */
 public final class Workload {
   private static final int CLIENT_COUNT = 2;
-  private static final int MAX_PRODUCER_COUNT = 100;
   private static final int POLL_INTERVAL_MS = 400;
 
   private final SimulatedCluster cluster;
@@ -95,12 +94,9 @@ public final class Workload {
   public void awaitServingShards(int timeoutMs, String situation) {
     AdminClient admin = cluster.getAdmin();
     CompletableFuture<?> tokens = cluster.repeatUntilSuccess(admin::listTokens);
-    // Producer names are spread over all route keys, so their listing visits every other shard.
-    CompletableFuture<?> producers =
-        cluster.repeatUntilSuccess(
-            () -> admin.getProducerAdmin().listProducers(MAX_PRODUCER_COUNT));
+    CompletableFuture<?> shards = new ShardProbe(cluster).readAllShards();
     scheduler.runUntil(
-        () -> tokens.isDone() && producers.isDone(),
+        () -> tokens.isDone() && shards.isDone(),
         timeoutMs,
         () ->
             "%s did not answer within %d ms %s"
