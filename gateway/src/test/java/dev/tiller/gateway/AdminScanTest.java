@@ -133,6 +133,23 @@ class AdminScanTest {
   }
 
   @Test
+  void purgeRefusesTheCursorOfAnotherKindOfRequest() throws Exception {
+    CompletableFuture<String> retry = postRequest("/v1/queues/live/retry");
+    Call call = await().until(pageCalls::poll, Objects::nonNull);
+    Response.Builder page = Response.newBuilder();
+    page.getShardAdminBuilder().setNextCursor(call.getRequest().getShardAdmin().getCursor());
+    for (int index = 0; index < 1000; index++) {
+      page.getShardAdminBuilder().addKeysBuilder();
+    }
+    transport.getLoops().get(0).execute(() -> call.respond(page));
+    String after = new ObjectMapper().readTree(retry.join()).get("next_after").asText();
+
+    assertThat(postRequest("/v1/queues/live/purge?after=" + after).join())
+        .contains("INVALID_REQUEST", "the cursor is from another kind of request");
+    assertThat(pageCalls).isEmpty();
+  }
+
+  @Test
   void readIsNotRetriedAfterItsCallerDisconnects() throws Exception {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), httpPort)) {
       sendRequest(socket, "GET /v1/queues/live/keys/k/state");

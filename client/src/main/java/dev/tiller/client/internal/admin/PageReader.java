@@ -1,7 +1,5 @@
 package dev.tiller.client.internal.admin;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.Page;
 import dev.tiller.client.internal.Operation;
@@ -9,9 +7,9 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.AdminCursor;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.ShardAdminRequest;
+import dev.tiller.protocol.wire.ShardAdminRequest.BodyCase;
 import dev.tiller.protocol.wire.ShardAdminResponse;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -43,8 +41,9 @@ final class PageReader<T> {
 
   /** Ends the operation with the page at {@code cursor}, or with the first one if that is null. */
   void readPage(@Nullable String cursor) {
-    AdminCursor firstCursor = requestFactory.apply(maxCount).getCursor();
-    AdminCursor position = resolveCursor(operation, cursor, firstCursor);
+    ShardAdminRequest.Builder request = requestFactory.apply(maxCount);
+    AdminCursor position =
+        resolveCursor(operation, cursor, request.getCursor(), request.getBodyCase());
     if (position != null) {
       requestItems(position);
     }
@@ -52,24 +51,23 @@ final class PageReader<T> {
 
   /**
    * Parses {@code cursor}, whose default is {@code firstCursor}. Fails {@code operation} and
-   * returns null if it is malformed or belongs to another queue.
+   * returns null if {@link Cursors#parseCursor} refuses it.
    */
   static @Nullable AdminCursor resolveCursor(
-      Operation<?> operation, @Nullable String cursor, AdminCursor firstCursor) {
-    AdminCursor position = cursor == null || cursor.isEmpty() ? firstCursor : parseCursor(cursor);
-    if (position == null
-        || RouteKeys.getQueueId(position.getRouteKey())
-            != RouteKeys.getQueueId(firstCursor.getRouteKey())) {
-      operation.fail(
-          new TillerException(
-              ErrorCode.INVALID_REQUEST, "the cursor is not from a page of this queue"));
+      Operation<?> operation,
+      @Nullable String cursor,
+      AdminCursor firstCursor,
+      BodyCase requestType) {
+    if (cursor == null || cursor.isEmpty()) {
+      return firstCursor;
+    }
+    try {
+      return Cursors.parseCursor(
+          cursor, RouteKeys.getQueueId(firstCursor.getRouteKey()), requestType);
+    } catch (TillerException refusal) {
+      operation.fail(refusal);
       return null;
     }
-    return position;
-  }
-
-  static String formatCursor(AdminCursor cursor) {
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(cursor.toByteArray());
   }
 
   private void requestItems(AdminCursor cursor) {
@@ -78,28 +76,23 @@ final class PageReader<T> {
     operation.callKey(
         cursor.getRouteKey(),
         Request.newBuilder().setShardAdmin(request),
-        operation.afterRead(response -> onResponse(response.getShardAdmin())));
+        operation.afterRead(
+            response -> onResponse(response.getShardAdmin(), request.getBodyCase())));
   }
 
-  private void onResponse(ShardAdminResponse response) {
+  private void onResponse(ShardAdminResponse response, BodyCase requestType) {
     itemGetter.apply(response).forEach(items::add);
     remainingBytes -= response.getSerializedSize();
     if (!response.hasNextCursor()) {
       operation.complete(new Page<>(List.copyOf(items), null));
     } else if (items.size() >= maxCount
         || (!items.isEmpty() && (remainingBytes <= 0 || operation.getRetention().isFull()))) {
-      operation.complete(new Page<>(List.copyOf(items), formatCursor(response.getNextCursor())));
+      operation.complete(
+          new Page<>(
+              List.copyOf(items), Cursors.formatCursor(response.getNextCursor(), requestType)));
     } else {
       operation.restartTimeout();
       requestItems(response.getNextCursor());
-    }
-  }
-
-  private static @Nullable AdminCursor parseCursor(String cursor) {
-    try {
-      return AdminCursor.parseFrom(Base64.getUrlDecoder().decode(cursor));
-    } catch (IllegalArgumentException | InvalidProtocolBufferException exception) {
-      return null;
     }
   }
 }

@@ -14,6 +14,7 @@ import dev.tiller.protocol.wire.PurgeQueue;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.ShardAdminRequest;
+import dev.tiller.protocol.wire.ShardAdminRequest.BodyCase;
 import dev.tiller.protocol.wire.ShardAdminResponse;
 import dev.tiller.protocol.wire.Ticket;
 import java.util.OptionalInt;
@@ -48,7 +49,8 @@ final class Purge {
                 PageReader.resolveCursor(
                     operation,
                     cursor,
-                    AdminCursor.newBuilder().setRouteKey(RouteKeys.getQueueStart(queueId)).build());
+                    AdminCursor.newBuilder().setRouteKey(RouteKeys.getQueueStart(queueId)).build(),
+                    BodyCase.PURGE_QUEUE);
             if (position != null) {
               startStep(removeStepFields(position), Ticket.getDefaultInstance());
             }
@@ -117,7 +119,7 @@ final class Purge {
     purgedCount += response.getPurgedCount();
     String cursor =
         response.hasNextCursor()
-            ? PageReader.formatCursor(removeStepFields(response.getNextCursor()))
+            ? Cursors.formatCursor(removeStepFields(response.getNextCursor()), BodyCase.PURGE_QUEUE)
             : null;
     operation.reportProgress(count -> progressListener.onProgress(count, cursor), purgedCount);
     if (!response.hasNextCursor()) {

@@ -1,6 +1,5 @@
 package dev.tiller.client.internal.admin;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.RedriveOptions;
@@ -17,9 +16,9 @@ import dev.tiller.protocol.wire.RedriveMessages;
 import dev.tiller.protocol.wire.RedriveProgress;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.ShardAdminRequest;
+import dev.tiller.protocol.wire.ShardAdminRequest.BodyCase;
 import dev.tiller.protocol.wire.ShardAdminResponse;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -134,10 +133,7 @@ final class Redrive {
   }
 
   private void completeOperation(@Nullable AdminCursor cursor) {
-    String text =
-        cursor == null
-            ? null
-            : Base64.getUrlEncoder().withoutPadding().encodeToString(cursor.toByteArray());
+    String text = cursor == null ? null : Cursors.formatCursor(cursor, BodyCase.REDRIVE_MESSAGES);
     operation.complete(new RedriveResult(movedCount, skippedCount, text, failure));
   }
 
@@ -154,15 +150,6 @@ final class Redrive {
           .setRedriveId(context.getRandom().nextLong())
           .build();
     }
-    AdminCursor cursor;
-    try {
-      cursor = AdminCursor.parseFrom(Base64.getUrlDecoder().decode(text));
-    } catch (IllegalArgumentException | InvalidProtocolBufferException exception) {
-      throw new TillerException(ErrorCode.INVALID_REQUEST, "cursor is malformed");
-    }
-    if (RouteKeys.getQueueId(cursor.getRouteKey()) != queueId) {
-      throw new TillerException(ErrorCode.INVALID_REQUEST, "cursor belongs to another queue");
-    }
-    return cursor;
+    return Cursors.parseCursor(text, queueId, BodyCase.REDRIVE_MESSAGES);
   }
 }
