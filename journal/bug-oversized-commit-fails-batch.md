@@ -15,8 +15,10 @@ gives the parser a text buffer that drops the excess and throws at the string's 
 **Long names and numbers, deep nesting and repeated fields.** A second model tester found that the first three still failed the batch. Jackson cannot continue after
 any of them, and without its limits one body could take gigabytes. `BatchInputStream` tracks strings and brackets, and ends each read at the end of a commit.
 After such a failure it discards the rest of that commit, and a new parser continues. This costs one more pass over the bytes of a batch of commits.
-A body in UTF-16 or UTF-32, which RFC 8259 does not allow, still fails as a whole: `numberAboveTheParsersLimitInUtf16FailsOnlyItsCommit` is expected to fail.
-Refusing those encodings would break requests that work, and transcoding them needs a detection besides Jackson's.
+
+**UTF-16 and UTF-32.** Such a batch still failed as a whole, because that scan needs UTF-8. The docs name no encoding, and refusing these would break requests that work.
+The text that Jackson's own `Reader` decodes is now encoded as UTF-8 (`Utf8InputStream`) and parsed like any batch, so the gateway inspects no byte for an encoding.
+An unpaired surrogate code point in UTF-32 fails the whole body, as malformed UTF-8 does.
 
 **Unpaired surrogates in names.** A third model tester found that `{"a\ud83d":1}` failed the batch, because Jackson's exception was taken for malformed JSON. It now counts like a repeated field.
 

@@ -10,13 +10,15 @@ import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
+import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A commit that the parser refuses does not fail the others of its batch. */
 class HttpCommitBatchTest extends HttpFixture {
@@ -130,20 +132,35 @@ class HttpCommitBatchTest extends HttpFixture {
         .contains("INVALID_REQUEST", "\"duplicate\":false");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A parser can be replaced only in a UTF-8 body",
-      withExceptions = AssertionFailedError.class)
-  void numberAboveTheParsersLimitInUtf16FailsOnlyItsCommit() {
-    String body = postUtf16BeforeValidCommit("'state':" + "1".repeat(1001));
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-16", "UTF-16LE", "UTF-16BE", "UTF-32LE", "X-UTF-32BE-BOM"})
+  void numberAboveTheParsersLimitFailsOnlyItsCommitInAnyEncoding(Charset charset) {
+    // In UTF-16 and UTF-32, these characters contain the bytes of a quote and of brackets.
+    String invalidFields = "'state':[" + "1".repeat(1001) + ",'∢絝😀']";
 
-    assertThat(body).contains("TOO_LARGE");
-    assertThat(body.contains("\"duplicate\":false")).as(body).isTrue();
+    assertThat(postBatch(createJsonBatch(invalidFields).getBytes(charset)))
+        .contains("TOO_LARGE", "\"duplicate\":false");
+  }
+
+  @Test
+  void surrogateInUtf32IsNotReplaced() {
+    int[] codeUnits = createJsonBatch("'state':'" + (char) 0xd800 + "'").chars().toArray();
+    ByteBuffer body = ByteBuffer.allocate(Integer.BYTES * codeUnits.length);
+    body.asIntBuffer().put(codeUnits);
+
+    assertThat(postBatch(body.array())).contains("INVALID_REQUEST", "surrogate");
+  }
+
+  private String postUtf16BeforeValidCommit(String invalidFields) {
+    return postBatch(createJsonBatch(invalidFields).getBytes(UTF_16LE));
+  }
+
+  private String createJsonBatch(String invalidFields) {
+    return createBatch(List.of(invalidFields)).replace('\'', '"');
   }
 
   /** Returns the body of the response. */
-  private String postUtf16BeforeValidCommit(String invalidFields) {
-    byte[] body = createBatch(List.of(invalidFields)).replace('\'', '"').getBytes(UTF_16LE);
+  private String postBatch(byte[] body) {
     return http.client()
         .request(HttpMethod.POST, "/v1/commits")
         .compose(

@@ -1,5 +1,6 @@
 package dev.tiller.gateway.http;
 
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerClient;
@@ -169,17 +170,17 @@ public final class ApiRequest {
    * object.
    */
   public <T> T parseBody(JsonInput.ObjectParser<T> bodyParser) throws IOException {
-    return parseStream(body, bodyParser);
+    return parseStream(JsonInput.createParser(body), bodyParser);
   }
 
   /** Does {@link #parseBody} for a batch whose elements fail separately. */
   public <T> T parseBatchBody(JsonInput.ObjectParser<T> bodyParser) throws IOException {
-    return parseStream(new BatchInputStream(body), bodyParser);
+    return parseStream(BatchInputStream.createParser(body), bodyParser);
   }
 
-  private <T> T parseStream(InputStream stream, JsonInput.ObjectParser<T> bodyParser)
+  private <T> T parseStream(JsonParser parser, JsonInput.ObjectParser<T> bodyParser)
       throws IOException {
-    JsonInput input = new JsonInput(JsonInput.createParser(stream), TillerException::new);
+    JsonInput input = new JsonInput(parser, TillerException::new);
     try {
       return parseRootObject(input, bodyParser);
     } finally {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.Reader;
 
 /**
  * The UTF-8 body of a batch, which has the form <code>{"name": [{...}, ...]}</code>. No read passes
@@ -28,9 +29,17 @@ public final class BatchInputStream extends InputStream {
   private boolean inString;
   private boolean escaped;
 
-  /** Wraps {@code source}, which the caller closes. */
-  public BatchInputStream(InputStream source) {
+  private BatchInputStream(InputStream source) {
     this.source = source;
+  }
+
+  /** Creates the parser of a batch in any encoding of JSON. The caller closes {@code body}. */
+  public static JsonParser createParser(InputStream body) throws IOException {
+    JsonParser parser = JsonInput.createParser(new BatchInputStream(body));
+    // Jackson decodes UTF-16 and UTF-32 with a Reader, which it has not read yet.
+    return parser.getInputSource() instanceof Reader reader
+        ? JsonInput.createParser(new BatchInputStream(new Utf8InputStream(reader)))
+        : parser;
   }
 
   @Override

@@ -252,7 +252,6 @@ public final class JsonInput {
 
   /** Continues after the current element of {@code array}, which a failed parser cannot do. */
   private boolean tryReplaceParser(JsonStreamContext array) throws IOException {
-    // The source is a Reader if the body is not UTF-8.
     if (!(parser.getInputSource() instanceof BatchInputStream batch)) {
       return false;
     }
