@@ -15,6 +15,8 @@ in one batch reports nothing.
 
 **Tests.** In `ReceiveBacklogTest`: `learnsTheBacklogOfAShardWhoseTicketArrivesAfterTheCancellation` and `probesAnUnresponsiveShardOnceAtATime`.
 
-**What remains.** The ticket and the grant take a round trip each, and both count toward the stall timeout of 500 ms. Above about 250 ms per round trip,
-a receive bypasses the distant shard, takes a near shard's newer message and returns the distant grant. That repeats after each backoff, while the near
-shard has a backlog. No fix was attempted. `returnsTheOldestBacklogAtARoundTripOf300Ms` shows it with a mock broker, and is expected to fail. With 200 ms it passes.
+**Round trips above 250 ms.** The ticket and the grant take a round trip each, and both counted toward the stall timeout of 500 ms. A receive therefore bypassed the
+distant shard and returned its grant. The client now records how long each shard's last ticket took, and extends the timeout by twice that, up to a quarter of the request timeout.
+The defaults thus cover the 1.2 s after which a connection counts as silent. Above 500 ms, the first receive still bypasses the shard, since it has no measurement yet.
+The cost is that a distant shard that does stall is bypassed up to 2 s later. `returnsTheOldestBacklogAtARoundTripOf300Ms` and
+`returnsTheOldestBacklogOnceItHasMeasuredARoundTripOf700Ms` show it with a mock broker.

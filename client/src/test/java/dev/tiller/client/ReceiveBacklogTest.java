@@ -21,8 +21,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** How a receive uses the backlogs that shards report. */
 class ReceiveBacklogTest {
@@ -179,15 +177,21 @@ class ReceiveBacklogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The round trips of the ticket and the grant exceed the stall timeout of 500 ms",
-      withExceptions = AssertionFailedError.class)
   void returnsTheOldestBacklogAtARoundTripOf300Ms() {
     verifyDeliveryFromDistantShard(300);
   }
 
-  /** Each shard grants if it has credit. Each receive starts after the stall backoff of 10 s. */
+  @Test
+  void returnsTheOldestBacklogOnceItHasMeasuredARoundTripOf700Ms() {
+    assertThat(receiveWithDistantShard(700)).containsExactly("new", "old", "old");
+  }
+
   private void verifyDeliveryFromDistantShard(int roundTripMs) {
+    assertThat(receiveWithDistantShard(roundTripMs)).containsExactly("old", "old", "old");
+  }
+
+  /** Each shard grants if it has credit. Each receive starts after the stall backoff of 10 s. */
+  private List<String> receiveWithDistantShard(int roundTripMs) {
     recordOldestBacklogOnShard3();
     List<String> bodies = new ArrayList<>();
     for (int round = 0; round < 3; round++) {
@@ -213,7 +217,7 @@ class ReceiveBacklogTest {
       cluster.loop.advanceMs(11_000);
       cluster.takeCalls(RequestType.UPDATE_SUBSCRIPTION);
     }
-    assertThat(bodies).containsExactly("old", "old", "old");
+    return bodies;
   }
 
   private void refuseWithTicket(Call subscription) {

@@ -259,11 +259,20 @@ final class ReceiveOperation implements SubscriptionListener, Resource {
     boolean isNeeded =
         phase == Phase.COLLECTING && grants.isEmpty() && subscriptions.isBacklogReported();
     if (isNeeded && stallTimer == null) {
-      stallTimer = context.getLoop().schedule(stallTimeoutMs, this::onStallTimeout);
+      stallTimer = context.getLoop().schedule(stallTimeoutMs, this::extendStallTimer);
     } else if (!isNeeded && stallTimer != null) {
       stallTimer.cancel();
       stallTimer = null;
     }
+  }
+
+  /** A distant shard needs one round trip for its ticket, and another for its grant. */
+  private void extendStallTimer() {
+    long extensionMs =
+        Math.min(
+            2 * subscriptions.getCreditedRoundTripMs(),
+            context.getSettings().requestTimeoutMs() / 4);
+    stallTimer = context.getLoop().schedule(extensionMs, this::onStallTimeout);
   }
 
   private void onStallTimeout() {

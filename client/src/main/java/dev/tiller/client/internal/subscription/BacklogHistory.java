@@ -23,11 +23,22 @@ public final class BacklogHistory {
   private final Map<Source, Long> startTimesMs = new LinkedHashMap<>(16, 0.75f, true);
 
   private final Map<Integer, Long> backoffEndTimesMsByShardId = new HashMap<>();
+  private final Map<Integer, Long> roundTripsMsByShardId = new HashMap<>();
   private final Set<Source> probedSources = new HashSet<>();
 
   /** Hides the backlogs of a shard for {@link #STALL_BACKOFF_MS}. */
   void recordStall(int shardId, long nowMs) {
     backoffEndTimesMsByShardId.put(shardId, nowMs + STALL_BACKOFF_MS);
+  }
+
+  /** Records how long the request for a ticket took, which a shard answers without a read. */
+  void recordRoundTrip(int shardId, long roundTripMs) {
+    roundTripsMsByShardId.put(shardId, roundTripMs);
+  }
+
+  /** Returns 0 if no round trip is known. */
+  long getRoundTripMs(int shardId) {
+    return roundTripsMsByShardId.getOrDefault(shardId, 0L);
   }
 
   /** Returns false if a {@link BacklogProbe} already runs for this shard and these queues. */

@@ -62,6 +62,7 @@ final class ShardSubscription implements ResponseHandler {
    */
   private final List<SubscriptionUpdate> unansweredUpdates = new ArrayList<>();
 
+  private long subscribedAtMs;
   private int sequence;
   private int failureCount;
   private boolean answered;
@@ -100,6 +101,10 @@ final class ShardSubscription implements ResponseHandler {
 
   boolean hasCredit() {
     return account.credit > 0;
+  }
+
+  long getRoundTripMs() {
+    return context.getBacklogHistory().getRoundTripMs(shard.getShardId());
   }
 
   void recordStall() {
@@ -166,6 +171,7 @@ final class ShardSubscription implements ResponseHandler {
                     : allocator.activateAccount(account, owner.getCreditedShardCount()));
     sequence = request.getSequence();
     mayBeAccepted = false;
+    subscribedAtMs = context.getMonotonicMs();
     unansweredRequest = request.build();
     sendRequest(unansweredRequest, Ticket.getDefaultInstance());
   }
@@ -208,6 +214,11 @@ final class ShardSubscription implements ResponseHandler {
   @Override
   public void onResponse(Response response) {
     boolean hasTicket = response.getFailure().hasTicket();
+    if (hasTicket && !mayBeAccepted && owner.isPolling()) {
+      context
+          .getBacklogHistory()
+          .recordRoundTrip(shard.getShardId(), context.getMonotonicMs() - subscribedAtMs);
+    }
     if (hasTicket && state == State.SUBSCRIBED && unansweredRequest != null) {
       mayBeAccepted = true;
       sendRequest(unansweredRequest, response.getFailure().getTicket());

@@ -181,6 +181,15 @@ public final class SubscriptionSet {
     return subscriptionsByShardId.values().stream().anyMatch(ShardSubscription::isBacklogReported);
   }
 
+  /** Returns the longest known round trip to a shard that holds credit, or 0. */
+  public long getCreditedRoundTripMs() {
+    return subscriptionsByShardId.values().stream()
+        .filter(ShardSubscription::hasCredit)
+        .mapToLong(ShardSubscription::getRoundTripMs)
+        .max()
+        .orElse(0);
+  }
+
   /** Returns why a shard has not answered. */
   public Failure getLastFailure() {
     return lastFailure != null
