@@ -20,7 +20,6 @@ Three attempts are too few for a new client of the gateway, which has no routing
 
 **Limit.** An attempt keeps its memory while it has no answer: 1.2 s for a paused broker, 5 s for a first connection to one, and up to 8 s for
 a broker that answers pings but not requests. The same holds during the lookup of a queue's name. The attempts of sends, and of commits with outputs,
-have [a quota per destination](bug-waiting-writes-fill-http-memory.md). Renewals, commits without outputs and lookups have none, and can fill the pool for another shard's requests of their size:
-the three tests `BatchMemoryTest.unanswered*LeaveMemoryForAnotherShard` are expected to fail. The same quota was not applied to them, because a batch's whole memory would count for each of its leases' shards, healthy ones included.
+have [a quota per destination](bug-waiting-writes-fill-http-memory.md). [Probes and a timeout](bug-unanswered-requests-fill-http-memory.md) bound the others.
 
 **Tests.** `BatchMemoryTest`, `RequestMemoryTest`, `LowLevelClientTest.commitsWithoutRetryMemoryEndEarlyWithRetriableCodes`.

@@ -21,8 +21,6 @@ does not bound a gateway that uses many brokers. A quota per single shard would 
 of output queues differed: 38 and 39 of 40 sends of 12 MB were refused. Once waiting and retried requests hold 7/16 of the pool, the sets of several shards that contain one shard now share that minimum.
 A write for several healthy shards can then be refused too, while one of them is in the set of a waiting request of its size class.
 
-**Limit.** Each shard still admits one request, or 512 KiB, per size class. Requests for dozens of unavailable shards can therefore still fill the pool.
-Without that exemption the quotas would refuse the healthy destination
-instead, since they cannot tell it from the others. `RequestMemoryTest.manyUnavailableDestinationsLeaveRoomForAnother` is expected to fail.
+**Limit.** Each shard still admits one request, or 512 KiB, per size class. [Probes](bug-unanswered-requests-fill-http-memory.md) keep the requests for dozens of unavailable shards from filling the pool.
 
 **Tests.** `OutageFloodTest.httpSendsThatWaitForAnotherShardLeaveMemoryForOtherQueues`, `RequestMemoryTest`, `LowLevelClientTest.*Quota*`.

@@ -8,6 +8,7 @@ import dev.tiller.gateway.http.ClientCache;
 import dev.tiller.gateway.http.LimitedConnection;
 import dev.tiller.gateway.http.LimitedTransport;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.packed.CommitView;
 import dev.tiller.protocol.wire.LeaseHandle;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Routing;
@@ -20,6 +21,7 @@ import dev.tiller.transport.netty.NettyTransport;
 import dev.tiller.transport.netty.TlsContexts;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerOptions;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -31,18 +33,20 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The operations that a request starts take far more heap than its body, and are charged too. */
 class BatchMemoryTest {
   private static final int POOL_BYTES = 1 << 20;
+
+  /** Each shard has the queue with its ID, and only shard 2 answers. */
+  private static final int SHARD_COUNT = 14;
 
   /** A lower bound on the charge for a batch of 48 operations. */
   private static final int BATCH_OPERATION_BYTES = 48 * 2048;
@@ -125,36 +129,77 @@ class BatchMemoryTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Renewals have no quota", withExceptions = AssertionFailedError.class)
   void unansweredRenewalsLeaveMemoryForAnotherShard() throws Exception {
     verifyThatAnotherShardIsServed("renewals", "{\"lease\":\"%s\"}");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Commits without outputs have no quota",
-      withExceptions = AssertionFailedError.class)
   void unansweredCommitsWithoutOutputsLeaveMemoryForAnotherShard() throws Exception {
     verifyThatAnotherShardIsServed("commits", "{\"lease\":\"%s\"}");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Requests that wait for a lookup have no quota",
-      withExceptions = AssertionFailedError.class)
   void unansweredLookupsLeaveMemoryForAnotherShard() throws Exception {
     verifyThatAnotherShardIsServed(
         "commits", "{\"lease\":\"%s\",\"outputs\":[{\"queue\":\"q%d\",\"body\":\"\"}]}");
+  }
+
+  /** Each destination has a quota of its own, and ten batches would fill the pool. */
+  @Test
+  void manyUnavailableDestinationsLeaveRoomForAnother() throws Exception {
+    String address = findFreeAddress();
+    String elementFormat = "{\"lease\":\"%s\",\"outputs\":[{\"queue\":\"q%d\",\"body\":\"\"}]}";
+    AtomicInteger commitCount = new AtomicInteger();
+    try (NettyTransport transport =
+            new NettyTransport("mock-broker", 1, TlsContexts.DISABLED, error -> {});
+        ClientCache clients =
+            new ClientCache(address, TlsContexts.DISABLED, ClientHeap.createUnlimited())) {
+      MockBroker.listen(
+          transport,
+          transport.getLoops().get(0),
+          address,
+          call -> {
+            if (call.getBody() instanceof CommitView commit
+                && RouteKeys.getQueueId(commit.outputs().get(0).routeKey()) != 2) {
+              commitCount.incrementAndGet();
+            } else {
+              answerCall(call, address);
+            }
+          });
+      int port = startServer(clients);
+      HttpRequest healthy =
+          createRequest(port, "commits", formatBatch("commits", elementFormat, 2, 0));
+      HttpClient http = HttpClient.newHttpClient();
+
+      for (int queueId = 3; queueId <= SHARD_COUNT; queueId++) {
+        assertThat(http.send(healthy, HttpResponse.BodyHandlers.ofString()).body())
+            .contains("results")
+            .doesNotContain("OVERLOADED");
+
+        commitCount.set(0);
+        String body = formatBatch("commits", elementFormat.formatted("%s", queueId), 2, queueId);
+        var response =
+            http.sendAsync(
+                createRequest(port, "commits", body), HttpResponse.BodyHandlers.discarding());
+        await()
+            .pollInterval(Duration.ofMillis(5))
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> response.isDone() || commitCount.get() >= 48);
+      }
+    }
+  }
+
+  private static String findFreeAddress() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return "127.0.0.1:" + socket.getLocalPort();
+    }
   }
 
   /**
    * Sends batches for the shard of queue 1, which answers none, alternating with one for queue 2.
    */
   private void verifyThatAnotherShardIsServed(String path, String elementFormat) throws Exception {
-    String address;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = "127.0.0.1:" + socket.getLocalPort();
-    }
+    String address = findFreeAddress();
     try (NettyTransport transport =
             new NettyTransport("mock-broker", 1, TlsContexts.DISABLED, error -> {});
         ClientCache clients =
@@ -212,23 +257,25 @@ class BatchMemoryTest {
 
   private static void answerCall(Call call, String address) {
     Response.Builder response = Response.newBuilder();
-    if (call.getShardId() == 1 || call.getRequest().getLookupQueue().getName().equals("q1")) {
+    if ((call.getShardId() > 0 && call.getShardId() != 2)
+        || call.getRequest().getLookupQueue().getName().equals("q1")) {
       return;
     }
     if (call.getRequest().hasGetRouting()) {
-      long splitKey = RouteKeys.getQueueStart(2);
       Routing.Builder routing = response.getRoutingBuilder();
       routing.addBrokersBuilder().setBrokerId(1).setAddress(address);
       routing.addShardsBuilder().setStartKey(RouteKeys.CONTROLLER_KEY).addReplicaIds(1);
-      routing.addShardsBuilder().setShardId(1).setEndKey(splitKey).addReplicaIds(1);
-      routing
-          .addShardsBuilder()
-          .setShardId(2)
-          .setStartKey(splitKey)
-          .setEndKey(RouteKeys.END_KEY)
-          .addReplicaIds(1);
+      for (int shardId = 1; shardId <= SHARD_COUNT; shardId++) {
+        routing
+            .addShardsBuilder()
+            .setShardId(shardId)
+            .setStartKey(shardId == 1 ? 0 : RouteKeys.getQueueStart(shardId))
+            .setEndKey(shardId == SHARD_COUNT ? RouteKeys.END_KEY : RouteKeys.getQueueEnd(shardId))
+            .addReplicaIds(1);
+      }
     } else if (call.getRequest().hasLookupQueue()) {
-      response.getQueueBuilder().setQueueId(2);
+      String name = call.getRequest().getLookupQueue().getName();
+      response.getQueueBuilder().setQueueId(Integer.parseInt(name.substring(1)));
     }
     call.respond(response);
   }

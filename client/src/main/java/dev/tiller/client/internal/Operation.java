@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.proxy.ResponseBudget;
 import dev.tiller.client.proxy.StaleTicketException;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.packed.ProtobufRequest;
@@ -19,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -164,6 +166,13 @@ public final class Operation<T> implements Resource {
     endOperation(() -> future.completeExceptionally(reported));
   }
 
+  /** Ends an operation that has no request in flight, and may not wait because of {@code cause}. */
+  public void failWithoutRetryMemory(String cause) {
+    fail(
+        new TillerException(
+            ErrorCode.UNAVAILABLE, cause + ", and " + RetryingRequest.NO_MEMORY_REASON));
+  }
+
   /** Ends the operation as if its caller had cancelled it. */
   public void cancel() {
     endOperation(() -> future.cancel(false));
@@ -270,13 +279,18 @@ public final class Operation<T> implements Resource {
           }
         };
     continueIfResolved.run();
+    BiConsumer<String, QueueDirectory.Lookup> listener =
+        (name, lookup) -> {
+          lookups.put(name, lookup);
+          runUnlessFinished(continueIfResolved);
+        };
+    ResponseBudget budget = retention.findBudget();
+    if (budget != null && !distinctNames.isEmpty() && budget.isUnderPressure()) {
+      new LookupAdmission(context, this, budget, listener).startLookups(distinctNames);
+      return;
+    }
     for (String name : distinctNames) {
-      lookUpName(name)
-          .whenFinished(
-              lookup -> {
-                lookups.put(name, lookup);
-                runUnlessFinished(continueIfResolved);
-              });
+      lookUpName(name).whenFinished(lookup -> listener.accept(name, lookup));
     }
   }
 
@@ -319,7 +333,7 @@ public final class Operation<T> implements Resource {
             "the client was closed before the response arrived"));
   }
 
-  private QueueDirectory.Lookup lookUpName(String name) {
+  QueueDirectory.Lookup lookUpName(String name) {
     QueueDirectory queues = context.getQueues();
     return namesVerified ? queues.verifyName(name) : queues.refreshName(name);
   }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +39,9 @@ public final class QueueDirectory {
   private final long timeoutMs;
   private final Map<String, Lookup> resolvedLookups = new HashMap<>();
   private final Map<String, Lookup> pendingLookups = new HashMap<>();
+
+  /** Has every unfinished lookup, the oldest first. */
+  private final Map<Lookup, Long> startTimesMs = new LinkedHashMap<>();
 
   private volatile boolean cacheEnabled = true;
 
@@ -81,6 +85,12 @@ public final class QueueDirectory {
         listener.accept(this);
       } else {
         listeners.add(listener);
+      }
+    }
+
+    void removeListener(Consumer<Lookup> listener) {
+      if (listeners != null) {
+        listeners.remove(listener);
       }
     }
 
@@ -166,6 +176,17 @@ public final class QueueDirectory {
     cacheEnabled = false;
   }
 
+  int getUnfinishedLookupCount() {
+    return startTimesMs.size();
+  }
+
+  /** Returns the age of the oldest unfinished lookup, or 0. */
+  long getMaxLookupAgeMs() {
+    return startTimesMs.isEmpty()
+        ? 0
+        : loop.getMonotonicMs() - startTimesMs.values().iterator().next();
+  }
+
   /** Drops a cached ID, because its queue was or may have been deleted. */
   public void invalidateName(String name) {
     resolvedLookups.remove(name);
@@ -179,6 +200,7 @@ public final class QueueDirectory {
       lookup.notifyListeners();
       return lookup;
     }
+    startTimesMs.put(lookup, loop.getMonotonicMs());
     sendLookup(name, lookup, loop.getMonotonicMs() + timeoutMs);
     return lookup;
   }
@@ -201,6 +223,7 @@ public final class QueueDirectory {
   }
 
   private void finishLookup(String name, Lookup lookup, Response response) {
+    startTimesMs.remove(lookup);
     if (response.hasFailure()) {
       lookup.failure = Errors.toReadException(response.getFailure());
       if (response.getFailure().getCode() == FailureCode.QUEUE_NOT_FOUND) {

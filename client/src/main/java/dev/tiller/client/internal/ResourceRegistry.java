@@ -19,6 +19,11 @@ public final class ResourceRegistry {
     return true;
   }
 
+  /** Returns whether the client is closing or closed. */
+  public boolean isClosing() {
+    return emptyListener != null;
+  }
+
   /** Removes a resource that has ended. */
   public void unregister(Resource resource) {
     if (resources.remove(resource)) {

@@ -3,14 +3,20 @@ package dev.tiller.client.proxy;
 import java.util.Set;
 
 /**
- * The shards or queues that must store the messages of one send or commit.
+ * What one operation waits for.
  *
- * @param ids shard IDs or queue IDs, depending on {@code kind}
+ * @param ids shard IDs, queue IDs or hashes of queue names, depending on {@code kind}
  */
 public record DestinationSet(Kind kind, Set<Integer> ids) {
   /** What the IDs identify. */
   public enum Kind {
+    /** The shards that must store the messages of a send or commit. */
     SHARDS,
-    QUEUES
+    /** The queues of those messages. */
+    QUEUES,
+    /** The shard of a lease or producer, while it is probed. */
+    PROBE,
+    /** A queue's name, while it is looked up. */
+    LOOKUP
   }
 }

@@ -2,6 +2,9 @@ package dev.tiller.client.proxy;
 
 /** Bounds the responses that the operations of one proxied request hold. Must be thread-safe. */
 public interface ResponseBudget {
+  /** Under pressure, a longer wait for a shard's probe or a queue's lookup needs retry memory. */
+  long UNRESERVED_WAIT_MS = 500;
+
   /**
    * Accounts for a response that an operation keeps.
    *
@@ -16,6 +19,11 @@ public interface ResponseBudget {
 
   /** Returns whether the request only reads and its caller has left, so that it needs no retry. */
   default boolean isAbandoned() {
+    return false;
+  }
+
+  /** Returns whether the proxy has no memory to spare for requests that get no answer. */
+  default boolean isUnderPressure() {
     return false;
   }
 

@@ -16,13 +16,13 @@ final class RequestMemory implements ResponseBudget {
   /** A byte of a response, its copy in a string, and up to six bytes of JSON. */
   private static final int JSON_EXPANSION = 8;
 
+  private final MemoryPool pool;
   private final MemoryPool.Account account;
   private final MemoryPool retryPool;
   private final DestinationQuotas quotas;
 
   /**
-   * Null before the first write of messages, and once {@link #retryPool} counts the request
-   * instead.
+   * Null before the first use of a quota, and once {@link #retryPool} counts the request instead.
    */
   private DestinationQuotas.@Nullable Account quotaAccount;
 
@@ -37,6 +37,7 @@ final class RequestMemory implements ResponseBudget {
   private volatile boolean abandoned;
 
   RequestMemory(MemoryPool pool, MemoryPool retryPool, DestinationQuotas quotas) {
+    this.pool = pool;
     account = pool.openAccount();
     this.retryPool = retryPool;
     this.quotas = quotas;
@@ -75,6 +76,11 @@ final class RequestMemory implements ResponseBudget {
   @Override
   public boolean isAbandoned() {
     return abandoned;
+  }
+
+  @Override
+  public boolean isUnderPressure() {
+    return pool.getChargedBytes() > pool.getCapacityBytes() / 4;
   }
 
   /** Decides once for all operations, because any one of them keeps the whole request's memory. */

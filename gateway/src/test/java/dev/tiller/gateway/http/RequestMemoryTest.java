@@ -1,9 +1,7 @@
 package dev.tiller.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.tiller.client.TillerException;
 import dev.tiller.client.proxy.DestinationSet;
 import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.MemoryPool;
@@ -11,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RequestMemoryTest {
   private final MemoryPool pool = new MemoryPool(1 << 30);
@@ -55,26 +52,6 @@ class RequestMemoryTest {
       assertThat(createRequest(MemoryPool.STEP_BYTES).tryAcquireDestinations(createDestinations(1)))
           .isTrue();
     }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Each destination's quota admits one request, whatever the others hold",
-      withExceptions = TillerException.class)
-  void manyUnavailableDestinationsLeaveRoomForAnother() {
-    MemoryPool httpPool = new MemoryPool(128 << 20);
-    for (int shardId = 1; shardId <= 128; shardId++) {
-      RequestMemory waiting = new RequestMemory(httpPool, retryPool, quotas);
-      if (catchThrowable(() -> waiting.reserveBytes(1 << 20)) != null
-          || !waiting.tryAcquireDestinations(createDestinations(shardId))) {
-        waiting.releaseAll();
-      }
-    }
-
-    RequestMemory healthy = new RequestMemory(httpPool, retryPool, quotas);
-    healthy.reserveBytes(1 << 20);
-
-    assertThat(healthy.tryAcquireDestinations(createDestinations(129))).isTrue();
   }
 
   @Test

@@ -174,6 +174,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
               operation ->
                   routeMessages(
                       operation,
+                      session.getRouteKey(),
                       staged,
                       routed ->
                           submitSend(
@@ -236,6 +237,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
                     sequencer.appendOperation(reference.handle(), reference.index(), operation);
                 routeMessages(
                     operation,
+                    reference.handle().getRouteKey(),
                     staged,
                     routed -> submitCommit(operation, sender, commitFactory.apply(routed)));
               });
@@ -256,7 +258,14 @@ public final class DefaultLowLevelClient implements LowLevelClient {
                   .setLease(LeaseReference.decodeText(lease).handle())
                   .setLeaseMs(toLeaseMs(leaseDuration))
                   .build();
-          return Operation.start(context, operation -> submitRenew(operation, renew));
+          return Operation.start(
+              context,
+              operation ->
+                  admission.admitOperation(
+                      operation,
+                      renew.getLease().getRouteKey(),
+                      List.of(),
+                      () -> submitRenew(operation, renew)));
         });
   }
 
@@ -290,12 +299,18 @@ public final class DefaultLowLevelClient implements LowLevelClient {
   private CompletableFuture<Void> sendNack(Nack.Builder nack) {
     return Operation.start(
         context,
-        operation ->
-            sequencer
-                .appendOperation(nack.getLease(), nack.getIndex(), operation)
-                .sendRequest(
-                    ProtobufRequest.of(Request.newBuilder().setNack(nack)),
-                    () -> operation.afterWrite(response -> operation.complete(null))));
+        operation -> {
+          RunSequencer.Sender sender =
+              sequencer.appendOperation(nack.getLease(), nack.getIndex(), operation);
+          admission.admitOperation(
+              operation,
+              nack.getLease().getRouteKey(),
+              List.of(),
+              () ->
+                  sender.sendRequest(
+                      ProtobufRequest.of(Request.newBuilder().setNack(nack)),
+                      () -> operation.afterWrite(response -> operation.complete(null))));
+        });
   }
 
   @Override
@@ -312,7 +327,10 @@ public final class DefaultLowLevelClient implements LowLevelClient {
   }
 
   private void routeMessages(
-      Operation<?> operation, List<StagedMessage> staged, Consumer<List<MessageView>> next) {
+      Operation<?> operation,
+      long routeKey,
+      List<StagedMessage> staged,
+      Consumer<List<MessageView>> next) {
     operation.resolveQueues(
         staged.stream().map(StagedMessage::queue).toList(),
         queueIds -> {
@@ -323,9 +341,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
                           message.toOutgoingMessage(
                               queueIds.applyAsInt(message.queue()), context.getRandom()))
                   .toList();
-          if (admission.tryAdmitOperation(operation, routed)) {
-            next.accept(routed);
-          }
+          admission.admitOperation(operation, routeKey, routed, () -> next.accept(routed));
         });
   }
 
