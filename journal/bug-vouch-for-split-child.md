@@ -1,13 +1,18 @@
-# A verified child of a split accepts a vouch (open)
+# A verified child of a split accepted a vouch
 
-**Found by** a model tester, by reading. A test shows the accepted vouch; no loss has been reproduced.
+**Found by** a model tester, by reading. A test showed the accepted vouch; no loss was reproduced.
 
-**Trigger.** A process has accepted a vouch, its group then verifies it, and a shard splits. The process is replaced while it still runs, and an operator vouches for it again.
+**Symptom.** A process had accepted a vouch, its group then verified it, and a shard split. The process was replaced while it still ran, and an operator vouched for it again.
+The child accepted that vouch, so it [could elect a leader](bug-vouched-broker-still-votes.md) that lacked a committed entry.
 
-**Effect.** The child accepts that vouch, so it [could elect a leader](bug-vouched-broker-still-votes.md) that lacks a committed entry. Stop a replaced process instead of vouching for it.
+**Cause.** A child inherited its verification, but not whether that came from a vouch. One flag for the whole process stood in for that.
 
-**Cause.** A child inherits its verification, but not whether that came from a vouch. One flag for the whole process stands in for that.
+**Fix.** The flag is gone. If a vouch verified the parent, and no barrier entry had done so before the split, the child starts with a vouched claim. That holds for applied and skipped splits.
+Like any vouched replica, it gets a barrier entry from its leader and accepts no vouch afterwards.
 
-**Fix.** None was attempted, for lack of time. Applied and skipped splits would both have to pass on whether the parent was vouched for at the split's index.
+**Not chosen.** A flag for each child: without a barrier entry, nothing would ever clear it.
 
-**Test.** `VouchTest.childOfAReplicaThatWasVerifiedAfterAVouchAcceptsNoVouch` is expected to fail.
+**Cost.** One barrier entry for each such child.
+
+**Tests.** In `VouchTest`: `childOfAReplicaThatWasVerifiedAfterAVouchAcceptsNoVouch` and `childThatInheritedAVouchAcceptsOneUntilItsGroupVerifiesIt`. The second replaces a test
+whose split followed the parent's barrier entry, so that it required the bug.

@@ -17,7 +17,7 @@ that a vouched parent had created. A vouch now applies to every intact replica w
 `ClusterOperationsTest.repeatedVouchReachesAReplicaThatOnlyAVouchHasVerified`.
 
 That went too far, as a third model tester suspected: a vouch for a replaced process that still ran let it elect a leader without a committed entry. A process that was verified
-without a vouch now accepts none until it restarts. The exception is the child of a split, once the process has accepted another vouch. See
+without a vouch now accepts none until it restarts. The child of a split [inherits its parent's vouch](bug-vouch-for-split-child.md). See
 `ReplacedProcessTest.vouchDoesNotReinstateAReplacedProcess` and `VouchTest`. After a restart, the replaced disk looks like any restored one, and a vouch for it is false.
 
 **Tests.** `ReplacedProcessTest.vouchedProcessThatReachedNoPeerIsSuperseded` and `vouchCoversABarrierEntryThatAnEarlierProcessNeverReceived`. The Spin models have no vouch.

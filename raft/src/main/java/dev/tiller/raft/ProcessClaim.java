@@ -36,6 +36,14 @@ public record ProcessClaim(long processId, long barrierIndex, long vouchedTerm) 
     return new ProcessClaim(processId, position.index(), Math.max(1, position.term()));
   }
 
+  /**
+   * Returns the claim for the child of a split that inherits its verification from a vouch, unless
+   * the child already has a vouch or barrier entry of its own.
+   */
+  public ProcessClaim withInheritedVouch() {
+    return barrierIndex == 0 ? withVouchedPosition(new LogPosition(vouchedTerm, 0)) : this;
+  }
+
   ProcessClaim withBarrierIndex(long index) {
     return new ProcessClaim(processId, index);
   }

@@ -403,6 +403,15 @@ public final class RaftNode {
     return local.getVerificationAt(index);
   }
 
+  /**
+   * Returns whether {@link #getVerificationAt} is {@code VERIFIED} although this process needed a
+   * barrier entry and has none before {@code index}.
+   */
+  public boolean isVouchedAt(long index) {
+    return getVerificationAt(index) == Verification.VERIFIED
+        && (getClaim().isVouched() || index < getClaim().barrierIndex());
+  }
+
   public Role getRole() {
     return leader != null ? Role.LEADER : election.getRole();
   }

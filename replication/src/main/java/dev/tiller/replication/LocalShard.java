@@ -105,16 +105,16 @@ final class LocalShard {
   }
 
   /** Starts the shard's first replica with rows, whose checkpoint has become durable. */
-  void onCreated(ShardCheckpoint checkpoint, Verification verification) {
+  void onCreated(ShardCheckpoint checkpoint, InitialVerification initial) {
     if (replica != null && replica.rows.isPresent()) {
       throw new IllegalStateException("shard ID " + shardId + " was used for two shards");
     }
     host.directory.setBeingCreated(shardId, false);
     log.setRemoved(false);
-    if (verification == Verification.EMPTY) {
+    if (initial.verification() == Verification.EMPTY) {
       log.setMarkedEmpty(true);
     }
-    Replica created = startReplica(checkpoint, verification);
+    Replica created = startFirstReplica(checkpoint, initial);
     if (deferredMessage != null) {
       created.onRaftMessage(deferredMessage);
       deferredMessage.releasePayloads();
@@ -134,10 +134,10 @@ final class LocalShard {
    * Records that this broker will never apply the split that created {@code childId}. As an EMPTY
    * replica the child would count as a lost disk, of which a quorum allows one.
    *
-   * @param verification what the child would have inherited; not EMPTY
+   * @param inherited what the child would have inherited; not EMPTY
    */
   void recordSkippedSplit(
-      int childId, int leaderId, Verification verification, CheckpointBatch batch) {
+      int childId, int leaderId, InitialVerification inherited, CheckpointBatch batch) {
     KeyRange range = getKnownRange();
     batch.put(
         MetadataKind.SKIPPED_SPLIT.createKey(childId), Records.toRouteRange(range).toByteString());
@@ -145,10 +145,10 @@ final class LocalShard {
     host.executeOnShardLoop(
         childId,
         leaderId,
-        childLoop -> childLoop.shards.getOrAddShard(childId).onSplitSkipped(verification, range));
+        childLoop -> childLoop.shards.getOrAddShard(childId).onSplitSkipped(inherited, range));
   }
 
-  private void onSplitSkipped(Verification verification, KeyRange parentRange) {
+  private void onSplitSkipped(InitialVerification inherited, KeyRange parentRange) {
     if (hasRows()
         || log.getHardState().getRemoved()
         || (replica != null && replica.node.getVerification() != Verification.EMPTY)) {
@@ -158,9 +158,19 @@ final class LocalShard {
     log.setMarkedEmpty(false);
     // The shard's own snapshot offer can overtake this call, and that transfer can fail. The
     // replica then gets what a restart would give it, so that it does not count as a lost disk.
-    startReplica(
+    startFirstReplica(
         ShardCheckpoint.getDefaultInstance(),
-        hasHistory() ? Verification.UNVERIFIED : verification);
+        hasHistory() ? InitialVerification.UNVERIFIED : inherited);
+  }
+
+  private Replica startFirstReplica(ShardCheckpoint checkpoint, InitialVerification initial) {
+    if (replica != null) {
+      stopReplica(replica);
+    }
+    if (initial.isVouched()) {
+      claim = claim.withInheritedVouch();
+    }
+    return startReplica(checkpoint, initial.verification());
   }
 
   /** Replaces the replica by one without a log, whose rows a durable checkpoint describes. */
@@ -252,7 +262,8 @@ final class LocalShard {
       memberStartKeys.forEach(
           (childId, startKey) -> {
             if (childId != shardId && getKnownRange().contains(startKey)) {
-              recordSkippedSplit(childId, RaftNode.NO_REPLICA, Verification.UNVERIFIED, batch);
+              recordSkippedSplit(
+                  childId, RaftNode.NO_REPLICA, InitialVerification.UNVERIFIED, batch);
             }
           });
     }

@@ -3,7 +3,6 @@ package dev.tiller.replication;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.LoopTimes;
 import dev.tiller.raft.Memberships;
-import dev.tiller.raft.Verification;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.recovery.RecoveredShard;
 import dev.tiller.replication.store.Records;
@@ -34,7 +33,6 @@ final class ReplicaCommands implements ReplicaManager {
   private final List<List<RecoveredShard>> recoveredShards = new ArrayList<>();
 
   private volatile boolean isStarted;
-  private volatile boolean hasAcceptedVouch;
 
   ReplicaCommands(HostContext host, List<RecoveredShard> shards) {
     this.host = host;
@@ -145,18 +143,8 @@ final class ReplicaCommands implements ReplicaManager {
 
   @Override
   public CompletableFuture<Boolean> vouchForReplica(int shardId) {
-    return runCommand(shardId, this::vouchForDisk);
-  }
-
-  /** The child of a split needs a vouch only if it has inherited its verification from one. */
-  private boolean vouchForDisk(Replica replica) {
-    boolean isAccepted =
-        (hasAcceptedVouch || !replica.node.wasVerifiedWithoutVouch())
-            && replica.node.vouchForDisk();
-    if (isAccepted) {
-      hasAcceptedVouch = true;
-    }
-    return isAccepted;
+    return runCommand(
+        shardId, replica -> !replica.node.wasVerifiedWithoutVouch() && replica.node.vouchForDisk());
   }
 
   @Override
@@ -219,7 +207,7 @@ final class ReplicaCommands implements ReplicaManager {
     host.storage.getWriter().writeBatch(batch);
     Runnable startReplica =
         () -> {
-          shard.onCreated(checkpoint, Verification.UNVERIFIED);
+          shard.onCreated(checkpoint, InitialVerification.UNVERIFIED);
           result.complete(null);
         };
     host.storage.getWriter().flushStore(() -> shard.loop.eventLoop.execute(startReplica));

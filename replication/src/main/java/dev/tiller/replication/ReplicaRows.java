@@ -175,14 +175,14 @@ final class ReplicaRows {
   private Runnable prepareChild(
       int childId, KeyRange childRange, CheckpointBatch batch, Runnable onStarted) {
     int leaderId = node.getLeaderId();
-    Verification verification = node.getVerificationAt(node.getAppliedIndex());
+    InitialVerification inherited = InitialVerification.ofSplit(node, node.getAppliedIndex());
     ShardCheckpoint child =
         Records.createFirstCheckpoint(
             childRange, node.getAppliedMetadata().getMembership(), leaderId);
     host.directory.assignLoop(childId, leaderId);
     host.directory.setBeingCreated(childId, true);
     host.shardStore.putCheckpoint(batch, childId, child);
-    if (verification == Verification.EMPTY) {
+    if (inherited.verification() == Verification.EMPTY) {
       batch.put(MetadataKind.EMPTY_REPLICA.createKey(childId), ByteString.EMPTY);
     }
     return () ->
@@ -190,7 +190,7 @@ final class ReplicaRows {
             childId,
             leaderId,
             loop -> {
-              loop.shards.getOrAddShard(childId).onCreated(child, verification);
+              loop.shards.getOrAddShard(childId).onCreated(child, inherited);
               onStarted.run();
             });
   }

@@ -183,14 +183,15 @@ final class SnapshotReceiver {
       if (split.getIndex() <= knownIndex) {
         continue;
       }
-      Verification verification = node.getVerificationAt(split.getIndex());
+      InitialVerification inherited = InitialVerification.ofSplit(node, split.getIndex());
       for (int offset = 0; offset <= split.getExtraChildCount(); offset++) {
         int childId = split.getChildShardId() + offset;
-        if (verification != Verification.EMPTY) {
-          shard.recordSkippedSplit(childId, offered.getLeaderId(), verification, batch);
+        if (inherited.verification() != Verification.EMPTY) {
+          shard.recordSkippedSplit(childId, offered.getLeaderId(), inherited, batch);
         } else if (wasRemovedWithRows() && !host.exclusionIndexes.containsKey(childId)) {
           // A removal in stored format 2 did not record the splits that the replica had missed.
-          shard.recordSkippedSplit(childId, offered.getLeaderId(), Verification.UNVERIFIED, batch);
+          shard.recordSkippedSplit(
+              childId, offered.getLeaderId(), InitialVerification.UNVERIFIED, batch);
         }
       }
     }

@@ -9,8 +9,8 @@ import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
 import dev.tiller.shard.replica.SplitPoint;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VouchTest {
   private static final int CHILD_ID = 2;
@@ -32,22 +32,6 @@ class VouchTest {
   }
 
   @Test
-  void childOfAVouchedReplicaAcceptsAVouch() {
-    cluster.getBroker(2).crash();
-    follower.restart();
-    assertThat(vouchForReplica(SHARD_ID)).isTrue();
-    splitShard();
-    cluster.incrementCounters(1);
-    follower.isIsolated = true;
-    cluster.advanceMs(5000);
-
-    assertThat(vouchForReplica(CHILD_ID)).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "After one accepted vouch, the process accepts one for every child of a split",
-      withExceptions = AssertionFailedError.class)
   void childOfAReplicaThatWasVerifiedAfterAVouchAcceptsNoVouch() {
     cluster.getBroker(2).crash();
     follower.restart();
@@ -61,6 +45,27 @@ class VouchTest {
     checkState(!vouchForReplica(SHARD_ID), "no barrier entry has verified the parent");
 
     assertThat(vouchForReplica(CHILD_ID)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void childThatInheritedAVouchAcceptsOneUntilItsGroupVerifiesIt(boolean isVerifiedByGroup) {
+    cluster.awaitReadiness();
+    follower.crash();
+    splitShard();
+    cluster.getBroker(2).crash();
+    follower.start();
+    checkState(vouchForReplica(SHARD_ID), "the restarted replica refused the vouch");
+    cluster.waitUntil(
+        () ->
+            follower.listReplicas().stream().filter(status -> status.range() != null).count() == 2);
+    if (isVerifiedByGroup) {
+      cluster.advanceMs(5000);
+    }
+    follower.isIsolated = true;
+    cluster.advanceMs(5000);
+
+    assertThat(vouchForReplica(CHILD_ID)).isEqualTo(!isVerifiedByGroup);
   }
 
   private void splitShard() {
