@@ -13,8 +13,7 @@ move on its own after the target had restarted. The third case was a cost of [no
 move's command if its only target lacks a waiting shard's data or has no recent heartbeat. The planner removes a voter that lacks such data first, which also reverses a
 move whose target is already a voter. The quorum rule is unchanged.
 
-**Limit.** A broker for which no shard waits cannot be told from one with a replaced disk. By the code, the handover can still precede the cancellation if the target restarts
-before the controller notices, or before a timely first response. A second crash before the cancellation would then stop the shard. The simulator did not reproduce that with an immediate restart.
+**Limit.** A broker for which no shard waits cannot be told from one with a replaced disk. A target that [restarts unnoticed](bug-move-target-restarts-unnoticed.md) needed a second fix.
 
 **Cost.** A move pauses after a target's restart until the controller's next command. A moving shard's leader reads its followers' status once per tick. Neither was measured.
 

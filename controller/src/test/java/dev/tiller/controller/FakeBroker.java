@@ -208,7 +208,8 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
         shard.awaitedBrokers,
         leading ? shard.countOperations(cluster.loop.getMonotonicMs(), cluster.random) : 0,
         shard.waitingSendCount,
-        shard.storedBytes);
+        shard.storedBytes,
+        0);
   }
 
   @Override

@@ -61,7 +61,8 @@ final class ReplicaStatuses {
         listAwaitedBrokers(replica, status),
         replica.getOperationCount(),
         session == null ? 0 : session.getWaitingSendCount(),
-        replica.rows.getStoredBytes());
+        replica.rows.getStoredBytes(),
+        replica.node.getClaim().processId());
   }
 
   private static List<AwaitedBroker> listAwaitedBrokers(Replica replica, RaftStatus status) {

@@ -22,6 +22,7 @@ import dev.tiller.shard.replica.SplitResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -264,7 +265,12 @@ final class HeartbeatSender {
     AgentEnvironment environment = context.environment();
     MoveTarget target =
         new MoveTarget(
-            change.getTargetVoterIdsList(), change.getTargetLeaderId(), change.getUrgent());
+            change.getTargetVoterIdsList(),
+            change.getTargetLeaderId(),
+            change.getUrgent(),
+            change.hasSoleVoterProcessId()
+                ? OptionalLong.of(change.getSoleVoterProcessId())
+                : OptionalLong.empty());
     CompletableFuture<Boolean> accepted = environment.replicas().changeMembership(shardId, target);
     if (shard.getRetargetVersion() != 0) {
       // A replica that refuses does not lead, and so has no earlier target either.

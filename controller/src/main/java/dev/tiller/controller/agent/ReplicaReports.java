@@ -49,6 +49,7 @@ final class ReplicaReports {
         .setOperationCount(status.operationCount())
         .setWaitingSendCount(status.waitingSendCount())
         .setStoredBytes(status.approximateBytes())
+        .setProcessId(status.processId())
         .build();
   }
 

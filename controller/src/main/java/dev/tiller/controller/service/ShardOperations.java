@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -175,11 +176,31 @@ final class ShardOperations {
                 .addAllTargetVoterIds(shard.getTargetVoterIdsList())
                 .setTargetLeaderId(shard.getTargetLeaderId())
                 .setUrgent(splits.isMoveUrgent(shardId));
+        findSoleVoterProcessId(shard).ifPresent(change::setSoleVoterProcessId);
         commands.add(
             ReplicaCommand.newBuilder().setShardId(shardId).setChangeMembership(change).build());
       }
     }
     return commands;
+  }
+
+  /**
+   * Returns the process whose heartbeat has shown that the move's only target has its volume, or 0
+   * until the target reports a replica. It is empty for several targets, or one of an earlier
+   * release.
+   */
+  private OptionalLong findSoleVoterProcessId(ShardRecord shard) {
+    if (shard.getTargetVoterIdsCount() != 1) {
+      return OptionalLong.empty();
+    }
+    ReplicaReport report =
+        observer.findReport(shard.getTargetVoterIds(0), shard.getRoute().getShardId());
+    if (report == null) {
+      return OptionalLong.of(0);
+    }
+    return report.getProcessId() == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(report.getProcessId());
   }
 
   /**

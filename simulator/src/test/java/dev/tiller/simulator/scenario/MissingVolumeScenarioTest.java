@@ -10,6 +10,7 @@ import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.simulator.cluster.SimulatedBroker;
+import dev.tiller.simulator.runtime.SimulatedProcess;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -115,6 +116,29 @@ class MissingVolumeScenarioTest {
     pipeline.verifyEffects(Map.of(KEY, "ab"));
   }
 
+  @Test
+  void sourceDoesNotPromoteATargetThatRestartedBeforeItsCommandArrived() {
+    moveReplica(CONTROLLER_SHARD_ID, 3);
+    SimulatedProcess controller = getBroker(3).getProcess();
+    pipeline.blockPath(controller, getBroker(1).getProcess(), 200);
+    pipeline.awaitResult(pipeline.getAdmin().moveReplica(shardId, 1, 2));
+    startWithoutVolume(0);
+    pipeline.runUntil(
+        () -> hasReplica(1, replica -> replica.membership().learnerIds().contains(2)));
+    // The cancellation arrives only after the target's second restart.
+    pipeline.blockPath(controller, getBroker(1).getProcess(), DOWNTIME_MS);
+    pipeline.blockPath(controller, getBroker(2).getProcess(), DOWNTIME_MS);
+    pipeline.runForMs(1000);
+    assertThat(hasReplica(2, replica -> replica.range() != null))
+        .as("the target has rows")
+        .isTrue();
+
+    restartWithVolume();
+
+    assertThat(pipeline.findShard(INPUT).reason()).isEmpty();
+    pipeline.verifyEffects(Map.of(KEY, "ab"));
+  }
+
   private void moveReplica(int movedShardId, int targetId) {
     pipeline.awaitResult(pipeline.getAdmin().moveReplica(movedShardId, 1, targetId));
     pipeline.runForMs(SETTLE_MS);
@@ -129,13 +153,17 @@ class MissingVolumeScenarioTest {
   }
 
   private void restartWithoutVolume(int downtimeMs) {
+    startWithoutVolume(downtimeMs);
+    pipeline.runForMs(2 * SETTLE_MS);
+  }
+
+  private void startWithoutVolume(int downtimeMs) {
     SimulatedBroker broker = getBroker(2);
     broker.crashProcess(false);
     broker.getDisk().takeBackup();
     broker.getDisk().eraseData();
     pipeline.runForMs(downtimeMs);
     broker.startProcess();
-    pipeline.runForMs(2 * SETTLE_MS);
   }
 
   private void restartWithVolume() {
