@@ -15,8 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Each of three shards has three rows that are only in the WAL, one per entry. */
 class DamagedWalTest {
@@ -70,10 +68,6 @@ class DamagedWalTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "A record without a valid shard ID counts as lost for each shard without a later entry",
-      withExceptions = AssertionFailedError.class)
   void twoFlippedBitsInAShardIdOnTwoBrokersStopNoShard() {
     verifyRecoveryFromDamagedShardIds(0x60);
   }

@@ -1,24 +1,29 @@
 package dev.tiller.storage.wal;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.tiller.storage.wal.RecordReader.DecodedRecord;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Replays what verifies of a corrupt batch, reports what does not, and finds the next batch.
  *
  * <p>A flipped bit in a size, or in the fields that tell whose record it is, would cast doubt on
- * far more than that record. Such a bit is therefore searched for until the checksum matches. The
- * corrected record is still only reported as damaged.
+ * far more than that record. Up to two such bits are therefore searched for until the checksum
+ * matches. The corrected record is still only reported as damaged.
  */
 final class BatchSalvage {
-  /** Decodes something, and returns null unless its checksum matches. */
+  /** Decodes something, and returns null if it is invalid. */
   private interface Decoder<T> {
     @Nullable T decode() throws IOException;
   }
 
-  /** Covers the size of a record, the leading fields of its payload and the stamps among them. */
+  /** Covers the leading fields of a payload. */
   private static final int SEARCHED_BYTES = 64;
 
   private final Manifest manifest;
@@ -35,7 +40,9 @@ final class BatchSalvage {
   long salvageBatch(long position) throws IOException {
     Long recordsEnd = readHeader(position);
     if (recordsEnd == null) {
-      recordsEnd = decodeWithOneBitInverted(position, () -> readHeader(position));
+      recordsEnd =
+          searchInvertedBits(
+              listDataBits(position, 0, WalFormat.BATCH_HEADER_BYTES), () -> readHeader(position));
     }
     long endPosition = recordsEnd != null ? recordsEnd : findEndOfDamage(position);
     if (!replayRecords(endPosition) || recordsEnd == null) {
@@ -71,7 +78,12 @@ final class BatchSalvage {
   private @Nullable ByteString readDamagedRecord(long position, long endPosition)
       throws IOException {
     ByteString corrected =
-        decodeWithOneBitInverted(position, () -> reader.readRecord(position, endPosition));
+        searchInvertedBits(
+            listDataBits(position, 0, Integer.BYTES),
+            () -> reader.readRecord(position, endPosition));
+    if (corrected == null) {
+      corrected = correctPayload(position, endPosition);
+    }
     if (corrected != null) {
       return corrected;
     }
@@ -83,15 +95,63 @@ final class BatchSalvage {
     return record == null ? null : record.payload();
   }
 
-  private <T> @Nullable T decodeWithOneBitInverted(long position, Decoder<T> decoder)
-      throws IOException {
+  /** Returns the first result of {@code decoder} with one or two of {@code bits} inverted. */
+  private <T> @Nullable T searchInvertedBits(long[] bits, Decoder<T> decoder) throws IOException {
     T result = null;
-    for (int bitIndex = 0; bitIndex < SEARCHED_BYTES * Byte.SIZE && result == null; bitIndex++) {
-      reader.setInvertedBits(position + bitIndex / Byte.SIZE, 1 << (bitIndex % Byte.SIZE));
-      result = decoder.decode();
+    for (int first = 0; first < bits.length && result == null; first++) {
+      result = decodeWithInvertedBits(decoder, bits[first]);
+      for (int second = 0; second < first && result == null; second++) {
+        result = decodeWithInvertedBits(decoder, bits[first], bits[second]);
+      }
     }
-    reader.setInvertedBits(position, 0);
     return result;
+  }
+
+  /**
+   * Like {@link #searchInvertedBits} for the leading bytes of a payload, but decodes the record
+   * only once per bit. A CRC is linear, so inverting two bits has the XOR of their effects on the
+   * syndrome.
+   */
+  private @Nullable ByteString correctPayload(long position, long endPosition) throws IOException {
+    Decoder<DecodedRecord> decoder = () -> reader.decodeRecord(position, endPosition);
+    DecodedRecord damaged = decoder.decode();
+    if (damaged == null) {
+      return null;
+    }
+    Map<Integer, Long> bitsByEffect = new HashMap<>();
+    for (long bit : listDataBits(position, Integer.BYTES, SEARCHED_BYTES)) {
+      DecodedRecord record = requireNonNull(decodeWithInvertedBits(decoder, bit));
+      if (record.isIntact()) {
+        return record.payload();
+      }
+      Long otherBit = bitsByEffect.get(record.syndrome());
+      if (otherBit != null) {
+        return decodeWithInvertedBits(
+            () -> reader.readRecord(position, endPosition), bit, otherBit);
+      }
+      bitsByEffect.put(record.syndrome() ^ damaged.syndrome(), bit);
+    }
+    return null;
+  }
+
+  private <T> @Nullable T decodeWithInvertedBits(Decoder<T> decoder, long... bits)
+      throws IOException {
+    reader.setInvertedBits(bits);
+    T result = decoder.decode();
+    reader.setInvertedBits();
+    return result;
+  }
+
+  /**
+   * Returns the bits of {@code byteCount} bytes at {@code offset} after {@code position}, skipping
+   * stamps.
+   */
+  private long[] listDataBits(long position, long offset, long byteCount) {
+    return LongStream.iterate(position * Byte.SIZE, bit -> bit + 1)
+        .filter(bit -> bit / Byte.SIZE % manifest.sectorBytes() >= WalFormat.STAMP_BYTES)
+        .skip(offset * Byte.SIZE)
+        .limit(byteCount * Byte.SIZE)
+        .toArray();
   }
 
   /** Returns the position of the next batch or, without one, the end of the written blocks. */

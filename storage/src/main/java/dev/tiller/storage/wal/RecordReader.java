@@ -8,7 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A cursor that decodes the log through one window of blocks. Not thread-safe. */
 final class RecordReader {
-  record DecodedRecord(long position, ByteString payload, boolean isIntact) {}
+  /** {@code syndrome} is the XOR of the stored and the computed checksum. */
+  record DecodedRecord(long position, ByteString payload, int syndrome) {
+    boolean isIntact() {
+      return syndrome == 0;
+    }
+  }
 
   /** The result of {@link #readBatchHeader} for a header that does not verify. */
   static final long INVALID_HEADER = -1;
@@ -22,8 +27,7 @@ final class RecordReader {
   private final ByteBuffer intView = ByteBuffer.wrap(intBytes);
   private long windowPosition;
   private long position;
-  private long invertedPosition = -1;
-  private int invertedMask;
+  private long[] invertedBits = {};
 
   RecordReader(SegmentFiles files, ByteBuffer window, int readAheadBytes) {
     this.files = files;
@@ -37,12 +41,9 @@ final class RecordReader {
     return position;
   }
 
-  /**
-   * Makes later reads see the byte at {@code bytePosition} with the bits of {@code mask} inverted.
-   */
-  void setInvertedBits(long bytePosition, int mask) {
-    invertedPosition = bytePosition;
-    invertedMask = mask;
+  /** Makes later reads invert the bits at {@code bitPositions}, counted from the log's start. */
+  void setInvertedBits(long... bitPositions) {
+    invertedBits = bitPositions;
   }
 
   long readStamp(long sectorPosition) throws IOException {
@@ -85,7 +86,7 @@ final class RecordReader {
     checksum.reset(recordPosition, sizeBytes);
     checksum.update(payload, 0, sizeBytes);
     return new DecodedRecord(
-        recordPosition, UnsafeByteOperations.unsafeWrap(payload), readInt() == checksum.getValue());
+        recordPosition, UnsafeByteOperations.unsafeWrap(payload), readInt() ^ checksum.getValue());
   }
 
   /** Returns where the cursor would be after {@code dataBytes} and the stamps among them. */
@@ -113,8 +114,11 @@ final class RecordReader {
       int remainingBytes = destination.length - copiedBytes;
       int chunkBytes = Math.min(remainingBytes, sectorBytes - (int) (position & (sectorBytes - 1)));
       window.get(loadWindow(position, remainingBytes), destination, copiedBytes, chunkBytes);
-      if (invertedPosition >= position && invertedPosition < position + chunkBytes) {
-        destination[copiedBytes + (int) (invertedPosition - position)] ^= (byte) invertedMask;
+      for (long bit : invertedBits) {
+        long offset = bit / Byte.SIZE - position;
+        if (offset >= 0 && offset < chunkBytes) {
+          destination[copiedBytes + (int) offset] ^= (byte) (1 << (bit % Byte.SIZE));
+        }
       }
       copiedBytes += chunkBytes;
       position += chunkBytes;

@@ -1,0 +1,97 @@
+package dev.tiller.storage.wal;
+
+import static dev.tiller.storage.wal.WalFixture.SETTINGS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.tiller.storage.CorruptionException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BatchSalvageTest {
+  private static final int SEED_COUNT = 200;
+
+  @ParameterizedTest
+  @CsvSource({"0, 4", "4, 2", "4, 64"})
+  void recordWithTwoFlippedBitsIsReportedWithItsOriginalPayload(int offset, int byteCount) {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      WalFixture fixture = new WalFixture(seed);
+      // The first record's size moves the damaged bytes across a sector's stamp.
+      fixture.appendRecord(seed);
+      long position = fixture.appendRecord(100);
+      fixture.appendDurableRecord(10);
+
+      SalvageHandler handler = flipTwoBitsAndReopen(fixture, position, offset, byteCount);
+
+      assertThat(handler.damagedRecords)
+          .isEqualTo(Map.of(position, fixture.appended.remove(position)));
+      assertThat(handler.intactRecords).isEqualTo(fixture.appended);
+      assertThat(handler.hasLostRecords).isFalse();
+    }
+  }
+
+  @Test
+  void twoFlippedBitsInABatchHeaderLoseNoRecord() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      WalFixture fixture = new WalFixture(seed);
+      long position = fixture.log.getAppendPosition();
+      fixture.appendDurableRecord(100);
+
+      SalvageHandler handler =
+          flipTwoBitsAndReopen(fixture, position, 0, WalFormat.BATCH_HEADER_BYTES);
+
+      assertThat(handler.intactRecords).isEqualTo(fixture.appended);
+      assertThat(handler.hasLostRecords).isFalse();
+    }
+  }
+
+  /** {@code offset} and {@code byteCount} select data after {@code position}, without stamps. */
+  private static SalvageHandler flipTwoBitsAndReopen(
+      WalFixture fixture, long position, int offset, int byteCount) {
+    fixture.appendDurableRecord(10);
+    List<Long> bitPositions = new ArrayList<>();
+    LongStream.iterate(position * Byte.SIZE, bit -> bit + 1)
+        .filter(bit -> bit / Byte.SIZE % SETTINGS.sectorBytes() >= WalFormat.STAMP_BYTES)
+        .skip((long) offset * Byte.SIZE)
+        .limit((long) byteCount * Byte.SIZE)
+        .forEach(bitPositions::add);
+    Collections.shuffle(bitPositions, fixture.random);
+    for (long bit : bitPositions.subList(0, 2)) {
+      fixture.flipBit(bit / Byte.SIZE, (int) (bit % Byte.SIZE));
+    }
+    SalvageHandler handler = new SalvageHandler();
+    fixture.reopenLogWith(handler);
+    return handler;
+  }
+
+  private static final class SalvageHandler implements RecordHandler {
+    final Map<Long, ByteString> intactRecords = new HashMap<>();
+    final Map<Long, ByteString> damagedRecords = new HashMap<>();
+    boolean hasLostRecords;
+
+    @Override
+    public void onRecord(long position, ByteString payload) {
+      intactRecords.put(position, payload);
+    }
+
+    @Override
+    public void onDamagedBatch(CorruptionException damage) {}
+
+    @Override
+    public void onDamagedRecord(long position, ByteString payload) {
+      damagedRecords.put(position, payload);
+    }
+
+    @Override
+    public void onRecordsLost(long endPosition) {
+      hasLostRecords = true;
+    }
+  }
+}
