@@ -20,17 +20,30 @@ An earlier build ignores the fields and decides as before. Speed was not measure
 - `RestoredOutboxTest.restoredPrepareThatALostLeaderDroppedKeepsItsOutput`, and its variants with a failover and a split of the destination.
 - `DeferredTransferTest.restoredPrepareWhoseFallbackWasSkippedKeepsItsOutput`, in the case without a failover.
 
+## A divided fallback
+
+**Symptom.** Outputs were still lost if the prepare had fallen back, and the destination's copy had its first output but not all the others.
+
+**Cause.** The recovery judged a prepare by its first output. A fallback can be divided among queues by a deferral, among shards by a split, and among transfers by their size.
+
+**Fix.** Only outputs with one route key are prepared, so neither a deferral nor a split divides them. The recovery compares the last output's position, which follows from
+the count in the row. It drops a partly stored prepare, so the retry repeats the stored part, as for any commit that the source's copy lacks.
+
+**First attempt.** Comparing the last position with the lowest watermark of all queues lost nothing in these tests. But it repeated outputs after a deferral or a split, and
+one part of a split cannot tell what another lacks.
+
+**Cost.** A commit with several route keys in one shard writes its bodies to two logs, like one for several shards. Speed was not measured. No format changes.
+A copy in which an earlier build prepared several route keys can still lose outputs.
+
+**Tests.** These fail without the fix: `DeferredTransferTest.restoredPrepareKeepsASkippedOutputForItsSecondQueue`, and in `RestoredOutboxTest`,
+`restoredPrepareKeepsTheOutputForTheOtherPartOfASplit` and `restoredPrepareKeepsTheOutputsOfItsSecondTransfer`.
+
 ## Still open
 
 **Outputs arrive twice if a lost leader finished the prepare and then transferred a record of its own** (`restoredPrepareTakesEffectOnceIfALostLeaderWroteTheWatermark`).
 
 An attempt answered the query with the earlier watermark of the prepare's issuer, together with the denied ranges. That test passed, but
-`restoredPrepareKeepsASkippedOutputBelowAnEarlierWatermark` lost an output. The attempt extends the next case to every watermark of a lost leader, so it was dropped.
-
-**Outputs are lost if the prepare fell back, and the destination's copy has its first output but not the others** (`restoredPrepareKeepsASkippedOutputForItsSecondQueue`).
-
-A prepare's row has only the first route key. By the code, a fallback that is divided between two transfers or two parts of a split has the same effect.
-A fix needs every output's route key in the row, and a way to complete a partly stored commit without its bodies. That was not attempted.
+`restoredPrepareKeepsASkippedOutputBelowAnEarlierWatermark` lost an output. That was a divided fallback. The attempt would also extend the next case to every watermark of a lost leader, which turns a duplicate into a loss.
 
 **A denial can be missing**, which leaves the original loss. An earlier build records none, and the 17th range evicts the first. Eviction matters only if
 none of the lost leaders has had a record of its own stored. Neither case has a test.

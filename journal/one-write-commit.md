@@ -20,7 +20,7 @@ for several shards. Those now always use the outbox.
 
 | Question | Choice | Reason |
 |---|---|---|
-| A run's commit with several outputs | Prepared if all go to one shard, as one indivisible transfer | The row needs only the first output's route key: a shard that stored any of them stored all. |
+| A run's commit with several outputs | Prepared if all go to one shard, as one indivisible transfer | The row needs only the first output's route key: a shard that stored any of them stored all. [A restore breaks that](bug-restored-prepare-loses-outputs.md), so they must now have one route key. |
 | The destination splits between them | Fall back, and send nothing until that has committed | The model loses an output without either half of this rule. |
 | A transfer fails | Fall back at once | Every resend then comes from a row, and a dead destination holds no memory. |
 | Records wait for the destination | Use the outbox from the start | A prepare would only fall back later, and write its state twice for nothing. |

@@ -36,7 +36,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Records for other queues overtake those that a destination defers for lack of disk space. */
 class DeferredTransferTest extends PreparedCommitFixture {
@@ -475,13 +474,11 @@ class DeferredTransferTest extends PreparedCommitFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A prepare's row names only the queue of its first output",
-      withExceptions = AssertionFailedError.class)
   void restoredPrepareKeepsASkippedOutputForItsSecondQueue() {
     restoreAfterSkippedFallback(false, createMessage(OTHER, "held", "held"), OUTPUT);
 
     assertThat(drainQueue(BILLING)).isEqualTo(List.of(BODY));
+    assertThat(drainQueue(OTHER)).containsExactlyInAnyOrder("held", "overtaking");
   }
 
   @Test
@@ -491,8 +488,30 @@ class DeferredTransferTest extends PreparedCommitFixture {
     assertThat(drainQueue(BILLING)).isEqualTo(List.of(BODY));
   }
 
+  @Test
+  void storedPrepareWithTwoOutputsIsFinishedAfterItsQueueWasSkipped() {
+    cluster.catalog.putQueue(OTHER, "other");
+    Commit.Builder commit = leaseInput("stored", OUTPUT, OUTPUT);
+    List<Call> transfers = captureTransfers();
+    worker.commit(commit);
+    Map<RowKey, ByteString> copy = Map.copyOf(source.rows);
+    destination.setReachable(true);
+    deliverCall(transfers.get(0));
+    exhaustAllowance(BILLING);
+    worker.commit(leaseInput("deferred", OTHER_OUTPUT));
+    commitToOtherQueue("overtaking");
+
+    source.restoreRows(copy);
+    RecordingCall retry = worker.commit(commit);
+    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+
+    assertThat(retry.getFinalResponse().getCommit().getDuplicate()).isTrue();
+    assertThat(drainQueue(OTHER)).containsExactly("overtaking");
+    assertThat(drainQueue(BILLING)).containsExactly(BODY, BODY);
+  }
+
   /**
-   * Copies the source during a prepare of {@code outputs}, lets a record overtake those for {@code
+   * Copies the source during a commit of {@code outputs}, lets a record overtake those for {@code
    * BILLING}, restores the source and retries the commit. With {@code failOver}, a later leader
    * issues that record.
    */

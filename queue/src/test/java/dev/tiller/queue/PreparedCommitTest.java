@@ -183,9 +183,10 @@ class PreparedCommitTest extends PreparedCommitFixture {
   }
 
   @Test
-  void outputsAreDividedAmongTheHalvesOfASplitOnlyAfterTheFallbackHasCommitted() {
+  void outputsAreSentToTheHalvesOfASplitOnlyAfterTheFallbackHasCommitted() {
     captureTransfers();
-    RecordingCall commit = worker.commit(leaseMessage("k", OUTPUT, OTHER_OUTPUT));
+    RecordingCall commit = worker.commit(leaseMessage("k", OUTPUT, OUTPUT));
+    RecordingCall otherCommit = worker.commit(leaseMessage("other", OTHER_OUTPUT));
     source.store.setCommitsPaused(true);
     cluster.splitShard(SPLIT_KEY);
     restoreDestination();
@@ -196,7 +197,8 @@ class PreparedCommitTest extends PreparedCommitFixture {
     cluster.loop.advanceMs(RETRY_TIME_MS);
 
     assertThat(commit.getFinalResponse().hasCommit()).isTrue();
-    assertThat(drainOutputs()).containsExactlyInAnyOrder(BODY, BODY + "2");
+    assertThat(otherCommit.getFinalResponse().hasCommit()).isTrue();
+    assertThat(drainOutputs()).containsExactlyInAnyOrder(BODY, BODY, BODY + "2");
   }
 
   @Test

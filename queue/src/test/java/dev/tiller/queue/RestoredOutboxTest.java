@@ -1,5 +1,6 @@
 package dev.tiller.queue;
 
+import static com.google.common.base.Preconditions.checkState;
 import static dev.tiller.queue.TestCluster.BILLING;
 import static dev.tiller.queue.TestCluster.DISPATCH;
 import static dev.tiller.queue.TestCluster.createMessage;
@@ -7,13 +8,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.wire.Commit;
+import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Call;
+import dev.tiller.shard.DiskReserve;
 import dev.tiller.shard.RowKey;
 import dev.tiller.testsupport.RecordingCall;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
@@ -107,6 +115,68 @@ class RestoredOutboxTest extends PreparedCommitFixture {
     assertThat(cluster.metrics.recoveredPrepares.count()).isEqualTo(1);
     assertThat(worker.commit(commit).getFinalResponse().getCommit().getDuplicate()).isTrue();
     assertThat(drainOutputs()).containsExactly(BODY);
+  }
+
+  @Test
+  void restoredPrepareKeepsTheOutputForTheOtherPartOfASplit() {
+    Commit.Builder commit = leaseMessage("k", OUTPUT, OTHER_OUTPUT);
+    captureTransfers();
+    worker.commit(commit);
+    Map<RowKey, ByteString> copy = Map.copyOf(source.rows);
+    assertThat(cluster.splitShard(SPLIT_KEY)).isTrue();
+    TestShard firstPart = cluster.findShard(OUTPUT.getRouteKey());
+    TestShard secondPart = cluster.findShard(OTHER_OUTPUT.getRouteKey());
+    firstPart.setReachable(true);
+    secondPart.setReachable(false);
+    cluster.loop.advanceMs(2 * RETRY_TIME_MS);
+    checkState(firstPart.countRows(Tables.MESSAGE) == 1, "the first output is not stored");
+    checkState(secondPart.countRows(Tables.MESSAGE) == 0, "the second output is stored");
+
+    source.restoreRows(copy);
+    secondPart.setReachable(true);
+    RecordingCall retry = worker.commit(commit);
+    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+
+    assertThat(retry.getFinalResponse()).matches(Response::hasCommit);
+    assertThat(drainOutputs()).containsExactlyInAnyOrder(BODY, BODY + "2");
+  }
+
+  /** A later record of the copy raises the watermark past the prepare before a second restore. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredPrepareKeepsTheOutputsOfItsSecondTransfer(boolean restoredTwice) {
+    OutgoingMessage[] outputs =
+        IntStream.range(0, 30)
+            .mapToObj(index -> createMessage(BILLING, "o", index + " ".repeat(4000)))
+            .toArray(OutgoingMessage[]::new);
+    Commit.Builder commit = leaseMessage("divided", outputs);
+    Commit.Builder laterCommit = leaseMessage("later", createMessage(BILLING, "later", "later"));
+    List<Call> transfers = captureTransfers();
+    worker.commit(commit);
+    worker.commit(laterCommit);
+    assertThat(source.countRows(Tables.OUTBOX)).as("a prepare and a record").isEqualTo(2);
+    Map<RowKey, ByteString> copy = Map.copyOf(source.rows);
+    source.store.setDiskReserve(DiskReserve.EXHAUSTED);
+    destination.transferInterceptor =
+        call -> {
+          destination.service.onCall(call);
+          destination.setReachable(false);
+        };
+    transfers.get(0).fail(FailureCode.UNAVAILABLE, "lost");
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+    assertThat(destination.countRows(Tables.MESSAGE)).isPositive().isLessThan(outputs.length);
+
+    source.restoreRows(copy);
+    restoreDestination();
+    if (restoredTwice) {
+      source.restoreRows(copy);
+    }
+    RecordingCall retry = worker.commit(commit);
+    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+
+    assertThat(retry.getFinalResponse()).matches(Response::hasCommit);
+    assertThat(drainOutputs().stream().map(String::strip))
+        .containsSubsequence(IntStream.range(0, outputs.length).mapToObj(String::valueOf).toList());
   }
 
   /** Drops a prepare, runs {@code beforeRestore}, restores the source and retries the commit. */

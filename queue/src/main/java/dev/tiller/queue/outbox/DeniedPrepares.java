@@ -17,8 +17,17 @@ final class DeniedPrepares {
 
   private final List<PositionRange> ranges = new ArrayList<>();
 
-  /** Returns whether one of {@code ranges} contains all of {@code subrange}, with its issuer. */
-  static boolean containsRange(List<PositionRange> ranges, PositionRange subrange) {
+  /** Returns whether one of {@code ranges} has a position of {@code other}, with its issuer. */
+  static boolean overlapsRange(List<PositionRange> ranges, PositionRange other) {
+    return ranges.stream()
+        .anyMatch(
+            range ->
+                range.getIssuerId() == other.getIssuerId()
+                    && range.getFirstPosition() <= other.getLastPosition()
+                    && range.getLastPosition() >= other.getFirstPosition());
+  }
+
+  private boolean containsRange(PositionRange subrange) {
     return ranges.stream()
         .anyMatch(
             range ->
@@ -29,7 +38,7 @@ final class DeniedPrepares {
 
   /** Adds {@code range} unless it is empty or known, and returns whether it was added. */
   boolean addRange(PositionRange range) {
-    if (range.getFirstPosition() > range.getLastPosition() || containsRange(ranges, range)) {
+    if (range.getFirstPosition() > range.getLastPosition() || containsRange(range)) {
       return false;
     }
     ranges.add(range);

@@ -437,7 +437,9 @@ public final class Outbox {
     BufferReader reader = new BufferReader().reset(value.content());
     if (value.isPrepare()) {
       PreparedCommit commit = PreparedCommit.readFrom(reader);
-      OutputGroup group = prepares.recoverGroup(position, requireNonNull(value.owner()), commit);
+      OutputGroup group =
+          prepares.recoverGroup(
+              position, value.atomicCount(), requireNonNull(value.owner()), commit);
       return addRecord(new OutboxRecord(position, commit.outputRouteKey(), 0, group));
     }
     OutputGroup group = incompleteGroups.get(value.groupPosition());

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
  * Decides the commits that earlier leaders prepared, by asking each destination for its watermark.
@@ -90,10 +91,12 @@ final class PrepareRecovery {
     return outbox.getIssuers().findPositionIssuer(group.position).getId();
   }
 
-  /** Returns the span of {@code groups}, which have one issuer. */
+  /** Returns the span of the outputs of {@code groups}, which have one issuer. */
   private PositionRange computePositionRange(List<PreparedGroup> groups) {
     LongSummaryStatistics positions =
-        groups.stream().mapToLong(group -> group.position).summaryStatistics();
+        groups.stream()
+            .flatMapToLong(group -> LongStream.of(group.position, getLastPosition(group)))
+            .summaryStatistics();
     return PositionRange.newBuilder()
         .setIssuerId(findIssuerId(groups.get(0)))
         .setFirstPosition(positions.getMin())
@@ -101,17 +104,21 @@ final class PrepareRecovery {
         .build();
   }
 
+  private static long getLastPosition(PreparedGroup group) {
+    return group.position + group.atomicCount - 1;
+  }
+
   /**
    * A watermark from before a restore covers only the positions of its own issuer. It may have
-   * passed a prepare that a lost leader dropped, or skipped after a fallback.
+   * passed a prepare that a lost leader dropped, or skipped or divided after a fallback.
    */
   private boolean isStored(PreparedGroup group, TransferResponse response) {
     IssuerHistory issuers = outbox.getIssuers();
     long issuerId = response.getWatermarkIssuerId();
     int queueId = RouteKeys.getQueueId(group.commit.outputRouteKey());
-    return group.position
+    return getLastPosition(group)
             <= response.getWatermarksByQueueOrDefault(queueId, response.getWatermark())
-        && !DeniedPrepares.containsRange(
+        && !DeniedPrepares.overlapsRange(
             response.getDeniedPreparesList(), computePositionRange(List.of(group)))
         && (issuers.findPositionIssuer(response.getWatermark()).getId() == issuerId
             || findIssuerId(group) == issuerId);

@@ -7,8 +7,8 @@ import dev.tiller.transport.buffer.SharedBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outputs of a prepared commit, all for one shard. Their only row, at the first position, has
- * the rest of the commit instead of the messages.
+ * The outputs of a prepared commit, all for one route key. Their only row, at the first position,
+ * has the rest of the commit instead of the messages.
  */
 public final class PreparedGroup extends OutputGroup {
   /** The key's row, its stuck key row, its state and its idle state row. */

@@ -49,8 +49,8 @@ public final class PreparedOutputs {
   }
 
   /**
-   * Returns whether a commit's outputs can go to one other shard in one transfer without waiting,
-   * and outweigh its state, which a prepared commit writes twice.
+   * Returns whether a commit's outputs can go to one remote route key in one transfer without
+   * waiting, and outweigh its state, which a prepared commit writes twice.
    */
   public boolean canPrepare(CommitView commit) {
     List<MessageView> outputs = commit.outputs();
@@ -143,8 +143,8 @@ public final class PreparedOutputs {
   }
 
   /** Opens a group for one record without content, which stands for all outputs. */
-  PreparedGroup recoverGroup(long position, RowKey owner, PreparedCommit commit) {
-    return openGroup(new PreparedGroup(position, 1, owner, commit, SharedBuffer.EMPTY));
+  PreparedGroup recoverGroup(long position, int outputCount, RowKey owner, PreparedCommit commit) {
+    return openGroup(new PreparedGroup(position, outputCount, owner, commit, SharedBuffer.EMPTY));
   }
 
   /** Decides the commit of {@code group}, unless it is decided. */

@@ -49,7 +49,10 @@ final class TransferSender {
     idleStreams.forEach(TransferStream::sendTransfers);
   }
 
-  /** Returns whether all {@code messages} are for one other shard whose stream has no backlog. */
+  /**
+   * Returns whether all {@code messages} have one route key, in another shard whose stream has no
+   * backlog. One watermark then covers them all, even after a split or a deferral.
+   */
   boolean canSendTogether(List<MessageView> messages) {
     long routeKey = messages.get(0).routeKey();
     TransferStream stream = runtime.range.contains(routeKey) ? null : findStream(routeKey);
@@ -57,8 +60,7 @@ final class TransferSender {
       return false;
     }
     for (int index = 1; index < messages.size(); index++) {
-      routeKey = messages.get(index).routeKey();
-      if (runtime.range.contains(routeKey) || !stream.containsKey(routeKey)) {
+      if (messages.get(index).routeKey() != routeKey) {
         return false;
       }
     }

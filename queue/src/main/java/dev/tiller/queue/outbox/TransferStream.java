@@ -122,10 +122,6 @@ final class TransferStream {
     return !unsentRecords.isEmpty() || isProbing();
   }
 
-  boolean containsKey(long routeKey) {
-    return routeKey >= destination.getStartKey() && routeKey < endKey;
-  }
-
   boolean hasStaleRange() {
     return destination.getEndKey() != endKey;
   }
