@@ -49,7 +49,8 @@ final class StatusCommand extends ClientCommand {
       status = admin.getClusterStatus(includeHealthyShards).join();
     } catch (CompletionException exception) {
       if (exception.getCause() instanceof TillerException cause
-          && cause.getCode() == ErrorCode.UNAVAILABLE) {
+          && (cause.getCode() == ErrorCode.UNAVAILABLE
+              || cause.getCode() == ErrorCode.UNSUPPORTED_VERSION)) {
         printBrokerViews(collectBrokerViews(admin, addresses.join()));
         throw new TillerException(
             cause.getCode(), "the controller did not answer: " + cause.getDetail());

@@ -183,7 +183,7 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
       } else if (status == null) {
         ResponseReader.readResponses(frame, this);
       } else if (status.hasConnectionFailure()) {
-        close(status.getConnectionFailure());
+        close(explainRefusal(status.getConnectionFailure()));
       } else if (!established) {
         onHelloAccepted(status);
       }
@@ -226,6 +226,16 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
   @Override
   public void onClosed(String reason) {
     close(reason);
+  }
+
+  /** Names the broker of another release, which may not be the one that the caller chose. */
+  private Failure explainRefusal(Failure refusal) {
+    return refusal.getCode() != FailureCode.UNSUPPORTED_VERSION
+        ? refusal
+        : Failures.create(
+            refusal.getCode(),
+            "connection to %s: %s; upgrade all brokers and this client to the same release"
+                .formatted(address, refusal.getDetail()));
   }
 
   private void onHelloAccepted(ConnectionStatus status) {
