@@ -6,6 +6,9 @@ a, a, a, b and c, the loss of zone a then stopped the controller, which three re
 **Cause.** Only the automatic count considers zones, and the step did not say so.
 
 **Fix.** The instructions ask for five only if they fit with at most two per zone. A configured count is still obeyed, because five replicas
-tolerate any two failed brokers, which an operator may prefer.
+tolerate any two failed brokers, which an operator may prefer. The planner spreads them once the zones allow it. Until then, the status marks each voter of that majority as
+`degraded` and says why. With fewer than three zones it says nothing, because no count or placement survives the loss of each zone.
 
-**Test.** None: the behaviour is unchanged.
+**Not chosen.** Listing the controller's shard as unhealthy: upgrade scripts wait until no shard is listed.
+
+**Test.** `BrokerFaultTest.namesAZoneWithAMajorityOfTheControllerUntilItsReplicasCanSpread`.

@@ -3,6 +3,9 @@ package dev.tiller.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tiller.protocol.wire.ConfigureCluster;
+import dev.tiller.protocol.wire.ControllerRequest;
+import dev.tiller.protocol.wire.ShardReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -56,7 +59,56 @@ class BrokerFaultTest {
     assertThat(listFaultsAfterMs(40_000)).isEmpty();
   }
 
+  @Test
+  void namesASilentBrokerInsteadOfTheFaultInItsLastHeartbeat() {
+    FakeShard shard =
+        cluster.shards.values().stream()
+            .filter(candidate -> candidate.voterIds.contains(4) && candidate.leaderId != 4)
+            .findFirst()
+            .orElseThrow();
+    broker.unverifiedShardIds.add(shard.shardId);
+    cluster.loop.advanceMs(1000);
+
+    broker.unverifiedShardIds.clear();
+    broker.killProcess();
+    cluster.loop.advanceMs(1500);
+
+    assertThat(cluster.getStatus().getShardsList())
+        .filteredOn(report -> report.getRoute().getShardId() == shard.shardId)
+        .extracting(ShardReport::getReason)
+        .containsExactly("broker 4 has sent no heartbeat for 1 s");
+  }
+
+  @Test
+  void namesAZoneWithAMajorityOfTheControllerUntilItsReplicasCanSpread() {
+    FakeCluster zoned = FakeCluster.startCluster(4, 3);
+    addBroker(zoned, "zone0");
+    assertThat(listFaultsAfterMs(zoned, 10_000)).isEmpty();
+
+    zoned.executeRequest(
+        ControllerRequest.newBuilder()
+            .setConfigureCluster(ConfigureCluster.newBuilder().setControllerReplicaCount(5)));
+    assertThat(listFaultsAfterMs(zoned, 20_000))
+        .hasSize(3)
+        .allMatch(fault -> fault.matches("[145]: its zone has 3 of the controller's 5 replicas.*"));
+
+    addBroker(zoned, "zone1");
+    assertThat(listFaultsAfterMs(zoned, 30_000)).isEmpty();
+    assertThat(zoned.shards.get(0).voterIds).hasSize(5).contains(2, 3, 6);
+  }
+
+  private static void addBroker(FakeCluster cluster, String zone) {
+    FakeBroker added =
+        new FakeBroker(cluster, "broker" + (cluster.brokers.size() + 1) + ":7400", zone);
+    cluster.brokers.add(added);
+    added.startProcess();
+  }
+
   private List<String> listFaultsAfterMs(int durationMs) {
+    return listFaultsAfterMs(cluster, durationMs);
+  }
+
+  private static List<String> listFaultsAfterMs(FakeCluster cluster, int durationMs) {
     cluster.loop.advanceMs(durationMs);
     return cluster.getStatus().getBrokersList().stream()
         .filter(report -> !report.getFault().isEmpty())

@@ -1,6 +1,14 @@
 package dev.tiller.controller.service;
 
+import static java.util.stream.Collectors.filtering;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
+import dev.tiller.controller.metadata.ClusterMetadata;
+import dev.tiller.controller.wire.BrokerRecord;
 import dev.tiller.controller.wire.Heartbeat;
+import dev.tiller.protocol.RouteKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,10 +20,34 @@ final class BrokerFaults {
 
   private final ClusterObserver observer;
   private final Map<Integer, String> replicaRefusals;
+  private final List<Integer> zoneMajorityIds;
 
-  BrokerFaults(ClusterObserver observer) {
+  BrokerFaults(ClusterMetadata metadata, ClusterObserver observer) {
     this.observer = observer;
     replicaRefusals = observer.getMoveTargets().listRefusals();
+    zoneMajorityIds = listZoneMajorityIds(metadata);
+  }
+
+  /**
+   * Returns those of the controller's five voters that are a majority in one zone. With fewer than
+   * three zones, no placement avoids that, and it returns none.
+   */
+  private static List<Integer> listZoneMajorityIds(ClusterMetadata metadata) {
+    List<Integer> voterIds =
+        metadata.getShardAt(RouteKeys.CONTROLLER_KEY).getRoute().getReplicaIdsList();
+    Map<String, List<Integer>> voterIdsByZone =
+        metadata.getBrokers().stream()
+            .collect(
+                groupingBy(
+                    BrokerRecord::getZone,
+                    mapping(BrokerRecord::getBrokerId, filtering(voterIds::contains, toList()))));
+    if (voterIds.size() != 5 || voterIdsByZone.size() < 3) {
+      return List.of();
+    }
+    return voterIdsByZone.values().stream()
+        .filter(ids -> 2 * ids.size() > voterIds.size())
+        .findAny()
+        .orElse(List.of());
   }
 
   /** Returns the empty string if the broker has no fault or is down for its silence alone. */
@@ -42,6 +74,11 @@ final class BrokerFaults {
       faults.add("it receives no replica because " + replicaRefusals.get(brokerId));
     } else if (!leaderIds.isEmpty()) {
       faults.add("it receives no replica from brokers " + leaderIds + ", which could not reach it");
+    }
+    if (zoneMajorityIds.contains(brokerId)) {
+      faults.add(
+          "its zone has %d of the controller's 5 replicas, so losing that zone stops the controller"
+              .formatted(zoneMajorityIds.size()));
     }
     return String.join("; ", faults);
   }

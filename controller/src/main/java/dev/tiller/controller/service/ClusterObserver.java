@@ -119,6 +119,12 @@ final class ClusterObserver {
     return getSilenceMs(brokerId) >= settings.brokerTimeoutMs();
   }
 
+  /** Returns whether a broker has missed a heartbeat, so that its last one may be outdated. */
+  boolean isHeartbeatOverdue(int brokerId) {
+    return loop.getMonotonicMs() - getReceivedHeartbeat(brokerId).receivedAtMs()
+        >= 2L * settings.heartbeatIntervalMs();
+  }
+
   boolean isUp(int brokerId) {
     return heartbeats.containsKey(brokerId) && !isDown(brokerId);
   }

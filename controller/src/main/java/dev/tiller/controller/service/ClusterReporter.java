@@ -49,7 +49,7 @@ final class ClusterReporter {
     metadata
         .getBrokers()
         .forEach(broker -> brokers.put(broker.getBrokerId(), describeBroker(broker)));
-    BrokerFaults faults = new BrokerFaults(observer);
+    BrokerFaults faults = new BrokerFaults(metadata, observer);
     brokers.forEach((brokerId, broker) -> broker.setFault(faults.describeFaults(brokerId)));
     for (ShardRecord shard : metadata.getShards()) {
       ShardReport shardReport = describeShard(shard);
@@ -201,6 +201,15 @@ final class ClusterReporter {
                   + " s)"
               : broker + " has not yet reported to the new controller leader");
     }
+    Optional<String> fault = describeReportedFault(brokerId, route);
+    return fault.isPresent() && observer.isHeartbeatOverdue(brokerId)
+        ? Optional.of(
+            broker + " has sent no heartbeat for " + observer.getSilenceMs(brokerId) / 1000 + " s")
+        : fault;
+  }
+
+  private Optional<String> describeReportedFault(int brokerId, ShardRoute route) {
+    String broker = "broker " + brokerId;
     ReplicaReport report = observer.findReport(brokerId, route.getShardId());
     if (report == null || report.getRoute().getStartKey() == report.getRoute().getEndKey()) {
       return Optional.of(

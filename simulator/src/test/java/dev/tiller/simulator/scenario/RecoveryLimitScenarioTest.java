@@ -261,6 +261,8 @@ class RecoveryLimitScenarioTest {
     Pipeline pipeline = createSingleBrokerPipeline();
     pipeline.addBroker();
     List<SimulatedBroker> brokers = pipeline.listBrokers();
+    // Broker 1 saves the registration before the join ends.
+    brokers.get(1).setNetworkDelayMs(200);
     while (getStatus(pipeline).brokers().stream().filter(broker -> broker.up()).count() < 2) {
       pipeline.runForMs(10);
     }
