@@ -5,6 +5,9 @@ import dev.tiller.storage.wal.WriteAheadLog;
 
 /** The stages in which a broker resists writes that outpace its disk. Thread-safe. */
 final class BackPressure {
+  /** Flow control admits about 4 MiB/s at this pressure, and so takes minutes to reach 1. */
+  private static final double OVERDUE_PRESSURE = 2.0 / 3;
+
   private final ReplicationSettings.Checkpoints limits;
   private final BufferMemory memory;
   private final WriteAheadLog wal;
@@ -23,9 +26,9 @@ final class BackPressure {
     return Math.max(wal.getPendingFraction(), getCheckpointPressure());
   }
 
-  /** Returns whether sends are refused until a checkpoint completes. */
+  /** Returns whether sends are heavily throttled or refused until a checkpoint completes. */
   boolean isCheckpointOverdue() {
-    return getCheckpointPressure() >= 1;
+    return getCheckpointPressure() >= OVERDUE_PRESSURE;
   }
 
   /** Returns whether leaders should refuse sends. */

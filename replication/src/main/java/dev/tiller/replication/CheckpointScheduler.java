@@ -79,8 +79,8 @@ final class CheckpointScheduler {
   }
 
   /**
-   * Returns for how long sends have been refused for the running checkpoint, unless the disk is
-   * full. Callable from any thread.
+   * Returns for how long the running checkpoint has been overdue, unless the disk is full. Callable
+   * from any thread.
    */
   long getStallMs() {
     return stallMs;

@@ -8,24 +8,28 @@ import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StalledCheckpointTest {
   private static final int UNUSED_TABLE = 9;
 
-  @Test
-  void leaderThatRefusesSendsForAStalledCheckpointReportsItAndHandsOver() {
+  /** Flow control can keep the pressure below 1 for minutes. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.7, 1})
+  void leaderThatRefusesSendsForAStalledCheckpointReportsItAndHandsOver(double pressure) {
     TestCluster cluster = new TestCluster(1, 3, 3);
     TestBroker leader = cluster.awaitLeader(SHARD_ID);
     leader.checkpointThread.pause();
     RowStore store = leader.findService(SHARD_ID).context.store();
-    for (int index = 0; index < 100 && !store.isOverloaded(); index++) {
+    for (int index = 0; index < 500 && store.getWritePressure() < pressure; index++) {
       store.put(
           new RowKey(UNUSED_TABLE, 0, ByteString.copyFromUtf8("row" + index)),
-          ByteString.copyFrom(new byte[500]));
+          ByteString.copyFrom(new byte[100]));
       cluster.advanceMs(100);
     }
-    assertThat(store.isOverloaded()).isTrue();
+    assertThat(store.getWritePressure()).isGreaterThanOrEqualTo(pressure);
+    assertThat(store.isOverloaded()).isEqualTo(pressure == 1);
 
     cluster.advanceMs(2000);
     assertThat(leader.getManager().getFlushDelayMs()).isGreaterThan(1000);
