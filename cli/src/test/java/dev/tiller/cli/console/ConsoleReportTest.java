@@ -59,6 +59,30 @@ class ConsoleReportTest {
     browser.waitForText("count is unknown", "Keys retried: at least 0.");
   }
 
+  @Test
+  void timeoutWhileAReplyIsReadReportsALowerBound() {
+    replaceResponses(
+        "/purge", "({ok: true, json: () => Promise.reject(new DOMException('', 'TimeoutError'))})");
+
+    confirmAction("Purge");
+    browser.waitForText("Messages purged: at least 0.");
+  }
+
+  /** Timers stop during a suspension, so only the wall clock shows its hour. */
+  @Test
+  void purgeEndsAfterASuspensionOfItsMachine() {
+    browser.runScript(
+        """
+        const getTime = Date.now;
+        window.requestCount = 0;
+        Date.now = () => getTime() + Math.min(requestCount, 1) * 3_600_000;
+        """);
+    replaceResponses("/purge", "Response.json({message_count: 5, complete: ++requestCount > 1})");
+
+    confirmAction("Purge");
+    browser.waitForText("Messages purged: at least 0.");
+  }
+
   /** Chromium resends a request whose reused connection closes before the response. */
   @Test
   void resentRequestReportsALowerBound() {

@@ -13,15 +13,18 @@ export const formatQueuePath = (queue) => `queues/${encodeURIComponent(queue)}`;
 /** Returns the reply, or throws an Error that has the `problem` and its `code`. */
 export async function callApi(method, path, query = {}, body = undefined) {
   const token = getToken();
+  const deadlineMs = Date.now() + REQUEST_TIMEOUT_MS;
   const response = await fetch(`v1/${path}?${new URLSearchParams(query)}`, {
     method,
     headers: isWellFormedToken(token) ? { Authorization: `Bearer ${token}` } : {},
     body: JSON.stringify(body),
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-  }).catch((cause) => {
-    throw new Error(`No answer from the broker at ${location.host}: ${cause.message}`);
-  });
-  const reply = await response.json();
+  }).catch(throwUnansweredError);
+  const reply = await response.json().catch(throwUnansweredError);
+  // The signal's timer stops while the machine is suspended, and an action must not continue afterwards.
+  if (Date.now() > deadlineMs) {
+    throwUnansweredError(new Error(`it took over ${REQUEST_TIMEOUT_MS} ms`));
+  }
   if (response.status === 401 && token === getToken()) {
     dispatchEvent(new Event("unauthenticated"));
   }
@@ -29,6 +32,10 @@ export async function callApi(method, path, query = {}, body = undefined) {
     throw Object.assign(new Error(`${reply.code}: ${reply.detail}`), { code: reply.code, problem: reply });
   }
   return reply;
+}
+
+function throwUnansweredError(cause) {
+  throw new Error(`No answer from the broker at ${location.host}: ${cause.message}`);
 }
 
 /**

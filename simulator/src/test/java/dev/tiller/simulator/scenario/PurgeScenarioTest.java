@@ -67,6 +67,26 @@ class PurgeScenarioTest {
     assertThat(pipeline.awaitResult(purge)).isEqualTo(KEY_COUNT);
   }
 
+  /** The monotonic clock stops during a suspension, so only the wall clock shows its hour. */
+  @ScenarioTest
+  void purgeEndsAfterASuspensionOfItsMachine(Pipeline pipeline) {
+    Application application = startWithMessages(pipeline);
+    int pauseMs = 1000;
+    application.getProcess().shiftClocks(-3_600_000, pauseMs);
+    AtomicBoolean suspended = new AtomicBoolean();
+    CompletableFuture<Long> purge =
+        startPurge(
+            application,
+            count -> {
+              if (count > 0 && !suspended.getAndSet(true)) {
+                application.getProcess().pauseForMs(pauseMs);
+              }
+            });
+
+    assertThat(pipeline.awaitErrorCode(purge)).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(pipeline.getStats(INPUT).ready()).isPositive();
+  }
+
   /** The proxy pauses after each step in turn, within a shard and between two. */
   @ScenarioTest
   void proxiedPurgeKeepsMessagesSavedAfterItsRepetition(Pipeline pipeline) {

@@ -208,7 +208,8 @@ public final class DefaultMessageAdmin implements MessageAdmin {
       String queue, OptionalInt queueId, @Nullable String cursor, PurgeListener listener) {
     return Operation.start(
         context,
-        operation -> new Purge(operation, listener).deleteMessages(queue, queueId, cursor));
+        operation ->
+            new Purge(context, operation, listener).deleteMessages(queue, queueId, cursor));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.tiller.client.internal.admin;
 
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
 import dev.tiller.client.internal.Operation;
 import dev.tiller.client.proxy.PurgeListener;
@@ -29,12 +30,17 @@ import org.jspecify.annotations.Nullable;
  * takes a fresh ticket only to enter a shard, and then checks its ticket of the previous shard.
  */
 final class Purge {
+  private final ClientContext context;
   private final Operation<Long> operation;
   private final PurgeListener progressListener;
   private long purgedCount;
   private boolean started;
 
-  Purge(Operation<Long> operation, PurgeListener progressListener) {
+  /** The step's deadline by the wall clock, which also advances while the machine is suspended. */
+  private long wallClockDeadlineMs;
+
+  Purge(ClientContext context, Operation<Long> operation, PurgeListener progressListener) {
+    this.context = context;
     this.operation = operation;
     this.progressListener = progressListener;
   }
@@ -88,6 +94,7 @@ final class Purge {
   }
 
   private void sendStep(AdminCursor cursor, Ticket ticket, Consumer<ShardAdminResponse> nextStep) {
+    wallClockDeadlineMs = context.getLoop().getWallClockMs() + operation.getRemainingMs();
     ShardAdminRequest.Builder step =
         ShardAdminRequest.newBuilder()
             .setCursor(cursor)
@@ -124,7 +131,7 @@ final class Purge {
     operation.reportProgress(count -> progressListener.onProgress(count, cursor), purgedCount);
     if (!response.hasNextCursor()) {
       operation.complete(purgedCount);
-    } else if (operation.isOverdue()) {
+    } else if (operation.isOverdue() || context.getLoop().getWallClockMs() > wallClockDeadlineMs) {
       // The process was paused, so whoever asked for the purge may have given up on it.
       failPurge(new TillerException(ErrorCode.UNAVAILABLE, "a step's response was late"));
     } else {
