@@ -64,6 +64,7 @@ public final class LimitedConnection extends ChannelDuplexHandler {
 
   private ConnectionSlots.Slot slot;
   private boolean busy;
+  private boolean hasUnflushedOutput;
 
   private LimitedConnection(Channel channel, MemoryPool outputPool, MemoryPool requestPool) {
     this.channel = channel;
@@ -129,6 +130,10 @@ public final class LimitedConnection extends ChannelDuplexHandler {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     headerCounter.onDecoded(message);
+    if (hasUnflushedOutput) {
+      // Only flushed output is charged, and Vert.x flushes after all the requests of a poll.
+      flush(context);
+    }
     if (message instanceof HttpRequest request && channel.isOpen()) {
       checkRequest(request);
     }
@@ -150,7 +155,14 @@ public final class LimitedConnection extends ChannelDuplexHandler {
         && !unansweredRequestBytes.isEmpty()) {
       pipelineAccount.releaseBytes(unansweredRequestBytes.remove());
     }
+    hasUnflushedOutput = true;
     context.write(message, promise);
+  }
+
+  @Override
+  public void flush(ChannelHandlerContext context) {
+    hasUnflushedOutput = false;
+    context.flush();
   }
 
   private void checkRequest(HttpRequest request) {

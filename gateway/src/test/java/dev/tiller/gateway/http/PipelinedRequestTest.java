@@ -9,11 +9,13 @@ import dev.tiller.transport.MemoryPool;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterEach;
@@ -22,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Requests that wait behind a slow one on their connection count against the request pool. */
+/** Pipelined requests that wait, and their unread responses, count against the pools. */
 class PipelinedRequestTest {
   private static final int POOL_BYTES = 64 * 1024;
   private static final String REQUEST =
@@ -35,6 +37,7 @@ class PipelinedRequestTest {
   private final Vertx vertx =
       Vertx.builder().withTransport(new LimitedTransport(new ConnectionSlots(1))).build();
   private final CompletableFuture<LimitedConnection> accepted = new CompletableFuture<>();
+  private final AtomicInteger responseCount = new AtomicInteger();
   private Socket socket;
 
   @BeforeEach
@@ -50,7 +53,7 @@ class PipelinedRequestTest {
                   accepted.complete(LimitedConnection.of(connection));
                   connection.closeHandler(closed::complete);
                 })
-            .requestHandler(request -> allowed.onSuccess(unused -> request.response().end()))
+            .requestHandler(request -> allowed.onSuccess(unused -> sendResponse(request)))
             .listen(0, host.getHostAddress())
             .await()
             .actualPort();
@@ -87,6 +90,23 @@ class PipelinedRequestTest {
     assertThat(pool.getChargedBytes()).isGreaterThan(3 * 7000);
     connection.getLoop().submit(connection::recordActivity).get();
     assertThat(pool.getChargedBytes()).isZero();
+  }
+
+  /** The requests arrive in one poll. The sockets can buffer about ten of the responses. */
+  @Test
+  void fullOutputPoolStopsImmediateResponses() throws IOException {
+    responsesAllowed.complete();
+    String request = "GET /large HTTP/1.1\r\nHost: localhost\r\n\r\n";
+
+    socket.getOutputStream().write(request.repeat(100).getBytes(UTF_8));
+
+    AWAIT.until(closed::isDone);
+    assertThat(responseCount).hasValueBetween(1, 30);
+  }
+
+  private void sendResponse(HttpServerRequest request) {
+    responseCount.incrementAndGet();
+    request.response().end(request.path().equals("/large") ? "x".repeat(1 << 20) : "");
   }
 
   static Stream<String> createLargeRequests() {
