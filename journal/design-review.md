@@ -76,7 +76,7 @@ scenario keeps a bug covered.
 ### Others
 
 The history of `simulator/` up to this review shows no other relaxation. The planted bug `reply-before-fsync` was replaced: it now
-omits the sync, where it used to acknowledge before the flush. The earlier variant is no longer run.
+omits the sync, where it used to acknowledge before the flush. The planted bug `acknowledge-before-flush` covers the earlier variant.
 
 ## Second review
 

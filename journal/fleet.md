@@ -243,7 +243,9 @@ The stall limits were set before the first run and not changed. These parts of t
 - Its last fault outlasted the load, which now runs 30 s longer. Run 2 still missed that, and stalled for 9.7 s after the broker's pause.
 - **Wrong guess:** that less traffic would relieve the CPUs. Before any load, the 50 brokers with four loops already used about 6 cores. One loop each did relieve them.
 
-One more attempt ended before its load, when a starting broker exited. The harness reported no crash, as after a signal; we did not find the cause.
+One more attempt ended before its load, when a starting broker exited. A port conflict is ruled out: it gives exit code 1 and another last log line.
+This log ends in the shutdown hook, as after SIGTERM, and nothing in the scenario sends that signal or removes a broker at that time. We infer a signal from outside;
+its sender is unknown. The harness now reports the exit code.
 
 **The 24 s stall** recurred in run 2. The starved broker lost the leases' shard just before its power loss. In that period a broker's loops lagged by up to 3.5 s,
 one store read waited for 24.8 s, and neighbouring shards changed leaders repeatedly for 70 s. A new leader reads the row of every lease, and we infer that

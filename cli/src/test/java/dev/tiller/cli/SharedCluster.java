@@ -1,5 +1,7 @@
 package dev.tiller.cli;
 
+import static java.util.function.Predicate.not;
+
 import dev.tiller.cli.ClusterPool.Reservation;
 import dev.tiller.verifier.cluster.LocalBroker;
 import dev.tiller.verifier.cluster.LocalCluster;
@@ -9,6 +11,7 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ExtensionContext.Namespace;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.support.TypeBasedParameterResolver;
+import org.opentest4j.TestAbortedException;
 
 /**
  * Injects a cluster of three broker processes. A test class has exclusive use of its cluster, which
@@ -27,8 +30,15 @@ public final class SharedCluster extends TypeBasedParameterResolver<LocalCluster
 
   @Override
   public void afterEach(ExtensionContext context) {
-    restoreBrokers(getCluster(context));
-    getCluster(context).requireNoCrash();
+    LocalCluster cluster = getCluster(context);
+    if (context
+        .getExecutionException()
+        .filter(not(TestAbortedException.class::isInstance))
+        .isPresent()) {
+      cluster.getBrokers().forEach(broker -> printBrokerState(broker, context.getDisplayName()));
+    }
+    restoreBrokers(cluster);
+    cluster.requireNoCrash();
   }
 
   /** Resumes or restarts every broker and waits until all are ready. */
@@ -41,6 +51,16 @@ public final class SharedCluster extends TypeBasedParameterResolver<LocalCluster
       }
     }
     cluster.awaitReady();
+  }
+
+  private static void printBrokerState(LocalBroker broker, String failedTestName) {
+    System.err.printf(
+        "%s after the failure of %s: alive=%b, stopped=%b. Its log ends with:%n%s%n",
+        broker,
+        failedTestName,
+        broker.isAlive(),
+        broker.getProcess().isStopped(),
+        broker.readLogTail());
   }
 
   private static LocalCluster getCluster(ExtensionContext context) {

@@ -244,6 +244,9 @@ class HttpRefusalTest extends HttpFixture {
         .contains("The controller is unavailable")
         .doesNotContain("healthy");
     allReplies.await();
+    assertThat(List.of(cluster.getBroker(1), cluster.getBroker(2)))
+        .as("paused brokers, which get SIGCONT if their process group becomes orphaned")
+        .allMatch(broker -> broker.getProcess().isStopped());
     replies.forEach(reply -> reply.result().expectProblem(503, "UNAVAILABLE", "OUTCOME_UNKNOWN"));
     assertThat(http.get("/healthz").status()).isEqualTo(200);
     assertThat(http.get("/readyz").status()).isEqualTo(503);

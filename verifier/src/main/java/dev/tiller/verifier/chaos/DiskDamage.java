@@ -13,9 +13,6 @@ import java.util.stream.Stream;
 
 /** The faults that destroy synced data on one broker. Each leaves that broker killed. */
 final class DiskDamage {
-  /** SIGSTOP does not interrupt a running write or rename. */
-  private static final Duration SYSTEM_CALL_COMPLETION_TIME = Duration.ofMillis(200);
-
   private static final Duration ROLLED_BACK_TIME = Duration.ofSeconds(5);
   private static final int MIN_DATA_FILE_BYTES = 64 << 10;
   private static final int MAX_FLIPPED_BIT_COUNT = 8;
@@ -39,7 +36,6 @@ final class DiskDamage {
     Path directory = broker.getLocalBroker().getDataDirectory();
     Path copy = directory.resolveSibling("rollback-copy");
     broker.getLocalBroker().getProcess().pause();
-    Waiting.sleep(SYSTEM_CALL_COMPLETION_TIME);
     copyDirectory(directory, copy);
     broker.getLocalBroker().getProcess().resume();
     Waiting.sleep(ROLLED_BACK_TIME);

@@ -1,13 +1,16 @@
 package dev.tiller.verifier.cluster;
 
 import dev.tiller.verifier.Futures;
+import dev.tiller.verifier.Waiting;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +25,10 @@ import java.util.stream.IntStream;
 /** A child process that cannot outlive this JVM, even if this JVM gets SIGKILL. Thread-safe. */
 public final class ChildProcess implements AutoCloseable {
   private static final long TERMINATION_TIMEOUT_SECONDS = 30;
+  private static final Duration PAUSE_TIMEOUT = Duration.ofMinutes(1);
+
+  /** The states in {@code /proc} of a thread that is stopped or has exited. */
+  private static final String INACTIVE_THREAD_STATES = "TtZX";
 
   /** Only this JVM holds the watchdog's standard input, so the read ends when this JVM does. */
   private static final String WATCHDOG_SCRIPT = "trap '' INT HUP TERM; read _; kill -KILL \"$0\"";
@@ -116,9 +123,21 @@ public final class ChildProcess implements AutoCloseable {
         });
   }
 
-  /** Sends SIGSTOP. */
+  /**
+   * Sends SIGSTOP and waits until every thread has stopped. The kernel delivers the signal to one
+   * thread, and the others run until that thread is scheduled.
+   */
   public void pause() {
     sendSignal("STOP");
+    Waiting.requireWithin("process " + getPid() + " to stop", PAUSE_TIMEOUT, this::isStopped);
+  }
+
+  /** Returns whether every thread is stopped or has exited. */
+  public boolean isStopped() {
+    File[] threadDirectories = new File("/proc/" + getPid() + "/task").listFiles();
+    return !process.isAlive()
+        || threadDirectories == null
+        || Arrays.stream(threadDirectories).allMatch(ChildProcess::isThreadStopped);
   }
 
   /** Sends SIGCONT. */
@@ -151,6 +170,17 @@ public final class ChildProcess implements AutoCloseable {
     if (process.isAlive()) {
       // The signal fails only if the process exits after the check, and then it needs none.
       runUtility("sh", "-c", "kill -s \"$0\" \"$1\" || true", name, Long.toString(process.pid()));
+    }
+  }
+
+  private static boolean isThreadStopped(File threadDirectory) {
+    try {
+      String stat =
+          Files.readString(threadDirectory.toPath().resolve("stat"), StandardCharsets.ISO_8859_1);
+      return INACTIVE_THREAD_STATES.indexOf(stat.charAt(stat.lastIndexOf(')') + 2)) >= 0;
+    } catch (IOException e) {
+      // The read fails with ENOENT or ESRCH if the thread has exited.
+      return !threadDirectory.exists();
     }
   }
 

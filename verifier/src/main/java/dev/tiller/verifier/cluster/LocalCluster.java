@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -181,9 +182,11 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private static void requireAlive(LocalBroker broker) {
-    if (!broker.isAlive()) {
+    OptionalInt exitCode = broker.getProcess().getExitCode();
+    if (exitCode.isPresent()) {
       throw new IllegalStateException(
-          "%s has exited. Its log ends with:%n%s".formatted(broker, broker.readLogTail()));
+          "%s has exited with code %d. Its log ends with:%n%s"
+              .formatted(broker, exitCode.getAsInt(), broker.readLogTail()));
     }
   }
 
