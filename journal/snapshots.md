@@ -68,3 +68,16 @@ Its lag can shrink only if the shard slows to its speed or the replica moves. Th
 broker that stays slow, if another has room. No client waits meanwhile, and if the quorum comes to need that replica, the writes wait and it catches up.
 `CatchUpScenarioTest.replicaThatIsSlowerThanTheWritesCatchesUp` is therefore still expected to fail; it also checks that the replica catches up once the writes end.
 Snapshots are not its cause: with the same slow disk and no erasure, the replica falls behind too.
+
+Two attempts let a leader hold its batches while a responsive follower lacked over a quarter of the retained log. Each cell is one simulated run of 120 s with 40 sends/s,
+and has the slowest send and the seconds in which the shard was healthy. The replica of the first row was also erased, as in that test.
+
+| Delay of one disk | Unchanged | Hold without a limit | Hold for at most 100 ms |
+|---|---|---|---|
+| 50 ms | 25 ms or less; 11 s | 375 ms; 94 s | 225 ms; 94 s |
+| 100 ms | 25 ms or less; 4 s | 2,400 ms; 62 s | 275 ms; 6 s |
+| 200 ms | 25 ms or less; 1 s | 6,000 ms; 7 s | 250 ms; 2 s |
+
+Both were discarded. The shard ended healthy only in the first row, and one disk made the slowest send at least nine times slower in each. No other rule can do both:
+a replica that stores fewer bytes per second than the shard commits falls behind, so the shard's rate would have to be that of its slowest disk.
+`slowReplicaDelaysNoSendAndIsNamedInTheStatus` checks the chosen side.

@@ -72,6 +72,26 @@ class CatchUpScenarioTest {
   }
 
   @Test
+  void slowReplicaDelaysNoSendAndIsNamedInTheStatus() {
+    Pipeline pipeline = createPipelines().findFirst().orElseThrow();
+    Producer producer = storeStates(pipeline);
+    SimulatedBroker slowBroker = pipeline.listReplicas(INPUT).get(2);
+    slowBroker.setDiskDelayMs(200);
+
+    for (int index = 0; index < LOAD_DURATION_MS / SEND_INTERVAL_MS; index++) {
+      CompletableFuture<?> send =
+          producer.send(Pipeline.createMessage("key" + index % KEY_COUNT, "x".repeat(BODY_BYTES)));
+      pipeline.runForMs(SEND_INTERVAL_MS);
+      assertThat(send).as("send %d", index).isCompleted();
+    }
+
+    ClusterStatus.Shard shard = pipeline.findShard(INPUT);
+    assertThat(shard.health()).isEqualTo(ClusterStatus.Health.UNDER_REPLICATED);
+    int brokerId = pipeline.listBrokers().indexOf(slowBroker) + 1;
+    assertThat(shard.reason()).startsWith("broker " + brokerId + " ");
+  }
+
+  @Test
   void fastReplicaCatchesUpAlthoughLittleLogIsRetained() {
     verifyCatchUpUnderLoad(
         createPipelinesWithRetention(8192).findFirst().orElseThrow(), broker -> {});
