@@ -18,7 +18,11 @@ grow by a further 2 MiB. Waiting keys are the signal, because the held bytes are
 The first version waited 500 ms again for each hold, and completed two commits per second. The old expected failure did not show this bug at all: its
 second commits were refused, correctly, before they were decided.
 
-**What remains.** Commits still block each other if they need more than that, and no fixed allowance can prevent it. Let shard X have the held outputs
+**Third fix.** Two shards with over 2 MiB of outputs for each other still stopped, although each stored output shrinks its source's outbox. Blocked queues may now also store
+as many bytes of decided outputs as their shard's outbox has lost since the reserve became low. New commits get none of that credit. It grows by at most 512 KB/s,
+the minimum drain rate, because a deleted row frees space only after compaction. That rate was not tested on real volumes.
+
+**What remains.** Commits still block each other if their destinations' outboxes are too small for that, as when the sources are other shards, and no fixed allowance can prevent it. Let shard X have the held outputs
 A1 to An in one key, and Y have B1 to Bn, each with a further output for the other shard's key. Order within a key lets X deliver B1's output only
 after An is complete, and Y deliver A1's only after Bn is. So one shard must store all n outputs before it can free any, however large they are.
 Storing decided outputs without a limit [filled volumes beyond recovery](full-disk.md). Nothing is lost, and the commits complete when space is freed.
@@ -30,4 +34,5 @@ During a deferral, each commit with several destinations takes its own round tri
 
 **Tests.** In `DeferredTransferTest`: `dividedCommitIsCompletedButTheNextOneIsDeferred` and `heldOutputsOfTwoSourcesDoNotDeferEachOther`.
 For the second fix: `outputsBehindHeldOnesOfTwoSourcesDoNotDeferEachOther` and `newLeadersCompleteCommitsWhoseOutputsAreBehindHeldOnes`.
-`outputsBehindHeldOnesExceedTheAllowanceOfBlockedQueues` is expected to fail.
+For the third: `outputsBehindHeldOnesExceedTheAllowanceOfBlockedQueues` and `BlockedQueueTest`, whose
+`destinationsWithoutAnOutboxStoreTheOutputsBehindHeldOnes` is expected to fail.

@@ -304,7 +304,7 @@ final class QueueShard implements KeyListener {
     leases.onTick();
     runtime.flows.onTick();
     producers.trimmer.onTick();
-    growth.onTick();
+    growth.onTick(runtime.timing.tickMs());
     admission.onTick();
     deadLetterMover.onTick();
     cleaner.onTick();

@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Records for other queues overtake those that a destination defers for lack of disk space. */
 class DeferredTransferTest extends PreparedCommitFixture {
@@ -226,23 +225,8 @@ class DeferredTransferTest extends PreparedCommitFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "One shard must store all outputs of the other before any can be consumed",
-      withExceptions = AssertionError.class)
   void outputsBehindHeldOnesExceedTheAllowanceOfBlockedQueues() {
     assertCrossingCommitsComplete(decideCrossingCommits(40));
-  }
-
-  @Test
-  void outputsBehindHeldOnesAreLimitedUntilTheReserveRecovers() {
-    List<RecordingCall> calls = decideCrossingCommits(40);
-
-    drainCrossingOutputs();
-
-    assertThat(calls.get(calls.size() - 1).isEnded()).isFalse();
-    cluster.shards.forEach(shard -> shard.store.setDiskReserve(DiskReserve.SUFFICIENT));
-    drainCrossingOutputs();
-    assertCrossingOutputsConsumed();
   }
 
   @Test
@@ -569,16 +553,6 @@ class DeferredTransferTest extends PreparedCommitFixture {
 
   private Commit.Builder leaseInput(String key, OutgoingMessage... outputs) {
     return leaseInput(DISPATCH, key, outputs);
-  }
-
-  /** Uses a new subscription, so that it needs neither credit nor a reconnection. */
-  private Commit.Builder leaseInput(int queueId, String key, OutgoingMessage... outputs) {
-    worker.getSubscription().disconnect();
-    cluster.sendMessages(queueId, key, "input");
-    TestWorker consumer = cluster.subscribeWorker(queueId, 1);
-    consumer.getSubscription().disconnect();
-    return TestWorker.createCommit(consumer.takeOnlyGrant(), outputs)
-        .setState(ByteString.copyFromUtf8("s"));
   }
 
   private List<String> drainQueue(int queueId) {

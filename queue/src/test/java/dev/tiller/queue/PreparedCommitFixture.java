@@ -50,6 +50,15 @@ abstract class PreparedCommitFixture {
     return createCommit(worker.takeOnlyGrant(), outputs).setState(ByteString.copyFromUtf8("s"));
   }
 
+  /** Uses a new subscription, so that it needs neither credit nor a reconnection. */
+  Commit.Builder leaseInput(int queueId, String key, OutgoingMessage... outputs) {
+    worker.getSubscription().disconnect();
+    cluster.sendMessages(queueId, key, "input");
+    TestWorker consumer = cluster.subscribeWorker(queueId, 1);
+    consumer.getSubscription().disconnect();
+    return createCommit(consumer.takeOnlyGrant(), outputs).setState(ByteString.copyFromUtf8("s"));
+  }
+
   /** Collects the destination's requests from now on instead of delivering them. */
   List<Call> captureTransfers() {
     List<Call> calls = new ArrayList<>();

@@ -39,6 +39,9 @@ public final class GrowthLimiter {
    */
   private static final long BLOCKED_ALLOWANCE_BYTES = SHARD_ALLOWANCE_BYTES / 2;
 
+  /** The minimum drain rate, because a deleted outbox row frees space only after compaction. */
+  private static final long OUTBOX_CREDIT_BYTES_PER_MS = 512;
+
   /** A hold that ends within this time does not make its queue blocked. */
   private static final long MIN_BLOCKED_MS = 500;
 
@@ -59,6 +62,15 @@ public final class GrowthLimiter {
   private final Int2LongMap blockedBytesByQueue = new Int2LongOpenHashMap(0);
 
   private long shardBlockedBytes;
+
+  /** The outbox's largest size since the reserve became low. */
+  private long peakOutboxBytes;
+
+  /**
+   * How much of that size other shards have stored since. Blocked queues may store as many bytes of
+   * decided outputs beyond their allowance, so that shards can exchange their outboxes.
+   */
+  private long outboxCreditBytes;
 
   /** Creates a limiter for which no queue has grown. */
   public GrowthLimiter(RowStore store, KeyRange range, Outbox outbox, HoldTracker holds) {
@@ -127,6 +139,8 @@ public final class GrowthLimiter {
       long routeKey = record.message().routeKey();
       int queueId = RouteKeys.getQueueId(routeKey);
       return isOutOfSpace(routeKey, sourceStartKey)
+          && !(shardBlockedBytes < BLOCKED_ALLOWANCE_BYTES + outboxCreditBytes
+              && isQueueBlocked(queueId))
           && !heldGrowth.containsHold(queueId, hold.setPosition(record.holdPosition()).build());
     };
   }
@@ -165,15 +179,21 @@ public final class GrowthLimiter {
     }
   }
 
-  /** Forgets all growth if the reserve has recovered. */
-  public void onTick() {
+  /** Forgets all growth if the reserve has recovered, and updates the outbox's credit. */
+  public void onTick(long tickMs) {
     if (!store.isDiskReserveLow()) {
       growthBytesByQueue.clear();
       shardGrowthBytes = 0;
       blockedBytesByQueue.clear();
       shardBlockedBytes = 0;
+      peakOutboxBytes = 0;
       heldGrowth.clear();
     }
+    peakOutboxBytes = Math.max(peakOutboxBytes, outbox.getContentBytes());
+    outboxCreditBytes =
+        Math.min(
+            peakOutboxBytes - outbox.getContentBytes(),
+            outboxCreditBytes + OUTBOX_CREDIT_BYTES_PER_MS * tickMs);
     heldGrowth.removeReleasedHolds();
   }
 

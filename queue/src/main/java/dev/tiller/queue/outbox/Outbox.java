@@ -65,6 +65,7 @@ public final class Outbox {
   private final OutboxMemory memory;
   private List<OutboxRecord> openRecords = new ArrayList<>();
   private long recordCount;
+  private long contentBytes;
   private long epoch;
   private @Nullable OutboxRecovery recovery;
 
@@ -268,6 +269,11 @@ public final class Outbox {
     hasOutOfSpaceReport = true;
   }
 
+  /** Returns the size of the records that are not yet stored. */
+  public long getContentBytes() {
+    return contentBytes;
+  }
+
   public boolean isEmpty() {
     return incompleteGroups.isEmpty();
   }
@@ -388,6 +394,7 @@ public final class Outbox {
         storedPositions.add(record.position);
       }
       record.stored = true;
+      contentBytes -= record.contentBytes;
       while (group != null && --group.dependencyCount == 0) {
         completeGroup(group);
         group = group.successor;
@@ -479,6 +486,7 @@ public final class Outbox {
     record.group.dependencyCount++;
     record.group.lastRecord = record;
     countRecords(1);
+    contentBytes += record.contentBytes;
     memory.chargeRecord(record.group);
     return record;
   }
