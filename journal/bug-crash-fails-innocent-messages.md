@@ -14,7 +14,8 @@ its last attempt runs alone, or if it gets a further one.
 **Fix of case 2.** The expiry of a last attempt after a nack is not counted, so the attempt is repeated in isolation. That costs nothing
 without an expiry. With one, a handler runs once more than `max_attempts`, and the message waits for a worker instead of being parked.
 That breaks the rule that every expiry counts as an attempt. It was kept as the lesser fault: a further run has no second effect in Tiller,
-whereas a healthy dead letter loses its order.
+whereas a healthy dead letter loses its order. No fix avoids both faults and keeps such attempts concurrent: by the argument of case 1, a last attempt that a
+crash has ended must either count or run again.
 
 **Case 1 has no fix that keeps the documented behaviour.** With `max_attempts` 1, a message runs once, and keys run concurrently. A crash
 therefore ends a healthy message's only run, and it can neither commit nor run again.

@@ -16,7 +16,8 @@ The first fix compared only each broker's last barrier entry, so one more restar
 and the follower compares the one that was current at its own commit index. It also names the first index of its term, which shows a conflict if the lost log ends before the first new barrier entry.
 
 **Not chosen.** A hash chain: the leader would need its value at any index that a follower can report, which is the same list. An unbounded list: a crash loop would grow every checkpoint.
-Reporting a conflict whenever the list is too short: that stops a healthy shard.
+Reporting a conflict whenever the list is too short: that stops a healthy shard. Keeping the first vouched entry beside the last 32 was not tried.
+It needs a new field, because earlier builds take a gap in the list for a conflict.
 
 **What remains.** The conflict can be missed once every restored broker has restarted over 32 more times. With three replicas, each of those restarts needs a vouch. A replica cannot report
 entries that it does not know as committed, such as the last before its crash. A new leader can serve for one round trip before the answer arrives.

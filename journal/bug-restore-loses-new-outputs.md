@@ -44,7 +44,7 @@ not measured, and the Spin model has no restores.
 ## Still open
 
 Data that the copies lack is lost. A restore of all replicas is outside the fault assumption of docs/guarantees.md.
-Three tests of `RestoredShardTest` and two of `RestoredOutboxTest` show the cases below, and are expected to fail.
+Three tests of `RestoredShardTest` and three of `RestoredOutboxTest` show the cases below, and are expected to fail.
 
 **A commit that the source's copy lacks is repeated, and a newer destination gets its outputs twice** (`outputOfARepeatedCommitArrivesOnceAtANewerDestination`).
 

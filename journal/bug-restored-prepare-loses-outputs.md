@@ -12,7 +12,7 @@ later queries. It also returns the watermarks of skipped queues. The source drop
 
 Without a restore, no decision changes. Only its issuer sends a prepare, and that issuer is fenced from the denial on. A stored prepare has raised the watermarks of its queues.
 
-**Cost.** Three new protocol fields and one in `EarlierWatermarksRow`, with at most 528 bytes for each source. A query that denies a new range writes one more row.
+**Cost.** Three new protocol fields and one in `EarlierWatermarksRow`, with at most 1,056 bytes for each source. A query that denies a new range writes one more row.
 An earlier build ignores the fields and decides as before. Speed was not measured. The Spin model has no restores and is unchanged.
 
 **Tests.** These fail without the fix:
@@ -45,5 +45,8 @@ A copy in which an earlier build prepared several route keys can still lose outp
 An attempt answered the query with the earlier watermark of the prepare's issuer, together with the denied ranges. That test passed, but
 `restoredPrepareKeepsASkippedOutputBelowAnEarlierWatermark` lost an output. That was a divided fallback. The attempt would also extend the next case to every watermark of a lost leader, which turns a duplicate into a loss.
 
-**A denial can be missing**, which leaves the original loss. An earlier build records none, and the 17th range evicts the first. Eviction matters only if
-none of the lost leaders has had a record of its own stored. Neither case has a test.
+**A denial can be missing**, which leaves the original loss. An earlier build records none, and the list is bounded.
+
+At first, the 17th range evicted the first. Those that the watermark has reached now have their own limit (`denialBelowTheWatermarkSurvivesAnyDenialsAboveIt`).
+That narrowed the case, but did not remove it: a record of the copy can stay untransferred while over 16 leaders each lose a prepare, and then raise the watermark
+(`denialAboveTheWatermarkSurvivesBeyondTheLimit`). A destination cannot know which leader a copy is from, so any bound has such a case.

@@ -7,6 +7,7 @@ import static dev.tiller.queue.TestCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.packed.TransferView;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.OutgoingMessage;
@@ -68,6 +69,71 @@ class RestoredOutboxTest extends PreparedCommitFixture {
   void deniedPrepareSurvivesASplitOfTheDestination() {
     assertDroppedPrepareKeepsOutput(
         () -> assertThat(cluster.splitShard(OUTPUT.getRouteKey())).isTrue());
+  }
+
+  @Test
+  void denialBelowTheWatermarkSurvivesAnyDenialsAboveIt() {
+    assertDroppedPrepareKeepsOutput(() -> dropPreparesOfLaterLeaders(40));
+  }
+
+  @Test
+  void denialAboveTheWatermarkSurvivesUpToTheLimit() {
+    assertThat(restoreAfterDenialsAboveTheWatermark(16)).isEqualTo(List.of("later", BODY));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A destination keeps only 16 denied ranges above its watermark",
+      withExceptions = AssertionFailedError.class)
+  void denialAboveTheWatermarkSurvivesBeyondTheLimit() {
+    assertThat(restoreAfterDenialsAboveTheWatermark(17)).isEqualTo(List.of("later", BODY));
+  }
+
+  /**
+   * Withholds the record after a dropped prepare until {@code leaderCount} further leaders have
+   * each lost a prepare, then restores the source and retries the first commit. Returns all
+   * outputs.
+   */
+  private List<String> restoreAfterDenialsAboveTheWatermark(int leaderCount) {
+    Commit.Builder commit = leaseMessage("k", OUTPUT);
+    Commit.Builder laterCommit = leaseMessage("later", createMessage(BILLING, "b", "later"));
+    deliverOnlyQueries();
+    worker.commit(commit);
+    worker.commit(laterCommit);
+    Map<RowKey, ByteString> copy = Map.copyOf(source.rows);
+    cluster.failOver(DISPATCH);
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+    dropPreparesOfLaterLeaders(leaderCount);
+
+    source.restoreRows(copy);
+    worker.commit(commit);
+    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+    return drainOutputs();
+  }
+
+  private void dropPreparesOfLaterLeaders(int leaderCount) {
+    deliverOnlyQueries();
+    for (int index = 0; index < leaderCount; index++) {
+      worker.commit(leaseInput(DISPATCH, "dropped" + index, OTHER_OUTPUT));
+      if (index == leaderCount - 1) {
+        destination.setReachable(true);
+      }
+      source.failOver();
+      cluster.loop.advanceMs(RETRY_TIME_MS);
+      checkState(
+          cluster.metrics.droppedPrepares.count() == index + 2,
+          "prepare %s was not dropped",
+          index);
+    }
+  }
+
+  private void deliverOnlyQueries() {
+    destination.transferInterceptor =
+        call -> {
+          if (!(call.getBody() instanceof TransferView)) {
+            destination.service.onCall(call);
+          }
+        };
   }
 
   @Test

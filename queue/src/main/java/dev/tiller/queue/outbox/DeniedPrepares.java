@@ -3,6 +3,7 @@ package dev.tiller.queue.outbox;
 import dev.tiller.protocol.wire.PositionRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * The prepares of one source that were above the watermark when a query fenced their issuer. They
@@ -10,7 +11,7 @@ import java.util.List;
  * from a copy may query them again.
  */
 final class DeniedPrepares {
-  /** Bounds a source's memory and row. The oldest range is evicted first. */
+  /** Bounds a source's memory and row. */
   private static final int MAX_RANGE_COUNT = 16;
 
   private static final long MAX_ENCODED_RANGE_BYTES = 33;
@@ -42,10 +43,19 @@ final class DeniedPrepares {
       return false;
     }
     ranges.add(range);
-    if (ranges.size() > MAX_RANGE_COUNT) {
-      ranges.remove(0);
-    }
     return true;
+  }
+
+  /**
+   * Applies the limit separately to the ranges that {@code watermark} has reached, whose prepares
+   * would otherwise count as stored, and to the others.
+   */
+  void evictOldestRanges(long watermark) {
+    ranges.stream()
+        .collect(Collectors.partitioningBy(range -> range.getFirstPosition() <= watermark))
+        .values()
+        .forEach(
+            part -> ranges.removeAll(part.subList(0, Math.max(0, part.size() - MAX_RANGE_COUNT))));
   }
 
   List<PositionRange> getRanges() {

@@ -263,6 +263,7 @@ public final class TransferSources {
           source.deniedPrepares.addRange(range.toBuilder().setFirstPosition(firstPosition).build());
     }
     if (changed) {
+      source.deniedPrepares.evictOldestRanges(source.watermark);
       writeEarlierWatermarks(runtime.range.start(), source);
     }
   }
