@@ -12,7 +12,9 @@ import dev.tiller.protocol.packed.TransferHeader;
 import dev.tiller.protocol.packed.TransferView;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.GetQueueStats;
 import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Call;
 import dev.tiller.testsupport.RecordingCall;
@@ -21,8 +23,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class PrepareRecoveryTest extends PreparedCommitFixture {
+  private static final int COUNTS_TIMEOUT_MS = 3000;
+
   @Test
   void storedCommitIsFinishedWithoutARetry() {
     Commit.Builder commit = leaseMessage("k", OUTPUT, OUTPUT);
@@ -49,6 +55,39 @@ class PrepareRecoveryTest extends PreparedCommitFixture {
     assertThat(readState("k")).isEqualTo("s");
     assertThat(drainOutputs()).containsExactly(BODY);
     assertThat(source.countRows(Tables.OUTBOX)).isZero();
+  }
+
+  @Test
+  void countsWaitForTheDecisionOfAStoredCommit() {
+    prepareAndFailOver(leaseMessage("k", OUTPUT), true);
+    RecordingCall call = requestCounts();
+
+    restoreDestination();
+
+    assertThat(getLeasedCount(call)).isZero();
+  }
+
+  @Test
+  void countsStayAvailableDuringAnOutageOfTheDestination() {
+    prepareAndFailOver(leaseMessage("k", OUTPUT), false);
+    RecordingCall call = requestCounts();
+
+    cluster.loop.advanceMs(COUNTS_TIMEOUT_MS);
+
+    assertThat(getLeasedCount(call)).isOne();
+    assertThat(getLeasedCount(requestCounts())).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the unavailable destination knows that the commit has happened",
+      withExceptions = AssertionFailedError.class)
+  void countsIncludeAStoredCommitDuringAnOutageOfTheDestination() {
+    prepareAndFailOver(leaseMessage("k", OUTPUT), true);
+
+    cluster.loop.advanceMs(COUNTS_TIMEOUT_MS);
+
+    assertThat(getLeasedCount(requestCounts())).isZero();
   }
 
   @Test
@@ -265,6 +304,16 @@ class PrepareRecoveryTest extends PreparedCommitFixture {
     destination.setReachable(false);
     cluster.failOver(DISPATCH);
     return transfers.get(0);
+  }
+
+  private RecordingCall requestCounts() {
+    return submitAdminRequest(
+        ShardAdminRequest.newBuilder()
+            .setGetQueueStats(GetQueueStats.newBuilder().addQueueIds(DISPATCH)));
+  }
+
+  private static long getLeasedCount(RecordingCall call) {
+    return call.getFinalResponse().getShardAdmin().getQueueStats(0).getLeasedCount();
   }
 
   private Call captureQuery() {

@@ -66,8 +66,12 @@ public final class AdminHandler {
     }
     AdminCall call = new AdminCall(runtime, originalCall);
     switch (request.getBodyCase()) {
-      case GET_QUEUE_STATS -> statistics.reportStatistics(call, request.getGetQueueStats());
-      case RANK_QUEUES -> ranker.rankQueues(call, request.getRankQueues());
+      case GET_QUEUE_STATS ->
+          statistics.runWhenCountsAreCurrent(
+              call, () -> statistics.reportStatistics(call, request.getGetQueueStats()));
+      case RANK_QUEUES ->
+          statistics.runWhenCountsAreCurrent(
+              call, () -> ranker.rankQueues(call, request.getRankQueues()));
       case LIST_WORKERS -> statistics.listWorkers(call);
       case PEEK_MESSAGES -> peeker.peekMessages(call, request.getPeekMessages());
       case LIST_KEYS -> inspector.listKeys(call, request.getListKeys());

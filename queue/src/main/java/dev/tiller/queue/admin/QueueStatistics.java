@@ -44,6 +44,11 @@ public final class QueueStatistics {
     oldestMessages = new OldestMessageFinder(runtime, keys);
   }
 
+  /** A commit that an earlier leader confirmed counts as a lease until it is decided again. */
+  void runWhenCountsAreCurrent(AdminCall call, Runnable action) {
+    outbox.getPrepares().answerAfterRecovery(call.call, action);
+  }
+
   void reportStatistics(AdminCall call, GetQueueStats request) {
     for (int queueId : request.getQueueIdsList()) {
       if (runtime.overlapsQueue(queueId) && runtime.catalog.findQueue(queueId) == null) {

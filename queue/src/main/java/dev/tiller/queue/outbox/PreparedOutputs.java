@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * model/one_write_commit.pml}.
  */
 public final class PreparedOutputs {
+  /** Covers a failover of the destinations, and is below the timeouts of monitoring. */
+  private static final long RECOVERY_WAIT_MS = 3000;
+
   private final ShardRuntime runtime;
   private final Outbox outbox;
   private final TransferSender sender;
@@ -37,6 +40,9 @@ public final class PreparedOutputs {
 
   /** One task can decide all groups, and cannot wait for room in the batch. */
   private long decisionBytes;
+
+  private int recoveredGroupCount;
+  private @Nullable WaiterList recoveryWaiters;
 
   PreparedOutputs(
       ShardRuntime runtime, Outbox outbox, TransferSender sender, WaitingReplies waitingReplies) {
@@ -142,9 +148,34 @@ public final class PreparedOutputs {
         .toList();
   }
 
+  /**
+   * Runs {@code answer} once the prepared commits of earlier leaders are decided, or have been
+   * undecided for {@link #RECOVERY_WAIT_MS}.
+   */
+  public void answerAfterRecovery(Call call, Runnable answer) {
+    if (recoveryWaiters == null || recoveryWaiters.isFinished()) {
+      answer.run();
+    } else {
+      waitingReplies.runWhenFinishedOrOverdue(call, List.of(recoveryWaiters), answer, answer);
+    }
+  }
+
   /** Opens a group for one record without content, which stands for all outputs. */
   PreparedGroup recoverGroup(long position, int outputCount, RowKey owner, PreparedCommit commit) {
-    return openGroup(new PreparedGroup(position, outputCount, owner, commit, SharedBuffer.EMPTY));
+    PreparedGroup group =
+        openGroup(new PreparedGroup(position, outputCount, owner, commit, SharedBuffer.EMPTY));
+    if (recoveredGroupCount++ == 0) {
+      recoveryWaiters = new WaiterList();
+      runtime.scheduleTask(RECOVERY_WAIT_MS, recoveryWaiters::runWaiters);
+    }
+    group.decisionWaiters.addWaiter(this::onRecoveredGroupDecided);
+    return group;
+  }
+
+  private void onRecoveredGroupDecided() {
+    if (--recoveredGroupCount == 0) {
+      requireNonNull(recoveryWaiters).runWaiters();
+    }
   }
 
   /** Decides the commit of {@code group}, unless it is decided. */
