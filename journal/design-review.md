@@ -1,8 +1,9 @@
 # Design review
 
-Two reviews, each by a language model that wrote none of the code. No person took part. The first covers assumptions about
+Three reviews, each by a language model that wrote none of the code. No person took part. The first covers assumptions about
 libraries and the kernel, the structure of the code, and fault tests that were changed after they failed. The
 [second](#second-review) covers the logic of the queue service, the controller and the client, and what the first left.
+The [third](#third-review) covers tests that were changed later.
 
 ## Assumptions about libraries and the kernel
 
@@ -142,3 +143,20 @@ lasting delays, and each has a test that failed before its fix.
 `TimeSlicedLoopGroup` assumes that `runScheduledAndExecutorTasks(1)` makes one bounded pass over the queued tasks and the expired
 timers. That agrees with the method's Javadoc and source in public copies of other Netty releases. Likewise for RocksDB: the
 rate limiter tunes itself within a factor of 20 (`kAllowedRangeFactor`), and partitioned filters need the two-level index, which is set.
+
+## Third review
+
+| Change to a test | Judgement | Action |
+|---|---|---|
+| `CapacityPlacementTest` allowed full utilization and had less noise | Weaker, and it hid [a bug](bug-placement-does-not-settle.md) | Both values are restored. |
+| The isolation test of `ConformanceTest` also passed if the last attempt ran first | Weaker | It repeats its setup until the attempt runs second. |
+| `BacklogOrderTest` allowed 2.5 times the backlog after a clock jump | Needed only for a backward jump with keys outside memory | The other cases allow twice the backlog. |
+| `DamagedDiskTest` avoided a compaction | Weaker, and it hid [a bug](bug-damage-exits-broker.md) | Restored. Its 8 cases then passed 6 runs on two busy cores. |
+| `FloodTest` allows 300,000 bytes after a flood | Justified: the measuring request reserves 262,144 | None |
+| The scenario of an overloaded shard requires a lower rate | Justified: a queue that is split in advance missed the old one too | None |
+| The scenario of wide queues deletes each queue after its case | Justified: all assertions remain | None |
+| `AttributionScenarioTest` slows every thread of a disk that every quorum needs | Justified: the old stall hit one random thread | None |
+| The simulator's leak check follows each buffer | Justified: [waiting requests always hold some](shared-buffers.md) | None |
+
+Runs of the process and thread tests on busy CPUs found [a bug](bug-unflushed-http-responses.md) and one test that needed an idle machine.
+In `ChainedOperationTest`, a routing table that took over 500 ms made two requests fail before they reached the mock broker. The test now loads it first.

@@ -76,6 +76,10 @@ class ChainedOperationTest {
   void administrativeWritesRetryOnlyWithinTheRetryPool() throws Exception {
     // Each request takes one step, and the retry pool is a quarter of this one.
     startGateway(new MemoryPool(16 * MemoryPool.STEP_BYTES));
+    // A wait of over 500 ms for the first routing table would use the retry pool too.
+    assertThat(sendRequest("GET /v1/queues?limit=1").getInputStream())
+        .asString(UTF_8)
+        .startsWith("HTTP/1.1 200");
     for (int index = 0; index < 6; index++) {
       sendRequest("DELETE /v1/producers/relay?epoch=1");
     }
