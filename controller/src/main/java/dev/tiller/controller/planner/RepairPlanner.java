@@ -139,13 +139,18 @@ final class RepairPlanner {
 
   private static ProjectedBroker chooseSurplusVoter(
       ProjectedShard shard, List<ProjectedBroker> voters) {
+    // A late mount rolls a replica back, which three or more voters tolerate for one of them.
+    boolean isRollbackTolerated =
+        shard.view.replicaCount() > 1
+            && voters.stream().filter(voter -> voter.view.missingData()).count() <= 1;
     return Collections.max(
         voters,
         Comparator.comparing((ProjectedBroker voter) -> isUnfitAsSoleVoter(shard, voter))
             .thenComparing(voter -> voter.view.isLeaving())
             .thenComparing(voter -> voter.view.state())
-            .thenComparing(voter -> voter.view.missingData())
+            .thenComparing(voter -> voter.view.missingData() && !isRollbackTolerated)
             .thenComparingInt(voter -> voter.countInSameZone(voters))
+            .thenComparing(voter -> voter.view.missingData())
             .thenComparing(voter -> !shard.isCaughtUp(voter))
             .thenComparing(voter -> voter != shard.leader)
             .thenComparingDouble(voter -> voter.replicaLoad));
