@@ -16,6 +16,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What the console reports after interruptions and for similar keys. The page's fetch injects the
@@ -66,6 +68,31 @@ class ConsoleReportTest {
 
     confirmAction("Purge");
     browser.waitForText("Messages purged: at least 0.");
+  }
+
+  /** The error may be a proxy's, or describe only the browser's second copy of the request. */
+  @ParameterizedTest
+  @ValueSource(strings = {"{code: 502}", "{code: 'UNAVAILABLE', detail: ''}"})
+  void refusalReportsALowerBound(String body) {
+    replaceResponses("/purge", "Response.json(" + body + ", {status: 503})");
+
+    confirmAction("Purge");
+    browser.waitForText("Messages purged: at least 0.");
+  }
+
+  @Test
+  void continuedPurgePassesItsCursor() {
+    browser.runScript("window.cursors = []");
+    replaceResponses(
+        "/purge",
+        """
+        (cursors.push(new URL(url, location).searchParams.get('after')), Response.json(
+          {message_count: 5, complete: cursors.length === 3, next_after: 'c' + cursors.length}))""");
+
+    confirmAction("Purge");
+    browser.waitForText("Messages purged: 15.");
+    browser.runScript("document.body.dataset.cursors = cursors");
+    assertThat(browser.countElements("body[data-cursors=',c1,c2']")).isEqualTo(1);
   }
 
   /** Timers stop during a suspension, so only the wall clock shows its hour. */

@@ -63,7 +63,8 @@ function createIdleSection(queue) {
       }
     } catch (error) {
       totalCount += error.problem?.message_count ?? error.problem?.key_count ?? 0;
-      isExact &&= error.isCountExact ?? (error.code ?? "OUTCOME_UNKNOWN") !== "OUTCOME_UNKNOWN";
+      // Even a refusal may be a proxy's, or answer only the browser's second copy of the request.
+      isExact &&= error.isCountExact === true;
       throw error;
     } finally {
       progress.textContent = isExact
