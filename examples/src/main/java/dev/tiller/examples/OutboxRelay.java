@@ -275,7 +275,8 @@ public final class OutboxRelay {
         executeSql(AWAIT_WRITABLE_OUTBOX);
         executeSql(REPAIR_TRIGGER);
         List<String> lease = updateCounter(ACQUIRE_LEASE, relayId, relayId);
-        if (!lease.isEmpty()) {
+        // After a wait for a lock, the lease may have expired before it was granted.
+        if (!lease.isEmpty() && renewLease()) {
           runEpoch(lease.get(0), Long.parseLong(lease.get(1)));
         } else {
           Thread.sleep(POLL_INTERVAL_MS);

@@ -152,6 +152,43 @@ class DatabaseEnvironmentTest {
     }
   }
 
+  /** The trigger stands for a wait of over 3 s, after which a new lease has already expired. */
+  @Test
+  void relaysThatWaitedForTheCounterOpenOneEpoch() throws SQLException {
+    postgres.executeSql(
+        """
+        CREATE FUNCTION expire_lease() RETURNS trigger LANGUAGE plpgsql
+          AS $$ BEGIN NEW.lease_expires_at := '-infinity'; RETURN NEW; END $$;
+        CREATE TRIGGER expire_lease BEFORE UPDATE OF relay_id ON outbox_counter
+          FOR EACH ROW EXECUTE FUNCTION expire_lease();
+        TRUNCATE outbox_counter;
+        INSERT INTO outbox_counter VALUES (0, 'relay');
+        """);
+    postgres.executeSql(INSERT_ROW);
+    postgres.executeSql("BEGIN; SELECT FROM outbox_counter FOR UPDATE");
+
+    try (ChildProcess firstRelay = postgres.startExample(OutboxRelay.class, broker);
+        ChildProcess secondRelay = postgres.startExample(OutboxRelay.class, broker);
+        ChildProcess thirdRelay = postgres.startExample(OutboxRelay.class, broker)) {
+      try {
+        postgres.awaitNumber("SELECT count(*) FROM pg_locks WHERE NOT granted", 3);
+      } finally {
+        postgres.executeSql("COMMIT");
+      }
+
+      assertFinalCounts(1, 0);
+      assertThat(
+              broker
+                  .getClient()
+                  .getAdminClient()
+                  .getProducerAdmin()
+                  .describeProducer("relay")
+                  .join()
+                  .epoch())
+          .isEqualTo(1);
+    }
+  }
+
   @Test
   void lockTimeoutCostsAPaymentNoAttempt() throws SQLException {
     broker
