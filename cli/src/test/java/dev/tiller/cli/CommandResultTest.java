@@ -2,8 +2,10 @@ package dev.tiller.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.tiller.client.NamedProducer;
+import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.verifier.cluster.ChildProcess;
@@ -18,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -114,6 +117,84 @@ class CommandResultTest {
         .isZero();
 
     assertThat(outputFile).content(UTF_8).contains("東京 Grüße");
+  }
+
+  @Test
+  void redriveFailsIfItSkipsALeasedMessage() {
+    String targetQueue = queue + "-target";
+    client.getAdminClient().createQueue(targetQueue, QueueOptions.DEFAULT).join();
+    sendAndLeaseMessage("leased");
+    client.openProducer().send(queue, "ready", new byte[0]).join();
+
+    assertThat(runCommand("queue", "redrive", "-b", bootstrap, queue, "--to", targetQueue))
+        .isEqualTo(1);
+
+    assertThat(output.toString()).contains("Messages moved: 1", "Messages skipped: 1", "leased");
+  }
+
+  /** Repeats two concurrent commands until both have listed the same key. */
+  @ParameterizedTest
+  @ValueSource(strings = {"retry", "discard --yes"})
+  void bulkRepairFailsIfItSkipsAKey(String action) {
+    String[] arguments = "queue %s %s --all -b %s".formatted(action, queue, bootstrap).split(" ");
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(
+            () -> {
+              client.getAdminClient().getMessageAdmin().purgeQueue(queue, count -> {}).join();
+              client.getLowLevelClient().park(sendAndLeaseMessage("key"), "failed").join();
+              FutureTask<Integer> otherCommand = new FutureTask<>(() -> runCommand(arguments));
+              new Thread(otherCommand).start();
+              int failureCount = runCommand(arguments) + otherCommand.get();
+
+              boolean skipped = output.toString().contains("changed meanwhile");
+              assertThat(failureCount).as("%s", output).isEqualTo(skipped ? 1 : 0);
+              return skipped;
+            });
+  }
+
+  @Test
+  void commitWithAnEmptyOutputIsRefused() {
+    String lease = sendAndLeaseMessage("key");
+
+    assertThat(runCommand("lease", "commit", "-b", bootstrap, "--output", "", "--", lease))
+        .isEqualTo(2);
+
+    assertThat(output.toString()).contains("--output is empty");
+    assertThat(client.getAdminClient().getMessageAdmin().getQueueStats(queue).join().leased())
+        .isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"keys", "peek"})
+  void similarKeysArePrintedDifferently(String command) {
+    String tagCharacter = Character.toString(0xe0041);
+    for (String key :
+        List.of("a b", "a b ", "a  b", "a\nb", "a\\nb", "\ufeffa", tagCharacter, "-")) {
+      client.openProducer().send(queue, key, new byte[0]).join();
+    }
+
+    assertThat(runCommand("queue", command, "-b", bootstrap, queue)).isZero();
+
+    assertThat(output.toString().split("\\R| {2,}"))
+        .contains(
+            "a b",
+            "a b\\u0020",
+            "a\\u0020\\u0020b",
+            "a\\nb",
+            "a\\\\nb",
+            "\\ufeffa",
+            "\\udb40\\udc41",
+            "\\u002d");
+  }
+
+  private String sendAndLeaseMessage(String key) {
+    client.openProducer().send(queue, key, new byte[0]).join();
+    ReceiveOptions options =
+        ReceiveOptions.DEFAULT
+            .withWaitTime(Duration.ofMinutes(1))
+            .withLeaseDuration(Duration.ofMinutes(10));
+    return client.getLowLevelClient().receive(queue, options).join().get(0).lease();
   }
 
   private int runCommand(String... arguments) {

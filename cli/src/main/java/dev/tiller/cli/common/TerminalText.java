@@ -1,9 +1,12 @@
 package dev.tiller.cli.common;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.tiller.gateway.json.Utf8;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Makes users' text and bytes safe to print. */
 public final class TerminalText {
@@ -11,13 +14,26 @@ public final class TerminalText {
   private static final Pattern UNSAFE_CHARACTER =
       Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}\\x{202A}-\\x{202E}\\x{2066}-\\x{2069}]");
 
+  /**
+   * Backslashes, invisible characters, all spaces but single ones between words, and the lone
+   * hyphen that a table prints for no key.
+   */
+  private static final Pattern AMBIGUOUS_KEY_CHARACTER =
+      Pattern.compile(
+          "[\\\\\\p{Cf}\\x{34F}\\x{115F}\\x{1160}\\x{17B4}\\x{17B5}\\x{180B}-\\x{180F}\\x{2065}\\x{2800}"
+              + "\\x{3164}\\x{FE00}-\\x{FE0F}\\x{FFA0}\\x{FFF0}-\\x{FFFC}\\x{E0000}-\\x{E0FFF}]"
+              + "|[\\p{Zs}&&[^ ]]|(?<!\\S) | (?!\\S)|\\A-\\z");
+
   private TerminalText() {}
 
   /** Replaces each character that could control a terminal or forge a line by its Java escape. */
   public static String escapeText(String text) {
-    return UNSAFE_CHARACTER
-        .matcher(text)
-        .replaceAll(match -> Matcher.quoteReplacement(escapeCharacter(match.group().charAt(0))));
+    return escapeMatches(UNSAFE_CHARACTER, text);
+  }
+
+  /** Also escapes the characters that make different keys look alike. No key yields no text. */
+  public static String escapeKey(@Nullable String key) {
+    return key == null ? "" : escapeText(escapeMatches(AMBIGUOUS_KEY_CHARACTER, key));
   }
 
   /** Returns {@code bytes} as text, or in base64 with a prefix if they are not valid UTF-8. */
@@ -26,12 +42,26 @@ public final class TerminalText {
     return text != null ? text : "base64:" + Base64.getEncoder().encodeToString(bytes);
   }
 
-  private static String escapeCharacter(char character) {
+  private static String escapeMatches(Pattern pattern, String text) {
+    return pattern
+        .matcher(text)
+        .replaceAll(
+            match ->
+                Matcher.quoteReplacement(
+                    match
+                        .group()
+                        .chars()
+                        .mapToObj(TerminalText::escapeCharacter)
+                        .collect(joining())));
+  }
+
+  private static String escapeCharacter(int character) {
     return switch (character) {
+      case '\\' -> "\\\\";
       case '\n' -> "\\n";
       case '\r' -> "\\r";
       case '\t' -> "\\t";
-      default -> "\\u%04x".formatted((int) character);
+      default -> "\\u%04x".formatted(character);
     };
   }
 }

@@ -86,6 +86,9 @@ public final class LeaseCommand {
     }
 
     private List<Message> parseOutputs() throws IOException {
+      if (outputLines.stream().anyMatch(String::isBlank)) {
+        throw createUsageError("--output is empty but must be a message in JSON");
+      }
       InputStream input = new ByteArrayInputStream(String.join("\n", outputLines).getBytes(UTF_8));
       List<Message> outputs = new ArrayList<>();
       try (MessageReader reader = new MessageReader(input, "--output", null)) {

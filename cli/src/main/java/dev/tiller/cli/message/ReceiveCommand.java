@@ -115,7 +115,7 @@ public final class ReceiveCommand extends ClientCommand {
     Table table =
         new Table()
             .addRow("Message:", delivery.messageId() + " (attempt " + delivery.attempt() + ")")
-            .addRow("Key:", delivery.key());
+            .addRow("Key:", TerminalText.escapeKey(delivery.key()));
     delivery.headers().forEach((name, value) -> table.addRow("Header:", name + "=" + value));
     table
         .addRow("State:", state == null ? null : TerminalText.describeBytes(state))

@@ -88,7 +88,11 @@ public final class StateCommand {
       Page<StoredState> page = readPage(client, limit);
       Table table = new Table().addRow("KEY", "STATE");
       page.items()
-          .forEach(entry -> table.addRow(entry.key(), TerminalText.describeBytes(entry.state())));
+          .forEach(
+              entry ->
+                  table.addRow(
+                      TerminalText.escapeKey(entry.key()),
+                      TerminalText.describeBytes(entry.state())));
       printResult(
           JsonOutput.createObject()
               .putPOJO("states", page.items().stream().map(JsonOutput::toJson).toList())

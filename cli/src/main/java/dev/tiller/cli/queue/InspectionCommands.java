@@ -89,7 +89,7 @@ final class InspectionCommands {
         table.addRow(
             message.messageId(),
             message.storedAt(),
-            message.key(),
+            TerminalText.escapeKey(message.key()),
             message.headers().isEmpty() ? null : message.headers(),
             TerminalText.describeBytes(message.body()));
         objects.add(JsonOutput.toJson(message));
@@ -136,7 +136,7 @@ final class InspectionCommands {
                   "KEY", "STATUS", "MESSAGES", "FIRST", "AGE", "FAILURES", "HOLDER", "LAST ERROR");
       for (KeyInfo info : keys) {
         table.addRow(
-            info.key(),
+            TerminalText.escapeKey(info.key()),
             describeStatus(info),
             info.messageCount(),
             info.headMessageId(),

@@ -10,7 +10,6 @@ import dev.tiller.client.admin.RedriveResult;
 import dev.tiller.gateway.api.BulkResult;
 import dev.tiller.gateway.json.JsonOutput;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -21,9 +20,10 @@ import picocli.CommandLine.Parameters;
 final class RepairCommands {
   private RepairCommands() {}
 
-  private static void reportConflicts(BulkResult result, Consumer<String> printer) {
+  private static void checkNoConflicts(BulkResult result) {
     if (result.conflictCount() > 0) {
-      printer.accept("Keys skipped because they changed meanwhile: " + result.conflictCount());
+      throw new IllegalStateException(
+          "keys skipped because they changed meanwhile: " + result.conflictCount());
     }
   }
 
@@ -47,7 +47,7 @@ final class RepairCommands {
       BulkResult result = selection.applyAction(admin, queue, messages -> {}, admin::retryHead);
       printResult(
           Map.of("retried", result.appliedCount()), "Messages retried: " + result.appliedCount());
-      reportConflicts(result, this::printNotice);
+      checkNoConflicts(result);
     }
   }
 
@@ -71,7 +71,7 @@ final class RepairCommands {
       printResult(
           Map.of("discarded", result.appliedCount()),
           "Messages discarded: " + result.appliedCount());
-      reportConflicts(result, this::printNotice);
+      checkNoConflicts(result);
     }
 
     private void confirmDiscard(String messages) {
@@ -156,6 +156,10 @@ final class RepairCommands {
         printNotice("To continue, repeat the command with --cursor " + result.cursor());
       }
       result.getMovedCountOrThrow();
+      if (result.skippedCount() > 0) {
+        throw new IllegalStateException(
+            "the skipped messages' keys were leased; start a new redrive after the leases end");
+      }
     }
   }
 }
