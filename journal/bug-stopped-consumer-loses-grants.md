@@ -8,14 +8,23 @@
 other shards never subscribed again, and the next receive has another worker ID. A paused or closed Java worker had the same gap.
 
 **Fix.** If a subscription that had a ticket and credit ends with an unknown outcome, a stopped consumer subscribes again without credit, and lists the
-leases that it got. It follows splits, and tries for 60 s after it stopped. The subscription stays open for 5 s, since a new leader revokes a lease only
+leases that it got. It follows splits. The subscription stays open for 5 s, since a new leader revokes a lease only
 when it has loaded it.
 
-**What remains.** The grants expire and count an attempt, as those of a crashed consumer do, if the whole client is closed first, if the shard is unreachable for
-those 60 s or loads the lease later than those 5 s, or if it refuses the subscription for a deleted or forbidden queue.
+**Long outages.** The first fix gave up after 60 s, to bound the memory of ended receives. Only a shard that issues tickets can add to them, so the 60 s now
+count from a failure that follows a ticket. An unreachable shard is tried until it answers, after the first minute once per second.
 
-**Cost.** One subscription for each receive and shard that a fault interrupts. Without a fault, a receive scans its subscriptions once more when it ends.
-Speed was not measured.
+**Closing.** The client's close now waits for revocations, for up to one request timeout (`PendingRevocation`). The whole close timeout would have delayed
+the exit of every idle worker by 30 s during an outage.
 
-**Test.** `LostGrantScenarioTest`. Its `lostGrantCostsNoAttemptAfterAPartitionOf70Seconds` is expected to fail: the first delivery is attempt 2.
-With 50 s it passes.
+**Failed returns.** A second model tester cut a link for 12 s while a cancelled receive returned a grant. The return timed out after 8 s, and the revocation listed
+that lease as held. A closing worker had the same gap after 60 s. A grant whose return times out now counts as lost.
+
+**What remains.** The grants expire and count an attempt if the client cannot reach the shard before they expire or it exits. No fix in the client is possible: the shard then
+has received exactly what it would from a consumer whose handler crashed, and that must count. Telling them apart needs a replicated confirmation before every handler starts,
+which only isolated attempts have and older clients do not send. An attempt also counts if a new leader loads the lease later than those 5 s, or refuses the subscription for a forbidden queue.
+
+**Cost.** One subscription for each receive and shard that a fault interrupts. A client that closes during such a fault takes 5 to 8 s longer. Without a fault, a receive scans
+its subscriptions once more when it ends. Speed was not measured.
+
+**Tests.** `LostGrantScenarioTest`, `ReceiveBacklogTest.revocationEndsAfterTheShardHasRefusedItFor60Seconds` and its `*WhoseReturnTimesOut`. `lostGrantCostsNoAttemptAfterAPartitionBeyondItsLease` is expected to fail.

@@ -172,6 +172,51 @@ class ReceiveBacklogTest {
   }
 
   @Test
+  void cancelledReceiveRevokesAGrantWhoseReturnTimesOut() {
+    var received = operations.receive("a", ReceiveOptions.DEFAULT.withMaxMessages(2));
+    verifyRevocationAfterFailedReturn(() -> received.cancel(false));
+  }
+
+  @Test
+  void pausedWorkerRevokesAGrantWhoseReturnTimesOut() {
+    Worker worker =
+        cluster.client.newWorker("a").executor(Runnable::run).start((message, transaction) -> {});
+    verifyRevocationAfterFailedReturn(() -> assertThat(worker.pause()).isNotDone());
+  }
+
+  private void verifyRevocationAfterFailedReturn(Runnable stopConsumer) {
+    Call subscription = cluster.takeCall(SUBSCRIBE);
+    stopConsumer.run();
+    cluster.loop.runUntilIdle();
+    cluster.deliverGrants(subscription, 0, ScriptedCluster.createGrant(QUEUE_A, 5, "x"));
+    cluster.stopBroker();
+    cluster.loop.advanceMs(2L * ScriptedCluster.SEND_TIMEOUT_MS);
+    cluster.startBroker();
+    cluster.loop.advanceMs(1000);
+
+    assertThat(cluster.takeCalls(NACK)).isEmpty();
+    var revocation = cluster.takeCall(SUBSCRIBE).getRequest().getSubscribe();
+    assertThat(revocation.getReconnecting()).isTrue();
+    assertThat(revocation.getHeldTokensList()).isEmpty();
+  }
+
+  @Test
+  void revocationEndsAfterTheShardHasRefusedItFor60Seconds() {
+    var received = operations.receive("a", ONE_MESSAGE);
+    cluster.deliverGrants(cluster.takeCall(SUBSCRIBE), 20);
+    received.cancel(false);
+    cluster.resetConnections();
+
+    for (int second = 0; second <= 60; second++) {
+      refuseWithTicket(cluster.takeCall(SUBSCRIBE));
+      cluster.refuseCall(cluster.takeCall(SUBSCRIBE), FailureCode.OVERLOADED);
+      cluster.loop.advanceMs(1000);
+    }
+
+    assertThat(cluster.takeCalls(SUBSCRIBE)).isEmpty();
+  }
+
+  @Test
   void returnsTheOldestBacklogAtARoundTripOf200Ms() {
     verifyDeliveryFromDistantShard(200);
   }

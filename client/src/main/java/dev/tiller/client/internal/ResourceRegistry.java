@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 public final class ResourceRegistry {
   private final Set<Resource> resources = new LinkedHashSet<>();
   private @Nullable Runnable emptyListener;
+  private boolean aborted;
 
   /** Adds a resource. Returns false if the client is closing. */
   public boolean tryRegister(Resource resource) {
@@ -16,6 +17,17 @@ public final class ResourceRegistry {
       return false;
     }
     resources.add(resource);
+    return true;
+  }
+
+  /** Adds a resource even during the client's close. Returns false once that waits for none. */
+  public boolean tryRegisterCleanup(Resource resource) {
+    if (aborted || (isClosing() && resources.isEmpty())) {
+      return false;
+    }
+    if (resources.add(resource) && isClosing()) {
+      resource.startClosing();
+    }
     return true;
   }
 
@@ -39,6 +51,7 @@ public final class ResourceRegistry {
   }
 
   void abortAll() {
+    aborted = true;
     List.copyOf(resources).forEach(Resource::abortWork);
   }
 

@@ -105,11 +105,61 @@ class LostGrantScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A stopped consumer tries to revoke its lost grants for only 60 s",
-      withExceptions = AssertionFailedError.class)
   void lostGrantCostsNoAttemptAfterAPartitionOf70Seconds() {
     verifyAttemptAfterPartition(70_000);
+  }
+
+  @Test
+  void lostGrantCostsNoAttemptAfterAPartitionOfAlmostItsLease() {
+    verifyAttemptAfterPartition(LEASE_DURATION.minusSeconds(30).toMillis());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Until the lease expires, the shard cannot tell a lost grant from a crashed handler",
+      withExceptions = AssertionFailedError.class)
+  void lostGrantCostsNoAttemptAfterAPartitionBeyondItsLease() {
+    verifyAttemptAfterPartition(LEASE_DURATION.plusSeconds(30).toMillis());
+  }
+
+  @ScenarioTest
+  void closingClientRevokesItsLostGrant(Pipeline pipeline) {
+    Application application = startApplication(pipeline);
+    startWorker(application);
+    loseGrant(pipeline, application, () -> assertThat(closeClient(application)).isNotDone());
+
+    assertFirstAttemptIsReady(pipeline);
+    pipeline.runForMs(7000);
+    assertClientIsClosed(pipeline, application);
+  }
+
+  @ScenarioTest
+  void closeWaitsForAnUnreachableShardForOneRequestTimeout(Pipeline pipeline) {
+    Application application = startApplication(pipeline);
+    startWorker(application);
+    loseGrant(pipeline, application, () -> assertThat(closeClient(application)).isNotDone());
+    blockRequests(pipeline, application, 60_000);
+    pipeline.runForMs(10_000);
+
+    assertClientIsClosed(pipeline, application);
+  }
+
+  private static CompletableFuture<Void> closeClient(Application application) {
+    return application.client().closeAsync(Duration.ofSeconds(30));
+  }
+
+  private static void assertClientIsClosed(Pipeline pipeline, Application application) {
+    CompletableFuture<Void> closed = closeClient(application);
+    pipeline.runForMs(100);
+    assertThat(closed).isDone();
+  }
+
+  private static void blockRequests(Pipeline pipeline, Application application, long durationMs) {
+    pipeline
+        .listBrokers()
+        .forEach(
+            broker ->
+                pipeline.blockPath(application.getProcess(), broker.getProcess(), durationMs));
   }
 
   private static void verifyAttemptAfterPartition(long partitionMs) {
@@ -117,13 +167,9 @@ class LostGrantScenarioTest {
     Application application = startApplication(pipeline);
     CompletableFuture<?> receive = application.getRequests().receive(INPUT, OPTIONS);
     loseGrant(pipeline, application, () -> receive.cancel(false));
-
-    pipeline
-        .listBrokers()
-        .forEach(
-            broker ->
-                pipeline.blockPath(application.getProcess(), broker.getProcess(), partitionMs));
+    blockRequests(pipeline, application, partitionMs);
     pipeline.blockReplies(application, partitionMs);
+
     pipeline.runForMs(LEASE_DURATION.plusMinutes(1).toMillis());
 
     assertFirstAttemptIsReady(pipeline);

@@ -345,6 +345,7 @@ final class ReceiveOperation implements SubscriptionListener, Resource {
             Request.newBuilder().setNack(new LeaseReference(lease, 0).createReturn()),
             context.getSettings().requestTimeoutMs(),
             (response, earlierOutcomeUnknown) -> {
+              subscriptions.onReturnEnded(lease, response);
               if (--pendingReturnCount == 0) {
                 onSubscriptionResponse();
               }

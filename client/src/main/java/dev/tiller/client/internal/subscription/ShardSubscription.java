@@ -35,6 +35,15 @@ final class ShardSubscription implements ResponseHandler {
    */
   private static final long REVOCATION_LINGER_MS = 5000;
 
+  /**
+   * How long a revocation is repeated at a shard that answers but fails it. An unreachable shard
+   * needs no limit, because no further consumer can lose grants there.
+   */
+  private static final long REVOCATION_TIMEOUT_MS = 60_000;
+
+  /** After this many failures, a revocation is repeated at the slower rate for errors. */
+  private static final int FAST_REVOCATION_RETRY_COUNT = 600;
+
   private final ClientContext context;
   private final SubscriptionSet owner;
   private final CreditAllocator allocator;
@@ -63,6 +72,7 @@ final class ShardSubscription implements ResponseHandler {
   private final List<SubscriptionUpdate> unansweredUpdates = new ArrayList<>();
 
   private long subscribedAtMs;
+  private long revocationDeadlineMs = Long.MAX_VALUE;
   private int sequence;
   private int failureCount;
   private boolean answered;
@@ -88,6 +98,18 @@ final class ShardSubscription implements ResponseHandler {
 
   boolean mayHaveLostGrants() {
     return mayHaveLostGrants;
+  }
+
+  /** Does nothing unless {@code routeKey} belongs to this shard. */
+  void markGrantLost(long routeKey) {
+    if (shard.getStartKey() <= routeKey && routeKey < shard.getEndKey()) {
+      mayHaveLostGrants = true;
+      heldTokens = null;
+    }
+  }
+
+  boolean hasQueues() {
+    return !queueIds.isEmpty();
   }
 
   /** Returns whether the shard has responded to the current subscription, if one is needed. */
@@ -249,6 +271,7 @@ final class ShardSubscription implements ResponseHandler {
     mayBeAccepted = true;
     if (!owner.isStopped()) {
       mayHaveLostGrants = false;
+      revocationDeadlineMs = Long.MAX_VALUE;
     } else if (state == State.SUBSCRIBED && !answered) {
       int answeredSequence = sequence;
       context.getLoop().schedule(REVOCATION_LINGER_MS, () -> finishRevocation(answeredSequence));
@@ -281,6 +304,7 @@ final class ShardSubscription implements ResponseHandler {
   private void finishRevocation(int answeredSequence) {
     if (owner.isStopped() && answered && sequence == answeredSequence) {
       mayHaveLostGrants = false;
+      revocationDeadlineMs = Long.MAX_VALUE;
       setQueueIds(List.of());
     }
   }
@@ -288,10 +312,20 @@ final class ShardSubscription implements ResponseHandler {
   private void updateLostGrants(FailureCode code) {
     if (code == FailureCode.OUTCOME_UNKNOWN) {
       mayHaveLostGrants |= mayBeAccepted && hasCredit();
-    } else if (owner.isStopped() && !Failures.isRetriable(code)) {
+    }
+    if (owner.isStopped() && !(Failures.isRetriable(code) && tryRepeatRevocation(code))) {
       mayHaveLostGrants = false;
       queueIds = List.of();
     }
+  }
+
+  private boolean tryRepeatRevocation(FailureCode code) {
+    if (!mayBeAccepted && code != FailureCode.STALE_METADATA) {
+      return true;
+    }
+    long nowMs = context.getMonotonicMs();
+    revocationDeadlineMs = Math.min(revocationDeadlineMs, nowMs + REVOCATION_TIMEOUT_MS);
+    return nowMs < revocationDeadlineMs;
   }
 
   private void onSubscriptionEnded(Response response) {
@@ -316,7 +350,8 @@ final class ShardSubscription implements ResponseHandler {
       owner.suspendQueues(failure.getDeniedQueueIdsList());
     } else if (response.hasFailure()) {
       FailureCode code = failure.getCode();
-      if (!Failures.isRetriable(code) && code != FailureCode.QUEUE_NOT_FOUND) {
+      if ((!Failures.isRetriable(code) && code != FailureCode.QUEUE_NOT_FOUND)
+          || (owner.isStopped() && failureCount > FAST_REVOCATION_RETRY_COUNT)) {
         delayMs = context.getTuning().errorRetryMs();
       }
       owner.onSubscriptionFailed(failure, queueIds, failureCount);

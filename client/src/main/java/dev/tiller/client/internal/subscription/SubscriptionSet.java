@@ -12,6 +12,8 @@ import dev.tiller.protocol.packed.LeaseView;
 import dev.tiller.protocol.routing.ShardLocation;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.LeaseHandle;
+import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.Subscribe;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -35,12 +37,10 @@ public final class SubscriptionSet {
   /** Unlike a {@link LeaseView}, it does not refer to the bytes of its grant. */
   private record HeldLease(long routeKey, long firstToken) {}
 
-  /** How long a stopped consumer tries to reach a shard whose grants it may have lost. */
-  private static final long REVOCATION_TIMEOUT_MS = 60_000;
-
   private final ClientContext context;
   private SubscriptionListener listener;
   private final CreditAllocator allocator;
+  private final PendingRevocation revocation;
   private final int leaseMs;
   private final Runnable rangeListener = this::assignQueuesToShards;
   private final Map<String, Integer> queueIdsByName = new LinkedHashMap<>();
@@ -77,7 +77,8 @@ public final class SubscriptionSet {
   /** The consumer is stopped, and a shard was found since then whose grants it may have lost. */
   private boolean revoking;
 
-  private long revocationDeadlineMs;
+  /** The leases that the consumer has failed to return since it stopped. */
+  private final Set<HeldLease> unreturnedLeases = new HashSet<>();
 
   /** The listener forgets these if it is detached, or if it is a worker whose close times out. */
   private List<HeldLease> leasesAtCancellation = List.of();
@@ -93,6 +94,7 @@ public final class SubscriptionSet {
     this.context = context;
     this.listener = listener;
     this.leaseMs = leaseMs;
+    revocation = new PendingRevocation(context, this::unsubscribeShards);
     allocator = new CreditAllocator(capacity, context.getTuning().recallDelayMs());
   }
 
@@ -135,6 +137,7 @@ public final class SubscriptionSet {
     if (paused) {
       stopSubscriptions();
     } else {
+      unreturnedLeases.clear();
       // The subscriptions that only revoke grants take no credit.
       unsubscribeShards();
       assignQueuesToShards();
@@ -148,7 +151,6 @@ public final class SubscriptionSet {
   private void stopSubscriptions() {
     unsubscribeShards();
     revoking = mayHaveLostGrants();
-    revocationDeadlineMs = context.getMonotonicMs() + REVOCATION_TIMEOUT_MS;
     assignQueuesToShards();
   }
 
@@ -218,6 +220,20 @@ public final class SubscriptionSet {
   /** Makes the next attempt to subscribe list the held leases anew. */
   public void invalidateHeldTokens() {
     subscriptionsByShardId.values().forEach(ShardSubscription::invalidateHeldTokens);
+  }
+
+  /** Treats a grant as lost if {@code response} to its return says that no attempt succeeded. */
+  public void onReturnEnded(LeaseHandle lease, Response response) {
+    if (!Failures.isRetriable(response.getFailure().getCode())) {
+      return;
+    }
+    subscriptionsByShardId
+        .values()
+        .forEach(subscription -> subscription.markGrantLost(lease.getRouteKey()));
+    if (isStopped()) {
+      unreturnedLeases.add(new HeldLease(lease.getRouteKey(), lease.getFirstToken()));
+      stopSubscriptions();
+    }
   }
 
   /** Frees the capacity of one grant. Call {@link #allocateCredit} afterwards. */
@@ -315,10 +331,11 @@ public final class SubscriptionSet {
 
   private Stream<HeldLease> streamHeldLeases() {
     return Stream.concat(
-        listener
-            .streamHeldLeases()
-            .map(lease -> new HeldLease(lease.routeKey(), lease.firstToken())),
-        leasesAtCancellation.stream());
+            listener
+                .streamHeldLeases()
+                .map(lease -> new HeldLease(lease.routeKey(), lease.firstToken())),
+            leasesAtCancellation.stream())
+        .filter(lease -> !unreturnedLeases.contains(lease));
   }
 
   void onGrant(GrantView grant, CreditAccount origin) {
@@ -426,13 +443,18 @@ public final class SubscriptionSet {
   }
 
   private void assignQueuesToShards() {
-    if (isStopped() && !revoking) {
-      return;
+    if (!isStopped() || (revoking && !revocation.isAborted())) {
+      updateSubscriptions();
     }
-    if (isStopped() && context.getMonotonicMs() >= revocationDeadlineMs) {
-      unsubscribeShards();
-      return;
-    }
+    revocation.setActive(
+        isStopped()
+            && revoking
+            && (!assigned
+                || subscriptionsByShardId.values().stream()
+                    .anyMatch(ShardSubscription::hasQueues)));
+  }
+
+  private void updateSubscriptions() {
     dropSubscriptionsIfRoutingWasReset();
     Map<Integer, List<Integer>> queueIdsByShardId = groupQueuesByShard();
     assigned = queueIdsByShardId != null;

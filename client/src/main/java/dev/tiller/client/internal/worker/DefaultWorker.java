@@ -11,6 +11,8 @@ import dev.tiller.client.internal.subscription.SubscriptionListener;
 import dev.tiller.client.internal.subscription.SubscriptionSet;
 import dev.tiller.protocol.packed.GrantView;
 import dev.tiller.protocol.packed.LeaseView;
+import dev.tiller.protocol.wire.LeaseHandle;
+import dev.tiller.protocol.wire.Response;
 import dev.tiller.transport.IntrusiveList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -195,6 +197,11 @@ final class DefaultWorker extends ClosingResource implements Worker, Subscriptio
   /** Lets the next subscription revoke a lease that could not be returned, without an attempt. */
   void onLeaseDropped() {
     subscriptions.invalidateHeldTokens();
+  }
+
+  /** See {@link SubscriptionSet#onReturnEnded}. */
+  void onReturnEnded(LeaseHandle lease, Response response) {
+    subscriptions.onReturnEnded(lease, response);
   }
 
   /** Forgets a run whose commits and nack have their results. */

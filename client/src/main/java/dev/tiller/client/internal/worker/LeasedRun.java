@@ -244,6 +244,9 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
               Request.newBuilder().setNack(nack),
               context.getSettings().sendTimeoutMs(),
               (response, earlierOutcomeUnknown) -> {
+                if (nack.getUnattempted()) {
+                  worker.onReturnEnded(nack.getLease(), response);
+                }
                 if (response.hasFailure()) {
                   worker.onLeaseDropped();
                 } else {
