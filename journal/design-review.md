@@ -158,5 +158,6 @@ rate limiter tunes itself within a factor of 20 (`kAllowedRangeFactor`), and par
 | `AttributionScenarioTest` slows every thread of a disk that every quorum needs | Justified: the old stall hit one random thread | None |
 | The simulator's leak check follows each buffer | Justified: [waiting requests always hold some](shared-buffers.md) | None |
 
-Runs of the process and thread tests on busy CPUs found [a bug](bug-unflushed-http-responses.md) and one test that needed an idle machine.
+Runs of the process and thread tests on busy CPUs found [a bug](bug-unflushed-http-responses.md) and two tests that needed an idle machine.
 In `ChainedOperationTest`, a routing table that took over 500 ms made two requests fail before they reached the mock broker. The test now loads it first.
+`AuthenticationTest` counted a broker's start towards the 30 s for its refusal. The start now has the 3 minutes that `LocalCluster` allows.

@@ -183,13 +183,15 @@ class AuthenticationTest {
     Files.writeString(credentialFile, wrongCredential);
     LocalBroker broker = cluster.addBroker();
     try {
+      await("the broker's start")
+          .atMost(Duration.ofMinutes(3))
+          .untilAsserted(() -> assertThat(broker.getLogFile()).content().contains("Listening"));
       await()
           .atMost(Duration.ofSeconds(30))
           .untilAsserted(
               () ->
                   assertThat(broker.getLogFile())
                       .content()
-                      .contains("Listening")
                       .contains("the cluster credential does not match"));
       assertThat(secured.root().getAdminClient().getClusterStatus(false).join().brokers())
           .hasSize(3);
