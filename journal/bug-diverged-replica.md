@@ -16,14 +16,18 @@ The first fix compared only each broker's last barrier entry, so one more restar
 and the follower compares the one that was current at its own commit index. It also names the first index of its term, which shows a conflict if the lost log ends before the first new barrier entry.
 
 **Not chosen.** A hash chain: the leader would need its value at any index that a follower can report, which is the same list. An unbounded list: a crash loop would grow every checkpoint.
-Reporting a conflict whenever the list is too short: that stops a healthy shard. Keeping the first vouched entry beside the last 32 was not tried.
-It needs a new field, because earlier builds take a gap in the list for a conflict.
+Reporting a conflict whenever the list is too short: that stops a healthy shard.
 
-**What remains.** The conflict can be missed once every restored broker has restarted over 32 more times. With three replicas, each of those restarts needs a vouch. A replica cannot report
+**Beyond 32 restarts.** The conflict was still missed once every restored broker had restarted over 32 more times. A barrier entry now records whether its process was vouched for,
+and such an entry is kept when it leaves the predecessors: the new entry takes it over, with those that it had taken over itself. One list in the last entry would be simpler, but earlier builds
+report a conflict for a gap in the predecessors, and for a predecessor that lacks an unknown field of their own copy.
+
+**What remains.** Each of the 33 lists keeps its oldest 32 entries, so about 1,000 vouches for one replica before the restore bring the old limit back. Any bound has such a case,
+because a leader cannot tell which vouch was false. A leader of an earlier build drops one list with each barrier entry. A replica cannot report
 entries that it does not know as committed, such as the last before its crash. A new leader can serve for one round trip before the answer arrives.
 
 **Cost.** One byte per append request, and the state in each request to a follower that is unverified or has not answered. That state, and each checkpoint, grows by about 30 bytes per restart,
-up to about 1 KiB per broker.
+up to about 1 KiB per broker, and by about 30 bytes per vouch, up to 40 KB. Two new fields in `Barrier`.
 
 **Tests.** `HistoryConflictTest`, `BarriersTest`. The Raft simulation fails on any conflict, since it keeps to the fault assumption.
-`conflictIsReportedAfterMoreRestartsThanTheLimit` is expected to fail.
+`BarriersTest.evictedVouchShowsAConflictAfterMoreEarlierVouchesThanTheLimit` is expected to fail.

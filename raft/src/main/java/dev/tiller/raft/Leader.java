@@ -132,8 +132,7 @@ final class Leader {
       transferProgressTick = currentTick;
     }
     if (progress.needsBarrier() && progress.getBarrierIndex() > log.getLastIndex()) {
-      appendEntry(
-          log.createBarrierEntry(progress.getId(), message.claim().processId(), firstIndex));
+      appendEntry(log.createBarrierEntry(progress.getId(), message.claim(), firstIndex));
     }
     advanceCommitIndex();
     replicator.sendEntries();

@@ -117,22 +117,24 @@ final class RaftLog {
   }
 
   /** Returns a barrier entry for a process, which is a no-op if the last one names it too. */
-  Entry createBarrierEntry(int replicaId, long processId, long termStartIndex) {
+  Entry createBarrierEntry(int replicaId, ProcessClaim claim, long termStartIndex) {
     Entry entry = createNextEntry();
     Barrier last = metadata.getLastBarrier(replicaId);
-    if (last.getIndex() > 0 && last.getProcessId() == processId) {
+    if (last.getIndex() > 0 && last.getProcessId() == claim.processId()) {
       return entry;
     }
     return entry.withBarrier(
         Barrier.newBuilder()
             .setReplicaId(replicaId)
-            .setProcessId(processId)
+            .setProcessId(claim.processId())
+            .setVouched(claim.isVouched())
             .setIndex(entry.index())
             .setTerm(entry.term())
             .setPreviousIndex(last.getIndex())
             .setPreviousTerm(last.getTerm())
             .setTermStartIndex(termStartIndex)
             .addAllPredecessors(Barriers.listPredecessorsOfNext(last))
+            .addAllEvictedVouches(Barriers.listEvictedVouchesOfNext(last))
             .build());
   }
 

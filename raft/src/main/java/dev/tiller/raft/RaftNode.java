@@ -528,8 +528,7 @@ public final class RaftNode {
       leader = new Leader(local);
       leader.appendEntry(
           local.needsBarrier()
-              ? log.createBarrierEntry(
-                  local.getId(), local.getClaim().processId(), leader.getFirstIndex())
+              ? log.createBarrierEntry(local.getId(), local.getClaim(), leader.getFirstIndex())
               : log.createNextEntry());
     }
   }

@@ -15,8 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Two brokers are restored from backups and vouched for, and then the intact third returns. */
 class HistoryConflictTest {
@@ -66,17 +64,9 @@ class HistoryConflictTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 32})
+  @ValueSource(ints = {1, 2, 32, 34, 70})
   void conflictIsReportedAfterTheRestoredBrokersRestartAgain(int restartCount) {
     assertConflictIsReported(restartCount);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "A barrier entry lists at most 32 predecessors",
-      withExceptions = AssertionFailedError.class)
-  void conflictIsReportedAfterMoreRestartsThanTheLimit() {
-    assertConflictIsReported(34);
   }
 
   private void assertConflictIsReported(int restartCount) {
