@@ -32,3 +32,7 @@ of 1,000 renewals on a healthy shard, 15 of 2,432 got `OVERLOADED`, against 0 of
 can still fill the pool: `ProxyPressureTest.commitsFailEarlyWith5000UnansweredLookups` is expected to fail. Requests sent before a probe fails keep their memory until their attempt ends.
 
 **Tests.** `ProxyPressureTest`, `BatchMemoryTest`. Its `manyUnavailableDestinationsLeaveRoomForAnother` replaces a test of the quotas alone, which gave them no way to tell the healthy shard.
+
+**Abandoned requests.** On the same two brokers, 28 kinds of HTTP request were each repeated and abandoned for 6 s, once with the other broker paused and once with it killed.
+The flooded broker did not exit, and another queue's sends, receives, commits and reads succeeded, the slowest in 3.9 s including any retries. Every pool was at 0 after 12 s, and the
+live heap at 24 MiB, against 15 MiB before.

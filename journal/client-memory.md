@@ -69,3 +69,11 @@ The pools divide memory only. Nothing divides a loop's time among connections, w
 | HTTP | 48 | 0.81 s | 2.1 s |
 
 The 16 s did not recur, and the small client was never starved, so nothing was changed. Both protocols at once, which had caused that delay, were not run again.
+
+## Pipelined requests that are answered at once
+
+Running each type alone again found a stall. With 180 connections that pipelined `GET /`, `/healthz`, `/openapi.json` or `/readyz`, the small client's slowest round
+took 8 to 25 s. In an earlier run, its HTTP read got no answer for 2 minutes, which ended that run before the remaining types and both protocols together. The load average was about 70 on 32 cores.
+
+A thread dump showed both HTTP threads answering these requests. Each is answered before the next is decoded, so the limit of 32 unanswered requests never applies, and a
+thread answers all that it reads from one connection before it serves another.
