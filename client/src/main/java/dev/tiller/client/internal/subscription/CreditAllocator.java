@@ -61,6 +61,8 @@ final class CreditAllocator {
   /** The account with the oldest backlog among the recent reports. */
   private @Nullable CreditAccount oldestAccount;
 
+  private boolean oldestHadLastTurn;
+
   /** Capacity that is neither credit nor occupied. */
   private int freeCapacity;
 
@@ -205,7 +207,7 @@ final class CreditAllocator {
   private void serveBacklogs(Set<CreditAccount> accounts) {
     while (freeCapacity > 0 && !accounts.isEmpty()) {
       int portion = divideRoundingUp(freeCapacity, accounts.size());
-      CreditAccount account = accounts.iterator().next();
+      CreditAccount account = selectNextAccount(accounts);
       int amount = Math.min(portion, account.demand);
       addCredit(account, amount);
       account.deferred |= account.standby && !isMuchOlderThanAssigned(account);
@@ -214,11 +216,28 @@ final class CreditAllocator {
               && !isMuchOlder(getOldestAgeMs(), account.backlogAgeMs);
       if (!old || ++account.portionCount == OLD_BACKLOG_PORTIONS) {
         account.portionCount = 0;
+        oldestHadLastTurn = account == oldestAccount;
         accounts.remove(account);
         accounts.add(account);
       }
       setDemand(account, account.demand - amount);
     }
+  }
+
+  /**
+   * The oldest backlog gets every second turn while it is much older than the mean, so that its
+   * share does not shrink with the number of shards. These extra turns stop when its unused credit
+   * reaches half of the capacity, since a slow broker would otherwise collect all of it.
+   */
+  private CreditAccount selectNextAccount(Set<CreditAccount> accounts) {
+    if (!oldestHadLastTurn
+        && oldestAccount != null
+        && 2L * oldestAccount.credit < capacity
+        && backloggedAccounts.contains(oldestAccount)
+        && isMuchOlder(oldestAccount.backlogAgeMs, totalBacklogAgeMs / backloggedAccounts.size())) {
+      return oldestAccount;
+    }
+    return accounts.iterator().next();
   }
 
   private long getOldestAgeMs() {

@@ -8,6 +8,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs the allocator against model shards that answer once per simulated millisecond. */
 class CreditAllocatorTest {
@@ -85,6 +87,50 @@ class CreditAllocatorTest {
     }
 
     assertThat(shards).allSatisfy(shard -> assertThat(shard.backlogAgeS).isBetween(17, 22));
+  }
+
+  /** The backlog is 15 s. Each large shard has 16 times the traffic of the 24 small ones. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "16, 1", "16, 3", "256, 1"})
+  void largeShardsAmongManySmallOnesKeepBacklogsOfSimilarAge(int slotCount, int largeShardCount) {
+    startAllocator(slotCount, largeShardCount + 24);
+    for (int second = -15; second < 300; second++) {
+      int messageCount = 0;
+      for (int index = 0; index < shards.size(); index++) {
+        ModelShard shard = shards.get(index);
+        int ratePerS = index < largeShardCount ? 80 : 5;
+        shard.backlogAgeS = shard.readyCount / ratePerS;
+        shard.readyCount += ratePerS;
+        messageCount += ratePerS;
+        assertThat(shard.backlogAgeS).isLessThan(25);
+      }
+      for (int count = 0; second >= 0 && count < messageCount; count++) {
+        advanceMs(1);
+        releaseSlots(1);
+      }
+    }
+  }
+
+  @Test
+  void manyNewBacklogsShareAFifthOfTheCreditBesideAnOldOne() {
+    startNewBacklogsBesideAnOldOne();
+
+    finishMessages(5 * 24 * 10);
+
+    assertThat(shards.subList(1, 25)).allMatch(shard -> shard.readyCount == 0);
+  }
+
+  @Test
+  void slowShardWithAnOldBacklogLeavesCreditForTheOthers() {
+    ModelShard slowShard = startNewBacklogsBesideAnOldOne();
+    slowShard.silent = true;
+
+    for (int count = 0; count < 36; count++) {
+      finishMessages(1);
+      assertThat(slowShard.credit).isLessThan(capacity);
+    }
+
+    assertThat(shards.subList(1, 25)).allMatch(shard -> shard.readyCount < 10);
   }
 
   @Test
@@ -179,6 +225,17 @@ class CreditAllocatorTest {
     finishMessages(100);
 
     assertThat(standby.readyCount).isEqualTo(20);
+  }
+
+  private ModelShard startNewBacklogsBesideAnOldOne() {
+    startAllocator(16, 25);
+    ModelShard oldShard = shards.get(0);
+    oldShard.readyCount = 1_000_000;
+    oldShard.backlogAgeS = 3600;
+    advanceMs(CONVERGENCE_MS);
+    shards.subList(1, 25).forEach(shard -> shard.readyCount = 10);
+    advanceMs(1);
+    return oldShard;
   }
 
   private ModelShard startBacklogsWithStandby(int assignedAgeS, int standbyAgeS) {
