@@ -43,6 +43,30 @@ class AddressCheckTest {
   }
 
   @Test
+  void replicasOfABrokerThatNotEvenReachesItselfAreReplaced() {
+    cluster.getBroker(4).killProcess();
+    // The fake replication uses no network.
+    cluster.shards.values().forEach(shard -> shard.holderIds.remove(4));
+
+    cluster.getBroker(4).startProcess("other:7400");
+    cluster.loop.advanceMs(90_000);
+
+    assertThat(cluster.shards.values()).noneMatch(shard -> shard.voterIds.contains(4));
+  }
+
+  @Test
+  void brokerThatOnlyItsPeersReachStaysUp() {
+    FakeBroker broker = cluster.getBroker(4);
+    broker.killProcess();
+    broker.resolvedAddresses.put(broker.address, "other:7400");
+
+    broker.startProcess();
+    cluster.loop.advanceMs(60_000);
+
+    assertThat(cluster.getStatus().getBrokers(3).getUp()).isTrue();
+  }
+
+  @Test
   void refusalsOfAPeerThatHasStoppedDoNotKeepABrokerDown() {
     FakeCluster pair = FakeCluster.startCluster(2, 1);
     FakeBroker broker = pair.getBroker(1);

@@ -30,7 +30,7 @@ final class AddressCheck {
     return incarnation;
   }
 
-  /** Returns whether this process has reached itself, and its peers do not keep failing to. */
+  /** Returns whether this process has been reached, and its peers do not keep failing to. */
   boolean isReachable() {
     return reachable && unreachedMs == 0;
   }
@@ -45,15 +45,20 @@ final class AddressCheck {
    * afterFirstAttempt} also runs without an answer, because the host name may not resolve yet.
    */
   void checkAddress(Runnable afterFirstAttempt) {
-    checkIncarnation(
-        context.configuration().address(),
+    checkFromSelf(
         () -> {
           checkFromPeer(0);
           afterFirstAttempt.run();
-        },
+        });
+  }
+
+  private void checkFromSelf(Runnable afterAttempt) {
+    checkIncarnation(
+        context.configuration().address(),
+        afterAttempt,
         () -> {
-          scheduleRetry(() -> checkAddress(() -> {}));
-          afterFirstAttempt.run();
+          scheduleRetry(() -> checkFromSelf(() -> {}));
+          afterAttempt.run();
         });
   }
 
