@@ -16,6 +16,7 @@ The checkpoint's age alone was not used: a long checkpoint is normal while sends
 **The first fix was incomplete.** Another model tester sent 4 KB messages. Flow control cut them from 1,000 to 40 per second, so the refusals
 did not start within 240 s, and the status stayed healthy. The stall now counts from a pressure of 2/3, where about 4 MiB/s are admitted.
 A pressure of 1/2 was not chosen: by estimate, a merely overloaded disk keeps that for 5 s.
+The tester's case then passed with HTTP and Java producers and heaps of 512 MiB, 4 GiB and 16 GiB.
 
 **Cost.** If every broker is that far behind, leaderships move every 5 s without a gain.
 

@@ -106,6 +106,11 @@ public final class QueueService implements ShardService {
   }
 
   @Override
+  public boolean isRefusingCommits() {
+    return runtime.commitRefusals.isSustained();
+  }
+
+  @Override
   public long getWaitingSendCount() {
     return producerBacklog.getWaitingCount() + sendScheduler.getWaitingMessageCount();
   }

@@ -52,6 +52,27 @@ class GrowthLimitTest {
   }
 
   @Test
+  void sourceShardReportsOnlyLastingRefusals() {
+    List<Grant> grants = leaseTwoMessagesWithLowReserve(BILLING);
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 0);
+    QueueService source = cluster.getShard(DISPATCH).service;
+    assertCommitted(worker.commit(grants.get(0), createMessage(BILLING, "o", LARGE_TEXT)));
+
+    assertRefused(worker.commit(grants.get(1), createMessage(BILLING, "o", "2")));
+    cluster.loop.advanceMs(2000);
+    assertThat(source.isRefusingCommits()).isFalse();
+    assertRefused(worker.commit(grants.get(1), createMessage(BILLING, "o", "2")));
+    assertThat(source.isRefusingCommits()).isTrue();
+    cluster.loop.advanceMs(5000);
+    assertThat(source.isRefusingCommits()).isFalse();
+
+    cluster.sendMessages(DISPATCH, "c", "3");
+    Grant laterGrant = cluster.subscribeWorker(DISPATCH, 1).takeOnlyGrant();
+    assertRefused(worker.commit(laterGrant, createMessage(BILLING, "o", "3")));
+    assertThat(source.isRefusingCommits()).isFalse();
+  }
+
+  @Test
   void pipelineDrainsAtTheRateOfItsLastStage() {
     List<Grant> grants = leaseTwoMessagesWithLowReserve(BILLING);
     TestWorker worker = cluster.subscribeWorker(DISPATCH, 0);

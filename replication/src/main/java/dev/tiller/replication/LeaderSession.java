@@ -271,6 +271,10 @@ final class LeaderSession extends AbstractRowStore {
     return service.getOperationCount();
   }
 
+  boolean isRefusingCommits() {
+    return service.isRefusingCommits();
+  }
+
   long getWaitingSendCount() {
     return service.getWaitingSendCount();
   }

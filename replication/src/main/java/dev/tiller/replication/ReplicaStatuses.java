@@ -97,7 +97,11 @@ final class ReplicaStatuses {
     if (waits.getRecentWaitMs(Wait.Stage.RECOVERY, leader.shard.shardId) >= MIN_STALL_MS) {
       return Stall.RECOVERY;
     }
-    return leader.membershipDriver.isCommitStalled() ? Stall.COMMIT : Stall.NONE;
+    if (leader.membershipDriver.isCommitStalled()) {
+      return Stall.COMMIT;
+    }
+    LeaderSession session = leader.getSession();
+    return session != null && session.isRefusingCommits() ? Stall.OUTPUT_SPACE : Stall.NONE;
   }
 
   private static AwaitedBroker describeAwaitedVoter(RaftStatus.AwaitedVoter voter) {

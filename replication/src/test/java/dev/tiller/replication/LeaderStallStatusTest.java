@@ -52,6 +52,13 @@ class LeaderStallStatusTest {
     verifyStall(Stall.RECOVERY, () -> recovering.set(false));
   }
 
+  @Test
+  void reportsAServiceThatRefusesCommits() {
+    leader.findService(SHARD_ID).isRefusingCommits = true;
+
+    assertThat(getStall()).isEqualTo(Stall.OUTPUT_SPACE);
+  }
+
   private void stallCheckpoint(double writePressure) {
     leader.checkpointThread.pause();
     for (int index = 0; context.store().getWritePressure() < writePressure; index++) {

@@ -31,6 +31,11 @@ public interface ShardService {
     return 0;
   }
 
+  /** Returns whether commits keep being refused because their outputs or state have no space. */
+  default boolean isRefusingCommits() {
+    return false;
+  }
+
   /** Returns ascending route keys that divide the recent load into at most {@code partCount}. */
   default List<Long> chooseSplitKeys(int partCount) {
     return List.of();

@@ -56,6 +56,11 @@ public final class HostedService implements ShardService {
   }
 
   @Override
+  public boolean isRefusingCommits() {
+    return delegate.isRefusingCommits();
+  }
+
+  @Override
   public long getWaitingSendCount() {
     return delegate.getWaitingSendCount();
   }

@@ -59,6 +59,8 @@ final class ReplicaReports {
       case COMMIT -> "cannot commit";
       case WRITE -> "waits for a write to its disk";
       case READ -> "waits for a read from its disk";
+      case OUTPUT_SPACE ->
+          "refuses commits whose outputs or state go to a full or unavailable shard";
       case RECOVERY -> "has not yet loaded the shard or the queue catalog";
     };
   }

@@ -177,6 +177,7 @@ public final class CommitHandler {
   private void refuseOverload(Call call, KeyEntry entry, String detail) {
     leases.recordRefusedCommit(entry);
     runtime.metrics.overloadedCommits.increment();
+    runtime.commitRefusals.recordRefusal();
     runtime.failAfterCommit(call, Failures.create(FailureCode.OVERLOADED, detail));
   }
 

@@ -44,6 +44,7 @@ public final class ShardRuntime {
   public final QueueServiceSettings.Prepares prepares;
   public final ShardFlows flows;
   public final BatchGate batchGate;
+  public final RefusalTracker commitRefusals;
   public final RandomGenerator random;
   public final QueueMetrics metrics;
   public final StateCache stateCache;
@@ -72,6 +73,7 @@ public final class ShardRuntime {
     prepares = dependencies.settings().prepares();
     flows = new ShardFlows(context, dependencies.flowScheduler());
     addStopAction(flows::close);
+    commitRefusals = new RefusalTracker(loop::getMonotonicMs);
     batchGate = new BatchGate(this);
     random = dependencies.random();
     metrics = dependencies.metrics();

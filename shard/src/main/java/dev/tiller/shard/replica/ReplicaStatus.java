@@ -82,6 +82,8 @@ public record ReplicaStatus(
     /** A read from the checkpoint store. */
     READ,
     /** Its service has not loaded its state. */
-    RECOVERY
+    RECOVERY,
+    /** Space for the outputs or states of commits, which it refuses meanwhile. */
+    OUTPUT_SPACE
   }
 }
