@@ -3,6 +3,7 @@ package dev.tiller.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tiller.protocol.wire.BrokerReport;
 import dev.tiller.protocol.wire.ConfigureCluster;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.ShardReport;
@@ -37,6 +38,15 @@ class BrokerFaultTest {
 
     assertThatThrownBy(() -> cluster.loop.advanceMs(5000))
         .hasMessageContaining("another broker process answers");
+  }
+
+  @Test
+  void listsOnlyTheStoppedBrokerAsDownDirectlyAfterAnElection() {
+    cluster.getBroker(1).killProcess();
+
+    assertThat(cluster.getStatus().getBrokersList())
+        .extracting(BrokerReport::getUp)
+        .containsExactly(false, true, true, true);
   }
 
   @Test

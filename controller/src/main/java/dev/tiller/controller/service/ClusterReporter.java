@@ -32,6 +32,13 @@ final class ClusterReporter {
     this.operations = operations;
   }
 
+  /** Returns whether a broker has neither reported to this leader nor timed out. */
+  boolean isAwaitingHeartbeats() {
+    return metadata.getBrokers().stream()
+        .map(BrokerRecord::getBrokerId)
+        .anyMatch(brokerId -> !observer.isUp(brokerId) && !observer.isDown(brokerId));
+  }
+
   ClusterReport createReport(GetClusterStatus request) {
     ClusterRecord cluster = metadata.getCluster();
     ClusterReport.Builder report =
@@ -194,12 +201,7 @@ final class ClusterReporter {
     String broker = "broker " + brokerId;
     if (!observer.isUp(brokerId)) {
       return Optional.of(
-          observer.isDown(brokerId)
-              ? broker
-                  + " is down (no heartbeat for "
-                  + observer.getSilenceMs(brokerId) / 1000
-                  + " s)"
-              : broker + " has not yet reported to the new controller leader");
+          broker + " is down (no heartbeat for " + observer.getSilenceMs(brokerId) / 1000 + " s)");
     }
     Optional<String> fault = describeReportedFault(brokerId, route);
     return fault.isPresent() && observer.isHeartbeatOverdue(brokerId)

@@ -27,6 +27,7 @@ import java.util.random.RandomGenerator;
 /** Authorizes and executes requests against loaded metadata. Owned by the shard's loop. */
 final class RequestDispatcher {
   private final RowStore rows;
+  private final EventLoop loop;
   private final ClusterMetadata metadata;
   private final ControlSettings settings;
   private final MetadataBarrier barrier;
@@ -48,6 +49,7 @@ final class RequestDispatcher {
       MeterRegistry meters,
       QueueNumbers queueNumbers) {
     this.rows = rows;
+    this.loop = loop;
     this.metadata = store.getMetadata();
     this.settings = settings;
     ClusterObserver observer = new ClusterObserver(store, loop, settings);
@@ -74,6 +76,11 @@ final class RequestDispatcher {
       // The broker admitted the call with its cache, which may be older.
       if (call.getPrincipal() instanceof TokenPrincipal holder && holder.isRevokedIn(metadata)) {
         rows.afterCommit(() -> call.fail(Failures.TOKEN_REVOKED));
+        return;
+      }
+      if (request.hasGetClusterStatus() && reporter.isAwaitingHeartbeats()) {
+        // The report would list running brokers as down, and their shards as leaderless.
+        loop.schedule(settings.heartbeatIntervalMs() / 5, () -> dispatchCall(call));
         return;
       }
       long previousVersion = metadata.getVersion();
