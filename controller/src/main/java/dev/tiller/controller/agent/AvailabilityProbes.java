@@ -1,6 +1,8 @@
 package dev.tiller.controller.agent;
 
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ public final class AvailabilityProbes {
   private final HeartbeatSender heartbeats;
   private final MetadataSynchronizer synchronizer;
   private boolean stopCheckRunning;
+  private Map<Integer, Set<Integer>> unelectableIdsByShard = Map.of();
 
   /** Shared by the callers that arrive during a check, whose result would predate their call. */
   private @Nullable CompletableFuture<Optional<String>> nextStopResult;
@@ -66,6 +69,11 @@ public final class AvailabilityProbes {
     return nextStopResult.copy();
   }
 
+  /** Returns that part of the last {@link StopCheck.Result}. Call it on the agent's loop. */
+  Map<Integer, Set<Integer>> getUnelectableIdsByShard() {
+    return unelectableIdsByShard;
+  }
+
   private Optional<String> findServingFault(boolean hasReplicaWithLeader) {
     if (!hasJoined()) {
       return NOT_JOINED;
@@ -104,9 +112,10 @@ public final class AvailabilityProbes {
     StopCheck check =
         new StopCheck(
             context,
-            fault -> {
+            outcome -> {
+              unelectableIdsByShard = outcome.unelectableIdsByShard();
               stopCheckRunning = false;
-              result.complete(fault);
+              result.complete(outcome.fault());
               startStopCheck();
             });
     localView.pollReplicas(check::start);

@@ -45,6 +45,7 @@ public final class ControlAgent implements AutoCloseable {
   private final HeartbeatSender heartbeats;
   private final AgentRequestHandler requestHandler;
   private final AvailabilityProbes probes;
+  private boolean areReplicasStarted;
   private boolean removed;
 
   /**
@@ -204,7 +205,11 @@ public final class ControlAgent implements AutoCloseable {
     loop.execute(
         () -> {
           context.membership().runWhenJoined(heartbeats::announceShutdown);
-          new LeadershipHandover(context, localView, () -> finished.complete(null))
+          new LeadershipHandover(
+                  context,
+                  localView,
+                  probes.getUnelectableIdsByShard(),
+                  () -> finished.complete(null))
               .transferLeaderships();
         });
     return finished;
@@ -261,6 +266,7 @@ public final class ControlAgent implements AutoCloseable {
     SoleControllerCheck soleControllerCheck = new SoleControllerCheck(context);
     soleControllerCheck.publishAnswers();
     context.environment().replicas().start(getBrokerId());
+    areReplicasStarted = true;
     requestHandler.onReplicasStarted();
     soleControllerCheck.pollBrokers();
     onTopologyChanged();
@@ -272,12 +278,28 @@ public final class ControlAgent implements AutoCloseable {
     localView.publishExclusions();
     localView.publishRouting();
     int brokerId = getBrokerId();
-    if (brokerId != 0 && metadata.findBroker(brokerId) == null && !removed) {
+    if (areReplicasStarted && metadata.findBroker(brokerId) == null && !removed) {
       removed = true;
+      localView.pollReplicas(this::onRemoved);
+    }
+  }
+
+  private void onRemoved(List<ReplicaReport> reports) {
+    RemovalCheck check = new RemovalCheck(context, context.environment().listener()::onRemoved);
+    boolean hasShardData =
+        reports.stream()
+            .map(ReplicaReport::getRoute)
+            .anyMatch(route -> route.getStartKey() != route.getEndKey());
+    if (context.membership().isProvisional() && !hasShardData) {
+      LOGGER.warn(
+          "Broker {}, whose ID came from a peer's cache, was removed from the cluster; the next start joins as a new broker",
+          getBrokerId());
+      context.membership().discardSavedId(check::pollVoter);
+    } else {
       LOGGER.warn(
           "Broker {} was removed from the cluster; empty its data directory to join again",
-          brokerId);
-      new RemovalCheck(context, context.environment().listener()::onRemoved).pollVoter();
+          getBrokerId());
+      check.pollVoter();
     }
   }
 }

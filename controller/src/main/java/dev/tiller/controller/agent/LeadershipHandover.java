@@ -17,15 +17,21 @@ import java.util.Set;
 final class LeadershipHandover {
   private final AgentContext context;
   private final LocalView localView;
+  private final Map<Integer, Set<Integer>> unelectableIdsByShard;
   private final Runnable onFinished;
   private final long deadlineMs;
   private long nextStartMs = Long.MIN_VALUE;
   private final Set<Integer> startedShardIds = new HashSet<>();
   private final Map<Integer, Integer> targetIdsByShard = new HashMap<>();
 
-  LeadershipHandover(AgentContext context, LocalView localView, Runnable onFinished) {
+  LeadershipHandover(
+      AgentContext context,
+      LocalView localView,
+      Map<Integer, Set<Integer>> unelectableIdsByShard,
+      Runnable onFinished) {
     this.context = context;
     this.localView = localView;
+    this.unelectableIdsByShard = unelectableIdsByShard;
     this.onFinished = onFinished;
     deadlineMs = context.getLoop().getMonotonicMs() + context.getSettings().brokerTimeoutMs();
   }
@@ -73,16 +79,26 @@ final class LeadershipHandover {
         : route.getLeaderId() == 0 && targetIdsByShard.containsKey(route.getShardId());
   }
 
+  /** Prefers the followers that reached a quorum without this broker at the last stop check. */
+  private List<Integer> listCandidateIds(ReplicaReport report) {
+    ShardRoute route = report.getRoute();
+    List<Integer> followerIds =
+        route.getReplicaIdsList().stream()
+            .filter(id -> id != context.membership().getBrokerId())
+            .filter(id -> !report.getLaggingFollowerIdsList().contains(id))
+            .toList();
+    Set<Integer> unelectableIds = unelectableIdsByShard.getOrDefault(route.getShardId(), Set.of());
+    List<Integer> electableIds =
+        followerIds.stream().filter(id -> !unelectableIds.contains(id)).toList();
+    return electableIds.isEmpty() ? followerIds : electableIds;
+  }
+
   /**
    * Keeps an earlier target while it is usable, and otherwise spreads the shards over followers.
    */
   private void transferLeadership(ReplicaReport report) {
     int shardId = report.getRoute().getShardId();
-    List<Integer> candidateIds =
-        report.getRoute().getReplicaIdsList().stream()
-            .filter(id -> id != context.membership().getBrokerId())
-            .filter(id -> !report.getLaggingFollowerIdsList().contains(id))
-            .toList();
+    List<Integer> candidateIds = listCandidateIds(report);
     if (candidateIds.isEmpty()) {
       return;
     }

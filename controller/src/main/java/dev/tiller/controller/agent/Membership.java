@@ -28,6 +28,7 @@ final class Membership {
   private int lastSavedBrokerId;
   private int savedRemovalCount;
   private boolean isProvisional;
+  private boolean isIdDiscarded;
   private boolean saveScheduled;
   private long nextSaveMs = Long.MIN_VALUE;
 
@@ -67,10 +68,21 @@ final class Membership {
   }
 
   void onRefreshedFromController() {
-    if (isProvisional) {
+    if (isProvisional && metadata.findBroker(assignedBrokerId) != null) {
       isProvisional = false;
       saveMembership();
     }
+  }
+
+  /** Returns whether the ID came from a peer's cache, and the controller has not confirmed it. */
+  boolean isProvisional() {
+    return isProvisional;
+  }
+
+  /** Removes the ID from the durable copy, so that the next process joins as a new broker. */
+  void discardSavedId(Runnable onSaved) {
+    isIdDiscarded = true;
+    saveMembership(onSaved);
   }
 
   boolean hasAssignedId() {
@@ -92,14 +104,22 @@ final class Membership {
    * @param isFromPeerCache whether the metadata came only from other brokers' caches
    */
   boolean adoptListedId(boolean isFromPeerCache) {
-    if (assignedBrokerId == 0) {
-      assignedBrokerId = metadata.findBrokerId(configuration.address());
-      if (assignedBrokerId != 0) {
-        isProvisional = isFromPeerCache;
-        saveMembership();
-      }
+    int listedId = metadata.findBrokerId(configuration.address());
+    if (assignedBrokerId == 0 && listedId != 0 && !(isFromPeerCache && isDrained(listedId))) {
+      assignedBrokerId = listedId;
+      isProvisional = isFromPeerCache;
+      saveMembership();
     }
     return assignedBrokerId != 0;
+  }
+
+  /** No shard waits for a drained broker, and the controller may have removed it since. */
+  private boolean isDrained(int brokerId) {
+    BrokerRecord broker = metadata.findBroker(brokerId);
+    return broker != null
+        && broker.getDraining()
+        && metadata.getShards().stream()
+            .noneMatch(shard -> ClusterMetadata.listMembers(shard).contains(brokerId));
   }
 
   void applyUpdate(MetadataUpdate update) {
@@ -178,13 +198,17 @@ final class Membership {
   }
 
   private void saveMembership() {
+    saveMembership(() -> {});
+  }
+
+  private void saveMembership(Runnable onSaved) {
     int lastBrokerId = getLastConfirmedBrokerId();
     int removalCount = metadata.countRemovedBrokers();
     nextSaveMs =
         environment.loop().getMonotonicMs() + configuration.settings().cacheSaveIntervalMs();
     SavedMembership saved =
         SavedMembership.newBuilder()
-            .setBrokerId(assignedBrokerId)
+            .setBrokerId(isIdDiscarded ? 0 : assignedBrokerId)
             .setAddress(configuration.address())
             .setProvisional(isProvisional)
             .addAllRecords(metadata.listRecords())
@@ -197,6 +221,7 @@ final class Membership {
           durableBrokerId = assignedBrokerId;
           joinActions.forEach(Runnable::run);
           joinActions.clear();
+          onSaved.run();
         });
   }
 }

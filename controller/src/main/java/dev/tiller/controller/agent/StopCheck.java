@@ -10,6 +10,7 @@ import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.protocol.wire.ShardRoute;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -27,11 +28,22 @@ import java.util.stream.Stream;
  * after its restart. Owned by the agent's loop.
  */
 final class StopCheck {
+  /**
+   * The outcome of a check.
+   *
+   * @param fault the reason that a shard would be unavailable
+   * @param unelectableIdsByShard the followers that reach no quorum without this broker
+   */
+  record Result(Optional<String> fault, Map<Integer, Set<Integer>> unelectableIdsByShard) {}
+
   private record Link(int sourceId, int targetId) {}
+
+  /** The Helm chart's stop hook ends at this text, so it is reported only without other faults. */
+  private static final String UNREPLICATED = "the cluster has one replica per shard";
 
   private final AgentContext context;
   private final int brokerId;
-  private final Consumer<Optional<String>> callback;
+  private final Consumer<Result> callback;
   private final Set<Integer> pendingPeerIds = new TreeSet<>();
   private final Set<Link> pendingLinks = new LinkedHashSet<>();
   private final Set<Link> missingLinks = new HashSet<>();
@@ -39,13 +51,13 @@ final class StopCheck {
   /** By broker ID, then by shard ID. */
   private final Map<Integer, Map<Integer, ReplicaReport>> reports = new HashMap<>();
 
+  private final Map<Integer, Set<Integer>> unelectableIdsByShard = new HashMap<>();
   private List<ShardRoute> routes = List.of();
 
   /** The shards that this broker is joining, with the voters that its promotion gives them. */
   private List<ShardRoute> joinedRoutes = List.of();
 
-  /** {@code callback} receives the reason that a shard would be unavailable, if there is one. */
-  StopCheck(AgentContext context, Consumer<Optional<String>> callback) {
+  StopCheck(AgentContext context, Consumer<Result> callback) {
     this.context = context;
     this.callback = callback;
     brokerId = context.membership().getBrokerId();
@@ -157,12 +169,14 @@ final class StopCheck {
 
   private void finishIfComplete() {
     if (pendingPeerIds.isEmpty() && pendingLinks.isEmpty()) {
-      callback.accept(
+      Optional<String> fault =
           Stream.concat(
                   streamAllRoutes().map(this::checkQuorum),
                   routes.stream().map(this::checkOwnReplica))
               .flatMap(Optional::stream)
-              .findFirst());
+              .sorted(Comparator.comparing(reason -> reason.endsWith(UNREPLICATED)))
+              .findFirst();
+      callback.accept(new Result(fault, unelectableIdsByShard));
     }
   }
 
@@ -189,10 +203,16 @@ final class StopCheck {
     }
     int quorumSize = route.getReplicaIdsCount() / 2 + 1;
     if (getReport(brokerId, route.getShardId()).getLeading()) {
+      Set<Integer> unelectableIds = new HashSet<>(remainingIds);
       removeUnelectableVoters(remainingIds, quorumSize, faults);
+      unelectableIds.removeAll(remainingIds);
+      unelectableIdsByShard.putIfAbsent(route.getShardId(), unelectableIds);
     }
     if (remainingIds.size() >= quorumSize) {
       return Optional.empty();
+    }
+    if (route.getReplicaIdsCount() == 1 && context.metadata().getCluster().getReplicaCount() == 1) {
+      faults.add("it has too few replicas, because " + UNREPLICATED);
     }
     return Optional.of(
         "shard %d would have no quorum: %s"

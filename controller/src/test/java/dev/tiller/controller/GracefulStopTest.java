@@ -1,0 +1,64 @@
+package dev.tiller.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tiller.protocol.wire.ConfigureCluster;
+import dev.tiller.protocol.wire.ControllerRequest;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class GracefulStopTest {
+  /** The stop hook of the Helm chart matches this text. */
+  private static final String UNREPLICATED = "the cluster has one replica per shard";
+
+  private final FakeCluster cluster = new FakeCluster(ControlSettings.DEFAULT, 1);
+
+  @Test
+  void handoverAvoidsAVoterThatReachesOnlyTheStoppingBroker() {
+    cluster.addBrokers(5);
+    for (FakeBroker peer : cluster.brokers.subList(2, 5)) {
+      cluster.brokers.get(1).resolvedAddresses.put(peer.address, "other:7400");
+    }
+    formCluster(5);
+    FakeBroker stopping = cluster.getBroker(1);
+    List<FakeShard> ledShards =
+        cluster.shards.values().stream().filter(shard -> shard.leaderId == 1).toList();
+    assertThat(checkSafeToStop(stopping)).isEmpty();
+
+    CompletableFuture<Void> handover = stopping.agent.handOverLeadership();
+    cluster.loop.advanceMs(cluster.settings.brokerTimeoutMs());
+
+    assertThat(handover).isDone();
+    assertThat(ledShards).extracting(shard -> shard.leaderId).isNotEmpty().doesNotContain(1, 2);
+  }
+
+  @Test
+  void singleReplicaIsTheReasonOnlyIfNoOtherFaultRemains() {
+    cluster.addBrokers(3);
+    formCluster(1);
+    cluster.executeRequest(
+        ControllerRequest.newBuilder()
+            .setConfigureCluster(ConfigureCluster.newBuilder().setControllerReplicaCount(3)));
+    cluster.loop.advanceMs(20_000);
+    FakeBroker broker = cluster.getBroker(1);
+    assertThat(checkSafeToStop(broker).orElseThrow()).contains(UNREPLICATED);
+
+    broker.unverifiedShardIds.add(0);
+
+    assertThat(checkSafeToStop(broker).orElseThrow()).contains("not yet copied and verified");
+  }
+
+  private void formCluster(int replicaCount) {
+    assertThat(cluster.initialize(cluster.brokers, replicaCount).hasFailure()).isFalse();
+    cluster.loop.advanceMs(1000);
+  }
+
+  private Optional<String> checkSafeToStop(FakeBroker broker) {
+    CompletableFuture<Optional<String>> result = broker.agent.getProbes().checkSafeToStop();
+    cluster.loop.advanceMs(cluster.settings.brokerTimeoutMs());
+    assertThat(result).isDone();
+    return result.join();
+  }
+}
