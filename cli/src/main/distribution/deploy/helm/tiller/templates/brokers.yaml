@@ -74,7 +74,7 @@ spec:
             httpGet: {path: /readyz, port: web, scheme: {{ $scheme }}}
             periodSeconds: 2
             timeoutSeconds: 5
-          {{- /* With fewer brokers a shard has one replica, and no stop is safe. */}}
+          {{- /* A cluster formed with fewer brokers keeps one replica per shard, so no stop becomes safe. */}}
           {{- if ge (int .Values.brokerCount) 3 }}
           lifecycle:
             preStop:
@@ -83,8 +83,9 @@ spec:
                   - sh
                   - -c
                   - >-
-                    until curl --fail --silent --max-time 10{{ if $secured }} --cacert /etc/tiller/security/ca.pem{{ end }}
-                    "{{ lower $scheme }}://$BROKER_HOST:7401/safe-to-stop"; do sleep 1; done
+                    until curl --silent --write-out ' status=%{http_code}' --max-time 10{{ if $secured }} --cacert /etc/tiller/security/ca.pem{{ end }}
+                    "{{ lower $scheme }}://$BROKER_HOST:7401/safe-to-stop" |
+                    grep -qE 'status=200$|the cluster has one replica per shard'; do sleep 1; done
           {{- end }}
           volumeMounts:
             - {name: data, mountPath: /var/lib/tiller}

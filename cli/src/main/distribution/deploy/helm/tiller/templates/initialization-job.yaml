@@ -14,7 +14,19 @@ spec:
         - name: init
           {{- include "tiller.containerSettings" . | nindent 10 }}
           {{- $addresses := include "tiller.brokerAddresses" (dict "root" . "count" .Values.brokerCount) }}
-          args: [cluster, init, --timeout=2m, {{ printf "--bootstrap=%s" $addresses | quote }}, {{ quote $addresses }}]
+          # Retained volumes can hold a cluster that was formed with another brokerCount.
+          command:
+            - sh
+            - -c
+            - |
+              export TILLER_BOOTSTRAP={{ $addresses }}
+              output=$(tiller cluster init --timeout=2m "$TILLER_BOOTSTRAP" 2>&1)
+              exit_code=$?
+              echo "$output"
+              case $output in
+                *CONFLICT*"already belongs to cluster"*) exec tiller cluster status --timeout=2m ;;
+              esac
+              exit $exit_code
           {{- with .Values.security.secretName }}
           env:
             - {name: TILLER_TLS_CA, value: /etc/tiller/security/ca.pem}
