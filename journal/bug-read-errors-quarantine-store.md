@@ -15,8 +15,9 @@ suspected that intermittent errors pass that, and at an error rate of 10% a test
 
 **Rejected.** A quarantine after a time limit: any limit is shorter than some outage of network storage.
 
-**Limit.** With `buffered-wal`, and on every file system other than ext4 and XFS (NFS included), the page cache can answer the distant read during an outage.
+**The page cache.** With `buffered-wal`, and on file systems other than ext4 and XFS, it could answer the distant reads during an outage. They now always use `O_DIRECT`.
+A file system that refuses this flag makes the broker exit at an unreadable block. One that ignores it can still answer from its cache.
 
 **Cost.** A broker with a permanently unreadable sector in a manifest, or in a table file's index or footer, does not start until its disk is replaced.
 
-**Tests.** `DamagedWalTest.temporaryReadErrorsAtTheStartQuarantineNothing`, and `UnreadableBlockTest` for total, intermittent and periodic errors.
+**Tests.** `DamagedWalTest.temporaryReadErrorsAtTheStartQuarantineNothing`, and `UnreadableBlockTest` for total, intermittent and periodic errors, and for cached blocks.

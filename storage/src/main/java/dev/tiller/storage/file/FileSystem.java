@@ -26,4 +26,16 @@ public interface FileSystem {
 
   /** Allocates a zeroed buffer that meets the memory alignment that {@link BlockFile} requires. */
   ByteBuffer allocateBuffer(int capacityBytes);
+
+  /**
+   * Reads the byte at {@code offset} of an existing file {@code readCount} times, and throws if a
+   * read fails. An implementation with a page cache bypasses it.
+   */
+  default void probeDisk(String name, long offset, int readCount) throws IOException {
+    try (BlockFile file = openFile(name)) {
+      for (int count = 0; count < readCount; count++) {
+        file.read(allocateBuffer(1), offset);
+      }
+    }
+  }
 }

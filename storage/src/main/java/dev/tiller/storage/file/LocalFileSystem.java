@@ -47,6 +47,18 @@ public final class LocalFileSystem implements FileSystem {
   }
 
   @Override
+  public void probeDisk(String name, long offset, int readCount) throws IOException {
+    Path path = directory.resolve(name);
+    int blockBytes = Math.toIntExact(Files.getFileStore(path).getBlockSize());
+    ByteBuffer block = ByteBuffer.allocateDirect(2 * blockBytes).alignedSlice(blockBytes);
+    try (FileChannel channel = FileChannel.open(path, READ, ExtendedOpenOption.DIRECT)) {
+      for (int count = 0; count < readCount; count++) {
+        channel.read(block.slice(0, blockBytes), offset - offset % blockBytes);
+      }
+    }
+  }
+
+  @Override
   public void deleteFile(String name) throws IOException {
     Files.deleteIfExists(directory.resolve(name));
   }

@@ -170,10 +170,7 @@ final class SegmentFiles implements AutoCloseable {
       if (attempt == BLOCK_READ_ATTEMPT_COUNT) {
         return false;
       }
-      for (int count = 0; count < 1 << attempt; count++) {
-        getFile(segment)
-            .read(block.clear(), WalFormat.alignDown(distantOffset, manifest.blockBytes()));
-      }
+      fileSystem.probeDisk(segment.getFileName(), distantOffset, 1 << attempt);
     }
     return true;
   }

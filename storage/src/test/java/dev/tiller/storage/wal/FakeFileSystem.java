@@ -70,6 +70,13 @@ final class FakeFileSystem implements FileSystem {
   }
 
   @Override
+  public void probeDisk(String name, long offset, int readCount) throws IOException {
+    for (int count = 0; count < readCount; count++) {
+      openFile(name).readFromDisk(allocateBuffer(1), offset);
+    }
+  }
+
+  @Override
   public void deleteFile(String name) {
     files.remove(name);
   }
@@ -105,10 +112,22 @@ final class FakeFileSystem implements FileSystem {
     byte[] content = new byte[0];
     long unreadableOffset = -1;
     boolean failsAllReads;
+
+    /** Reads from this offset on succeed without the disk. */
+    long cachedOffset = Long.MAX_VALUE;
+
     private byte[] durable = new byte[0];
 
     @Override
     public void read(ByteBuffer destination, long offset) throws IOException {
+      if (offset >= cachedOffset) {
+        destination.put(content, (int) offset, destination.remaining());
+      } else {
+        readFromDisk(destination, offset);
+      }
+    }
+
+    private void readFromDisk(ByteBuffer destination, long offset) throws IOException {
       interceptor.beforeOperation(Operation.READ);
       if (failsAllReads
           || (unreadableOffset >= offset && unreadableOffset < offset + destination.remaining())) {

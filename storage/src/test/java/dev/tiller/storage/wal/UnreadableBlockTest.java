@@ -79,6 +79,21 @@ class UnreadableBlockTest {
     assertThat(fixture.reopenLog()).containsOnlyKeys(position);
   }
 
+  @Test
+  void outageIsNoCorruptionIfThePageCacheHasTheOtherBlocks() {
+    long position = fixture.appendDurableRecord(10);
+    Segment segment = fixture.findSegment(position);
+    FakeFileSystem.FakeFile file = fixture.fileSystem.openFile(segment.getFileName());
+    file.cachedOffset =
+        WalFormat.alignUp(position - segment.startPosition(), SETTINGS.blockBytes());
+    file.failsAllReads = true;
+
+    assertThatThrownBy(fixture::reopenLog).isExactlyInstanceOf(StorageException.class);
+
+    file.failsAllReads = false;
+    assertThat(fixture.reopenLog()).containsOnlyKeys(position);
+  }
+
   @ParameterizedTest
   @ValueSource(doubles = {0.1, 0.25, 0.5, 0.9})
   void intermittentReadErrorsAreNoCorruption(double errorProbability) {
