@@ -50,4 +50,16 @@ was set back, or the producer's shard has a leader with a faster clock. An offse
 
 **Cost.** A field in the open's response, `NamedProducer.getOpenTime`, and up to two queries per epoch.
 
-**Tests.** `OutboxClockTest.rowThatACopySentIsHeldIfTheDatabaseClockIsAhead`; `rowThatACopySentIsHeldAfterTheDatabaseClockWasSetBack` is expected to fail.
+**Tests.** `OutboxClockTest.rowThatACopySentIsHeldIfTheDatabaseClockIsAhead`.
+
+## A database's clock that was set back
+
+**Fix.** If a row's `inserted_at` is in the future, no timestamp is trusted, and that rule holds all rows. It costs one more scan of the outbox, only where the rule applies.
+
+**What remains.** Once the clock has passed every timestamp again, the tables and the producer equal those after a restore that new rows followed. A relay holds the rows in both cases or in neither.
+The database's clock in each send would not separate them: it can be set back before the copy sends.
+
+**Failed attempt.** Holding all rows in both cases removed the duplicate, but rows inserted after a restore then waited for the operator. Four tests failed, among them
+`OutboxRelayTest.rowsInsertedAfterARestoreUnderARunningRelayAllArrive`.
+
+**Tests.** `OutboxClockTest.rowThatACopySentIsHeldAfterTheDatabaseClockWasSetBack`; `rowThatACopySentIsHeldAfterTheClockHasPassedItsTimestampAgain` is expected to fail.

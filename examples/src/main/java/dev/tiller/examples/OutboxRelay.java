@@ -113,7 +113,8 @@ public final class OutboxRelay {
    *   <li>Those whose sequences an unknown epoch may have used, as a copy of the database would. A
    *       copy may have numbered its rows differently, so rule 3 applies to these sequences too.
    *   <li>In the first epoch since the server's start: those inserted before the last send of an
-   *       unknown epoch. A copy may have been taken since that start.
+   *       unknown epoch. A copy may have been taken since that start. All, if an {@code
+   *       inserted_at} in the future shows that the clock was set back.
    * </ol>
    *
    * <p>A copy with a new producer name is treated as if Tiller had such a sequence. {@code
@@ -144,7 +145,7 @@ public final class OutboxRelay {
           OR has_missing_epoch AND has_same_incarnation
             AND (SELECT min(sequence) FROM outbox) <= saved_sequence
           OR (missing_count > 0 OR has_missing_epoch) AND has_same_incarnation IS NOT TRUE
-            AND inserted_at < sent_before
+            AND (inserted_at < sent_before OR (SELECT max(inserted_at) > clock_timestamp() FROM outbox))
         RETURNING id, queue, key, body, sequence
       ), held AS (
         INSERT INTO outbox_held

@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AutoClose;
@@ -41,11 +40,9 @@ class OutboxClockTest {
 
   @Test
   void rowThatACopySentIsHeldIfTheDatabaseClockIsAhead() throws SQLException {
-    for (String function : List.of("now", "clock_timestamp")) {
-      postgres.executeSql(
-          "CREATE FUNCTION public.%s() RETURNS timestamptz LANGUAGE sql AS $$ SELECT pg_catalog.%s() + interval '1 h' $$"
-              .formatted(function, function));
-    }
+    shiftClock("now", "1 h");
+    // The statement that holds rows runs after the last insertion.
+    shiftClock("clock_timestamp", "71 min");
     insertRow("later", "70 min");
 
     // With this search path, the relay's session calls the functions above.
@@ -56,14 +53,29 @@ class OutboxClockTest {
   }
 
   @Test
+  void rowThatACopySentIsHeldAfterTheDatabaseClockWasSetBack() {
+    drainOutbox(postgres.getJdbcUrl());
+
+    assertThat(countMessages("copied")).isEqualTo(1);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "The row's timestamp is later than the send, and both clocks now agree",
+      value = "The row equals one that was inserted after a restore, which must be sent",
       withExceptions = AssertionFailedError.class)
-  void rowThatACopySentIsHeldAfterTheDatabaseClockWasSetBack() throws SQLException {
+  void rowThatACopySentIsHeldAfterTheClockHasPassedItsTimestampAgain() throws SQLException {
+    postgres.executeSql(
+        "UPDATE outbox SET inserted_at = (SELECT clock_timestamp() FROM pg_sleep(0.1))");
 
     drainOutbox(postgres.getJdbcUrl());
 
     assertThat(countMessages("copied")).isEqualTo(1);
+  }
+
+  private void shiftClock(String function, String clockOffset) throws SQLException {
+    postgres.executeSql(
+        "CREATE FUNCTION public.%s() RETURNS timestamptz LANGUAGE sql AS $$ SELECT pg_catalog.%s() + interval '%s' $$"
+            .formatted(function, function, clockOffset));
   }
 
   private void insertRow(String key, String clockOffset) throws SQLException {
