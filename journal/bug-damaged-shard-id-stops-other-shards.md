@@ -17,3 +17,4 @@ identify arbitrary damage. Other damage matches a pair once in 33,000 cases, and
 **Cost.** A damaged record is decoded up to 1,041 times instead of 512. An intact log costs nothing more.
 
 **Tests.** `DamagedWalTest.twoFlippedBitsInAShardIdOnTwoBrokersStopNoShard` and `BatchSalvageTest`.
+`threeFlippedBitsInAShardIdOnTwoBrokersStopNoShard` and `flippedBitsInASizeAndAShardIdOnTwoBrokersStopNoShard` are expected to fail. In the latter, which a model tester found, all shards stop.

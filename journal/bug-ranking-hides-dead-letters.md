@@ -9,7 +9,8 @@ counts is exact, so leaving one out could make it negative. Rows of data format 
 
 **Fix.** Every part reports its count and its flag, and the client filters after adding them. `_dead-letter`, and every queue that another
 names as its dead-letter queue, count without a flag. A queue whose dead letters are all from 0.1.0 is still missed once no queue names it.
+Finding it would take a scan of all messages of that release, which was not built.
 
 **Cost.** One new field in the response.
 
-**Tests.** `DeadLetterRankingScenarioTest`, `QueueIndexTest`.
+**Tests.** `DeadLetterRankingScenarioTest`, `QueueIndexTest`. `LegacyRankingTest` is expected to fail.

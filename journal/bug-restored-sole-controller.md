@@ -19,6 +19,8 @@ The same wait for queue shards: with one replica, every restart beside a stopped
 unreachable. Both have the same disk and receive the same messages, and the first must serve.
 
 A restored only replica of a queue shard trusts its disk too, even if the shard has moved since. That breaks no promise: it is the second condition of the fault assumption in docs/recovery.md.
+While the other brokers are unreachable, it confirms sends that are then lost (`restoredOnlyReplicaOfAMovedShardLosesNoLaterSend`, expected to fail).
+It has the same disk and messages as after an ordinary restart, so only the wait that was not chosen would prevent that.
 
 **Cost.** `--controller-replicas` below `--replicas` is refused. An only controller replica that restarts while another broker is down waits for that broker or a vouch.
 Two fields in the list of replicas.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.replication.fixture.MemoryFileSystem;
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
 import dev.tiller.shard.KeyRange;
@@ -15,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Each of three shards has three rows that are only in the WAL, one per entry. */
 class DamagedWalTest {
@@ -64,12 +67,28 @@ class DamagedWalTest {
 
   @Test
   void oneFlippedBitInAShardIdOnTwoBrokersStopsNoShard() {
-    verifyRecoveryFromDamagedShardIds(0x40);
+    verifyRecoveryFromDamagedShardIds(0x40, 0);
   }
 
   @Test
   void twoFlippedBitsInAShardIdOnTwoBrokersStopNoShard() {
-    verifyRecoveryFromDamagedShardIds(0x60);
+    verifyRecoveryFromDamagedShardIds(0x60, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The salvage corrects two bits only within one field",
+      withExceptions = AssertionFailedError.class)
+  void flippedBitsInASizeAndAShardIdOnTwoBrokersStopNoShard() {
+    verifyRecoveryFromDamagedShardIds(0x40, 0x01);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The salvage corrects at most two bits",
+      withExceptions = AssertionFailedError.class)
+  void threeFlippedBitsInAShardIdOnTwoBrokersStopNoShard() {
+    verifyRecoveryFromDamagedShardIds(0x70, 0);
   }
 
   @Test
@@ -115,17 +134,19 @@ class DamagedWalTest {
     assertThatThrownBy(broker::start).hasMessageContaining("only replica");
   }
 
-  /** XORs {@code mask} into the ID in the last entry of shard 101 on broker 1, and 102 on 2. */
-  private static void verifyRecoveryFromDamagedShardIds(int mask) {
+  /**
+   * XORs {@code mask} into the ID, and {@code sizeMask} into the size, of the last entry of shard
+   * 101 on broker 1, and 102 on 2.
+   */
+  private static void verifyRecoveryFromDamagedShardIds(int mask, int sizeMask) {
     TestCluster cluster = writeRowsAndCrash(3);
     for (int brokerId : List.of(1, 2)) {
       int shardId = 100 + brokerId;
       byte[] shardIdField = {SHARD_ID_TAG, (byte) shardId};
-      cluster
-          .getBroker(brokerId)
-          .disk
-          .files()
-          .flipBitsBefore(createLabel(shardId, ROW_COUNT - 1), shardIdField, mask);
+      MemoryFileSystem files = cluster.getBroker(brokerId).disk.files();
+      String label = createLabel(shardId, ROW_COUNT - 1);
+      files.flipBitsBefore(label, shardIdField, -1, sizeMask);
+      files.flipBitsBefore(label, shardIdField, 1, mask);
     }
 
     cluster.listBrokers().forEach(TestBroker::start);

@@ -15,9 +15,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The guards of the administrative requests that can arrive late or repeated. */
 class HttpLateRequestTest extends HttpFixture {
+  private static final String UNGUARDED_COPY =
+      "Without id or ticket, a copy has the bytes of a new request";
+
   @Test
   void resumedBrokerDropsTheWritesOfCallersThatHaveLeft() throws IOException {
     sendMessage("'body':''");
@@ -44,6 +49,39 @@ class HttpLateRequestTest extends HttpFixture {
         .until(() -> readQueueField("ready") == 1);
     assertThat(http.get(producerPath).expectSuccess().get("epoch").asLong()).isEqualTo(epoch);
     http.get(queuePath + "-new").expectProblem(404, "QUEUE_NOT_FOUND");
+  }
+
+  @Test
+  @ExpectedToFail(value = UNGUARDED_COPY, withExceptions = AssertionFailedError.class)
+  void copyOfAnUnguardedDeletionKeepsALaterQueue() {
+    http.sendRequest("DELETE", queuePath, "").await().expectSuccess();
+    http.put(queuePath, "").expectSuccess();
+
+    http.sendRequest("DELETE", queuePath, "").await();
+
+    assertThat(http.get(queuePath).status()).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail(value = UNGUARDED_COPY, withExceptions = AssertionFailedError.class)
+  void copyOfAnUnguardedPurgeKeepsALaterMessage() {
+    http.post(queuePath + "/purge", "").expectSuccess();
+    sendMessage("'body':''");
+
+    http.post(queuePath + "/purge", "");
+
+    assertThat(readQueueField("ready")).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(value = UNGUARDED_COPY, withExceptions = AssertionFailedError.class)
+  void copyOfAnUnguardedUpdateKeepsALaterSetting() {
+    http.put(queuePath, "{'max_attempts':7}").expectSuccess();
+    http.put(queuePath, "{'max_attempts':8}").expectSuccess();
+
+    http.put(queuePath, "{'max_attempts':7}");
+
+    assertThat(readQueueField("max_attempts")).isEqualTo(8);
   }
 
   @Test

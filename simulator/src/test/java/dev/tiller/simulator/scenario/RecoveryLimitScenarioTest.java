@@ -5,6 +5,7 @@ import static dev.tiller.simulator.scenario.Pipeline.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.ErrorCode;
+import dev.tiller.client.Producer;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.BrokerDescription;
 import dev.tiller.client.admin.ClusterStatus;
@@ -300,6 +301,39 @@ class RecoveryLimitScenarioTest {
     assertThat(description.replicas().get(0).waitReason()).endsWith("broker 2 is unreachable");
     pipeline.awaitResult(admin.vouchForDisk(description, List.of()));
     assertThat(getStatus(pipeline).brokers()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The only replica of a queue shard trusts its disk",
+      withExceptions = AssertionFailedError.class)
+  void restoredOnlyReplicaOfAMovedShardLosesNoLaterSend() {
+    Pipeline pipeline = createSingleBrokerPipeline();
+    SimulatedBroker restored = pipeline.listBrokers().get(0);
+    SimulatedBroker target = addBroker(pipeline);
+    moveToSecondBroker(pipeline, 0);
+    restored.getDisk().takeBackup();
+    moveToSecondBroker(pipeline, pipeline.findShard(INPUT).shardId());
+
+    restored.crashProcess(false);
+    restored.getDisk().restoreBackup();
+    target.getProcess().pauseForMs(5000);
+    restored.startProcess();
+    Producer producer = pipeline.startApplication(List.of(restored)).client().openProducer();
+    pipeline.awaitResult(producer.send(Pipeline.createMessage(KEY, "a")));
+    pipeline.runForMs(RECOVERY_TIMEOUT_MS);
+
+    assertThat(pipeline.getStats(INPUT).ready()).as("ready messages").isEqualTo(1);
+  }
+
+  private static void moveToSecondBroker(Pipeline pipeline, int shardId) {
+    pipeline.awaitResult(pipeline.getAdmin().moveReplica(shardId, 1, 2));
+    pipeline.runUntil(
+        () ->
+            getStatus(pipeline).shards().stream()
+                .anyMatch(
+                    shard -> shard.shardId() == shardId && shard.replicaIds().equals(List.of(2))));
+    pipeline.runForMs(10_000);
   }
 
   private static SimulatedBroker addDrainedBroker(Pipeline pipeline) {
