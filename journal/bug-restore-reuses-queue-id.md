@@ -22,6 +22,9 @@ A skip has 0.26 to 2.1 million numbers, so it passes those that the copy's own l
 N new ones follow, an ID repeats with a probability of about (L + N) / 1.8 million. That now also holds with a correct clock, which used to be certain without a burst.
 Skips shrink with the unused numbers: the probability doubles after every 1,200 leaders that create a queue.
 
+An attempt made the skips 64 times as long. None of the test's 500 restores then repeated an ID, but only because each starts from a new cluster.
+By calculation, a repeat is more likely than now after about 120 leaders that create a queue, and the numbers are nearly used up after 460. It was dropped.
+
 Another model tester found that a Java producer kept a lost ID if the restore brought back an older queue of that name, so each send took 600 ms.
 It now drops that cache entry: `LostQueueIdScenarioTest.producerReturnsToTheLowerIdOfARestoredQueue`.
 
