@@ -38,12 +38,26 @@ A copy in which an earlier build prepared several route keys can still lose outp
 **Tests.** These fail without the fix: `DeferredTransferTest.restoredPrepareKeepsASkippedOutputForItsSecondQueue`, and in `RestoredOutboxTest`,
 `restoredPrepareKeepsTheOutputForTheOtherPartOfASplit` and `restoredPrepareKeepsTheOutputsOfItsSecondTransfer`.
 
+## A watermark of a lost leader
+
+**Symptom.** Outputs arrived twice if the prepare was stored, and a lost leader then transferred a record of its own.
+
+**First attempt.** The query's answer had the earlier watermark of the prepare's issuer. That lost an output of a divided fallback. It also turns a duplicate into a loss
+where a denial is missing, because a later leader raises that watermark past a prepare that it has dropped.
+
+**Fix.** A destination also records, for each issuer, the epoch of its first transfer and the position that this epoch reached without skipping a queue. The source records each issuer's epoch,
+and finishes the prepare only if both epochs are equal. A leader that drops a prepare has a later epoch, so this needs no denial. Only a restored source uses the rule.
+
+**Cost.** One field in `Issuer`, two in `WatermarkRow` and one in the query's answer. Each transfer writes up to 20 more bytes. Speed was not measured.
+Where an earlier build has omitted the fields, the prepare is dropped as before.
+
+**Tests.** In `RestoredOutboxTest`: `restoredPrepareTakesEffectOnceIfALostLeaderWroteTheWatermark`, `earlierWatermarkOfAPrepareSurvivesAFailoverOfTheDestination` and, against the loss,
+`earlierWatermarkDoesNotCoverADroppedPrepareWhoseDenialIsMissing`.
+
 ## Still open
 
-**Outputs arrive twice if a lost leader finished the prepare and then transferred a record of its own** (`restoredPrepareTakesEffectOnceIfALostLeaderWroteTheWatermark`).
-
-An attempt answered the query with the earlier watermark of the prepare's issuer, together with the denied ranges. That test passed, but
-`restoredPrepareKeepsASkippedOutputBelowAnEarlierWatermark` lost an output. That was a divided fallback. The attempt would also extend the next case to every watermark of a lost leader, which turns a duplicate into a loss.
+**Outputs still arrive twice** if a later leader transferred the prepare's fallback, or its issuer skipped a queue in every transfer from the prepare on.
+The commit is then repeated like one that the source's copy lacks.
 
 **A denial can be missing**, which leaves the original loss. An earlier build records none, and the list is bounded.
 

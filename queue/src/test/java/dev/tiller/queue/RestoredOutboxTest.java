@@ -19,6 +19,7 @@ import dev.tiller.shard.RowKey;
 import dev.tiller.testsupport.RecordingCall;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,11 +49,22 @@ class RestoredOutboxTest extends PreparedCommitFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The watermark's issuer is unknown, so the stored prepare is dropped",
-      withExceptions = AssertionFailedError.class)
   void restoredPrepareTakesEffectOnceIfALostLeaderWroteTheWatermark() {
     assertThat(restoreAfterLaterLeaders(BODY, 1)).isEqualTo(List.of());
+  }
+
+  @Test
+  void earlierWatermarkOfAPrepareSurvivesAFailoverOfTheDestination() {
+    List<String> outputs =
+        restoreAfterLaterLeaders(
+            BODY,
+            16,
+            billingWorker -> {
+              cluster.failOver(BILLING);
+              billingWorker.reconnect();
+            });
+
+    assertThat(outputs).isEmpty();
   }
 
   @Test
@@ -78,7 +90,8 @@ class RestoredOutboxTest extends PreparedCommitFixture {
 
   @Test
   void denialAboveTheWatermarkSurvivesUpToTheLimit() {
-    assertThat(restoreAfterDenialsAboveTheWatermark(16)).isEqualTo(List.of("later", BODY));
+    assertThat(restoreAfterDenialsAboveTheWatermark(16, () -> {}))
+        .isEqualTo(List.of("later", BODY));
   }
 
   @Test
@@ -86,7 +99,25 @@ class RestoredOutboxTest extends PreparedCommitFixture {
       value = "A destination keeps only 16 denied ranges above its watermark",
       withExceptions = AssertionFailedError.class)
   void denialAboveTheWatermarkSurvivesBeyondTheLimit() {
-    assertThat(restoreAfterDenialsAboveTheWatermark(17)).isEqualTo(List.of("later", BODY));
+    assertThat(restoreAfterDenialsAboveTheWatermark(17, () -> {}))
+        .isEqualTo(List.of("later", BODY));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void earlierWatermarkDoesNotCoverADroppedPrepareWhoseDenialIsMissing(boolean issuerTransfers) {
+    if (issuerTransfers) {
+      worker.commit(leaseMessage("first", createMessage(BILLING, "b", "first")));
+    }
+    List<String> outputs =
+        restoreAfterDenialsAboveTheWatermark(
+            17,
+            () -> {
+              worker.commit(leaseInput(DISPATCH, "lost", createMessage(BILLING, "b", "lost")));
+              cluster.loop.advanceMs(RETRY_TIME_MS);
+            });
+
+    assertThat(outputs).containsOnlyOnce("later", "lost", BODY);
   }
 
   /**
@@ -94,7 +125,8 @@ class RestoredOutboxTest extends PreparedCommitFixture {
    * each lost a prepare, then restores the source and retries the first commit. Returns all
    * outputs.
    */
-  private List<String> restoreAfterDenialsAboveTheWatermark(int leaderCount) {
+  private List<String> restoreAfterDenialsAboveTheWatermark(
+      int leaderCount, Runnable beforeRestore) {
     Commit.Builder commit = leaseMessage("k", OUTPUT);
     Commit.Builder laterCommit = leaseMessage("later", createMessage(BILLING, "b", "later"));
     deliverOnlyQueries();
@@ -104,6 +136,7 @@ class RestoredOutboxTest extends PreparedCommitFixture {
     cluster.failOver(DISPATCH);
     cluster.loop.advanceMs(RETRY_TIME_MS);
     dropPreparesOfLaterLeaders(leaderCount);
+    beforeRestore.run();
 
     source.restoreRows(copy);
     worker.commit(commit);
@@ -275,6 +308,11 @@ class RestoredOutboxTest extends PreparedCommitFixture {
    * restore.
    */
   private List<String> restoreAfterLaterLeaders(String body, int leaderCount) {
+    return restoreAfterLaterLeaders(body, leaderCount, billingWorker -> {});
+  }
+
+  private List<String> restoreAfterLaterLeaders(
+      String body, int leaderCount, Consumer<TestWorker> beforeRestore) {
     Commit.Builder commit = leaseMessage("copied", createMessage(BILLING, "b", body));
     List<Call> transfers = captureTransfers();
     worker.commit(commit);
@@ -289,6 +327,7 @@ class RestoredOutboxTest extends PreparedCommitFixture {
     }
     TestWorker billingWorker = cluster.subscribeWorker(BILLING, 1);
     assertThat(billingWorker.drainMessages()).hasSize(leaderCount + 1).contains(body);
+    beforeRestore.accept(billingWorker);
 
     source.restoreRows(copy);
     RecordingCall retry = worker.commit(commit);

@@ -82,6 +82,7 @@ public final class Outbox {
     issuers = metadata.getIssuers();
     epoch = shardRow.getEpoch() + 1;
     shardRow.setEpoch(epoch);
+    issuers.recordEpoch(epoch);
     rows = new OutboxRows(runtime.store, runtime.range.start());
     sender = new TransferSender(runtime, this);
     memory = new OutboxMemory(runtime, sender);

@@ -8,6 +8,7 @@ import dev.tiller.protocol.wire.PositionRange;
 import dev.tiller.protocol.wire.QueryWatermark;
 import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.protocol.wire.TransferResponse;
+import dev.tiller.queue.rows.Issuer;
 import dev.tiller.queue.runtime.IssuerHistory;
 import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -115,13 +116,28 @@ final class PrepareRecovery {
   private boolean isStored(PreparedGroup group, TransferResponse response) {
     IssuerHistory issuers = outbox.getIssuers();
     long issuerId = response.getWatermarkIssuerId();
+    if (DeniedPrepares.overlapsRange(
+        response.getDeniedPreparesList(), computePositionRange(List.of(group)))) {
+      return false;
+    }
+    if (issuers.findPositionIssuer(response.getWatermark()).getId() != issuerId
+        && findIssuerId(group) != issuerId) {
+      return wasStoredByIssuer(group, response);
+    }
     int queueId = RouteKeys.getQueueId(group.commit.outputRouteKey());
     return getLastPosition(group)
-            <= response.getWatermarksByQueueOrDefault(queueId, response.getWatermark())
-        && !DeniedPrepares.overlapsRange(
-            response.getDeniedPreparesList(), computePositionRange(List.of(group)))
-        && (issuers.findPositionIssuer(response.getWatermark()).getId() == issuerId
-            || findIssuerId(group) == issuerId);
+        <= response.getWatermarksByQueueOrDefault(queueId, response.getWatermark());
+  }
+
+  /** Needs no denials, which may be missing: only a leader with a later epoch drops a prepare. */
+  private boolean wasStoredByIssuer(PreparedGroup group, TransferResponse response) {
+    Issuer issuer = outbox.getIssuers().findPositionIssuer(group.position);
+    return response.getEarlierWatermarksList().stream()
+        .anyMatch(
+            earlier ->
+                earlier.getIssuerId() == issuer.getId()
+                    && earlier.getEpoch() == issuer.getEpoch()
+                    && earlier.getPosition() >= getLastPosition(group));
   }
 
   private void decideGroup(PreparedGroup group, boolean committed) {

@@ -4,6 +4,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.PositionIssuer;
 import dev.tiller.protocol.packed.RecordView;
 import dev.tiller.protocol.packed.TransferHeader;
+import dev.tiller.protocol.wire.EpochWatermark;
 import dev.tiller.protocol.wire.PositionRange;
 import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.rows.EarlierWatermarksRow;
@@ -32,6 +33,7 @@ public final class TransferSources {
   // completed_below and min_epoch.
   private static final long SOURCE_BYTES = 80;
   private static final long WATERMARK_BYTES = 22;
+  private static final long FIRST_EPOCH_BYTES = 20;
   private static final long QUEUE_WATERMARK_BYTES = 18;
 
   private final ShardRuntime runtime;
@@ -54,6 +56,8 @@ public final class TransferSources {
     private final DeniedPrepares deniedPrepares = new DeniedPrepares();
 
     private long issuerId;
+    private long firstEpoch;
+    private long firstEpochPosition;
     private long completedBelow;
     private long minEpoch;
     private @Nullable Operation lastOperation;
@@ -129,7 +133,17 @@ public final class TransferSources {
           .setWatermark(watermark)
           .putAllWatermarksByQueue(watermarksByQueue)
           .setWatermarkIssuerId(issuerId)
-          .addAllDeniedPrepares(deniedPrepares.getRanges());
+          .addAllDeniedPrepares(deniedPrepares.getRanges())
+          .addAllEarlierWatermarks(
+              earlierWatermarksByIssuer.values().stream().map(Source::describeFirstEpoch).toList());
+    }
+
+    private EpochWatermark describeFirstEpoch() {
+      return EpochWatermark.newBuilder()
+          .setIssuerId(issuerId)
+          .setEpoch(firstEpoch)
+          .setPosition(firstEpochPosition)
+          .build();
     }
 
     /** Returns whether a later leader of the source has queried the watermark. */
@@ -178,10 +192,13 @@ public final class TransferSources {
       watermark = row.getPosition();
       watermarksByQueue = row.getPositionsByQueueMap();
       issuerId = row.getIssuerId();
+      firstEpoch = row.getFirstEpoch();
+      firstEpochPosition = row.getFirstEpochPosition();
     }
 
     private long estimateWatermarkBytes() {
       return WATERMARK_BYTES
+          + (firstEpoch == 0 ? 0 : FIRST_EPOCH_BYTES)
           + QUEUE_WATERMARK_BYTES * watermarksByQueue.size()
           + earlierWatermarksByIssuer.values().stream()
               .mapToLong(Source::estimateWatermarkBytes)
@@ -192,7 +209,9 @@ public final class TransferSources {
       return WatermarkRow.newBuilder()
           .setPosition(watermark)
           .putAllPositionsByQueue(watermarksByQueue)
-          .setIssuerId(issuerId);
+          .setIssuerId(issuerId)
+          .setFirstEpoch(firstEpoch)
+          .setFirstEpochPosition(firstEpochPosition);
     }
   }
 
@@ -241,6 +260,13 @@ public final class TransferSources {
       // What a lost history has completed says nothing about this issuer's commits.
       source.completedBelow = header.completedBelow();
       source.issuerId = header.issuer().id();
+      source.firstEpoch = header.sourceEpoch();
+      source.firstEpochPosition = 0;
+    }
+    if (source.issuerId == header.issuer().id()
+        && source.firstEpoch == header.sourceEpoch()
+        && header.skippedQueueIds().isEmpty()) {
+      source.firstEpochPosition = Math.max(source.firstEpochPosition, lastPosition);
     }
     writeRow(runtime.range.start(), source);
   }

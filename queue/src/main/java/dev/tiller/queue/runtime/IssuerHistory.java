@@ -66,6 +66,12 @@ public final class IssuerHistory {
     return archive;
   }
 
+  /** Records the first epoch of this leader. */
+  public void recordEpoch(long epoch) {
+    int index = row.getPositionIssuersCount() - 1;
+    row.setPositionIssuers(index, row.getPositionIssuers(index).toBuilder().setEpoch(epoch));
+  }
+
   /** Returns the leader that assigned, or will assign, a position. */
   public Issuer findPositionIssuer(long position) {
     return findIssuer(row.getPositionIssuersList(), position);
