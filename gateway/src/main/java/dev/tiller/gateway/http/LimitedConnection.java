@@ -7,6 +7,7 @@ import dev.tiller.transport.netty.OutputLimiter;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.DecoderException;
@@ -63,6 +64,10 @@ public final class LimitedConnection extends ChannelDuplexHandler {
   private final ArrayDeque<Integer> unansweredRequestBytes = new ArrayDeque<>();
 
   private ConnectionSlots.Slot slot;
+
+  /** The requests of one read were all sent before any of them had an answer. */
+  private int readRequestCount;
+
   private boolean busy;
   private boolean hasUnflushedOutput;
 
@@ -89,6 +94,7 @@ public final class LimitedConnection extends ChannelDuplexHandler {
     channel.config().setWriteBufferWaterMark(ALWAYS_WRITABLE);
     channel.pipeline().addBefore(vertxContext.name(), null, connection);
     String decoderName = channel.pipeline().context(HttpRequestDecoder.class).name();
+    channel.pipeline().addBefore(decoderName, null, connection.new ReadObserver());
     channel.pipeline().addBefore(decoderName, null, connection.headerCounter);
   }
 
@@ -166,7 +172,8 @@ public final class LimitedConnection extends ChannelDuplexHandler {
   }
 
   private void checkRequest(HttpRequest request) {
-    if (unansweredRequestBytes.size() == MAX_UNANSWERED_REQUESTS) {
+    if (unansweredRequestBytes.size() == MAX_UNANSWERED_REQUESTS
+        || ++readRequestCount > MAX_UNANSWERED_REQUESTS) {
       output.closeChannel("it has more than " + MAX_UNANSWERED_REQUESTS + " unanswered requests");
       return;
     }
@@ -244,5 +251,13 @@ public final class LimitedConnection extends ChannelDuplexHandler {
 
   private static long getMonotonicMs() {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  private final class ReadObserver extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      readRequestCount = 0;
+      context.fireChannelRead(message);
+    }
   }
 }

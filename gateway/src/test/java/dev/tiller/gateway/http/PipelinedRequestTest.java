@@ -10,7 +10,9 @@ import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerRequest;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
@@ -102,6 +104,25 @@ class PipelinedRequestTest {
 
     AWAIT.until(closed::isDone);
     assertThat(responseCount).hasValueBetween(1, 30);
+  }
+
+  /** Otherwise the loop would answer a megabyte of requests before it serves another connection. */
+  @Test
+  void limitOnPipeliningAppliesToImmediateResponses() throws IOException {
+    responsesAllowed.complete();
+    String request = "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n";
+    BufferedReader responses =
+        new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+    for (int round = 0; round < 10; round++) {
+      socket.getOutputStream().write(request.repeat(32).getBytes(UTF_8));
+      assertThat(responses.lines().filter(String::isEmpty).limit(32).count()).isEqualTo(32);
+    }
+    responseCount.set(0);
+
+    socket.getOutputStream().write(request.repeat(500).getBytes(UTF_8));
+
+    AWAIT.until(() -> closed.isDone() || responseCount.get() == 500);
+    assertThat(responseCount).hasValue(32);
   }
 
   private void sendResponse(HttpServerRequest request) {
