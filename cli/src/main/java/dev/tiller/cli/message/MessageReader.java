@@ -5,6 +5,8 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.tiller.client.Message;
 import dev.tiller.gateway.json.JsonInput;
+import dev.tiller.gateway.json.StrictTextInputStream;
+import java.io.CharConversionException;
 import java.io.Closeable;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -30,7 +32,7 @@ final class MessageReader implements Closeable {
   /** Creates a reader that uses {@code defaultQueue} for lines without a {@code queue} field. */
   MessageReader(InputStream input, String sourceName, @Nullable String defaultQueue)
       throws IOException {
-    parser = JsonInput.FACTORY.createParser(new ObservedInput(input));
+    parser = JsonInput.FACTORY.createParser(new StrictTextInputStream(new ObservedInput(input)));
     fields = new JsonInput(parser, (code, cause) -> createError(cause));
     this.sourceName = sourceName;
     this.defaultQueue = defaultQueue;
@@ -69,13 +71,20 @@ final class MessageReader implements Closeable {
       }
       passMessageBefore(Integer.MAX_VALUE);
     } catch (JsonProcessingException exception) {
-      int errorLine = parser.currentLocation().getLineNr();
-      passMessageBefore(errorLine);
-      if (pendingMessage == null && parser.getParsingContext().inRoot()) {
-        lineNumber = errorLine;
-      }
-      throw createError("invalid JSON: " + exception.getOriginalMessage());
+      throw handleSyntaxError(exception.getOriginalMessage());
+    } catch (CharConversionException exception) {
+      throw handleSyntaxError(exception.getMessage());
     }
+  }
+
+  /** Passes on the message of an earlier line, and returns the failure of the current one. */
+  private IllegalArgumentException handleSyntaxError(@Nullable String cause) {
+    int errorLine = parser.currentLocation().getLineNr();
+    passMessageBefore(errorLine);
+    if (pendingMessage == null && parser.getParsingContext().inRoot()) {
+      lineNumber = errorLine;
+    }
+    return createError("invalid JSON: " + cause);
   }
 
   private void passMessageBefore(int line) {

@@ -151,6 +151,20 @@ class HttpCommitBatchTest extends HttpFixture {
     assertThat(postBatch(body.array())).contains("INVALID_REQUEST", "surrogate");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void surrogateInUtf16IsNotReplaced(boolean isBatch) {
+    sendMessage("'key':'k','body':''");
+    String lease = receiveMessage().get("lease").asText();
+    String json =
+        isBatch ? "{'commits':[{'lease':'" + lease + "','state':'~100'}]}" : "{'state':'~100'}";
+    ByteBuffer body = ByteBuffer.allocate(Character.BYTES * json.length());
+    body.asCharBuffer().put(json.replace('\'', '"').replace('~', (char) 0xd83d));
+
+    assertThat(postBytes(isBatch ? "/v1/commits" : "/v1/leases/" + lease + "/commit", body.array()))
+        .contains("INVALID_REQUEST", "not valid UTF-16BE");
+  }
+
   private String postUtf16BeforeValidCommit(String invalidFields) {
     return postBatch(createJsonBatch(invalidFields).getBytes(UTF_16LE));
   }
@@ -159,10 +173,14 @@ class HttpCommitBatchTest extends HttpFixture {
     return createBatch(List.of(invalidFields)).replace('\'', '"');
   }
 
-  /** Returns the body of the response. */
   private String postBatch(byte[] body) {
+    return postBytes("/v1/commits", body);
+  }
+
+  /** Returns the body of the response. */
+  private String postBytes(String path, byte[] body) {
     return http.client()
-        .request(HttpMethod.POST, "/v1/commits")
+        .request(HttpMethod.POST, path)
         .compose(
             request -> {
               Future<Buffer> responseBody = request.response().compose(HttpClientResponse::body);

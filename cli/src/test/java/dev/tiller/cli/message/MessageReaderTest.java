@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.client.Message;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +102,31 @@ class MessageReaderTest {
     }
 
     assertThat(messages).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UTF-16LE,3dd8",
+    "UTF-16BE,dc00",
+    "UTF-8,c0af",
+    "UTF-8,f4908080",
+    "UTF-32BE,80000041"
+  })
+  void malformedTextIsRefusedAfterThePrecedingLines(Charset charset, String malformedHex)
+      throws IOException {
+    String body = "aé東😀\ufffd".repeat(3000);
+    ByteArrayOutputStream input = new ByteArrayOutputStream();
+    input.writeBytes(("{\"body\":\"" + body + "\"}\n{\"body\":\"").getBytes(charset));
+    input.writeBytes(HexFormat.of().parseHex(malformedHex));
+    input.writeBytes("100\"}\n".getBytes(charset));
+    List<Message> messages = new ArrayList<>();
+
+    try (MessageReader reader = createReader(new ByteArrayInputStream(input.toByteArray()))) {
+      assertThatThrownBy(() -> reader.readMessages(messages::add))
+          .hasMessage("input line 2: invalid JSON: the input is not valid " + charset);
+    }
+
+    assertThat(messages).map(Message::body).containsExactly(body.getBytes(UTF_8));
   }
 
   private static MessageReader createReader(InputStream input) throws IOException {

@@ -11,6 +11,7 @@ import dev.tiller.client.proxy.StaleTicketException;
 import dev.tiller.gateway.json.BatchInputStream;
 import dev.tiller.gateway.json.JsonInput;
 import dev.tiller.gateway.json.JsonOutput;
+import dev.tiller.gateway.json.StrictTextInputStream;
 import io.vertx.core.Vertx;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
@@ -170,12 +171,12 @@ public final class ApiRequest {
    * object.
    */
   public <T> T parseBody(JsonInput.ObjectParser<T> bodyParser) throws IOException {
-    return parseStream(JsonInput.createParser(body), bodyParser);
+    return parseStream(JsonInput.createParser(new StrictTextInputStream(body)), bodyParser);
   }
 
   /** Does {@link #parseBody} for a batch whose elements fail separately. */
   public <T> T parseBatchBody(JsonInput.ObjectParser<T> bodyParser) throws IOException {
-    return parseStream(BatchInputStream.createParser(body), bodyParser);
+    return parseStream(BatchInputStream.createParser(new StrictTextInputStream(body)), bodyParser);
   }
 
   private <T> T parseStream(JsonParser parser, JsonInput.ObjectParser<T> bodyParser)
