@@ -170,11 +170,23 @@ class CommandResultTest {
   void similarKeysArePrintedDifferently(String command) {
     String tagCharacter = Character.toString(0xe0041);
     for (String key :
-        List.of("a b", "a b ", "a  b", "a\nb", "a\\nb", "\ufeffa", tagCharacter, "-")) {
+        List.of(
+            "a b",
+            "a b ",
+            "a  b",
+            "a\nb",
+            "a\\nb",
+            "a\\u000ab",
+            "CORP\\alice",
+            "CORP\\\\alice",
+            "CORP\\user",
+            "\ufeffa",
+            tagCharacter,
+            "-")) {
       client.openProducer().send(queue, key, new byte[0]).join();
     }
 
-    assertThat(runCommand("queue", command, "-b", bootstrap, queue)).isZero();
+    assertThat(runCommand("queue", command, "-b", bootstrap, queue, "--max=20")).isZero();
 
     assertThat(output.toString().split("\\R| {2,}"))
         .contains(
@@ -182,7 +194,11 @@ class CommandResultTest {
             "a b\\u0020",
             "a\\u0020\\u0020b",
             "a\\nb",
-            "a\\\\nb",
+            "a\\u000ab",
+            "a\\u005cu000ab",
+            "CORP\\alice",
+            "CORP\\\\alice",
+            "CORP\\user",
             "\\ufeffa",
             "\\udb40\\udc41",
             "\\u002d");
