@@ -23,6 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Runs the examples against servers that are copied, silent or unusually configured. */
 @ExtendWith(TillerExtension.class)
@@ -186,6 +188,30 @@ class DatabaseEnvironmentTest {
                   .join()
                   .epoch())
           .isEqualTo(1);
+    }
+  }
+
+  /** The trigger stands for a standby's takeover between the opening and the record of epoch 2. */
+  @Test
+  @ExpectedToFail(
+      value = "An unrecorded epoch after a restart looks like a copy of the database",
+      withExceptions = AssertionFailedError.class)
+  void takeoverDuringTheFirstOpenAfterARestartHoldsNoRow() throws SQLException {
+    postgres.executeSql(INSERT_ROW);
+    try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
+      postgres.awaitNumber("SELECT count(*) FROM outbox", 0);
+    }
+    postgres.executeSql(INSERT_ROW);
+    postgres.backUpFiles("restart");
+    postgres.executeSql(
+        """
+        CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER skip_epoch BEFORE UPDATE OF epoch ON outbox_counter
+          FOR EACH ROW WHEN (NEW.epoch = OLD.epoch + 1) EXECUTE FUNCTION skip_row();
+        """);
+
+    try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
+      assertFinalCounts(2, 0);
     }
   }
 
