@@ -12,6 +12,9 @@ A redrive, a bulk retry and the other listings accepted such cursors too.
 **Not chosen.** A prefix in the text: brokers that run the previous commit would refuse it during a rolling upgrade, and a saved redrive cursor would stop working.
 A cursor without a type is accepted for the same reason.
 
-**Cost.** Two bytes in a cursor.
+**Filters.** Another model tester gave a bulk retry the cursor of a listing of all keys, and a peek of one key that of a peek of all. Both skipped items, because the
+request types were equal. The type now includes the filter: stuck keys only, or 23 bits of the key's checksum. A bulk retry lists stuck keys, so it shares that listing's cursors.
 
-**Test.** `AdminScanTest.purgeRefusesTheCursorOfAnotherKindOfRequest`
+**Cost.** Two to six bytes in a cursor.
+
+**Tests.** In `AdminScanTest`: `purgeRefusesTheCursorOfAnotherKindOfRequest` and `cursorIsValidOnlyWithItsFilter`

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Administrative requests through a gateway whose broker is a mock. */
@@ -134,19 +135,45 @@ class AdminScanTest {
 
   @Test
   void purgeRefusesTheCursorOfAnotherKindOfRequest() throws Exception {
-    CompletableFuture<String> retry = postRequest("/v1/queues/live/retry");
+    String after = fetchCursor(postRequest("/v1/queues/live/retry"));
+
+    assertThat(postRequest("/v1/queues/live/purge?after=" + after).join())
+        .contains("INVALID_REQUEST", "the cursor is from another kind of request");
+    assertThat(pageCalls).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "keys?stuck=false,POST,retry?",
+    "keys?stuck=true,GET,keys?",
+    "messages?limit=1,GET,messages?key=a&",
+    "messages?key=a,GET,messages?",
+    "messages?key=a,GET,messages?key=b&"
+  })
+  void cursorIsValidOnlyWithItsFilter(String listing, String otherMethod, String otherRequest)
+      throws IOException {
+    String path = "/v1/queues/live/";
+    String parameter = "after=" + fetchCursor(callApi("GET", path + listing));
+    fetchCursor(callApi("GET", path + listing + "&" + parameter));
+
+    CompletableFuture<String> reply = callApi(otherMethod, path + otherRequest + parameter);
+
+    await().until(() -> reply.isDone() || !pageCalls.isEmpty());
+    assertThat(pageCalls).isEmpty();
+    assertThat(reply.join()).contains("INVALID_REQUEST", "another filter");
+  }
+
+  /** Answers the next call with a full page, and returns the cursor in {@code reply}. */
+  private String fetchCursor(CompletableFuture<String> reply) throws IOException {
     Call call = await().until(pageCalls::poll, Objects::nonNull);
     Response.Builder page = Response.newBuilder();
     page.getShardAdminBuilder().setNextCursor(call.getRequest().getShardAdmin().getCursor());
     for (int index = 0; index < 1000; index++) {
       page.getShardAdminBuilder().addKeysBuilder();
+      page.getShardAdminBuilder().addMessagesBuilder();
     }
     transport.getLoops().get(0).execute(() -> call.respond(page));
-    String after = new ObjectMapper().readTree(retry.join()).get("next_after").asText();
-
-    assertThat(postRequest("/v1/queues/live/purge?after=" + after).join())
-        .contains("INVALID_REQUEST", "the cursor is from another kind of request");
-    assertThat(pageCalls).isEmpty();
+    return new ObjectMapper().readTree(reply.join()).get("next_after").asText();
   }
 
   @Test
@@ -170,9 +197,13 @@ class AdminScanTest {
   }
 
   private CompletableFuture<String> postRequest(String path) {
+    return callApi("POST", path);
+  }
+
+  private CompletableFuture<String> callApi(String method, String path) {
     HttpRequest request =
         HttpRequest.newBuilder(URI.create("http://" + HOST + ":" + httpPort + path))
-            .POST(HttpRequest.BodyPublishers.noBody())
+            .method(method, HttpRequest.BodyPublishers.noBody())
             .build();
     return HttpClient.newHttpClient()
         .sendAsync(request, HttpResponse.BodyHandlers.ofString())

@@ -7,7 +7,6 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.AdminCursor;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.ShardAdminRequest;
-import dev.tiller.protocol.wire.ShardAdminRequest.BodyCase;
 import dev.tiller.protocol.wire.ShardAdminResponse;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,7 +42,7 @@ final class PageReader<T> {
   void readPage(@Nullable String cursor) {
     ShardAdminRequest.Builder request = requestFactory.apply(maxCount);
     AdminCursor position =
-        resolveCursor(operation, cursor, request.getCursor(), request.getBodyCase());
+        resolveCursor(operation, cursor, request.getCursor(), Cursors.computeRequestType(request));
     if (position != null) {
       requestItems(position);
     }
@@ -54,10 +53,7 @@ final class PageReader<T> {
    * returns null if {@link Cursors#parseCursor} refuses it.
    */
   static @Nullable AdminCursor resolveCursor(
-      Operation<?> operation,
-      @Nullable String cursor,
-      AdminCursor firstCursor,
-      BodyCase requestType) {
+      Operation<?> operation, @Nullable String cursor, AdminCursor firstCursor, int requestType) {
     if (cursor == null || cursor.isEmpty()) {
       return firstCursor;
     }
@@ -77,10 +73,10 @@ final class PageReader<T> {
         cursor.getRouteKey(),
         Request.newBuilder().setShardAdmin(request),
         operation.afterRead(
-            response -> onResponse(response.getShardAdmin(), request.getBodyCase())));
+            response -> onResponse(response.getShardAdmin(), Cursors.computeRequestType(request))));
   }
 
-  private void onResponse(ShardAdminResponse response, BodyCase requestType) {
+  private void onResponse(ShardAdminResponse response, int requestType) {
     itemGetter.apply(response).forEach(items::add);
     remainingBytes -= response.getSerializedSize();
     if (!response.hasNextCursor()) {

@@ -56,7 +56,7 @@ final class Purge {
                     operation,
                     cursor,
                     AdminCursor.newBuilder().setRouteKey(RouteKeys.getQueueStart(queueId)).build(),
-                    BodyCase.PURGE_QUEUE);
+                    BodyCase.PURGE_QUEUE.getNumber());
             if (position != null) {
               startStep(removeStepFields(position), Ticket.getDefaultInstance());
             }
@@ -126,7 +126,8 @@ final class Purge {
     purgedCount += response.getPurgedCount();
     String cursor =
         response.hasNextCursor()
-            ? Cursors.formatCursor(removeStepFields(response.getNextCursor()), BodyCase.PURGE_QUEUE)
+            ? Cursors.formatCursor(
+                removeStepFields(response.getNextCursor()), BodyCase.PURGE_QUEUE.getNumber())
             : null;
     operation.reportProgress(count -> progressListener.onProgress(count, cursor), purgedCount);
     if (!response.hasNextCursor()) {

@@ -133,7 +133,8 @@ final class Redrive {
   }
 
   private void completeOperation(@Nullable AdminCursor cursor) {
-    String text = cursor == null ? null : Cursors.formatCursor(cursor, BodyCase.REDRIVE_MESSAGES);
+    String text =
+        cursor == null ? null : Cursors.formatCursor(cursor, BodyCase.REDRIVE_MESSAGES.getNumber());
     operation.complete(new RedriveResult(movedCount, skippedCount, text, failure));
   }
 
@@ -150,6 +151,6 @@ final class Redrive {
           .setRedriveId(context.getRandom().nextLong())
           .build();
     }
-    return Cursors.parseCursor(text, queueId, BodyCase.REDRIVE_MESSAGES);
+    return Cursors.parseCursor(text, queueId, BodyCase.REDRIVE_MESSAGES.getNumber());
   }
 }
