@@ -27,6 +27,8 @@ import org.opentest4j.AssertionFailedError;
 
 /** Which operations may wait while a proxy's memory is under pressure. A renewal is a probe. */
 class ProxyPressureTest {
+  private static final long ROUND_TRIP_MS = 600;
+
   private final ScriptedCluster cluster = new ScriptedCluster();
   private final PressuredBudget budget = new PressuredBudget();
 
@@ -76,6 +78,36 @@ class ProxyPressureTest {
     cluster.acceptCall(cluster.takeCall(COMMIT));
 
     assertThat(committed).isCompleted();
+  }
+
+  @Test
+  void lookupAndProbeMayTakeTheMeasuredRoundTrip() {
+    measureRoundTrip();
+
+    assertThat(commitToDistantShard("b")).isCompleted();
+  }
+
+  @Test
+  void distantSilentShardFailsAfterTheTimeoutAndOneRoundTrip() {
+    measureRoundTrip();
+    var committed = startCommit(QUEUE_A, 0);
+
+    cluster.loop.advanceMs(UNRESERVED_WAIT_MS + ROUND_TRIP_MS - 1);
+    assertThat(committed).isNotDone();
+    cluster.loop.advanceMs(1);
+
+    assertThat(cluster.getErrorCode(committed)).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Until its first slow response, a distant broker is indistinguishable from a silent one",
+      withExceptions = AssertionFailedError.class)
+  void firstCommitAfterTheRoundTripIncreasesIsNotRefused() {
+    cluster.roundTripMs = ROUND_TRIP_MS;
+
+    assertThat(cluster.getErrorCode(commitToDistantShard())).isNull();
   }
 
   @Test
@@ -139,6 +171,25 @@ class ProxyPressureTest {
     cluster.loop.advanceMs(UNRESERVED_WAIT_MS);
 
     assertThat(cluster.getErrorCode(commits.get(0))).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  /** Leaves a probe unanswered until the connection has been pinged, and lets it expire. */
+  private void measureRoundTrip() {
+    cluster.roundTripMs = ROUND_TRIP_MS;
+    startCommit(QUEUE_C, 0);
+    cluster.loop.advanceMs(3 * ROUND_TRIP_MS);
+    answerProbe(cluster.takeCall(RENEW));
+    cluster.loop.advanceMs(3 * ROUND_TRIP_MS);
+  }
+
+  private CompletableFuture<CommitReceipt> commitToDistantShard(String... queues) {
+    var committed = startCommit(QUEUE_A, 0, queues);
+    while (!committed.isDone()) {
+      cluster.loop.advanceMs(ROUND_TRIP_MS);
+      cluster.takeCalls(RENEW).forEach(this::answerProbe);
+      cluster.takeCalls(COMMIT).forEach(cluster::acceptCall);
+    }
+    return committed;
   }
 
   private void answerProbe(Call probe) {

@@ -64,6 +64,9 @@ final class ScriptedCluster {
   /** Leaves lookups for the test to answer. */
   boolean manualLookups;
 
+  /** Delays each request after the handshake. */
+  long roundTripMs;
+
   private final InMemoryNetwork network = new InMemoryNetwork();
   private final TreeMap<Long, Integer> shardIdsByStartKey =
       new TreeMap<>(Map.of(0L, 1, RouteKeys.getQueueStart(QUEUE_C), 2));
@@ -206,6 +209,14 @@ final class ScriptedCluster {
   }
 
   private void onCall(Call call) {
+    if (roundTripMs == 0) {
+      handleCall(call);
+    } else {
+      loop.schedule(roundTripMs, () -> handleCall(call));
+    }
+  }
+
+  private void handleCall(Call call) {
     Request request = call.getRequest();
     switch (request.getBodyCase()) {
       case PING -> call.respond(Response.newBuilder());

@@ -47,7 +47,10 @@ final class LookupAdmission {
       return;
     }
     UnreservedWaitTimer timer =
-        new UnreservedWaitTimer(context.getLoop(), this::requireRetryMemory);
+        new UnreservedWaitTimer(
+            context.getLoop(),
+            context.getRouter()::getAnyBrokerRoundTripMs,
+            this::requireRetryMemory);
     for (String name : names) {
       Consumer<Lookup> listener =
           finished -> {

@@ -2,7 +2,7 @@ package dev.tiller.client.proxy;
 
 /** Bounds the responses that the operations of one proxied request hold. Must be thread-safe. */
 public interface ResponseBudget {
-  /** Under pressure, a longer wait for a shard's probe or a queue's lookup needs retry memory. */
+  /** Under pressure, a probe or lookup that exceeds its round trip by this needs retry memory. */
   long UNRESERVED_WAIT_MS = 500;
 
   /**

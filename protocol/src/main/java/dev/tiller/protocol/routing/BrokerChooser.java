@@ -41,6 +41,11 @@ final class BrokerChooser {
     if (++requestCount % REQUESTS_PER_CHOICE == 0) {
       chosenAddress = findConnectedAddress(offset + failureCount);
     }
+    return getCurrentAddress();
+  }
+
+  /** Returns the choice of {@link #chooseForRequest} without counting a request. */
+  String getCurrentAddress() {
     return chosenAddress == null ? findReachableAddress(failureCount) : chosenAddress;
   }
 

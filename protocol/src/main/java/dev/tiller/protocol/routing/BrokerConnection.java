@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,11 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
   private int largestRequestBytes;
   private int idlePingCount;
 
+  private final long openedAtNanos;
+
+  /** The duration of the last handshake, ping or routing request, which wait for no shard. */
+  private long roundTripMs;
+
   BrokerConnection(
       EventLoop loop,
       Network network,
@@ -81,6 +87,7 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
       RouterSettings settings,
       DormantConnections dormantConnections) {
     this.loop = loop;
+    openedAtNanos = loop.getMonotonicNanos();
     this.address = address;
     this.identityCheck = identityCheck;
     this.handshake = handshake;
@@ -150,7 +157,17 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
   }
 
   void sendPing() {
-    send(0, PING, response -> {});
+    long startNanos = loop.getMonotonicNanos();
+    send(0, PING, response -> recordRoundTrip(startNanos));
+  }
+
+  long getRoundTripMs() {
+    return roundTripMs;
+  }
+
+  private void recordRoundTrip(long startNanos) {
+    long durationMs = TimeUnit.NANOSECONDS.toMillis(loop.getMonotonicNanos() - startNanos);
+    roundTripMs = Math.min(durationMs, settings.silenceTimeoutMs());
   }
 
   void close(String reason) {
@@ -202,6 +219,9 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
     PendingRequest pending = pendingRequests.remove(requestId);
     if (pending != null) {
       batcher.recordResponse(response, pending.startNanos());
+      if (response.hasRouting()) {
+        recordRoundTrip(pending.startNanos());
+      }
       pending.handler().onResponse(response);
     }
   }
@@ -255,6 +275,7 @@ final class BrokerConnection implements ConnectionHandler, ResponseReader.Listen
     }
     established = true;
     establishedAtMs = loop.getMonotonicMs();
+    recordRoundTrip(openedAtNanos);
     for (UnwrittenRequest request : takeUnwrittenRequests()) {
       writeRequest(request.requestId(), request.shardId(), request.bodyCopy());
       EncodedRequest.releaseCopy(request.bodyCopy());

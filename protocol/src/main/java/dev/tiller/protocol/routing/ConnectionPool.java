@@ -177,6 +177,15 @@ public final class ConnectionPool {
     return destination == null ? null : destination.findConnectedAddress();
   }
 
+  /**
+   * Returns the last round trip to {@code address}, at most {@code silenceTimeoutMs}, or 0 if this
+   * pool has no established connection of its own.
+   */
+  long getRoundTripMs(String address) {
+    Destination destination = destinations.get(address);
+    return destination == null ? 0 : destination.getRoundTripMs();
+  }
+
   void connectThroughRelay(int brokerId, String address, String relayAddress) {
     Destination destination = destinations.get(address);
     if (destination != null && !closed) {

@@ -14,6 +14,9 @@ interface Destination {
   /** Returns where an established connection ends, at the address or at a relay, or null. */
   @Nullable String findConnectedAddress();
 
+  /** See {@link ConnectionPool#getRoundTripMs}. */
+  long getRoundTripMs();
+
   /** Connects through {@code relayAddress}, unless that is needless or was tried recently. */
   void requestRelay(int brokerId, String relayAddress);
 

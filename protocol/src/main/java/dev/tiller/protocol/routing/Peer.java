@@ -66,6 +66,12 @@ final class Peer implements Destination {
     return connection == null ? null : connection.getAddress();
   }
 
+  @Override
+  public long getRoundTripMs() {
+    BrokerConnection connection = findEstablished();
+    return connection == null ? 0 : connection.getRoundTripMs();
+  }
+
   /** Returns the connection for the next request, or null. Reconnects if that is due. */
   private @Nullable BrokerConnection selectConnection() {
     // The connection may have been opened for a seed address, before the brokers were known.

@@ -183,6 +183,18 @@ public final class ShardRouter {
         });
   }
 
+  /** Returns the network round trip to the probable leader of {@code routeKey}'s shard, or 0. */
+  public long getRoundTripMs(long routeKey) {
+    ShardLocation shard = table.findShard(routeKey);
+    String address = shard == null ? null : table.findAddress(shard.getTargetId());
+    return address == null ? 0 : pool.getRoundTripMs(address);
+  }
+
+  /** Returns the network round trip to the broker that {@link #sendToAnyBroker} uses, or 0. */
+  public long getAnyBrokerRoundTripMs() {
+    return pool.getRoundTripMs(brokers.getCurrentAddress());
+  }
+
   /** Repeats {@link #sendToKey} as {@link RetryingRequest} describes. */
   public void callKey(
       long routeKey, Request.Builder request, long timeoutMs, RetryingRequest.Callback callback) {

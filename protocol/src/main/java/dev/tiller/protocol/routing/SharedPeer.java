@@ -55,6 +55,11 @@ final class SharedPeer implements Destination {
   }
 
   @Override
+  public long getRoundTripMs() {
+    return 0;
+  }
+
+  @Override
   public void requestRelay(int brokerId, String relayAddress) {
     owner.getLoop().execute(() -> owner.connectThroughRelay(brokerId, address, relayAddress));
   }

@@ -72,7 +72,11 @@ final class ShardProber {
     /** Any token may send an empty lease. The shard refuses it once its earlier writes commit. */
     private void sendRequest() {
       usedSinceRequest = false;
-      timeoutTimer = new UnreservedWaitTimer(context.getLoop(), this::markFailed);
+      timeoutTimer =
+          new UnreservedWaitTimer(
+              context.getLoop(),
+              () -> context.getRouter().getRoundTripMs(startKey),
+              this::markFailed);
       Request.Builder request = Request.newBuilder();
       request.getRenewBuilder().getLeaseBuilder().setRouteKey(startKey);
       context
