@@ -1,5 +1,6 @@
 package dev.tiller.gateway;
 
+import static dev.tiller.protocol.routing.RetryingRequest.NO_MEMORY_REASON;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -31,6 +32,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -171,20 +173,37 @@ class BatchMemoryTest {
           createRequest(port, "commits", formatBatch("commits", elementFormat, 2, 0));
       HttpClient http = HttpClient.newHttpClient();
 
-      for (int queueId = 3; queueId <= SHARD_COUNT; queueId++) {
-        assertThat(http.send(healthy, HttpResponse.BodyHandlers.ofString()).body())
-            .contains("results")
-            .doesNotContain("OVERLOADED");
-
+      // A slow machine can time out a probe of shard 2, or a batch that holds the retry memory.
+      long deadlineNanos = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+      List<CompletableFuture<HttpResponse<String>>> responses = new ArrayList<>();
+      int consecutiveSuccessCount = 0;
+      for (int token = 1; consecutiveSuccessCount < 10; token++) {
+        assertThat(deadlineNanos - System.nanoTime())
+            .as("time left for 10 consecutive successes without retry memory")
+            .isPositive();
+        responses.removeIf(CompletableFuture::isDone);
         commitCount.set(0);
-        String body = formatBatch("commits", elementFormat.formatted("%s", queueId), 2, queueId);
+        int queueId = 3 + token % (SHARD_COUNT - 2);
+        String body = formatBatch("commits", elementFormat.formatted("%s", queueId), 2, token);
         var response =
             http.sendAsync(
-                createRequest(port, "commits", body), HttpResponse.BodyHandlers.discarding());
+                createRequest(port, "commits", body), HttpResponse.BodyHandlers.ofString());
         await()
             .pollInterval(Duration.ofMillis(5))
             .atMost(Duration.ofMinutes(1))
             .until(() -> response.isDone() || commitCount.get() >= 48);
+
+        String results = http.send(healthy, HttpResponse.BodyHandlers.ofString()).body();
+        assertThat(results).contains("results").doesNotContain("OVERLOADED");
+        if (results.contains("code")) {
+          assertThat(results).contains(NO_MEMORY_REASON);
+          consecutiveSuccessCount = 0;
+        } else if (response.isDone()
+            && response.join().body().contains(NO_MEMORY_REASON)
+            && responses.stream().noneMatch(CompletableFuture::isDone)) {
+          consecutiveSuccessCount++;
+        }
+        responses.add(response);
       }
     }
   }
