@@ -22,6 +22,11 @@ second commits were refused, correctly, before they were decided.
 as many bytes of decided outputs as their shard's outbox has lost since the reserve became low. New commits get none of that credit. It grows by at most 512 KB/s,
 the minimum drain rate, because a deleted row frees space only after compaction. That rate was not tested on real volumes.
 
+**The third fix is incomplete.** A model tester gave each of two shards 40,000 outputs of 200 bytes for the other. They stopped at 15,025 and 17,023 until another queue was purged.
+A stored message is charged 128 bytes and twice its key beyond its content, but the outbox's credit counts only content, so each exchanged message uses part of the 2 MiB.
+Crediting that overhead was not tried: it admits more bytes to a full volume, and without it one run's free space already fell from 13 MiB to under 0.5 MiB for 20 s.
+`BlockedQueueTest.twoShardsExchange40000SmallOutputs` is expected to fail.
+
 **What remains.** Commits still block each other if their destinations' outboxes are too small for that, as when the sources are other shards, and no fixed allowance can prevent it. Let shard X have the held outputs
 A1 to An in one key, and Y have B1 to Bn, each with a further output for the other shard's key. Order within a key lets X deliver B1's output only
 after An is complete, and Y deliver A1's only after Bn is. So one shard must store all n outputs before it can free any, however large they are.

@@ -11,9 +11,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Commit;
 import dev.tiller.protocol.wire.FailureCode;
+import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.queue.runtime.QueueServiceSettings;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.DiskReserve;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -29,10 +32,15 @@ class BlockedQueueTest extends PreparedCommitFixture {
   /** The large outputs that use the allowances of a queue and of all blocked queues. */
   private static final int MAX_STORED_COUNT = 32;
 
+  /** The outboxes need memory for 80,000 records. */
+  BlockedQueueTest() {
+    super(new TestCluster(QueueServiceSettings.DEFAULT.sizes(), 1 << 30));
+  }
+
   @Test
   void twoShardsExchangeTheirOutboxesAtTheDrainRate() {
     List<Integer> outputQueueIds = List.of(AUDIT, BILLING);
-    decideCommits(List.of(DISPATCH, BILLING + 1), outputQueueIds);
+    decideCommits(List.of(DISPATCH, BILLING + 1), outputQueueIds, List.of(LARGE_BODY));
 
     consumeOutputs(outputQueueIds, 5000);
     assertThat(countOutboxRows()).isPositive();
@@ -40,6 +48,19 @@ class BlockedQueueTest extends PreparedCommitFixture {
 
     assertThat(countOutboxRows()).isZero();
     assertThat(source.countRows(Tables.MESSAGE) + destination.countRows(Tables.MESSAGE)).isZero();
+  }
+
+  @Test
+  void twoShardsExchange10000SmallOutputs() {
+    exchangeSmallOutputs(100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The outbox's credit omits the overhead that each stored message is charged",
+      withExceptions = AssertionFailedError.class)
+  void twoShardsExchange40000SmallOutputs() {
+    exchangeSmallOutputs(400);
   }
 
   @Test
@@ -65,27 +86,40 @@ class BlockedQueueTest extends PreparedCommitFixture {
     assertThat(countOutboxRows()).isZero();
   }
 
+  private void exchangeSmallOutputs(int outputsPerCommit) {
+    List<Integer> outputQueueIds = List.of(AUDIT, BILLING);
+    decideCommits(
+        List.of(DISPATCH, BILLING + 1),
+        outputQueueIds,
+        Collections.nCopies(outputsPerCommit, "f".repeat(200)));
+
+    consumeOutputs(outputQueueIds, 120_000);
+
+    assertThat(countOutboxRows()).isZero();
+  }
+
   /** Returns the IDs of the output queues. */
   private List<Integer> decideCommitsOnSeparateShards() {
     checkState(cluster.splitShard(RouteKeys.getQueueStart(AUDIT)), "the split was refused");
     List<Integer> outputQueueIds = List.of(BILLING, TRACKING);
-    decideCommits(List.of(DISPATCH, AUDIT), outputQueueIds);
+    decideCommits(List.of(DISPATCH, AUDIT), outputQueueIds, List.of(LARGE_BODY));
     return outputQueueIds;
   }
 
   /** Lets each input queue's outputs reach only the output queue with the same index. */
-  private void decideCommits(List<Integer> inputQueueIds, List<Integer> outputQueueIds) {
+  private void decideCommits(
+      List<Integer> inputQueueIds, List<Integer> outputQueueIds, List<String> crossingBodies) {
     List<Commit.Builder> commits = new ArrayList<>();
     for (int queueIndex = 0; queueIndex < inputQueueIds.size(); queueIndex++) {
       int queueId = inputQueueIds.get(queueIndex);
       cluster.catalog.putQueue(queueId, "input-" + queueId);
+      List<OutgoingMessage> outputs = new ArrayList<>();
+      outputs.add(createMessage(outputQueueIds.get(queueIndex), "o", "held"));
+      for (String body : crossingBodies) {
+        outputs.add(createMessage(outputQueueIds.get(1 - queueIndex), "o", body));
+      }
       for (int index = 0; index < COMMIT_COUNT; index++) {
-        commits.add(
-            leaseInput(
-                queueId,
-                "k" + index,
-                createMessage(outputQueueIds.get(queueIndex), "o", "held"),
-                createMessage(outputQueueIds.get(1 - queueIndex), "o", LARGE_BODY)));
+        commits.add(leaseInput(queueId, "k" + index, outputs.toArray(OutgoingMessage[]::new)));
       }
       acceptOnlySource(cluster.getShard(outputQueueIds.get(queueIndex)), cluster.getShard(queueId));
     }
@@ -93,7 +127,9 @@ class BlockedQueueTest extends PreparedCommitFixture {
       checkState(!worker.commit(commit).isEnded(), "a commit was refused");
     }
     cluster.loop.advanceMs(RETRY_TIME_MS);
-    checkState(countOutboxRows() == commits.size(), "a commit has no held output");
+    checkState(
+        countOutboxRows() == (long) commits.size() * crossingBodies.size(),
+        "a commit has no held output");
     for (TestShard shard : cluster.shards) {
       shard.store.setDiskReserve(DiskReserve.EXHAUSTED);
       shard.setReachable(true);

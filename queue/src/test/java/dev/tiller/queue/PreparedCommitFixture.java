@@ -33,10 +33,21 @@ abstract class PreparedCommitFixture {
 
   static final int RETRY_TIME_MS = 500;
 
-  final TestCluster cluster = new TestCluster();
-  final TestShard source = cluster.getShard(DISPATCH);
-  final TestShard destination = cluster.getShard(BILLING);
-  final TestWorker worker = cluster.subscribeWorker(DISPATCH, 10);
+  final TestCluster cluster;
+  final TestShard source;
+  final TestShard destination;
+  final TestWorker worker;
+
+  PreparedCommitFixture() {
+    this(new TestCluster());
+  }
+
+  PreparedCommitFixture(TestCluster cluster) {
+    this.cluster = cluster;
+    source = cluster.getShard(DISPATCH);
+    destination = cluster.getShard(BILLING);
+    worker = cluster.subscribeWorker(DISPATCH, 10);
+  }
 
   @BeforeEach
   void loadRoutingTable() {
