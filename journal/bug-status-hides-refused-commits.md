@@ -5,6 +5,6 @@
 **Cause.** The status looked only at the disks of a shard's own replicas.
 
 **Fix.** A leader whose service has refused commits for 2 s, the last within 5 s, reports a stall, and the shard is `BLOCKED`. The planner ignores it.
-Sends that a shard refuses to forward are not counted: that refusal does not distinguish a full disk from `max_depth`.
+Sends that a shard refuses to forward are [counted separately](bug-status-hides-refused-forwarding.md).
 
 **Test.** `GrowthLimitTest.sourceShardReportsOnlyLastingRefusals`, `LeaderStallStatusTest.reportsAServiceThatRefusesCommits`

@@ -111,6 +111,11 @@ public final class QueueService implements ShardService {
   }
 
   @Override
+  public boolean isRefusingForwarding() {
+    return runtime.forwardingRefusals.isSustained();
+  }
+
+  @Override
   public long getWaitingSendCount() {
     return producerBacklog.getWaitingCount() + sendScheduler.getWaitingMessageCount();
   }

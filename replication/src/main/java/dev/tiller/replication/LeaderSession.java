@@ -275,6 +275,10 @@ final class LeaderSession extends AbstractRowStore {
     return service.isRefusingCommits();
   }
 
+  boolean isRefusingForwarding() {
+    return service.isRefusingForwarding();
+  }
+
   long getWaitingSendCount() {
     return service.getWaitingSendCount();
   }

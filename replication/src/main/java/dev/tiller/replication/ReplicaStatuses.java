@@ -101,7 +101,10 @@ final class ReplicaStatuses {
       return Stall.COMMIT;
     }
     LeaderSession session = leader.getSession();
-    return session != null && session.isRefusingCommits() ? Stall.OUTPUT_SPACE : Stall.NONE;
+    if (session != null && session.isRefusingCommits()) {
+      return Stall.OUTPUT_SPACE;
+    }
+    return session != null && session.isRefusingForwarding() ? Stall.FORWARDING_SPACE : Stall.NONE;
   }
 
   private static AwaitedBroker describeAwaitedVoter(RaftStatus.AwaitedVoter voter) {

@@ -59,6 +59,13 @@ class LeaderStallStatusTest {
     assertThat(getStall()).isEqualTo(Stall.OUTPUT_SPACE);
   }
 
+  @Test
+  void reportsAServiceThatRefusesForwarding() {
+    leader.findService(SHARD_ID).isRefusingForwarding = true;
+
+    assertThat(getStall()).isEqualTo(Stall.FORWARDING_SPACE);
+  }
+
   private void stallCheckpoint(double writePressure) {
     leader.checkpointThread.pause();
     for (int index = 0; context.store().getWritePressure() < writePressure; index++) {

@@ -36,6 +36,11 @@ public interface ShardService {
     return false;
   }
 
+  /** Returns whether sends keep being refused because their destination shard's disk is full. */
+  default boolean isRefusingForwarding() {
+    return false;
+  }
+
   /** Returns ascending route keys that divide the recent load into at most {@code partCount}. */
   default List<Long> chooseSplitKeys(int partCount) {
     return List.of();

@@ -61,6 +61,11 @@ public final class HostedService implements ShardService {
   }
 
   @Override
+  public boolean isRefusingForwarding() {
+    return delegate.isRefusingForwarding();
+  }
+
+  @Override
   public long getWaitingSendCount() {
     return delegate.getWaitingSendCount();
   }

@@ -61,6 +61,7 @@ final class ReplicaReports {
       case READ -> "waits for a read from its disk";
       case OUTPUT_SPACE ->
           "refuses commits whose outputs or state go to a full or unavailable shard";
+      case FORWARDING_SPACE -> "refuses to forward sends to a shard whose disk is full";
       case RECOVERY -> "has not yet loaded the shard or the queue catalog";
     };
   }

@@ -53,6 +53,19 @@ public final class SendAdmission {
         : findRefusalReason(routeKey);
   }
 
+  /** Counts a refused send for the shard's status if another shard has no disk space for it. */
+  public void recordRefusal(long routeKey) {
+    if (runtime.range.contains(routeKey) || runtime.store.isDiskFull()) {
+      return;
+    }
+    // A destination reports a full disk and a reached max_depth in the same field.
+    if (outbox.isDestinationOutOfSpace(routeKey)
+        || (outbox.hasReportedRefusal(routeKey)
+            && getMaxDepth(RouteKeys.getQueueId(routeKey)) == 0)) {
+      runtime.forwardingRefusals.recordRefusal();
+    }
+  }
+
   /** Polls other shards even without sends, so that the next send is judged by recent depths. */
   public void onTick() {
     pollIfDivided(runtime.range.start());

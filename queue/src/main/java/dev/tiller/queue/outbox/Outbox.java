@@ -253,6 +253,11 @@ public final class Outbox {
     return runtime.pinnedMemory.isExhausted() || sender.isRefusingSends(routeKey);
   }
 
+  /** Returns whether the shard of {@code routeKey} has reported that its queue refuses sends. */
+  public boolean hasReportedRefusal(long routeKey) {
+    return sender.hasReportedRefusal(routeKey);
+  }
+
   /**
    * Returns whether this outbox or the destination lacks disk space for an output to {@code
    * routeKey}.

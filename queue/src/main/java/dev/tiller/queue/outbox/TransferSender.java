@@ -78,6 +78,11 @@ final class TransferSender {
     return stream != null && stream.isRefusingSends(RouteKeys.getQueueId(routeKey));
   }
 
+  boolean hasReportedRefusal(long routeKey) {
+    TransferStream stream = findStream(routeKey);
+    return stream != null && stream.hasReportedRefusal(RouteKeys.getQueueId(routeKey));
+  }
+
   /** Returns whether the last attempt to reach the shard with {@code routeKey} has failed. */
   boolean isStalled(long routeKey) {
     TransferStream stream = findStream(routeKey);

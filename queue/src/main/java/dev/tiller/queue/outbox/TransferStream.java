@@ -94,7 +94,11 @@ final class TransferStream {
   }
 
   boolean isRefusingSends(int queueId) {
-    return unsentBytes >= runtime.sizes.maxWindowBytes() || refusingQueueIds.contains(queueId);
+    return unsentBytes >= runtime.sizes.maxWindowBytes() || hasReportedRefusal(queueId);
+  }
+
+  boolean hasReportedRefusal(int queueId) {
+    return refusingQueueIds.contains(queueId);
   }
 
   boolean isOutOfSpace(int queueId) {

@@ -195,6 +195,7 @@ public final class SendHandler {
       QueueDescriptor queue =
           reason == null ? null : runtime.catalog.findQueue(getQueueId(send, index));
       if (queue != null) {
+        admission.recordRefusal(send.messages().get(index).routeKey());
         runtime.metrics.overloadedSends.increment();
         return Failures.create(
             FailureCode.OVERLOADED, "queue \"" + queue.getName() + "\" refuses sends: " + reason);

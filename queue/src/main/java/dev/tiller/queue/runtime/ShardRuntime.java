@@ -45,6 +45,7 @@ public final class ShardRuntime {
   public final ShardFlows flows;
   public final BatchGate batchGate;
   public final RefusalTracker commitRefusals;
+  public final RefusalTracker forwardingRefusals;
   public final RandomGenerator random;
   public final QueueMetrics metrics;
   public final StateCache stateCache;
@@ -74,6 +75,7 @@ public final class ShardRuntime {
     flows = new ShardFlows(context, dependencies.flowScheduler());
     addStopAction(flows::close);
     commitRefusals = new RefusalTracker(loop::getMonotonicMs);
+    forwardingRefusals = new RefusalTracker(loop::getMonotonicMs);
     batchGate = new BatchGate(this);
     random = dependencies.random();
     metrics = dependencies.metrics();

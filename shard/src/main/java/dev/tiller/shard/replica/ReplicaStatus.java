@@ -84,6 +84,8 @@ public record ReplicaStatus(
     /** Its service has not loaded its state. */
     RECOVERY,
     /** Space for the outputs or states of commits, which it refuses meanwhile. */
-    OUTPUT_SPACE
+    OUTPUT_SPACE,
+    /** Space on another shard for the sends that it forwards, which it refuses meanwhile. */
+    FORWARDING_SPACE
   }
 }
