@@ -49,9 +49,13 @@ public final class RecoveredShard {
   private @Nullable KeyRange skippedRange;
   private boolean hasEmptyMarker;
   private boolean mayHaveGap;
+  private boolean hasReplayedEntry;
 
   /** A record was lost, and no later entry has shown that the log is complete without it. */
   private boolean hasLostRecord;
+
+  /** The last entry that lacked its predecessor. Relocated copies may yet restore both. */
+  private @Nullable Entry skippedEntry;
 
   RecoveredShard(int shardId, BufferMemory memory) {
     this.shardId = shardId;
@@ -167,7 +171,9 @@ public final class RecoveredShard {
       return true;
     }
     boolean isClaimed =
-        record.hasTerm() || (entry.index() > 0 && (hasLostRecord || continuesLog(entry)));
+        record.hasTerm()
+            || (entry.index() > 0
+                && (isLogIncomplete() || continuesLog(entry) || mayLackPredecessor(record, entry)));
     if (isClaimed) {
       onRecordLost();
     }
@@ -177,12 +183,18 @@ public final class RecoveredShard {
   void finishReplay() {
     stopApplying();
     boolean hasGap = positions.hasGapAfter(applied.getIndex());
-    if (hasLostRecord || (hasGap && mayHaveGap)) {
+    if (isLogIncomplete() || (hasGap && mayHaveGap)) {
       hardState = hardState.toBuilder().setLostRecords(true).build();
     } else if (hasGap) {
       throw new CorruptionException(
           "the WAL lacks the entries of shard " + shardId + " after index " + applied.getIndex());
     }
+  }
+
+  private boolean isLogIncomplete() {
+    return hasLostRecord
+        || (skippedEntry != null
+            && !raftState.containsEntry(skippedEntry.index(), skippedEntry.term()));
   }
 
   private void replayEntry(long position, WalRecord record) {
@@ -200,14 +212,19 @@ public final class RecoveredShard {
     }
     if (mayHaveGap && !continuesLog(entry)) {
       raftState.replayTerm(entry.term());
-      hasLostRecord |= index > applied.getIndex();
+      if (index > applied.getIndex()
+          && (record.hasEntry() || skippedEntry == null || index > skippedEntry.index())) {
+        skippedEntry = new Entry(index, entry.term(), entry.previousTerm());
+      }
       return;
     }
     if (record.hasEntry()) {
       // An append replaces all later entries, so the log is now exactly what it was then.
       hasLostRecord = false;
+      skippedEntry = null;
     }
     raftState.replayEntry(entry);
+    hasReplayedEntry = true;
     positions.addEntry(index, position, entry.getSizeBytes());
     while (!unappliedEntries.isEmpty() && unappliedEntries.getLast().index() >= index) {
       unappliedBytes -= unappliedEntries.removeLast().getSizeBytes();
@@ -217,6 +234,14 @@ public final class RecoveredShard {
       unappliedBytes += entry.getSizeBytes();
       applyEntries(record.getAppliedIndex(), position);
     }
+  }
+
+  /**
+   * The previous entry is not replayed if its log was discarded, or it was relocated and released.
+   */
+  private boolean mayLackPredecessor(WalRecord record, Entry entry) {
+    return record.getGeneration() < hardState.getGeneration()
+        || (!hasReplayedEntry && entry.previousTerm() >= applied.getTerm());
   }
 
   /** Until the log reaches the applied state, it may start anew anywhere up to that state. */

@@ -1,0 +1,17 @@
+# One flipped bit in another shard's log record emptied an intact replica
+
+**Found by** the simulator, with seed 8013431 on 98bf1572.
+
+**Symptom.** Each of three brokers had one damaged log record, of different shards. One shard then had two empty replicas, and waited.
+
+**Cause.** A checkpoint appends copies of old unapplied entries, and releases their first records. The replay can thus meet entry 67 before the copies of 66 and 67.
+After any damage it skipped entry 67 as evidence of a loss, and only a new append cleared that.
+
+**Fix.** `RecoveredShard` remembers the last skipped entry, and counts a loss only if the replayed log lacks it in the end.
+
+**Wrong guess.** The damaged record was first taken to be one that lacked its predecessor, so that no shard claimed it. Fixing that left the seed failing.
+That fix stays, since the same order of records allows it, as does a discarded log. A shard now claims such a record as its own loss.
+
+**Cost.** A record whose shard ID is beyond correction fits a wrong shard more easily. Its true shard then shows a gap or looks rolled back.
+
+**Test.** `RecoveredShardTest`
