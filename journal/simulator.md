@@ -72,3 +72,8 @@ In 6003844, the check during a lasting partition visited 19 shards in turn. Each
 `ShardProbe` now asks all shards at once, with the same timeout, and that schedule passes.
 
 Waiting for lagging voters (seed 3014371) had removed a case. Half of the partitions that find one now start at once, with 60 s to serve.
+
+## Seeds 8000001 to 8020000
+
+Two failed on 98bf1572. 8013431 is [a bug of the recovery](bug-relocated-entry-counts-as-lost.md). In 8019322, an emptied broker's only other seed was the leader
+that the fault kept paused, although the manual requires two running ones. That leader no longer counts as a seed, and the schedule passes.

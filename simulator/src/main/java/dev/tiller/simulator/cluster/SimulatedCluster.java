@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The brokers of one simulation, and an operator's client that is never paused, killed or cut off.
@@ -37,6 +38,7 @@ public final class SimulatedCluster {
   private final Scheduler scheduler;
   private final SimulatedBroker.SharedEnvironment shared;
   private final List<String> seedAddresses;
+  private @Nullable SimulatedBroker absentBroker;
   private final List<SimulatedBroker> brokers = new ArrayList<>();
   private final int replicaCount;
   private final ClusterCredential credential;
@@ -92,6 +94,11 @@ public final class SimulatedCluster {
   /** Returns the brokers that have not been removed. */
   public List<SimulatedBroker> listBrokers() {
     return brokers.stream().filter(broker -> !broker.isRemoved()).toList();
+  }
+
+  /** Sets the broker that a lasting fault keeps from answering, so that it counts as no seed. */
+  public void setAbsentBroker(@Nullable SimulatedBroker broker) {
+    absentBroker = broker;
   }
 
   public int getReplicaCount() {
@@ -200,10 +207,14 @@ public final class SimulatedCluster {
     return credential.isEnabled() ? credential.deriveRootToken() : "";
   }
 
-  /** Extends the first seeds until two of them are members, as an operator must. */
+  /** Extends the first seeds until two of them are running members, as an operator must. */
   private List<String> listBrokerSeeds() {
     return Stream.concat(
-            seedAddresses.stream(), listBrokers().stream().limit(2).map(broker -> broker + ":1"))
+            seedAddresses.stream(),
+            listBrokers().stream()
+                .filter(broker -> broker != absentBroker)
+                .limit(2)
+                .map(broker -> broker + ":1"))
         .distinct()
         .toList();
   }

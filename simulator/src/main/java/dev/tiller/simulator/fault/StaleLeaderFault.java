@@ -54,6 +54,7 @@ final class StaleLeaderFault {
       cluster.addBroker();
     }
     isPaused = true;
+    cluster.setAbsentBroker(leader);
     extendPause(leader);
     drainBroker(shard.leaderId());
     followerIds.forEach(this::drainBroker);
@@ -76,6 +77,7 @@ final class StaleLeaderFault {
       }
     }
     isPaused = false;
+    cluster.setAbsentBroker(null);
     scheduler.writeTrace(() -> "resume " + leader + ", cut off for " + isolationMs + " ms");
     return isolationMs;
   }
