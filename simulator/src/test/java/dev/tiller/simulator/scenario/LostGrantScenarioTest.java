@@ -8,12 +8,18 @@ import dev.tiller.client.Delivery;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.Worker;
 import dev.tiller.client.admin.QueueOptions;
+import dev.tiller.protocol.packed.ProtobufRequest;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Ticket;
 import dev.tiller.simulator.scenario.Pipeline.Application;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
@@ -122,6 +128,32 @@ class LostGrantScenarioTest {
     verifyAttemptAfterPartition(LEASE_DURATION.plusSeconds(30).toMillis());
   }
 
+  @Test
+  void revocationSurvivesAResetAfterAPartitionOf40Seconds() {
+    verifyRevocationAfterReset(40_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The partition counts against the revocation's timeout of 60 s",
+      withExceptions = AssertionFailedError.class)
+  void revocationSurvivesAResetAfterAPartitionOf70Seconds() {
+    verifyRevocationAfterReset(70_000);
+  }
+
+  @Test
+  void workerOfSeveralQueuesRevokesItsLostGrant() {
+    verifyRevocationWithOtherQueues(/* deletesOtherQueues= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "QUEUE_NOT_FOUND for one queue ends the revocation for all queues of the shard",
+      withExceptions = AssertionFailedError.class)
+  void revocationSurvivesTheDeletionOfOtherQueues() {
+    verifyRevocationWithOtherQueues(/* deletesOtherQueues= */ true);
+  }
+
   @ScenarioTest
   void closingClientRevokesItsLostGrant(Pipeline pipeline) {
     Application application = startApplication(pipeline);
@@ -167,12 +199,72 @@ class LostGrantScenarioTest {
     Application application = startApplication(pipeline);
     CompletableFuture<?> receive = application.getRequests().receive(INPUT, OPTIONS);
     loseGrant(pipeline, application, () -> receive.cancel(false));
-    blockRequests(pipeline, application, partitionMs);
-    pipeline.blockReplies(application, partitionMs);
+    startPartition(pipeline, application, partitionMs);
 
     pipeline.runForMs(LEASE_DURATION.plusMinutes(1).toMillis());
 
     assertFirstAttemptIsReady(pipeline);
+  }
+
+  private static void verifyRevocationAfterReset(long partitionMs) {
+    Pipeline pipeline = Pipeline.createPipelines().findFirst().orElseThrow();
+    Application application = startApplication(pipeline);
+    int shardId = pipeline.findShard(INPUT).shardId();
+    CompletableFuture<?> receive = application.getRequests().receive(INPUT, OPTIONS);
+    loseGrant(pipeline, application, () -> receive.cancel(false));
+    AtomicBoolean wasReset = new AtomicBoolean();
+    pipeline
+        .getNetwork()
+        .setRequestListener(
+            sent -> {
+              Request request = ProtobufRequest.unwrapRequest(sent.body());
+              if (sent.shardId() == shardId
+                  && request.hasSubscribe()
+                  && !request.getTicket().equals(Ticket.getDefaultInstance())
+                  && !wasReset.getAndSet(true)) {
+                application
+                    .thread()
+                    .schedule(
+                        0, () -> pipeline.getNetwork().refuseConnections(sent.targetHost(), 1));
+              }
+            });
+
+    startPartition(pipeline, application, partitionMs);
+    pipeline.runForMs(LEASE_DURATION.plusMinutes(1).toMillis());
+
+    if (!wasReset.get()) {
+      throw new IllegalStateException("No subscription with a ticket was sent to shard " + shardId);
+    }
+    assertFirstAttemptIsReady(pipeline);
+  }
+
+  private static void verifyRevocationWithOtherQueues(boolean deletesOtherQueues) {
+    Pipeline pipeline = Pipeline.createPipelines().findFirst().orElseThrow();
+    List<String> otherQueues = IntStream.range(0, 8).mapToObj(index -> "other" + index).toList();
+    otherQueues.forEach(
+        queue ->
+            pipeline.awaitResult(pipeline.getAdmin().createQueue(queue, QueueOptions.DEFAULT)));
+    Application application = startApplication(pipeline);
+    Worker worker =
+        application
+            .client()
+            .newWorker(Stream.concat(Stream.of(INPUT), otherQueues.stream()).toList())
+            .concurrency(16)
+            .start(Pipeline::stageEffects);
+    loseGrant(pipeline, application, () -> assertThat(worker.pause()).isNotDone());
+    startPartition(pipeline, application, 10_000);
+    if (deletesOtherQueues) {
+      otherQueues.forEach(queue -> pipeline.awaitResult(pipeline.getAdmin().deleteQueue(queue)));
+    }
+
+    pipeline.runForMs(LEASE_DURATION.plusMinutes(1).toMillis());
+
+    assertFirstAttemptIsReady(pipeline);
+  }
+
+  private static void startPartition(Pipeline pipeline, Application application, long durationMs) {
+    blockRequests(pipeline, application, durationMs);
+    pipeline.blockReplies(application, durationMs);
   }
 
   private static void assertFirstAttemptIsReady(Pipeline pipeline) {
