@@ -4,6 +4,7 @@ import dev.tiller.protocol.packed.FrameItems;
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.packed.RequestReader;
 import dev.tiller.simulator.runtime.Scheduler;
+import dev.tiller.simulator.runtime.SimulatedProcess;
 import dev.tiller.simulator.runtime.SimulatedThread;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
@@ -114,6 +115,10 @@ final class Endpoint implements Connection {
   void delayTransmissions(int delayMs) {
     lastArrivalNanos =
         Math.max(lastArrivalNanos, scheduler.getNowNanos() + delayMs * Scheduler.NANOS_PER_MS);
+  }
+
+  boolean isConnectedTo(SimulatedProcess process) {
+    return peer != null && peer.getLoop().getProcess() == process;
   }
 
   void resetConnection() {

@@ -185,6 +185,11 @@ public final class SimulatedNetwork implements Network {
     }
   }
 
+  /** Returns whether a peer of {@code process} has not yet learned that a connection is closed. */
+  public boolean hasConnectedPeer(SimulatedProcess process) {
+    return openEndpoints.stream().anyMatch(endpoint -> endpoint.isConnectedTo(process));
+  }
+
   void countFrame(Path path, SentFrame frame) {
     if (requestListener != null) {
       for (RequestReader reader = frame.readRequests(); reader.readHeader(); ) {

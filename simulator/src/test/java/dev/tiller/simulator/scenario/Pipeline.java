@@ -232,6 +232,10 @@ final class Pipeline {
     cluster.getNetwork().disconnectProcess(application.getProcess(), false);
   }
 
+  void awaitDisconnection(Application application) {
+    runUntil(() -> !cluster.getNetwork().hasConnectedPeer(application.getProcess()));
+  }
+
   /** Kills the leader of a queue and restarts it once the others have elected a successor. */
   void replaceLeader(String queue) {
     SimulatedBroker leader = listReplicas(queue).get(0);

@@ -101,6 +101,8 @@ class WorkerAssignmentScenarioTest {
       applications.get(index).getProcess().kill();
       pipeline.resetConnections(applications.get(index));
     }
+    // A message that overtook the closes would be leased to a dead worker until its expiry.
+    killed.forEach(index -> pipeline.awaitDisconnection(applications.get(index)));
     assertThat(findWorkers(pipeline, 0)).doesNotContainAnyElementsOf(paused);
   }
 
