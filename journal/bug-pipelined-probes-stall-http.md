@@ -11,6 +11,9 @@
 **Result.** In one run of each build, at the same time, the small client's slowest round during the flood of `GET /` fell from 15.4 s to 1.2 s.
 The other paths stayed below 0.5 s in both.
 
+**TLS.** A model tester stalled another caller for 16 to 30 s with 25 requests per TLS record. `LimitedConnection.ReadObserver` followed the TLS handler, so it reset the count for each
+record. That is open, and `TlsPipeliningTest` is expected to fail. It should be first in the pipeline.
+
 **Cost.** A client that exceeds the documented limit now loses its connection for these paths too.
 
-**Test.** `PipelinedRequestTest.limitOnPipeliningAppliesToImmediateResponses`
+**Tests.** `PipelinedRequestTest.limitOnPipeliningAppliesToImmediateResponses`, `TlsPipeliningTest`

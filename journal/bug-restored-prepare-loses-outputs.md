@@ -64,3 +64,6 @@ The commit is then repeated like one that the source's copy lacks.
 At first, the 17th range evicted the first. Those that the watermark has reached now have their own limit (`denialBelowTheWatermarkSurvivesAnyDenialsAboveIt`).
 That narrowed the case, but did not remove it: a record of the copy can stay untransferred while over 16 leaders each lose a prepare, and then raise the watermark
 (`denialAboveTheWatermarkSurvivesBeyondTheLimit`). A destination cannot know which leader a copy is from, so any bound has such a case.
+
+**Outputs arrive twice after a second restore**, as a model tester showed. A transfer after the first lowers the watermark, so the next query denies a
+prepare that its issuer had stored. No fix was attempted, and it has no test.

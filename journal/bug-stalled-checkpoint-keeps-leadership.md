@@ -21,3 +21,5 @@ The tester's case then passed with HTTP and Java producers and heaps of 512 MiB,
 **Cost.** If every broker is that far behind, leaderships move every 5 s without a gain.
 
 **Test.** `StalledCheckpointTest`
+
+With every store limited to 4 MB/s and overloaded, the lower threshold caused 233 elections in 120 s instead of 27, and 7% fewer sends (one run each).

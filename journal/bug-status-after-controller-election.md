@@ -9,3 +9,10 @@
 **Cost.** While a broker is dead, the status is delayed until 3 s after an election.
 
 **Test.** `BrokerFaultTest.listsOnlyTheStoppedBrokerAsDownDirectlyAfterAnElection`
+
+**The fix caused a regression**, found by another model tester. With `control.broker-timeout-ms=9000` and a dead broker, the wait exceeded the request's timeout of 8 s.
+That is open; the wait needs a bound of 3 s.
+Expected to fail: `BrokerFaultTest.answersWithin3SecondsOfAnElectionDespiteALongBrokerTimeout`.
+
+**Still open.** Each election restarts the wait, so elections less than 3 s apart beside a dead broker can still time out the status. No fix was attempted.
+Expected to fail: `BrokerFaultTest.answersBetweenElections2SecondsApartWhileABrokerIsStopped`.

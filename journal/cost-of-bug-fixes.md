@@ -30,7 +30,15 @@ The same comparison with 63308f56 ran on a busy host, which withheld 759, 68 and
 | p99 at 200,000 commits/s, ms | 14,418, 1,245, 139 | 287, 211, 4,555 |
 | Broker CPU per commit at 160,000 commits/s, µs | 64, 49, 47 | 51, 50, 51 |
 
-Without the first run, the peak is lower in every run, by at least 6%. That may be a cost of these fixes: the comparison needs repeating on an idle host.
+Without the first run, the peak is lower in every run, by at least 6%. A repetition with c5beeb1c, in which the host withheld at most 10 s, did not confirm that.
+
+| | 14245a5 | c5beeb1c |
+|---|---|---|
+| Peak, thousand commits/s | 236, 196, 204 | 212, 211, 201 |
+| p99 at 2,000 sends/s, ms | 9.2, 12.2, 9.9 | 11.5, 9.5, 9.5 |
+| p99 at 100,000 commits/s, ms | 82, 40, 36 | 50, 36, 38 |
+| p99 at 160,000 commits/s, ms | 52, 471, 59 | 81, 47, 171 |
+| Broker CPU per commit at that rate, µs | 48, 49, 49 | 52, 48, 54 |
 
 ## Availability
 

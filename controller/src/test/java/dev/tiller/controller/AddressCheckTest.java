@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A broker's own resolver does not decide whether it is a duplicate. */
 class AddressCheckTest {
@@ -52,6 +53,14 @@ class AddressCheckTest {
     cluster.loop.advanceMs(90_000);
 
     assertThat(cluster.shards.values()).noneMatch(shard -> shard.voterIds.contains(4));
+  }
+
+  @Test
+  @ExpectedToFail("A peer's success clears the fault")
+  void brokerThatOnlyItsPeersReachHasAFault() {
+    brokerThatOnlyItsPeersReachStaysUp();
+
+    assertThat(cluster.getStatus().getBrokers(3).getFault()).contains("advertised address");
   }
 
   @Test

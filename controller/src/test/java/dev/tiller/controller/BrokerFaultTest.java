@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tiller.protocol.wire.BrokerReport;
+import dev.tiller.protocol.wire.ClusterReport;
 import dev.tiller.protocol.wire.ConfigureCluster;
 import dev.tiller.protocol.wire.ControllerRequest;
+import dev.tiller.protocol.wire.GetClusterStatus;
 import dev.tiller.protocol.wire.ShardReport;
+import dev.tiller.testsupport.TestPrincipal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The status names each broker that is up but has a fault. */
 class BrokerFaultTest {
@@ -47,6 +52,47 @@ class BrokerFaultTest {
     assertThat(cluster.getStatus().getBrokersList())
         .extracting(BrokerReport::getUp)
         .containsExactly(false, true, true, true);
+  }
+
+  @Test
+  @ExpectedToFail("The status waits for the whole broker timeout")
+  void answersWithin3SecondsOfAnElectionDespiteALongBrokerTimeout() {
+    ControlSettings settings =
+        new ControlSettings(
+            1500, 9000, 5000, 4096, 10_000, 1000, 128L << 20, ControlSettings.DEFAULT.planner());
+    FakeCluster slowCluster = FakeCluster.startCluster(settings, 3, 1);
+    slowCluster.loop.advanceMs(10_000);
+    slowCluster.getBroker(1).killProcess();
+    long startMs = slowCluster.loop.getMonotonicMs();
+
+    ClusterReport report = slowCluster.getStatus();
+
+    assertThat(slowCluster.loop.getMonotonicMs() - startMs).isLessThanOrEqualTo(3000);
+    assertThat(report.getBrokersList())
+        .extracting(BrokerReport::getUp)
+        .containsExactly(false, true, true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each election restarts the wait for a stopped broker's heartbeat",
+      withExceptions = AssertionFailedError.class)
+  void answersBetweenElections2SecondsApartWhileABrokerIsStopped() {
+    broker.killProcess();
+    boolean answered = false;
+
+    for (int electionIndex = 0; electionIndex < 4; electionIndex++) {
+      cluster.setLeader(cluster.shards.get(0), 2 + electionIndex % 2);
+      var call =
+          cluster.startControllerCall(
+              ControllerRequest.newBuilder()
+                  .setGetClusterStatus(GetClusterStatus.getDefaultInstance()),
+              TestPrincipal.ADMIN);
+      cluster.loop.advanceMs(2000);
+      answered |= call.isEnded() && call.getFinalResponse().getController().hasClusterReport();
+    }
+
+    assertThat(answered).isTrue();
   }
 
   @Test
