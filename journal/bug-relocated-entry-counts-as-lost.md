@@ -10,8 +10,8 @@ After any damage it skipped entry 67 as evidence of a loss, and only a new appen
 **Fix.** `RecoveredShard` remembers the last skipped entry, and counts a loss only if the replayed log lacks it in the end.
 
 **Wrong guess.** The damaged record was first taken to be one that lacked its predecessor, so that no shard claimed it. Fixing that left the seed failing.
-That fix stays, since the same order of records allows it, as does a discarded log. A shard now claims such a record as its own loss.
+That change was undone: a review showed that a record with a damaged shard ID could then fit a wrong shard, and hide an only replica's loss.
 
-**Cost.** A record whose shard ID is beyond correction fits a wrong shard more easily. Its true shard then shows a gap or looks rolled back.
+**Limit.** By the code, a damaged record that itself precedes the copy of its predecessor still counts as lost for all idle shards.
 
 **Test.** `RecoveredShardTest`

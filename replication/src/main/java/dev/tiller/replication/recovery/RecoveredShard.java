@@ -49,7 +49,6 @@ public final class RecoveredShard {
   private @Nullable KeyRange skippedRange;
   private boolean hasEmptyMarker;
   private boolean mayHaveGap;
-  private boolean hasReplayedEntry;
 
   /** A record was lost, and no later entry has shown that the log is complete without it. */
   private boolean hasLostRecord;
@@ -171,9 +170,7 @@ public final class RecoveredShard {
       return true;
     }
     boolean isClaimed =
-        record.hasTerm()
-            || (entry.index() > 0
-                && (isLogIncomplete() || continuesLog(entry) || mayLackPredecessor(record, entry)));
+        record.hasTerm() || (entry.index() > 0 && (isLogIncomplete() || continuesLog(entry)));
     if (isClaimed) {
       onRecordLost();
     }
@@ -224,7 +221,6 @@ public final class RecoveredShard {
       skippedEntry = null;
     }
     raftState.replayEntry(entry);
-    hasReplayedEntry = true;
     positions.addEntry(index, position, entry.getSizeBytes());
     while (!unappliedEntries.isEmpty() && unappliedEntries.getLast().index() >= index) {
       unappliedBytes -= unappliedEntries.removeLast().getSizeBytes();
@@ -234,14 +230,6 @@ public final class RecoveredShard {
       unappliedBytes += entry.getSizeBytes();
       applyEntries(record.getAppliedIndex(), position);
     }
-  }
-
-  /**
-   * The previous entry is not replayed if its log was discarded, or it was relocated and released.
-   */
-  private boolean mayLackPredecessor(WalRecord record, Entry entry) {
-    return record.getGeneration() < hardState.getGeneration()
-        || (!hasReplayedEntry && entry.previousTerm() >= applied.getTerm());
   }
 
   /** Until the log reaches the applied state, it may start anew anywhere up to that state. */

@@ -3,7 +3,6 @@ package dev.tiller.replication.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.raft.SnapshotMetadata;
-import dev.tiller.replication.format.HardState;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.format.StoredEntry;
 import dev.tiller.replication.format.WalRecord;
@@ -40,21 +39,6 @@ class RecoveredShardTest {
     shard.finishReplay();
 
     assertThat(shard.getHardState().getLostRecords()).isEqualTo(relocatedCount < 3);
-  }
-
-  @Test
-  void claimsItsFirstEntryIfThePredecessorWasRelocated() {
-    assertThat(shard.claimDamagedRecord(createRecord(APPLIED_INDEX + 2, TERM))).isTrue();
-
-    shard.finishReplay();
-    assertThat(shard.getHardState().getLostRecords()).isTrue();
-  }
-
-  @Test
-  void claimsAnEntryOfADiscardedLog() {
-    shard.setHardState(HardState.newBuilder().setGeneration(1).build());
-
-    assertThat(shard.claimDamagedRecord(createRecord(APPLIED_INDEX + 2, TERM - 1))).isTrue();
   }
 
   @Test
