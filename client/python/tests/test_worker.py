@@ -208,10 +208,10 @@ class WorkerTest(unittest.TestCase):
         wait_until(lambda: self.count_requests("commits", "healthy"))
         self.assertLess(time.monotonic() - start_time, 10, "it waited for the timeout of a retry")
 
-    def test_whole_run_is_unknown_if_its_commit_is_refused_after_a_lost_reply(self) -> None:
+    def refuse_run_after_a_lost_reply(self) -> list[str]:
+        """Returns the error codes that on_commit gets for a run of three messages."""
         codes = iter(["OUTCOME_UNKNOWN"])
         self.broker.routes["commits"] = lambda _: create_problem(next(codes, "PERMISSION_DENIED"))
-        self.broker.routes["nack"] = lambda _: create_problem("PERMISSION_DENIED")
         outcomes: list[str] = []
         self.broker.deliver_keys("key", "key", "key")
         with mock.patch("tiller._run.MAX_COST", float("inf")):
@@ -219,19 +219,15 @@ class WorkerTest(unittest.TestCase):
                 "queue", self.handle_message, on_commit=lambda _, error: outcomes.append(error.code)
             )
             wait_until(lambda: len(outcomes) == 3)
+        return outcomes
 
-        self.assertEqual(outcomes, ["OUTCOME_UNKNOWN"] * 3)
+    def test_whole_run_is_unknown_if_its_commit_is_refused_after_a_lost_reply(self) -> None:
+        self.broker.routes["nack"] = lambda _: create_problem("PERMISSION_DENIED")
+
+        self.assertEqual(self.refuse_run_after_a_lost_reply(), ["OUTCOME_UNKNOWN"] * 3)
 
     def test_run_is_refused_after_a_lost_reply_if_its_nack_succeeds(self) -> None:
-        codes = iter(["OUTCOME_UNKNOWN"])
-        self.broker.routes["commits"] = lambda _: create_problem(next(codes, "PERMISSION_DENIED"))
-        outcomes: list[str] = []
-        self.broker.deliver_keys("key", "key", "key")
-        with mock.patch("tiller._run.MAX_COST", float("inf")):
-            self.client.start_worker(
-                "queue", self.handle_message, on_commit=lambda _, error: outcomes.append(error.code)
-            )
-            wait_until(lambda: len(outcomes) == 3)
+        outcomes = self.refuse_run_after_a_lost_reply()
 
         self.assertEqual(outcomes, ["PERMISSION_DENIED", "LEASE_EXPIRED", "LEASE_EXPIRED"])
 

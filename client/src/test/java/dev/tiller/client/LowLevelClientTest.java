@@ -21,7 +21,6 @@ import dev.tiller.protocol.wire.Grant;
 import dev.tiller.shard.Call;
 import dev.tiller.testsupport.PackedForms;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -350,30 +349,10 @@ class LowLevelClientTest {
   }
 
   /** Has no retry memory, and admits one operation per destination set. */
-  private static final class ExclusiveBudget implements ResponseBudget {
-    final Set<DestinationSet> acquiredSets = new HashSet<>();
-
-    @Override
-    public void reserveResponse(long contentBytes, long objectCount) {}
-
-    @Override
-    public boolean isFull() {
-      return false;
-    }
-
-    @Override
-    public boolean tryReserveRetryMemory() {
-      return false;
-    }
-
+  private static final class ExclusiveBudget extends RecordingBudget {
     @Override
     public boolean tryAcquireDestinations(DestinationSet destinations) {
-      return acquiredSets.add(destinations);
-    }
-
-    @Override
-    public void releaseDestinations(DestinationSet destinations) {
-      acquiredSets.remove(destinations);
+      return !acquiredSets.contains(destinations) && super.tryAcquireDestinations(destinations);
     }
   }
 

@@ -10,13 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.client.internal.lease.LeaseReference;
 import dev.tiller.client.proxy.ClientGroup;
-import dev.tiller.client.proxy.DestinationSet;
-import dev.tiller.client.proxy.ResponseBudget;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.shard.Call;
 import dev.tiller.testsupport.PackedForms;
 import java.lang.ref.WeakReference;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -206,36 +203,10 @@ class ProxyPressureTest {
         budget, () -> cluster.client.getLowLevelClient().commit(lease, StateChange.KEEP, outputs));
   }
 
-  private static final class PressuredBudget implements ResponseBudget {
-    final List<DestinationSet> acquiredSets = new ArrayList<>();
-    boolean hasRetryMemory;
-
-    @Override
-    public void reserveResponse(long contentBytes, long objectCount) {}
-
-    @Override
-    public boolean isFull() {
-      return false;
-    }
-
+  private static final class PressuredBudget extends RecordingBudget {
     @Override
     public boolean isUnderPressure() {
       return true;
-    }
-
-    @Override
-    public boolean tryReserveRetryMemory() {
-      return hasRetryMemory;
-    }
-
-    @Override
-    public boolean tryAcquireDestinations(DestinationSet destinations) {
-      return acquiredSets.add(destinations);
-    }
-
-    @Override
-    public void releaseDestinations(DestinationSet destinations) {
-      assertThat(acquiredSets.remove(destinations)).isTrue();
     }
   }
 }

@@ -8,11 +8,9 @@ import static org.awaitility.Awaitility.await;
 import dev.tiller.gateway.http.ClientCache;
 import dev.tiller.gateway.http.LimitedConnection;
 import dev.tiller.gateway.http.LimitedTransport;
-import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
-import dev.tiller.protocol.wire.Routing;
 import dev.tiller.shard.Call;
 import dev.tiller.testsupport.MockBroker;
 import dev.tiller.transport.ClientHeap;
@@ -141,10 +139,7 @@ class ChainedOperationTest {
     Request request = call.getRequest();
     Response.Builder response = Response.newBuilder();
     if (request.hasGetRouting()) {
-      Routing.Builder routing = response.getRoutingBuilder();
-      routing.addBrokersBuilder().setBrokerId(1).setAddress(brokerAddress);
-      routing.addShardsBuilder().setStartKey(RouteKeys.CONTROLLER_KEY).addReplicaIds(1);
-      routing.addShardsBuilder().setShardId(1).setEndKey(RouteKeys.END_KEY).addReplicaIds(1);
+      response.setRouting(MockBroker.createRouting(brokerAddress));
     } else if (request.hasLookupQueue()) {
       response.getQueueBuilder().setQueueId(1);
     } else if (request.hasController()) {

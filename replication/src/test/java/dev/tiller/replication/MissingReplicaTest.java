@@ -151,15 +151,7 @@ class MissingReplicaTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void brokerThatMissedASplitAndLeftTheParentIsNoLostDisk(boolean isRestarted) {
-    cluster.assertStoresConverge();
-    third.crash();
-    splitShard(SHARD_ID, CHILD_ID, CHILD_START_KEY);
-    cluster.incrementCounters(1);
-    moveShard(SHARD_ID, List.of(1, 2, 4));
-    second.crash();
-    assertShardWaits(CHILD_ID);
-    startEmpty(second);
-    third.start();
+    splitWithoutThirdAndEmptySecond();
 
     removeReplica(third, SHARD_ID, Map.of(CHILD_ID, CHILD_START_KEY));
     if (isRestarted) {
@@ -172,15 +164,7 @@ class MissingReplicaTest {
   /** A removal without start keys leaves the same records as one in stored format 2. */
   @Test
   void movingTheParentBackExplainsASplitThatItsRemovalDidNotRecord() {
-    cluster.assertStoresConverge();
-    third.crash();
-    splitShard(SHARD_ID, CHILD_ID, CHILD_START_KEY);
-    cluster.incrementCounters(1);
-    moveShard(SHARD_ID, List.of(1, 2, 4));
-    second.crash();
-    assertShardWaits(CHILD_ID);
-    startEmpty(second);
-    third.start();
+    splitWithoutThirdAndEmptySecond();
     removeReplica(third, SHARD_ID, Map.of());
     assertShardWaits(CHILD_ID);
     cluster.listBrokers().forEach(TestBroker::restart);
@@ -240,6 +224,19 @@ class MissingReplicaTest {
     assertThat(cluster.await(third.getManager().vouchForReplica(SHARD_ID))).isTrue();
 
     cluster.assertStoresConverge();
+  }
+
+  /** The parent also moves away from {@link #third}, which is down meanwhile. */
+  private void splitWithoutThirdAndEmptySecond() {
+    cluster.assertStoresConverge();
+    third.crash();
+    splitShard(SHARD_ID, CHILD_ID, CHILD_START_KEY);
+    cluster.incrementCounters(1);
+    moveShard(SHARD_ID, List.of(1, 2, 4));
+    second.crash();
+    assertShardWaits(CHILD_ID);
+    startEmpty(second);
+    third.start();
   }
 
   private void assertFormerMembersElectNoLeader(int shardId) {

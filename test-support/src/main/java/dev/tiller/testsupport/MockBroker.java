@@ -2,8 +2,10 @@ package dev.tiller.testsupport;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.tiller.protocol.ProtocolVersion;
+import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.ConnectionStatus;
 import dev.tiller.protocol.wire.Hello;
+import dev.tiller.protocol.wire.Routing;
 import dev.tiller.shard.Call;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
@@ -35,6 +37,15 @@ public final class MockBroker implements ConnectionHandler {
       Network network, EventLoop loop, String address, Consumer<Call> callHandler) {
     return network.listen(
         address, List.of(loop), connection -> new MockBroker(connection, callHandler));
+  }
+
+  /** Returns a routing table with the controller and one shard, both at {@code address}. */
+  public static Routing createRouting(String address) {
+    Routing.Builder routing = Routing.newBuilder();
+    routing.addBrokersBuilder().setBrokerId(1).setAddress(address);
+    routing.addShardsBuilder().setStartKey(RouteKeys.CONTROLLER_KEY).addReplicaIds(1);
+    routing.addShardsBuilder().setShardId(1).setEndKey(RouteKeys.END_KEY).addReplicaIds(1);
+    return routing.build();
   }
 
   @Override

@@ -105,25 +105,17 @@ class CrashingHandlerScenarioTest {
       value = "An only attempt runs beside others, and no further one may follow",
       withExceptions = AssertionError.class)
   void crashSparesOtherMessagesWithOneAttempt() {
-    Pipeline pipeline = createPipelineWithHealthyMessage(1);
-    pipeline.saveMessage(Pipeline.createMessage(POISON, POISON));
-
-    restartUntilDrained(
-        pipeline,
-        application ->
-            application
-                .client()
-                .newWorker(INPUT)
-                .concurrency(CONCURRENCY)
-                .startAsync(
-                    (message, transaction) -> handleMessage(pipeline, application, message)));
-
-    assertThat(listDeadLetterKeys(pipeline)).containsExactly(POISON);
+    verifyCrashSparesHealthyMessage(/* maxAttempts= */ 1);
   }
 
   @Test
   void crashSparesALastAttemptAfterANack() {
-    Pipeline pipeline = createPipelineWithHealthyMessage(2);
+    verifyCrashSparesHealthyMessage(/* maxAttempts= */ 2);
+  }
+
+  /** The handler nacks every attempt of the healthy message but the last. */
+  private void verifyCrashSparesHealthyMessage(int maxAttempts) {
+    Pipeline pipeline = createPipelineWithHealthyMessage(maxAttempts);
     pipeline.saveMessage(Pipeline.createMessage(POISON, POISON));
 
     restartUntilDrained(
@@ -135,7 +127,7 @@ class CrashingHandlerScenarioTest {
                 .concurrency(CONCURRENCY)
                 .startAsync(
                     (message, transaction) -> {
-                      if (message.attempt() == 1 && !decodeBody(message).equals(POISON)) {
+                      if (message.attempt() < maxAttempts && !decodeBody(message).equals(POISON)) {
                         transaction.nack(Duration.ZERO);
                         return CompletableFuture.completedFuture(null);
                       }
