@@ -12,7 +12,8 @@
 The other paths stayed below 0.5 s in both.
 
 **TLS.** A model tester stalled another caller for 16 to 30 s with 25 requests per TLS record. `LimitedConnection.ReadObserver` followed the TLS handler, so it reset the count for each
-record. That is open, and `TlsPipeliningTest` is expected to fail. It should be first in the pipeline.
+record. It is now first in the pipeline. In one run of each build with 180 such connections, a probe lost its connection after 18 s before the fix,
+and the slowest of 23 probes took 1.3 s after it.
 
 **Cost.** A client that exceeds the documented limit now loses its connection for these paths too.
 

@@ -23,7 +23,6 @@ import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @UsesSecuredCluster
 class TlsPipeliningTest {
@@ -31,7 +30,6 @@ class TlsPipeliningTest {
       "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8);
 
   @Test
-  @ExpectedToFail("The count restarts with each TLS record")
   void limitOnPipeliningAppliesAcrossTlsRecords(SecuredCluster secured) throws Exception {
     int port = URI.create(secured.cluster().getBroker(0).getHttpUrl()).getPort();
     SSLSocketFactory factory = createSocketFactory(secured.files().getCaFile());

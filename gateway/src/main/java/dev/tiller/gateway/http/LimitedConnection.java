@@ -94,7 +94,8 @@ public final class LimitedConnection extends ChannelDuplexHandler {
     channel.config().setWriteBufferWaterMark(ALWAYS_WRITABLE);
     channel.pipeline().addBefore(vertxContext.name(), null, connection);
     String decoderName = channel.pipeline().context(HttpRequestDecoder.class).name();
-    channel.pipeline().addBefore(decoderName, null, connection.new ReadObserver());
+    // The TLS handler passes on each record of a socket read as a read of its own.
+    channel.pipeline().addFirst(connection.new ReadObserver());
     channel.pipeline().addBefore(decoderName, null, connection.headerCounter);
   }
 
