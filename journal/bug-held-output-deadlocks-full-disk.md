@@ -25,7 +25,7 @@ the minimum drain rate, because a deleted row frees space only after compaction.
 **The third fix is incomplete.** A model tester gave each of two shards 40,000 outputs of 200 bytes for the other. They stopped at 15,025 and 17,023 until another queue was purged.
 A stored message is charged 128 bytes and twice its key beyond its content, but the outbox's credit counts only content, so each exchanged message uses part of the 2 MiB.
 Crediting that overhead was not tried: it admits more bytes to a full volume, and without it one run's free space already fell from 13 MiB to under 0.5 MiB for 20 s.
-`BlockedQueueTest.twoShardsExchange40000SmallOutputs` is expected to fail.
+`BlockedSmallOutputsTest.twoShardsExchange40000SmallOutputs` is expected to fail.
 
 **What remains.** Commits still block each other if their destinations' outboxes are too small for that, as when the sources are other shards, and no fixed allowance can prevent it. Let shard X have the held outputs
 A1 to An in one key, and Y have B1 to Bn, each with a further output for the other shard's key. Order within a key lets X deliver B1's output only
