@@ -24,14 +24,14 @@ that lease as held. A closing worker had the same gap after 60 s. A grant whose 
 has received exactly what it would from a consumer whose handler crashed, and that must count. Telling them apart needs a replicated confirmation before every handler starts,
 which only isolated attempts have and older clients do not send. An attempt also counts if a new leader loads the lease later than those 5 s, or refuses the subscription for a forbidden queue.
 
-**Open, no fix attempted.** A model tester found two more cases in which a revocation ends early, so that the lease expires and counts an attempt. Each has an expected-to-fail test
-and a passing control in `LostGrantScenarioTest`.
+**A reset after a long outage**, found by a model tester. The original subscription's failure started the 60 s, so an outage used them up, and one more reset
+ended the revocation. An attempt that gets no ticket now extends the deadline by its duration. Restarting the 60 s instead would never end the revocations at a shard
+that alternates between both kinds of failure.
 
-- After an outage of over 60 s, one connection reset at the subscription with a ticket ends the revocation. `ShardSubscription.tryRepeatRevocation` starts the 60 s when the original
-  subscription fails after the stop, so the outage uses them up. Test: `revocationSurvivesAResetAfterAPartitionOf70Seconds`.
-- Deleting another queue of the stopped worker on the same shard ends it, because `updateLostGrants` clears all `queueIds` at `QUEUE_NOT_FOUND`. Test: `revocationSurvivesTheDeletionOfOtherQueues`.
+**A deleted queue**, found by the same tester. `QUEUE_NOT_FOUND` for one queue ended the revocation for all of a worker's queues on that shard. A stopped worker now verifies their names
+as a running one does, and subscribes to the remaining queues. That needs the controller within the 60 s, and a paused worker reports the deleted queue as an error.
 
 **Cost.** One subscription for each receive and shard that a fault interrupts. A client that closes during such a fault takes 5 to 8 s longer. Without a fault, a receive scans
 its subscriptions once more when it ends. Speed was not measured.
 
-**Tests.** `LostGrantScenarioTest`, `ReceiveBacklogTest.revocationEndsAfterTheShardHasRefusedItFor60Seconds` and its `*WhoseReturnTimesOut`. `lostGrantCostsNoAttemptAfterAPartitionBeyondItsLease` is expected to fail.
+**Tests.** `LostGrantScenarioTest`, `ReceiveBacklogTest.revocationEndsAfterTheShardHasRefusedItFor60Seconds`, `revocationTimeoutCountsOnlyTheAttemptsWithATicket` and `*WhoseReturnTimesOut`. `lostGrantCostsNoAttemptAfterAPartitionBeyondItsLease` is expected to fail.

@@ -217,6 +217,24 @@ class ReceiveBacklogTest {
   }
 
   @Test
+  void revocationTimeoutCountsOnlyTheAttemptsWithATicket() {
+    var received = operations.receive("a", ONE_MESSAGE);
+    cluster.deliverGrants(cluster.takeCall(SUBSCRIBE), 20);
+    received.cancel(false);
+    cluster.resetConnections();
+
+    for (int round = 0; round < 60; round++) {
+      cluster.refuseCall(cluster.takeCall(SUBSCRIBE), FailureCode.UNAVAILABLE);
+      cluster.loop.advanceMs(1000);
+      refuseWithTicket(cluster.takeCall(SUBSCRIBE));
+      cluster.refuseCall(cluster.takeCall(SUBSCRIBE), FailureCode.OVERLOADED);
+      cluster.loop.advanceMs(1000);
+    }
+
+    assertThat(cluster.takeCalls(SUBSCRIBE)).isEmpty();
+  }
+
+  @Test
   void returnsTheOldestBacklogAtARoundTripOf200Ms() {
     verifyDeliveryFromDistantShard(200);
   }

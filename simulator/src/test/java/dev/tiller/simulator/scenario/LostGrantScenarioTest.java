@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -134,24 +135,24 @@ class LostGrantScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The partition counts against the revocation's timeout of 60 s",
-      withExceptions = AssertionFailedError.class)
   void revocationSurvivesAResetAfterAPartitionOf70Seconds() {
     verifyRevocationAfterReset(70_000);
   }
 
   @Test
   void workerOfSeveralQueuesRevokesItsLostGrant() {
-    verifyRevocationWithOtherQueues(/* deletesOtherQueues= */ false);
+    verifyRevocationWithOtherQueues(/* deletesOtherQueues= */ false, Worker::pause);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "QUEUE_NOT_FOUND for one queue ends the revocation for all queues of the shard",
-      withExceptions = AssertionFailedError.class)
   void revocationSurvivesTheDeletionOfOtherQueues() {
-    verifyRevocationWithOtherQueues(/* deletesOtherQueues= */ true);
+    verifyRevocationWithOtherQueues(/* deletesOtherQueues= */ true, Worker::pause);
+  }
+
+  @Test
+  void revocationOfAClosedWorkerSurvivesTheDeletionOfOtherQueues() {
+    verifyRevocationWithOtherQueues(
+        /* deletesOtherQueues= */ true, worker -> worker.closeAsync(Duration.ZERO));
   }
 
   @ScenarioTest
@@ -238,7 +239,8 @@ class LostGrantScenarioTest {
     assertFirstAttemptIsReady(pipeline);
   }
 
-  private static void verifyRevocationWithOtherQueues(boolean deletesOtherQueues) {
+  private static void verifyRevocationWithOtherQueues(
+      boolean deletesOtherQueues, Function<Worker, CompletableFuture<?>> stopWorker) {
     Pipeline pipeline = Pipeline.createPipelines().findFirst().orElseThrow();
     List<String> otherQueues = IntStream.range(0, 8).mapToObj(index -> "other" + index).toList();
     otherQueues.forEach(
@@ -251,7 +253,7 @@ class LostGrantScenarioTest {
             .newWorker(Stream.concat(Stream.of(INPUT), otherQueues.stream()).toList())
             .concurrency(16)
             .start(Pipeline::stageEffects);
-    loseGrant(pipeline, application, () -> assertThat(worker.pause()).isNotDone());
+    loseGrant(pipeline, application, () -> assertThat(stopWorker.apply(worker)).isNotDone());
     startPartition(pipeline, application, 10_000);
     if (deletesOtherQueues) {
       otherQueues.forEach(queue -> pipeline.awaitResult(pipeline.getAdmin().deleteQueue(queue)));

@@ -37,7 +37,7 @@ final class ShardSubscription implements ResponseHandler {
 
   /**
    * How long a revocation is repeated at a shard that answers but fails it. An unreachable shard
-   * needs no limit, because no further consumer can lose grants there.
+   * needs no limit, because no further consumer can lose grants there, so that time is not counted.
    */
   private static final long REVOCATION_TIMEOUT_MS = 60_000;
 
@@ -73,6 +73,7 @@ final class ShardSubscription implements ResponseHandler {
 
   private long subscribedAtMs;
   private long revocationDeadlineMs = Long.MAX_VALUE;
+  private long revocationFailedAtMs;
   private int sequence;
   private int failureCount;
   private boolean answered;
@@ -313,18 +314,30 @@ final class ShardSubscription implements ResponseHandler {
     if (code == FailureCode.OUTCOME_UNKNOWN) {
       mayHaveLostGrants |= mayBeAccepted && hasCredit();
     }
-    if (owner.isStopped() && !(Failures.isRetriable(code) && tryRepeatRevocation(code))) {
+    if (owner.isStopped() && !tryRepeatRevocation(code)) {
       mayHaveLostGrants = false;
       queueIds = List.of();
+    }
+    if (!owner.isStopped() || !mayHaveLostGrants) {
+      revocationDeadlineMs = Long.MAX_VALUE;
     }
   }
 
   private boolean tryRepeatRevocation(FailureCode code) {
-    if (!mayBeAccepted && code != FailureCode.STALE_METADATA) {
-      return true;
+    // The owner finds and removes a deleted queue, and the others may still have lost grants.
+    boolean hasOtherQueues = code == FailureCode.QUEUE_NOT_FOUND && subscribedQueueIds.size() > 1;
+    if (!Failures.isRetriable(code) && !hasOtherQueues) {
+      return false;
     }
+    boolean isShardReachable =
+        mayBeAccepted || hasOtherQueues || code == FailureCode.STALE_METADATA;
     long nowMs = context.getMonotonicMs();
-    revocationDeadlineMs = Math.min(revocationDeadlineMs, nowMs + REVOCATION_TIMEOUT_MS);
+    if (revocationDeadlineMs == Long.MAX_VALUE) {
+      revocationDeadlineMs = nowMs + REVOCATION_TIMEOUT_MS;
+    } else if (!isShardReachable) {
+      revocationDeadlineMs += nowMs - revocationFailedAtMs;
+    }
+    revocationFailedAtMs = nowMs;
     return nowMs < revocationDeadlineMs;
   }
 

@@ -403,7 +403,8 @@ public final class SubscriptionSet {
   }
 
   private void resolveQueue(String name, boolean verify) {
-    if (!cancelled && resolvingNames.add(name)) {
+    // After a cancellation, only a revocation that a shard has refused verifies names.
+    if ((!cancelled || verify) && resolvingNames.add(name)) {
       QueueDirectory queues = context.getQueues();
       QueueDirectory.Lookup lookup = verify ? queues.verifyName(name) : queues.refreshName(name);
       lookup.whenFinished(finished -> onQueueResolved(name, finished));
@@ -416,11 +417,13 @@ public final class SubscriptionSet {
     if (failure == null) {
       queueIdsByName.put(name, lookup.getQueueId());
       queueNamesById.put(lookup.getQueueId(), name);
-    } else if (!cancelled) {
+    } else {
       if (failure.getCode() == ErrorCode.QUEUE_NOT_FOUND) {
         queueIdsByName.remove(name);
       }
-      retryQueueLater(name, failure);
+      if (!cancelled) {
+        retryQueueLater(name, failure);
+      }
     }
     if (resolvingNames.isEmpty()) {
       assignQueuesToShards();
