@@ -54,6 +54,10 @@ public final class OutboxRelay {
   private static final String LOCK_TIMEOUT_SQL_STATE = "55P03";
   private static final long POLL_INTERVAL_MS = 100;
   private static final long RETRY_DELAY_MS = 1000;
+
+  /** The time in which a relay that has waited for a lock can still renew its expired lease. */
+  private static final long TAKEOVER_DELAY_MS = 500;
+
   private static final Set<ErrorCode> ROW_REFUSALS =
       Set.of(
           ErrorCode.QUEUE_NOT_FOUND,
@@ -68,9 +72,14 @@ public final class OutboxRelay {
   private static final String ACQUIRE_LEASE =
       """
       UPDATE outbox_counter SET relay_id = ?, lease_expires_at = now() + interval '3 s'
-      WHERE (relay_id = ? OR lease_expires_at < now()) AND get_outbox_origin() IS NOT NULL
+      WHERE (relay_id = ? OR lease_expires_at < now() AND (relay_id IS NULL OR xmin::text = ?))
+        AND get_outbox_origin() IS NOT NULL
       RETURNING xmin, producer_name, epoch
       """;
+
+  /** Waits for any row lock that keeps the lease's holder from renewing it. */
+  private static final String FIND_EXPIRED_LEASE =
+      "SELECT xmin FROM outbox_counter WHERE lease_expires_at < now() FOR UPDATE";
 
   /** Otherwise each standby would open an epoch that it cannot record while a table is locked. */
   private static final String AWAIT_WRITABLE_OUTBOX =
@@ -83,7 +92,7 @@ public final class OutboxRelay {
       """;
 
   private static final String RELEASE_LEASE =
-      "UPDATE outbox_counter SET lease_expires_at = now() WHERE xmin::text = ?";
+      "UPDATE outbox_counter SET relay_id = NULL, lease_expires_at = now() WHERE xmin::text = ?";
 
   /**
    * After {@code pg_restore --disable-triggers}, a session in the replica role would skip the
@@ -272,15 +281,16 @@ public final class OutboxRelay {
     // At a stricter level, the statements conflict with the application's inserts.
     database.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
     try {
+      String expiredVersion = "";
       while (true) {
         executeSql(AWAIT_WRITABLE_OUTBOX);
         executeSql(REPAIR_TRIGGER);
-        List<String> lease = updateCounter(ACQUIRE_LEASE, relayId, relayId);
+        List<String> lease = updateCounter(ACQUIRE_LEASE, relayId, relayId, expiredVersion);
         // After a wait for a lock, the lease may have expired before it was granted.
         if (!lease.isEmpty() && renewLease()) {
           runEpoch(lease.get(0), Long.parseLong(lease.get(1)));
         } else {
-          Thread.sleep(POLL_INTERVAL_MS);
+          expiredVersion = pollExpiredLease();
         }
       }
     } catch (TillerException | CompletionException failure) {
@@ -288,6 +298,16 @@ public final class OutboxRelay {
       executeSql(RELEASE_LEASE, counterVersion);
       throw failure;
     }
+  }
+
+  /**
+   * Sleeps until the next attempt to acquire the lease, and returns the version of the counter
+   * whose lease had expired before that sleep, or "".
+   */
+  private String pollExpiredLease() throws SQLException, InterruptedException {
+    List<String> expiredLease = executeSql(FIND_EXPIRED_LEASE);
+    Thread.sleep(expiredLease.isEmpty() ? POLL_INTERVAL_MS : TAKEOVER_DELAY_MS);
+    return expiredLease.isEmpty() ? "" : expiredLease.get(0);
   }
 
   private void runEpoch(String name, long previousEpoch) throws SQLException, InterruptedException {

@@ -191,18 +191,38 @@ class DatabaseEnvironmentTest {
     }
   }
 
-  /** The trigger stands for a standby's takeover between the opening and the record of epoch 2. */
+  /** The trigger delays the record of epoch 2, so that the standby is first to get the row lock. */
+  @Test
+  void lockOnTheCounterDuringTheFirstOpenAfterARestartHoldsNoRow() throws SQLException {
+    restartServerWithPendingRow();
+    postgres.executeSql(
+        "CREATE TRIGGER block_epoch BEFORE UPDATE OF epoch ON outbox_counter EXECUTE FUNCTION faults.wait_for_lock()");
+    String waiterQuery = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+    postgres.executeSql("BEGIN; SELECT pg_advisory_lock(1)");
+
+    try (ChildProcess activeRelay = postgres.startExample(OutboxRelay.class, broker)) {
+      postgres.awaitNumber(waiterQuery, 1);
+      postgres.executeSql("SELECT FROM outbox_counter FOR UPDATE");
+      try (ChildProcess standbyRelay = postgres.startExample(OutboxRelay.class, broker)) {
+        postgres.awaitNumber(waiterQuery, 2);
+        postgres.executeSql("SELECT pg_advisory_unlock(1)");
+        postgres.awaitNumber(waiterQuery + " AND locktype <> 'advisory'", 2);
+        postgres.executeSql("COMMIT");
+
+        assertFinalCounts(2, 0);
+      }
+    } finally {
+      postgres.executeSql("ROLLBACK; SELECT pg_advisory_unlock_all()");
+    }
+  }
+
+  /** The trigger stands for a takeover from a relay that is paused before it records epoch 2. */
   @Test
   @ExpectedToFail(
       value = "An unrecorded epoch after a restart looks like a copy of the database",
       withExceptions = AssertionFailedError.class)
   void takeoverDuringTheFirstOpenAfterARestartHoldsNoRow() throws SQLException {
-    postgres.executeSql(INSERT_ROW);
-    try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
-      postgres.awaitNumber("SELECT count(*) FROM outbox", 0);
-    }
-    postgres.executeSql(INSERT_ROW);
-    postgres.backUpFiles("restart");
+    restartServerWithPendingRow();
     postgres.executeSql(
         """
         CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
@@ -212,6 +232,19 @@ class DatabaseEnvironmentTest {
 
     try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
       assertFinalCounts(2, 0);
+    }
+  }
+
+  /** The counter shows that sequence 1 went to another row, which was deleted before its send. */
+  @Test
+  void rowThatACopySentWithTheSequenceOfADeletedRowIsHeld() throws SQLException {
+    postgres.executeSql("TRUNCATE outbox_counter; INSERT INTO outbox_counter VALUES (1, 'relay')");
+    postgres.executeSql(INSERT_ROW);
+    broker.getClient().openProducer("relay", 0).send(QUEUE, "key", "1".getBytes(UTF_8)).join();
+    postgres.backUpFiles("deleted");
+
+    try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
+      assertFinalCounts(1, 1);
     }
   }
 
@@ -231,6 +264,16 @@ class DatabaseEnvironmentTest {
             LedgerWriter.class, broker, child -> awaitLockAttempts(child, 2))) {
       postgres.awaitNumber("SELECT sum(balance) FROM accounts", 1);
     }
+  }
+
+  /** Sends one row in epoch 1, and inserts another before the restart. */
+  private void restartServerWithPendingRow() throws SQLException {
+    postgres.executeSql(INSERT_ROW);
+    try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
+      postgres.awaitNumber("SELECT count(*) FROM outbox", 0);
+    }
+    postgres.executeSql(INSERT_ROW);
+    postgres.backUpFiles("restart");
   }
 
   /** Closes {@code child} after a timeout, since the caller does not own it yet. */
