@@ -2,14 +2,18 @@ package dev.tiller.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import dev.tiller.controller.wire.InternalRequest;
 import dev.tiller.protocol.wire.BrokerReport;
 import dev.tiller.protocol.wire.ClusterReport;
 import dev.tiller.protocol.wire.ConfigureCluster;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.GetClusterStatus;
 import dev.tiller.protocol.wire.ShardReport;
+import dev.tiller.shard.Call;
 import dev.tiller.testsupport.TestPrincipal;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -55,7 +59,6 @@ class BrokerFaultTest {
   }
 
   @Test
-  @ExpectedToFail("The status waits for the whole broker timeout")
   void answersWithin3SecondsOfAnElectionDespiteALongBrokerTimeout() {
     ControlSettings settings =
         new ControlSettings(
@@ -74,10 +77,19 @@ class BrokerFaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each election restarts the wait for a stopped broker's heartbeat",
-      withExceptions = AssertionFailedError.class)
   void answersBetweenElections2SecondsApartWhileABrokerIsStopped() {
+    verifyAnswerBetweenElections(2000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each election restarts the wait of 1.5 s for a stopped broker's heartbeat",
+      withExceptions = AssertionFailedError.class)
+  void answersBetweenElections1SecondApartWhileABrokerIsStopped() {
+    verifyAnswerBetweenElections(1000);
+  }
+
+  private void verifyAnswerBetweenElections(int electionIntervalMs) {
     broker.killProcess();
     boolean answered = false;
 
@@ -88,11 +100,49 @@ class BrokerFaultTest {
               ControllerRequest.newBuilder()
                   .setGetClusterStatus(GetClusterStatus.getDefaultInstance()),
               TestPrincipal.ADMIN);
-      cluster.loop.advanceMs(2000);
+      cluster.loop.advanceMs(electionIntervalMs);
       answered |= call.isEnded() && call.getFinalResponse().getController().hasClusterReport();
     }
 
     assertThat(answered).isTrue();
+  }
+
+  @Test
+  void waitsLongerForTheHeartbeatOfABrokerThatAnswersItsLeaders() {
+    List<Call> delayedCalls = new ArrayList<>();
+    cluster.interceptor = call -> getHeartbeatSenderId(call) == 3 && delayedCalls.add(call);
+    cluster.setLeader(cluster.shards.get(0), 2);
+    cluster.loop.schedule(
+        2500,
+        () -> {
+          cluster.interceptor = call -> false;
+          delayedCalls.forEach(cluster.getBroker(2)::onCall);
+        });
+
+    assertThat(cluster.getStatus().getBrokersList()).allMatch(BrokerReport::getUp);
+  }
+
+  @Test
+  void listsTheControllerAsHealthyThroughoutAHandover() {
+    // The brokers sample heartbeats without a leader, and retry them at the new one.
+    for (int handoverIndex = 1; handoverIndex <= 30; handoverIndex++) {
+      cluster.setLeader(cluster.shards.get(0), 0);
+      cluster.loop.advanceMs(10 * handoverIndex);
+      cluster.setLeader(cluster.shards.get(0), 1 + handoverIndex % 3);
+
+      verifyControllerStaysHealthy();
+    }
+  }
+
+  @Test
+  void waitsForTheFirstResponsesOfANewControllersFollowers() {
+    FakeShard controller = cluster.shards.get(0);
+    controller.holderIds.remove(3);
+    cluster.setLeader(controller, 2);
+    cluster.loop.advanceMs(300);
+    controller.holderIds.add(3);
+
+    verifyControllerStaysHealthy();
   }
 
   @Test
@@ -151,6 +201,24 @@ class BrokerFaultTest {
     addBroker(zoned, "zone1");
     assertThat(listFaultsAfterMs(zoned, 30_000)).isEmpty();
     assertThat(zoned.shards.get(0).voterIds).hasSize(5).contains(2, 3, 6);
+  }
+
+  private void verifyControllerStaysHealthy() {
+    for (int elapsedMs = 0; elapsedMs < 1000; elapsedMs += 10) {
+      assertThat(cluster.getStatus().getShardsList())
+          .filteredOn(report -> report.getRoute().getShardId() == 0)
+          .extracting(ShardReport::getHealth)
+          .containsExactly(ShardReport.Health.HEALTHY);
+      cluster.loop.advanceMs(10);
+    }
+  }
+
+  /** Returns 0 if {@code call} is no heartbeat. */
+  private static int getHeartbeatSenderId(Call call) {
+    return assertDoesNotThrow(
+            () -> InternalRequest.parseFrom(call.getRequest().getController().getInternal()))
+        .getHeartbeat()
+        .getBrokerId();
   }
 
   private static void addBroker(FakeCluster cluster, String zone) {

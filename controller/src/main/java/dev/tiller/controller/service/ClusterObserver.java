@@ -228,6 +228,11 @@ final class ClusterObserver {
     return capacities.getCapacity(getHeartbeat(brokerId));
   }
 
+  /** Returns for how long this leader has accepted heartbeats. */
+  long getLeadershipMs() {
+    return loop.getMonotonicMs() - initialHeartbeat.receivedAtMs();
+  }
+
   /** Returns how long this leader has seen the shard with its current range, members and leader. */
   long getUnchangedMs(int shardId) {
     return loop.getMonotonicMs()

@@ -1,5 +1,6 @@
 package dev.tiller.controller.service;
 
+import dev.tiller.controller.ControlSettings;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.wire.BrokerRecord;
 import dev.tiller.controller.wire.ClusterRecord;
@@ -22,21 +23,57 @@ import java.util.Set;
 
 /** Describes brokers and shards for operators. Owned by the shard's loop. */
 final class ClusterReporter {
+  /** A running broker detects a silent previous leader within this time after an election. */
+  private static final int RECONNECTION_MS = 1000;
+
+  /** Well below the timeout of a request, which the broker timeout may exceed. */
+  private static final int MAX_HEARTBEAT_WAIT_MS = 3000;
+
   private final ClusterMetadata metadata;
   private final ClusterObserver observer;
   private final ShardOperations operations;
+  private final long silentBrokerWaitMs;
 
-  ClusterReporter(ClusterMetadata metadata, ClusterObserver observer, ShardOperations operations) {
+  ClusterReporter(
+      ClusterMetadata metadata,
+      ClusterObserver observer,
+      ShardOperations operations,
+      ControlSettings settings) {
     this.metadata = metadata;
     this.observer = observer;
     this.operations = operations;
+    silentBrokerWaitMs = (long) RECONNECTION_MS + settings.heartbeatIntervalMs();
   }
 
-  /** Returns whether a broker has neither reported to this leader nor timed out. */
+  /** Returns whether this leader is new, and lacks heartbeats that it expects to receive soon. */
   boolean isAwaitingHeartbeats() {
-    return metadata.getBrokers().stream()
-        .map(BrokerRecord::getBrokerId)
-        .anyMatch(brokerId -> !observer.isUp(brokerId) && !observer.isDown(brokerId));
+    long leadershipMs = observer.getLeadershipMs();
+    if (leadershipMs >= MAX_HEARTBEAT_WAIT_MS) {
+      return false;
+    }
+    if (leadershipMs >= silentBrokerWaitMs) {
+      return metadata.getShards().stream().anyMatch(this::hasUnreportedActiveFollower);
+    }
+    // A heartbeat may have been sampled during the election, or before the followers' responses.
+    ReplicaReport ownReport =
+        observer.findLeaderReport(metadata.getShardAt(RouteKeys.CONTROLLER_KEY));
+    return ownReport == null
+        || ownReport.getLaggingFollowerIdsCount() > 0
+        || metadata.getBrokers().stream()
+            .map(BrokerRecord::getBrokerId)
+            .anyMatch(this::isUnreported);
+  }
+
+  private boolean hasUnreportedActiveFollower(ShardRecord shard) {
+    ReplicaReport leaderReport = observer.findLeaderReport(shard);
+    return leaderReport != null
+        && leaderReport.getRoute().getReplicaIdsList().stream()
+            .anyMatch(brokerId -> isUnreported(brokerId) && isUsable(brokerId, leaderReport));
+  }
+
+  /** Returns whether {@code brokerId} has neither reported to this leader nor timed out. */
+  private boolean isUnreported(int brokerId) {
+    return !observer.isUp(brokerId) && !observer.isDown(brokerId);
   }
 
   ClusterReport createReport(GetClusterStatus request) {

@@ -60,7 +60,7 @@ final class RequestDispatcher {
     queues = new QueueCatalog(store, queueNumbers, barrier, guard, loop, settings);
     heartbeats = new HeartbeatResponder(store, observer, operations, loop, settings);
     administration = new ClusterAdministration(store, observer, operations, heartbeats);
-    reporter = new ClusterReporter(metadata, observer, operations);
+    reporter = new ClusterReporter(metadata, observer, operations, settings);
     new PlanningLoop(metadata, observer, operations, heartbeats, queues, loop, settings)
         .scheduleRound();
   }
