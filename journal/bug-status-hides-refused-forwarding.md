@@ -7,7 +7,7 @@
 **Fix.** Such sends are counted in the same way, and the shard is `BLOCKED`. A destination reports a full disk and a reached `max_depth` in the same field, and the latter is no fault.
 So a refusal counts only if the queue has no `max_depth`, or the destination has also reported that the queue has used its allowance of the disk reserve.
 
-**What remains.** For a queue that has a `max_depth` and has not used that allowance, only the destination is `BLOCKED`. A fix needs a new protocol field.
-`ForwardingStatusTest.reportsAQueueBelowMaxDepthOnAFullDisk` is expected to fail.
+That missed a queue with a `max_depth` that had not used its allowance. The destination now adds `disk_full` to its refusal.
+The earlier rule remains for a destination whose build lacks the field.
 
 **Tests.** `ForwardingStatusTest`, `LeaderStallStatusTest.reportsAServiceThatRefusesForwarding`

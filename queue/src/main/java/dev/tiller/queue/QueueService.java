@@ -107,12 +107,14 @@ public final class QueueService implements ShardService {
 
   @Override
   public boolean isRefusingCommits() {
-    return runtime.commitRefusals.isSustained();
+    return runtime.commitRefusals.isSustained()
+        || (shard != null && shard.getOutbox().hasStalledOutputs());
   }
 
   @Override
   public boolean isRefusingForwarding() {
-    return runtime.forwardingRefusals.isSustained();
+    return runtime.forwardingRefusals.isSustained()
+        || (shard != null && shard.getOutbox().hasStalledSends());
   }
 
   @Override

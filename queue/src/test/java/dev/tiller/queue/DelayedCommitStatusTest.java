@@ -7,17 +7,12 @@ import static dev.tiller.queue.TestCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** What a shard reports while the replies to its commits wait for another shard. */
 class DelayedCommitStatusTest {
   private final TestCluster cluster = new TestCluster();
 
   @Test
-  @ExpectedToFail(
-      value = "Only refused commits are counted, and these are accepted",
-      withExceptions = AssertionFailedError.class)
   void reportsCommitsThatWaitForAnUnavailableShard() {
     cluster.getShard(BILLING).setReachable(false);
 
@@ -31,5 +26,25 @@ class DelayedCommitStatusTest {
     }
 
     assertThat(cluster.getShard(DISPATCH).service.isRefusingCommits()).isTrue();
+  }
+
+  @Test
+  void reportsASingleCommitFromAfterAFailoverUntilItsOutputIsStored() {
+    QueueService source = cluster.getShard(DISPATCH).service;
+    cluster.sendMessages(DISPATCH, "key", "input");
+    cluster.loop.advanceMs(10_000);
+    cluster.getShard(BILLING).setReachable(false);
+    TestWorker worker = cluster.subscribeWorker(DISPATCH, 1);
+    worker.commit(worker.takeOnlyGrant(), createMessage(BILLING, "k", "output"));
+
+    cluster.loop.advanceMs(2000);
+    assertThat(source.isRefusingCommits()).isFalse();
+    cluster.loop.advanceMs(20_000);
+    assertThat(source.isRefusingCommits()).isTrue();
+    assertThat(source.isRefusingForwarding()).isFalse();
+
+    cluster.getShard(BILLING).setReachable(true);
+    cluster.loop.advanceMs(1000);
+    assertThat(source.isRefusingCommits()).isFalse();
   }
 }

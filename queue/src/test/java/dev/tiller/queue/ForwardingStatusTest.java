@@ -10,8 +10,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.shard.DiskReserve;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** What a producer's shard reports while it refuses sends for another shard. */
 class ForwardingStatusTest {
@@ -50,9 +48,6 @@ class ForwardingStatusTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A destination reports a full disk and a reached max_depth in the same field",
-      withExceptions = AssertionFailedError.class)
   void reportsAQueueBelowMaxDepthOnAFullDisk() {
     cluster.catalog.editSettings(BILLING, settings -> settings.setMaxDepth(1000));
     destination.store.setDiskFull(true);
@@ -62,11 +57,42 @@ class ForwardingStatusTest {
     assertThat(source.service.isRefusingForwarding()).isTrue();
   }
 
+  @Test
+  void doesNotReportAQueueAtMaxDepthOnceTheDiskHasSpace() {
+    cluster.catalog.editSettings(BILLING, settings -> settings.setMaxDepth(1));
+    destination.store.setDiskFull(true);
+    TestProducer producer = repeatRefusedSend();
+
+    destination.store.setDiskFull(false);
+    repeatRefusedSend(producer, 6);
+
+    assertThat(source.service.isRefusingForwarding()).isFalse();
+  }
+
+  @Test
+  void reportsASendThatWaitsForAnUnavailableShardUntilItIsStored() {
+    destination.setReachable(false);
+    cluster.openProducer(DISPATCH).send(1, createMessage(BILLING, "k", "1"));
+    cluster.loop.advanceMs(3000);
+    assertThat(source.service.isRefusingForwarding()).isTrue();
+    assertThat(source.service.isRefusingCommits()).isFalse();
+
+    destination.setReachable(true);
+    cluster.loop.advanceMs(1000);
+
+    assertThat(source.service.isRefusingForwarding()).isFalse();
+  }
+
   /** The first send exceeds a queue's allowance, and its response reports the refusal. */
-  private void repeatRefusedSend() {
+  private TestProducer repeatRefusedSend() {
     TestProducer producer = cluster.openProducer(DISPATCH);
     producer.send(1, createMessage(BILLING, "k", "x".repeat(70_000)));
-    for (int attempt = 0; attempt < 3; attempt++) {
+    repeatRefusedSend(producer, 3);
+    return producer;
+  }
+
+  private void repeatRefusedSend(TestProducer producer, int attemptCount) {
+    for (int attempt = 0; attempt < attemptCount; attempt++) {
       cluster.loop.advanceMs(1000);
       FailureCode code = getFailureCode(producer.send(2, createMessage(BILLING, "k", "2")));
       checkState(code == FailureCode.OVERLOADED, "the send's failure code is %s", code);

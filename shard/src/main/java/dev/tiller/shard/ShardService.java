@@ -31,12 +31,12 @@ public interface ShardService {
     return 0;
   }
 
-  /** Returns whether commits keep being refused because their outputs or state have no space. */
+  /** Returns whether commits keep being refused or delayed by a full or unavailable shard. */
   default boolean isRefusingCommits() {
     return false;
   }
 
-  /** Returns whether sends keep being refused because their destination shard's disk is full. */
+  /** Returns whether sends keep being refused or delayed by a full or unavailable destination. */
   default boolean isRefusingForwarding() {
     return false;
   }

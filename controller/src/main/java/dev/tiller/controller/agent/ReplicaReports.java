@@ -60,8 +60,9 @@ final class ReplicaReports {
       case WRITE -> "waits for a write to its disk";
       case READ -> "waits for a read from its disk";
       case OUTPUT_SPACE ->
-          "refuses commits whose outputs or state go to a full or unavailable shard";
-      case FORWARDING_SPACE -> "refuses to forward sends to a shard whose disk is full";
+          "refuses or delays commits whose outputs or state go to a full or unavailable shard";
+      case FORWARDING_SPACE ->
+          "refuses or delays sends that it forwards to a full or unavailable shard";
       case RECOVERY -> "has not yet loaded the shard or the queue catalog";
     };
   }

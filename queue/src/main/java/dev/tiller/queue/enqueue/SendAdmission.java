@@ -58,8 +58,9 @@ public final class SendAdmission {
     if (runtime.range.contains(routeKey) || runtime.store.isDiskFull()) {
       return;
     }
-    // A destination reports a full disk and a reached max_depth in the same field.
+    // A destination of an earlier build does not distinguish a full disk from max_depth.
     if (outbox.isDestinationOutOfSpace(routeKey)
+        || outbox.hasReportedFullDisk(routeKey)
         || (outbox.hasReportedRefusal(routeKey)
             && getMaxDepth(RouteKeys.getQueueId(routeKey)) == 0)) {
       runtime.forwardingRefusals.recordRefusal();

@@ -279,7 +279,7 @@ public final class TransferReceiver {
       long routeKey, long sourceStartKey, TransferResponse.Builder response) {
     int queueId = RouteKeys.getQueueId(routeKey);
     if (admission.findRefusalReason(routeKey) != null) {
-      response.addRefusingQueueIds(queueId);
+      response.addRefusingQueueIds(queueId).setDiskFull(runtime.store.isDiskFull());
     }
     if (growth.isOutOfSpace(routeKey, sourceStartKey)
         && !response.getOutOfSpaceQueueIdsList().contains(queueId)) {

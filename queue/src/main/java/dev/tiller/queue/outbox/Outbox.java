@@ -43,6 +43,9 @@ public final class Outbox {
   /** Deleted rows and finished prepares wait this long for a batch that is written anyway. */
   private static final long DELETION_DELAY_MS = 100;
 
+  /** Exceeds a failover of the destination, which the status must not report for the source. */
+  private static final long MIN_STALL_MS = 3000;
+
   private static final int OWNER_SLOT_COUNT = 1024;
 
   private final ShardRuntime runtime;
@@ -258,6 +261,11 @@ public final class Outbox {
     return sender.hasReportedRefusal(routeKey);
   }
 
+  /** Returns whether the shard of {@code routeKey} refuses sends because its disk is full. */
+  public boolean hasReportedFullDisk(long routeKey) {
+    return sender.hasReportedFullDisk(routeKey);
+  }
+
   /**
    * Returns whether this outbox or the destination lacks disk space for an output to {@code
    * routeKey}.
@@ -287,6 +295,16 @@ public final class Outbox {
   /** Returns a lower bound on the age of the oldest record that is not yet stored. */
   public long getLagMs() {
     return isEmpty() ? 0 : runtime.loop.getMonotonicMs() - lastProgressMs;
+  }
+
+  /** Returns whether a key's outputs have been the oldest records for {@link #MIN_STALL_MS}. */
+  public boolean hasStalledOutputs() {
+    return getLagMs() >= MIN_STALL_MS && getOldestGroup().atomicCount > 0;
+  }
+
+  /** Like {@link #hasStalledOutputs}, for forwarded messages. */
+  public boolean hasStalledSends() {
+    return getLagMs() >= MIN_STALL_MS && getOldestGroup().atomicCount == 0;
   }
 
   /** Completes the open batch. */

@@ -83,6 +83,11 @@ final class TransferSender {
     return stream != null && stream.hasReportedRefusal(RouteKeys.getQueueId(routeKey));
   }
 
+  boolean hasReportedFullDisk(long routeKey) {
+    TransferStream stream = findStream(routeKey);
+    return stream != null && stream.hasReportedFullDisk(RouteKeys.getQueueId(routeKey));
+  }
+
   /** Returns whether the last attempt to reach the shard with {@code routeKey} has failed. */
   boolean isStalled(long routeKey) {
     TransferStream stream = findStream(routeKey);

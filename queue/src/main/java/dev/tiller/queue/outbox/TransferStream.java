@@ -74,6 +74,9 @@ final class TransferStream {
   /** A deferred queue that could not be skipped, if records have waited since, or else 0. */
   private int blockingQueueId;
 
+  /** Whether the destination's last refusal of sends named a full disk as its cause. */
+  private boolean isDestinationDiskFull;
+
   /** Waiting for the rows of the next transfer, or for a retry. */
   private boolean paused;
 
@@ -99,6 +102,10 @@ final class TransferStream {
 
   boolean hasReportedRefusal(int queueId) {
     return refusingQueueIds.contains(queueId);
+  }
+
+  boolean hasReportedFullDisk(int queueId) {
+    return isDestinationDiskFull && hasReportedRefusal(queueId);
   }
 
   boolean isOutOfSpace(int queueId) {
@@ -432,6 +439,7 @@ final class TransferStream {
   }
 
   private void recordSpace(int queueId, TransferResponse response) {
+    isDestinationDiskFull = response.getDiskFull();
     if (response.getOutOfSpaceQueueIdsList().contains(queueId)) {
       outOfSpaceQueueIds.add(queueId);
       outbox.onDestinationOutOfSpace();

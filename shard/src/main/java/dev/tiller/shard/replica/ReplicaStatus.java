@@ -83,9 +83,11 @@ public record ReplicaStatus(
     READ,
     /** Its service has not loaded its state. */
     RECOVERY,
-    /** Space for the outputs or states of commits, which it refuses meanwhile. */
+    /**
+     * A shard that stores the outputs or states of commits, which it refuses or delays meanwhile.
+     */
     OUTPUT_SPACE,
-    /** Space on another shard for the sends that it forwards, which it refuses meanwhile. */
+    /** A shard that stores the sends that it forwards, which it refuses or delays meanwhile. */
     FORWARDING_SPACE
   }
 }
