@@ -1,9 +1,13 @@
-# A DNS outage stops an HTTP API that was unused since its start (open)
+# A DNS outage stopped an HTTP API that was unused since its start
 
 **Found by** a model tester. Requests got 503 `unknown host`, while the status was clean and `/readyz` was 200.
 
-**Cause.** Each `NettyTransport` has its own `HostResolver`, so the gateway's clients lack the broker's last DNS answers.
+**Cause.** Each `NettyTransport` had its own `HostResolver`, so the gateway's clients lacked the broker's last DNS answers.
 
-**No fix was attempted.** One resolver would have to be passed through the gateway and the client library, or its answers shared by the whole process.
+**Fix.** They use the broker's resolver, and need [no lookup for their own broker](bug-gateway-depends-on-advertised-address.md).
 
-**Test.** None yet.
+**Rejected.** Answers shared by the whole process would also reach unrelated clients in an application.
+
+**Cost.** None known.
+
+**Test.** `GatewayAddressTest.servesIfDnsFailsBeforeTheFirstRequest`

@@ -15,6 +15,7 @@ import dev.tiller.gateway.http.OriginGuard;
 import dev.tiller.gateway.http.Problems;
 import dev.tiller.gateway.http.TokenVerifier;
 import dev.tiller.gateway.http.UriGuard;
+import dev.tiller.transport.AddressResolver;
 import dev.tiller.transport.Addresses;
 import dev.tiller.transport.ClientHeap;
 import dev.tiller.transport.ClientLimits;
@@ -59,16 +60,27 @@ public final class Gateway implements AutoCloseable {
   private final ClientCache clients;
   private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
 
+  /** Starts a gateway that does its own lookups of the brokers' addresses. */
+  public Gateway(
+      GatewayConfiguration configuration,
+      BrokerProbes probes,
+      TokenVerifier verifier,
+      ClientHeap heap) {
+    this(configuration, probes, verifier, heap, null);
+  }
+
   /**
    * Starts to listen.
    *
+   * @param resolver resolves the brokers' advertised addresses, unless it is null
    * @throws IllegalStateException if the address cannot be bound
    */
   public Gateway(
       GatewayConfiguration configuration,
       BrokerProbes probes,
       TokenVerifier verifier,
-      ClientHeap heap) {
+      ClientHeap heap,
+      @Nullable AddressResolver resolver) {
     outputPool = heap.createDirectPool("http_output", LIMITS.outputBytes() / 2);
     requestPool = heap.createPool("http_requests", LIMITS.httpRequestBytes());
     GatewayConfiguration.TlsFiles tls = configuration.tls();
@@ -77,7 +89,8 @@ public final class Gateway implements AutoCloseable {
         new ClientCache(
             configuration.brokerAddress(),
             tls == null ? TlsContexts.DISABLED : TlsContexts.forClient(tls.caFile()),
-            heap);
+            heap,
+            resolver);
     vertx =
         Vertx.builder()
             .withTransport(

@@ -1,6 +1,8 @@
 package dev.tiller.transport;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -32,5 +34,27 @@ public final class Addresses {
   public static InetSocketAddress resolve(String address) {
     InetSocketAddress unresolved = parse(address);
     return new InetSocketAddress(unresolved.getHostString(), unresolved.getPort());
+  }
+
+  /**
+   * Returns where this machine reaches its listener on {@code listenAddress}, which blocks like
+   * {@link #resolve}. The host string is that of {@code advertisedAddress}, which the listener's
+   * certificate covers.
+   *
+   * @throws IllegalArgumentException if the host of {@code listenAddress} is unknown
+   */
+  public static InetSocketAddress resolveLocalListener(
+      String listenAddress, String advertisedAddress) {
+    InetSocketAddress listener = parse(listenAddress);
+    try {
+      InetAddress bound = InetAddress.getByName(listener.getHostString());
+      InetAddress target = bound.isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : bound;
+      String advertisedHost = parse(advertisedAddress).getHostString();
+      return new InetSocketAddress(
+          InetAddress.getByAddress(advertisedHost, target.getAddress()), listener.getPort());
+    } catch (UnknownHostException exception) {
+      throw new IllegalArgumentException(
+          "the host of the listen address " + listenAddress + " is unknown", exception);
+    }
   }
 }

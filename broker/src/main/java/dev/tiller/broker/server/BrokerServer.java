@@ -8,11 +8,13 @@ import dev.tiller.controller.agent.AvailabilityProbes;
 import dev.tiller.controller.agent.ControlAgent;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.storage.DataDirectory;
+import dev.tiller.transport.Addresses;
 import dev.tiller.transport.ClientHeap;
 import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.netty.NettyTransport;
 import dev.tiller.transport.netty.TlsContexts;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Optional;
@@ -38,6 +40,8 @@ public final class BrokerServer implements AutoCloseable {
   private final NettyTransport transport;
   private final NettyTransport controlTransport;
   private final Broker broker;
+  private final String advertisedAddress;
+  private final InetSocketAddress localAddress;
 
   /**
    * Recovers the data directory and starts to serve.
@@ -50,6 +54,9 @@ public final class BrokerServer implements AutoCloseable {
     this.haltAction = haltAction;
     registry.config().meterFilter(new MetricHelp());
     BrokerSettings settings = configuration.settings();
+    advertisedAddress = configuration.identity().advertisedAddress();
+    localAddress =
+        Addresses.resolveLocalListener(configuration.identity().listenAddress(), advertisedAddress);
     directory = DataDirectory.open(configuration.dataDirectory());
     transport =
         new NettyTransport("loop", settings.loopCount(), configuration.tls(), this::onFatalError);
@@ -89,6 +96,17 @@ public final class BrokerServer implements AutoCloseable {
   /** See {@link ControlAgent#monitorLogOutput}. */
   public void monitorLogOutput(LongSupplier logDelayMs) {
     broker.getControlAgent().monitorLogOutput(logDelayMs);
+  }
+
+  /**
+   * Resolves {@code address} for a client in this process. This broker's advertised address, which
+   * may be unreachable from here, maps to its listener. For other addresses, this broker's last DNS
+   * answers are the fallback.
+   */
+  public CompletableFuture<InetSocketAddress> resolveAddress(String address) {
+    return address.equals(advertisedAddress)
+        ? CompletableFuture.completedFuture(localAddress)
+        : transport.getAddressResolver().resolveAddress(address);
   }
 
   public ClientHeap getClientHeap() {

@@ -143,7 +143,8 @@ final class RunCommand implements Callable<Integer> {
                 server.getProbes()::checkCanServe,
                 server.getProbes()::checkSafeToStop),
             server::checkToken,
-            server.getClientHeap());
+            server.getClientHeap(),
+            server::resolveAddress);
     Runnable shutDown =
         () -> {
           log.info("Handing over leadership and stopping");

@@ -53,15 +53,16 @@ public record HttpCaller(HttpClient client, Map<String, String> headers) {
   }
 
   public static HttpCaller forBroker(LocalBroker broker) {
-    return createCaller(broker, new HttpClientOptions());
+    return createCaller(broker.getHttpUrl(), new HttpClientOptions());
   }
 
   public static HttpCaller forSecuredBroker(LocalBroker broker, Path caFile) {
-    return createCaller(
-        broker,
-        new HttpClientOptions()
-            .setSsl(true)
-            .setTrustOptions(new PemTrustOptions().addCertPath(caFile.toString())));
+    return createCaller(broker.getHttpUrl(), createTlsOptions(caFile));
+  }
+
+  /** Connects to a loopback {@code port} whose certificate may cover only other hosts. */
+  static HttpCaller forSecuredPort(int port, Path caFile) {
+    return createCaller("https://127.0.0.1:" + port, createTlsOptions(caFile).setVerifyHost(false));
   }
 
   public HttpCaller withHeader(String name, String value) {
@@ -111,8 +112,14 @@ public record HttpCaller(HttpClient client, Map<String, String> headers) {
         .timeout(60, TimeUnit.SECONDS);
   }
 
-  private static HttpCaller createCaller(LocalBroker broker, HttpClientOptions options) {
-    URI url = URI.create(broker.getHttpUrl());
+  private static HttpClientOptions createTlsOptions(Path caFile) {
+    return new HttpClientOptions()
+        .setSsl(true)
+        .setTrustOptions(new PemTrustOptions().addCertPath(caFile.toString()));
+  }
+
+  private static HttpCaller createCaller(String httpUrl, HttpClientOptions options) {
+    URI url = URI.create(httpUrl);
     options.setDefaultHost(url.getHost()).setDefaultPort(url.getPort());
     return new HttpCaller(
         VERTX.createHttpClient(options, new PoolOptions().setHttp1MaxSize(MAX_CONNECTION_COUNT)),

@@ -10,6 +10,7 @@ import dev.tiller.client.internal.ProxiedTickets;
 import dev.tiller.client.internal.ResponseRetention;
 import dev.tiller.client.internal.admin.DefaultMessageAdmin;
 import dev.tiller.client.internal.lowlevel.DefaultLowLevelClient;
+import dev.tiller.transport.AddressResolver;
 import dev.tiller.transport.ConnectionSlots;
 import dev.tiller.transport.LimitedNetwork;
 import dev.tiller.transport.Network;
@@ -39,13 +40,20 @@ public final class ClientGroup implements AutoCloseable {
 
   /**
    * Starts the thread of clients that first connect to {@code brokerAddress}, and whose connections
-   * share {@code slots}.
+   * share {@code slots}. If {@code resolver} is null, they do their own lookups.
    */
   public ClientGroup(
-      String threadName, String brokerAddress, TlsContexts tls, ConnectionSlots slots) {
+      String threadName,
+      String brokerAddress,
+      TlsContexts tls,
+      ConnectionSlots slots,
+      @Nullable AddressResolver resolver) {
     settings = ClientSettings.createDefault(List.of(brokerAddress));
     transport =
         new NettyTransport(threadName, 1, tls, error -> LOGGER.error("Client task failed", error));
+    if (resolver != null) {
+      transport.setAddressResolver(resolver);
+    }
     network = new LimitedNetwork(transport, slots);
   }
 

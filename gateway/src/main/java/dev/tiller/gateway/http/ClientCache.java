@@ -2,6 +2,7 @@ package dev.tiller.gateway.http;
 
 import dev.tiller.client.TillerClient;
 import dev.tiller.client.proxy.ClientGroup;
+import dev.tiller.transport.AddressResolver;
 import dev.tiller.transport.ClientHeap;
 import dev.tiller.transport.ClientLimits;
 import dev.tiller.transport.netty.TlsContexts;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Up to two clients per token, all on one thread. A broker limits memory per connection, so
@@ -50,13 +52,20 @@ public final class ClientCache implements AutoCloseable {
 
   private volatile long usedBytes;
 
+  /** Creates a cache whose clients do their own lookups. */
   public ClientCache(String brokerAddress, TlsContexts tls, ClientHeap heap) {
+    this(brokerAddress, tls, heap, null);
+  }
+
+  public ClientCache(
+      String brokerAddress, TlsContexts tls, ClientHeap heap, @Nullable AddressResolver resolver) {
     clients =
         new ClientGroup(
             "gateway-client",
             brokerAddress,
             tls,
-            heap.createSlots(limits.maxGatewayConnectionCount(), ClientLimits.CONNECTION_BYTES));
+            heap.createSlots(limits.maxGatewayConnectionCount(), ClientLimits.CONNECTION_BYTES),
+            resolver);
     heap.addCache(() -> usedBytes);
   }
 

@@ -1,5 +1,6 @@
 package dev.tiller.transport.netty;
 
+import dev.tiller.transport.AddressResolver;
 import dev.tiller.transport.Addresses;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -13,7 +14,7 @@ import java.util.function.Function;
  * Looks up addresses off the loops, and falls back on the last answer if a lookup fails or is slow.
  * An outdated answer is harmless, because the handshake identifies the broker. Thread-safe.
  */
-final class HostResolver {
+final class HostResolver implements AddressResolver {
   /** How long a connection waits for a lookup if there is an earlier answer. */
   private static final int LOOKUP_TIMEOUT_MS = 200;
 
@@ -34,7 +35,8 @@ final class HostResolver {
   }
 
   /** The result is unresolved if the host never had an answer, and fails if it is malformed. */
-  synchronized CompletableFuture<InetSocketAddress> resolveAddress(String address) {
+  @Override
+  public synchronized CompletableFuture<InetSocketAddress> resolveAddress(String address) {
     Answer last = lastAnswers.get(address);
     try {
       CompletableFuture<InetSocketAddress> lookup = getOrStartLookup(address);

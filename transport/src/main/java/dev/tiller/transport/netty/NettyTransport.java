@@ -1,5 +1,6 @@
 package dev.tiller.transport.netty;
 
+import dev.tiller.transport.AddressResolver;
 import dev.tiller.transport.Addresses;
 import dev.tiller.transport.Connection;
 import dev.tiller.transport.ConnectionHandler;
@@ -46,6 +47,7 @@ public final class NettyTransport implements Network, AutoCloseable {
   private final ExecutorService resolver;
 
   private final HostResolver hosts;
+  private volatile AddressResolver addressResolver;
 
   private int maxAcceptedCount = Integer.MAX_VALUE;
 
@@ -65,6 +67,7 @@ public final class NettyTransport implements Network, AutoCloseable {
     group.forEach(loop -> loops.add(new NettyEventLoop((TimeSlicedLoop) loop, errorHandler)));
     resolver = Executors.newCachedThreadPool(new DefaultThreadFactory(threadName + "-dns", true));
     hosts = new HostResolver(resolver, Addresses::resolve);
+    addressResolver = hosts;
   }
 
   public List<EventLoop> getLoops() {
@@ -74,6 +77,15 @@ public final class NettyTransport implements Network, AutoCloseable {
   /** Sets the connection limit of each later listener's {@link AcceptLimiter}. */
   public void setMaxAcceptedCount(int maxAcceptedCount) {
     this.maxAcceptedCount = maxAcceptedCount;
+  }
+
+  public AddressResolver getAddressResolver() {
+    return addressResolver;
+  }
+
+  /** Makes later connections use {@code addressResolver} instead of this transport's lookups. */
+  public void setAddressResolver(AddressResolver addressResolver) {
+    this.addressResolver = addressResolver;
   }
 
   public TrafficCounters getCounters() {
@@ -94,7 +106,7 @@ public final class NettyTransport implements Network, AutoCloseable {
   public Connection connect(EventLoop loop, String address, ConnectionHandler handler) {
     NettyEventLoop nettyLoop = (NettyEventLoop) loop;
     NettyConnection connection = new NettyConnection(nettyLoop, counters, unused -> handler);
-    hosts
+    addressResolver
         .resolveAddress(address)
         .whenComplete(
             (target, failure) ->
