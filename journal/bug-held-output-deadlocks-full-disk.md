@@ -24,8 +24,20 @@ the minimum drain rate, because a deleted row frees space only after compaction.
 
 **The third fix is incomplete.** A model tester gave each of two shards 40,000 outputs of 200 bytes for the other. They stopped at 15,025 and 17,023 until another queue was purged.
 A stored message is charged 128 bytes and twice its key beyond its content, but the outbox's credit counts only content, so each exchanged message uses part of the 2 MiB.
-Crediting that overhead was not tried: it admits more bytes to a full volume, and without it one run's free space already fell from 13 MiB to under 0.5 MiB for 20 s.
+In one of those runs, the free space fell from 13 MiB to under 0.5 MiB for 20 s.
 `BlockedSmallOutputsTest.twoShardsExchange40000SmallOutputs` is expected to fail.
+
+**Rejected attempt.** A further credit of 128 bytes per outbox record passes that test. It was run on two brokers with one replica and tmpfs volumes of about 550 MiB, of which about 31 MiB were free.
+Other files took whatever became free beyond 5 MiB more. Each cell is one run, with the least free space of either volume.
+
+| Outputs in each outbox | Without the credit | With it |
+|---|---|---|
+| 40,000 of 200 bytes | Consumed in 90 s; 16.6 MiB | Consumed in 72 s; 19.4 MiB |
+| About 160,000 of 20 bytes | Stopped; 17.0 MiB | Both queues delivered from 81 s on; 2.0 MiB |
+| 240,000 of 20 bytes | Stopped; a WAL allocation met `ENOSPC`, but no broker exited | Not comparable: one volume started with 121 MiB |
+
+The credit ends the deadlock, but nothing ties it to the space that is really free, and the minimum kept falling during the exchange. It was not kept.
+The last row shows that the existing limits do not always prevent `ENOSPC` either. A safe credit must stop at a lower level of the reserve, which replicas do not report.
 
 **What remains.** Commits still block each other if their destinations' outboxes are too small for that, as when the sources are other shards, and no fixed allowance can prevent it. Let shard X have the held outputs
 A1 to An in one key, and Y have B1 to Bn, each with a further output for the other shard's key. Order within a key lets X deliver B1's output only
