@@ -120,6 +120,14 @@ class HttpRefusalTest extends HttpFixture {
   }
 
   @Test
+  void refusalOfAnOversizedRequestNamesItsSize() {
+    int bodyBytes = Limits.MAX_REQUEST_FRAME_BYTES + 123_456;
+
+    assertThat(http.put(queuePath, " ".repeat(bodyBytes)).expectProblem(413, "TOO_LARGE"))
+        .contains(bodyBytes + " bytes", "limit is " + Limits.MAX_REQUEST_FRAME_BYTES);
+  }
+
+  @Test
   void acceptsLargestMessageAndRefusesLargerOnes() {
     for (int size :
         List.of(
@@ -151,7 +159,8 @@ class HttpRefusalTest extends HttpFixture {
     assertThat(sender.apply(2000).expectProblem(413, "TOO_LARGE")).contains("80000");
     sender.apply(1000).expectSuccess();
     assertThat(verboseCaller.get(queuePath).expectProblem(400, "INVALID_REQUEST"))
-        .contains("100 headers");
+        .contains("100 headers")
+        .containsPattern("has 10[1-9] headers");
   }
 
   @Test

@@ -28,7 +28,7 @@ final class BodyCollector {
   private final RequestMemory memory;
   private final StallDetector stallDetector;
   private final ArrayDeque<InputStream> chunks = new ArrayDeque<>();
-  private int bodyBytes;
+  private long bodyBytes;
   private boolean complete;
   private @Nullable TillerException refusal;
 
@@ -65,33 +65,38 @@ final class BodyCollector {
                 stallDetector.finishTransfer();
                 onBody.accept(new SequenceInputStream(new ChunkRemover()));
               } else {
-                Problems.sendFailure(context, refusal);
+                Problems.sendFailure(
+                    context, bodyBytes > MAX_BODY_BYTES ? createSizeError() : refusal);
               }
             })
         .resume();
   }
 
   private void addChunk(Buffer chunk) {
+    bodyBytes += chunk.length();
     if (refusal != null) {
       return;
     }
     try {
-      if (chunk.length() > MAX_BODY_BYTES - bodyBytes) {
-        throw new TillerException(
-            ErrorCode.TOO_LARGE,
-            "the request body is larger than the limit of " + MAX_BODY_BYTES + " bytes");
+      if (bodyBytes > MAX_BODY_BYTES) {
+        throw createSizeError();
       }
       memory.reserveBytes((long) chunk.length() + CHUNK_OVERHEAD_BYTES);
     } catch (TillerException exception) {
       refuseBody(exception);
       return;
     }
-    bodyBytes += chunk.length();
     chunks.add(new ByteArrayInputStream(chunk.getBytes()));
     if (chunks.size() > 1) {
       stallDetector.watchTransfer();
       connection.recordActivity();
     }
+  }
+
+  private TillerException createSizeError() {
+    return new TillerException(
+        ErrorCode.TOO_LARGE,
+        "the request body has %d bytes but the limit is %d".formatted(bodyBytes, MAX_BODY_BYTES));
   }
 
   private void refuseBody(TillerException exception) {

@@ -179,11 +179,14 @@ public final class LimitedConnection extends ChannelDuplexHandler {
       return;
     }
     unansweredRequestBytes.add(0);
-    if (request.headers().entries().size() > MAX_HEADER_COUNT) {
+    int headerCount = request.headers().entries().size();
+    if (headerCount > MAX_HEADER_COUNT) {
       request.headers().clear();
       request.setDecoderResult(
           DecoderResult.failure(
-              new DecoderException("it has more than " + MAX_HEADER_COUNT + " headers")));
+              new DecoderException(
+                  "it has %d headers but the limit is %d headers"
+                      .formatted(headerCount, MAX_HEADER_COUNT))));
     }
   }
 
