@@ -64,6 +64,26 @@ class CommandResultTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"-high", "-V", "--json", "--", "-x=y", "plain"})
+  void keyThatResemblesAnOptionIsAcceptedAfterAnEqualsSign(String key) {
+    assertThat(runCommand("send", "-b", bootstrap, queue, "--key=" + key, "first")).isZero();
+    assertThat(runCommand("send", "-b", bootstrap, queue, "-k=" + key, "second")).isZero();
+    assertThat(client.getAdminClient().getMessageAdmin().peekMessages(queue, key, 3).join())
+        .hasSize(2);
+
+    assertThat(runCommand("queue", "peek", "-b", bootstrap, queue, "--key=" + key)).isZero();
+    assertThat(runCommand("queue", "keys", "-b", bootstrap, queue, "--key=" + key)).isZero();
+    assertThat(runCommand("queue", "retry", "-b", bootstrap, queue, "--key=" + key)).isOne();
+    assertThat(output.toString()).contains("second", "key " + key + " is READY");
+  }
+
+  @Test
+  void keyOptionWithoutAValueDoesNotConsumeTheNextOption() {
+    assertThat(runCommand("send", "--bootstrap=" + bootstrap, queue, "--key", "--json", "body"))
+        .isEqualTo(2);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"--help", "-V", "send -h", "queue create --help", "help send"})
   void helpAloneSucceeds(String arguments) {
     assertThat(runCommand(arguments.split(" "))).isZero();

@@ -2,6 +2,7 @@ package dev.tiller.cli.message;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tiller.cli.common.AttachedValueParser;
 import dev.tiller.cli.common.ClientCommand;
 import dev.tiller.cli.common.Durations;
 import dev.tiller.cli.common.InputFiles;
@@ -48,6 +49,8 @@ public final class SendCommand extends ClientCommand {
 
   @Option(
       names = {"-k", "--key"},
+      preprocessor = AttachedValueParser.class,
+      converter = AttachedValueParser.class,
       paramLabel = "KEY",
       description = "The ordering key. Default: none.")
   private @Nullable String key;

@@ -1,6 +1,7 @@
 package dev.tiller.cli.queue;
 
 import com.google.common.collect.Lists;
+import dev.tiller.cli.common.AttachedValueParser;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.KeyInfo;
@@ -23,6 +24,8 @@ final class HeadSelection {
 
   @Option(
       names = {"-k", "--key"},
+      preprocessor = AttachedValueParser.class,
+      converter = AttachedValueParser.class,
       paramLabel = "KEY",
       description = "The first message of this key.")
   private @Nullable String key;

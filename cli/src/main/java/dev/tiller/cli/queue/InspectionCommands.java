@@ -1,6 +1,7 @@
 package dev.tiller.cli.queue;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tiller.cli.common.AttachedValueParser;
 import dev.tiller.cli.common.ClientCommand;
 import dev.tiller.cli.common.Durations;
 import dev.tiller.cli.common.Table;
@@ -70,6 +71,8 @@ final class InspectionCommands {
   static final class PeekCommand extends SingleQueueCommand {
     @Option(
         names = {"-k", "--key"},
+        preprocessor = AttachedValueParser.class,
+        converter = AttachedValueParser.class,
         paramLabel = "KEY",
         description = "Only this key's messages.")
     private @Nullable String key;
@@ -108,6 +111,8 @@ final class InspectionCommands {
   static final class KeysCommand extends SingleQueueCommand {
     @Option(
         names = {"-k", "--key"},
+        preprocessor = AttachedValueParser.class,
+        converter = AttachedValueParser.class,
         paramLabel = "KEY",
         description = "Only this key.")
     private @Nullable String key;
