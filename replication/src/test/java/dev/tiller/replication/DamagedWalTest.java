@@ -114,6 +114,21 @@ class DamagedWalTest {
     assertThat(broker.quarantineCount).isZero();
   }
 
+  @Test
+  void onlyReplicaDoesNotStartIfItsDamagedLastEntryNamesAnotherShard() {
+    TestCluster cluster = new TestCluster(1, 1, 1);
+    for (int entryCount = 0; entryCount < 10 * ROW_COUNT; entryCount++) {
+      cluster.incrementCounters(1);
+    }
+    TestBroker broker = writeRowsAndCrash(cluster).getBroker(1);
+    byte[] shardIdField = {SHARD_ID_TAG, 101};
+    String label = createLabel(101, ROW_COUNT - 1);
+
+    broker.disk.files().flipBitsBefore(label, shardIdField, 1, 101 ^ TestCluster.SHARD_ID);
+
+    assertThatThrownBy(broker::start).hasMessageContaining("only replica");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void onlyReplicaDoesNotStartWithoutASectorOfItsLastCommit(boolean wasRestarted) {
@@ -177,7 +192,10 @@ class DamagedWalTest {
   }
 
   private static TestCluster writeRowsAndCrash(int brokerCount) {
-    TestCluster cluster = new TestCluster(1, brokerCount, brokerCount);
+    return writeRowsAndCrash(new TestCluster(1, brokerCount, brokerCount));
+  }
+
+  private static TestCluster writeRowsAndCrash(TestCluster cluster) {
     List<Integer> voterIds = cluster.listBrokers().stream().map(broker -> broker.id).toList();
     SHARD_IDS.forEach(id -> cluster.createShard(id, new KeyRange(id, id + 1), voterIds));
     cluster.listBrokers().forEach(broker -> broker.checkpointThread.pause());

@@ -188,13 +188,18 @@ public final class Recovery implements RecordHandler {
 
   /**
    * Attributes the loss to the shard that the record names, if it fits there. Should that be wrong,
-   * the true shard either shows a gap or looks rolled back, which the restart rule covers.
+   * the true shard either shows a gap or looks rolled back, which the restart rule covers. It does
+   * not cover an only replica, so each of those counts the record as its own.
    */
   @Override
   public void onDamagedRecord(long position, ByteString payload) {
-    if (position >= neededPosition && !attributeDamagedRecord(payload)) {
-      shards.values().forEach(RecoveredShard::onRecordLost);
+    if (position < neededPosition) {
+      return;
     }
+    boolean isAttributed = attributeDamagedRecord(payload);
+    shards.values().stream()
+        .filter(shard -> !isAttributed || hasOneVoter(shard))
+        .forEach(RecoveredShard::onRecordLost);
   }
 
   @Override
