@@ -17,7 +17,9 @@ suspected that intermittent errors pass that, and at an error rate of 10% a test
 
 **The page cache.** With `buffered-wal`, and on file systems other than ext4 and XFS, it could answer the distant reads during an outage. They now always use `O_DIRECT`.
 A file system that refuses this flag makes the broker exit at an unreadable block. One that ignores it can still answer from its cache.
+A read that ends before the probed byte counts as failed.
 
 **Cost.** A broker with a permanently unreadable sector in a manifest, or in a table file's index or footer, does not start until its disk is replaced.
 
 **Tests.** `DamagedWalTest.temporaryReadErrorsAtTheStartQuarantineNothing`, and `UnreadableBlockTest` for total, intermittent and periodic errors, and for cached blocks.
+`LocalFileSystemTest` probes a real file.

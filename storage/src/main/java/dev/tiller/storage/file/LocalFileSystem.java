@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.sun.nio.file.ExtendedOpenOption;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -53,7 +54,10 @@ public final class LocalFileSystem implements FileSystem {
     ByteBuffer block = ByteBuffer.allocateDirect(2 * blockBytes).alignedSlice(blockBytes);
     try (FileChannel channel = FileChannel.open(path, READ, ExtendedOpenOption.DIRECT)) {
       for (int count = 0; count < readCount; count++) {
-        channel.read(block.slice(0, blockBytes), offset - offset % blockBytes);
+        int readBytes = channel.read(block.slice(0, blockBytes), offset - offset % blockBytes);
+        if (readBytes <= offset % blockBytes) {
+          throw new EOFException("a read of " + name + " ended before offset " + offset);
+        }
       }
     }
   }
