@@ -12,6 +12,7 @@ After any damage it skipped entry 67 as evidence of a loss, and only a new appen
 **Wrong guess.** The damaged record was first taken to be one that lacked its predecessor, so that no shard claimed it. Fixing that left the seed failing.
 That change was undone: a review showed that a record with a damaged shard ID could then fit a wrong shard, and hide an only replica's loss.
 
-**Limit.** By the code, a damaged record that itself precedes the copy of its predecessor still counts as lost for all idle shards.
+**Limit.** By the code, a damaged record that itself precedes the copy of its predecessor still counts as lost for all idle shards
+(`claimsItsFirstEntryIfThePredecessorWasRelocated`, expected to fail).
 
 **Test.** `RecoveredShardTest`

@@ -10,6 +10,8 @@ import dev.tiller.replication.rows.BufferMemory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Replays a damaged WAL. A record that no shard claims counts as lost for all of them. */
 class RecoveredShardTest {
@@ -39,6 +41,14 @@ class RecoveredShardTest {
     shard.finishReplay();
 
     assertThat(shard.getHardState().getLostRecords()).isEqualTo(relocatedCount < 3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without its predecessor, the record could be another shard's with a damaged ID",
+      withExceptions = AssertionFailedError.class)
+  void claimsItsFirstEntryIfThePredecessorWasRelocated() {
+    assertThat(shard.claimDamagedRecord(createRecord(APPLIED_INDEX + 2, TERM))).isTrue();
   }
 
   @Test
