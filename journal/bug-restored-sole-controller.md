@@ -13,14 +13,10 @@ With `--replicas 1`, the controller can still have one replica before it grows o
 broker in its metadata cache has reported no later membership of the controller, or an operator vouches for it. A restored one instead follows the real leader, or is removed.
 
 **Not chosen.** A timeout for the answers: a longer partition would bring the bug back. A majority of the brokers: the controller can have moved to any one of them.
-The same wait for queue shards: with one replica, every restart beside a stopped broker would stop more queues, and a restore loses their messages anyway.
+The same wait for queue shards: with one replica, every restart beside a stopped broker would stop more queues, and a restore loses their messages anyway. It was [added later](bug-restored-only-replica.md).
 
 **What remains.** [Stale and emptied peers](bug-stale-peer-confirms-controller.md) needed a second fix. A copy from before any other broker joined has no fix. Take a broker that restarts in a cluster that never grew, and that copy restored while the others are
 unreachable. Both have the same disk and receive the same messages, and the first must serve.
-
-A restored only replica of a queue shard trusts its disk too, even if the shard has moved since. That breaks no promise: it is the second condition of the fault assumption in docs/recovery.md.
-While the other brokers are unreachable, it confirms sends that are then lost (`restoredOnlyReplicaOfAMovedShardLosesNoLaterSend`, expected to fail).
-It has the same disk and messages as after an ordinary restart, so only the wait that was not chosen would prevent that.
 
 **Cost.** `--controller-replicas` below `--replicas` is refused. An only controller replica that restarts while another broker is down waits for that broker or a vouch.
 Two fields in the list of replicas.

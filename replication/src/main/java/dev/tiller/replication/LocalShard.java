@@ -3,7 +3,6 @@ package dev.tiller.replication;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
-import dev.tiller.protocol.RouteKeys;
 import dev.tiller.raft.Membership;
 import dev.tiller.raft.Memberships;
 import dev.tiller.raft.ProcessClaim;
@@ -94,8 +93,8 @@ final class LocalShard {
                   recovered.getBuffers(),
                   recovered.getRaftState()),
               Verification.UNVERIFIED);
-      if (shardId == RouteKeys.CONTROLLER_SHARD_ID
-          && !host.peerConfirmation.confirmsMembership(restored.node.getMembership().getIndex())) {
+      if (!host.peerConfirmation.confirmsMembership(
+          shardId, restored.node.getMembership().getIndex())) {
         restored.node.suspendSoleVoter();
       }
       restored.start(checkpoint.getLeaderId() == loop.getBrokerId());

@@ -1,6 +1,5 @@
 package dev.tiller.replication;
 
-import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.LoopTimes;
 import dev.tiller.raft.Memberships;
 import dev.tiller.replication.format.ShardCheckpoint;
@@ -175,15 +174,28 @@ final class ReplicaCommands implements ReplicaManager {
   @Override
   public CompletableFuture<Boolean> setPeerConfirmation(PeerConfirmation confirmation) {
     host.peerConfirmation = confirmation;
-    return runCommand(
-        RouteKeys.CONTROLLER_SHARD_ID,
-        replica -> {
-          if (replica.node.isSuspended()
-              && confirmation.confirmsMembership(replica.node.getMembership().getIndex())) {
-            replica.node.resumeSoleVoter();
-          }
-          return replica.node.isSuspended();
-        });
+    CompletableFuture<Boolean> result = CompletableFuture.completedFuture(false);
+    for (ReplicaLoop loop : host.loops) {
+      CompletableFuture<Boolean> isWaiting = new CompletableFuture<>();
+      loop.eventLoop.execute(() -> isWaiting.complete(resumeSoleVoters(loop, confirmation)));
+      result = result.thenCombine(isWaiting, Boolean::logicalOr);
+    }
+    return result;
+  }
+
+  /** Resumes the replicas that {@code confirmation} covers, and returns whether another waits. */
+  private static boolean resumeSoleVoters(ReplicaLoop loop, PeerConfirmation confirmation) {
+    boolean isWaiting = false;
+    for (Replica replica : loop.shards.listReplicas()) {
+      if (replica.node.isSuspended()
+          && confirmation.confirmsMembership(
+              replica.shard.shardId, replica.node.getMembership().getIndex())) {
+        replica.node.resumeSoleVoter();
+        replica.advance();
+      }
+      isWaiting |= replica.node.isSuspended();
+    }
+    return isWaiting;
   }
 
   @Override

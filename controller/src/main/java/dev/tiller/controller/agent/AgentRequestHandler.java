@@ -147,7 +147,7 @@ final class AgentRequestHandler {
       case FETCH_METADATA ->
           sendInternalResponse(
               call, response.setMetadataPage(synchronizer.serveFetch(request.getFetchMetadata())));
-      case LIST_REPLICAS -> sendReplicaList(call);
+      case LIST_REPLICAS -> sendReplicaList(call, request.getListReplicas().getSoleVoterId());
       case GET_INCARNATION -> sendIncarnation(call, request.getGetIncarnation());
       case PREPARE_BOOTSTRAP ->
           sendInternalResponse(
@@ -161,7 +161,7 @@ final class AgentRequestHandler {
     }
   }
 
-  private void sendReplicaList(Call call) {
+  private void sendReplicaList(Call call, int soleVoterId) {
     boolean isStarting = context.membership().getBrokerId() != 0 && !areReplicasStarted;
     boolean isMetadataLost = context.membership().isMetadataLost();
     localView.pollReplicas(
@@ -176,6 +176,13 @@ final class AgentRequestHandler {
               .setSavedRemovalCount(context.membership().getSavedRemovalCount())
               .setMetadataLost(isMetadataLost)
               .setLastBrokerId(context.metadata().getCluster().getLastBrokerId());
+          if (soleVoterId != 0) {
+            response
+                .getReplicaListBuilder()
+                .putAllMembershipIndexes(
+                    SoleControllerCheck.findOtherMembershipIndexes(
+                        context.metadata(), reports, soleVoterId));
+          }
           sendInternalResponse(call, response);
         });
   }

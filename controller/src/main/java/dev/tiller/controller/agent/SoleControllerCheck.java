@@ -8,14 +8,18 @@ import dev.tiller.controller.wire.ReplicaList;
 import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.wire.ShardRoute;
 import dev.tiller.shard.replica.PeerConfirmation;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
 
 /**
- * Asks every other broker for the controller's membership while a restarted only voter of the
- * controller waits here. Owned by the agent's loop.
+ * Asks every other broker for the shards' memberships while a restarted only voter of the
+ * controller or of a queue shard waits here. Owned by the agent's loop.
  */
 final class SoleControllerCheck {
   private final AgentContext context;
@@ -26,7 +30,7 @@ final class SoleControllerCheck {
   /** Brokers whose answer counts only while they are joining, and so had no metadata to lose. */
   private final Set<Integer> provisionalAnswerIds = new HashSet<>();
 
-  private long membershipIndex;
+  private final Map<Integer, Long> membershipIndexes = new HashMap<>();
 
   SoleControllerCheck(AgentContext context) {
     this.context = context;
@@ -42,13 +46,36 @@ final class SoleControllerCheck {
         .reduce(cached == null ? 0 : cached.getMembershipIndex(), Math::max);
   }
 
+  /**
+   * Returns, by shard ID, the index of the latest committed membership that a broker knows and that
+   * has a voter other than {@code soleVoterId}.
+   */
+  static Map<Integer, Long> findOtherMembershipIndexes(
+      ClusterMetadata metadata, List<ReplicaReport> reports, int soleVoterId) {
+    Map<Integer, Long> indexes = new HashMap<>();
+    ObjLongConsumer<ShardRoute> addMembership =
+        (route, index) -> {
+          if (route.getReplicaIdsList().stream().anyMatch(voterId -> voterId != soleVoterId)) {
+            indexes.merge(route.getShardId(), index, Math::max);
+          }
+        };
+    metadata
+        .getShards()
+        .forEach(shard -> addMembership.accept(shard.getRoute(), shard.getMembershipIndex()));
+    reports.stream()
+        .filter(ReplicaReport::getMembershipCommitted)
+        .forEach(report -> addMembership.accept(report.getRoute(), report.getMembershipIndex()));
+    return indexes;
+  }
+
   /** Passes the answers so far to the replicas. */
   void publishAnswers() {
     publishAnswers(() -> {});
   }
 
   private void publishAnswers(Runnable onStillWaiting) {
-    membershipIndex = Math.max(membershipIndex, findMembershipIndex(context.metadata(), List.of()));
+    recordMembership(
+        RouteKeys.CONTROLLER_SHARD_ID, findMembershipIndex(context.metadata(), List.of()));
     List<Integer> pendingIds =
         listPendingBrokers().stream().map(BrokerRecord::getBrokerId).toList();
     AgentEnvironment environment = context.environment();
@@ -56,7 +83,8 @@ final class SoleControllerCheck {
         environment
             .replicas()
             .setPeerConfirmation(
-                new PeerConfirmation(pendingIds, Set.copyOf(emptyBrokerIds), membershipIndex)),
+                new PeerConfirmation(
+                    pendingIds, Set.copyOf(emptyBrokerIds), Map.copyOf(membershipIndexes))),
         isWaiting -> {
           if (isWaiting) {
             onStillWaiting.run();
@@ -84,7 +112,9 @@ final class SoleControllerCheck {
         .client()
         .getAgent(broker.getAddress())
         .sendRequest(
-            InternalRequest.newBuilder().setListReplicas(ListReplicas.getDefaultInstance()),
+            InternalRequest.newBuilder()
+                .setListReplicas(
+                    ListReplicas.newBuilder().setSoleVoterId(context.membership().getBrokerId())),
             response -> onAnswer(brokerId, response.getReplicaList()),
             failure -> requestedBrokerIds.remove(brokerId));
   }
@@ -99,9 +129,14 @@ final class SoleControllerCheck {
     }
     if (!answer.getStarting() && areAllBrokersKnown) {
       (answer.getMetadataLost() ? provisionalAnswerIds : answeredBrokerIds).add(brokerId);
-      membershipIndex = Math.max(membershipIndex, answer.getControllerMembershipIndex());
+      recordMembership(RouteKeys.CONTROLLER_SHARD_ID, answer.getControllerMembershipIndex());
+      answer.getMembershipIndexesMap().forEach(this::recordMembership);
       publishAnswers();
     }
+  }
+
+  private void recordMembership(int shardId, long index) {
+    membershipIndexes.merge(shardId, index, Math::max);
   }
 
   private List<BrokerRecord> listPendingBrokers() {

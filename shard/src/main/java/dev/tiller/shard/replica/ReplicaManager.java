@@ -91,8 +91,8 @@ public interface ReplicaManager {
   void setExclusionIndexes(Map<Integer, Long> membershipIndexes);
 
   /**
-   * Updates the answers for which a restarted only voter of the controller waits: its disk may be a
-   * copy from before the controller grew or moved. Also call it before {@link #start}.
+   * Updates the answers for which a restarted only voter waits: its disk may be a copy from before
+   * its shard grew or moved. Also call it before {@link #start}.
    *
    * @return whether such a replica still waits
    */

@@ -304,15 +304,32 @@ class RecoveryLimitScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The only replica of a queue shard trusts its disk",
-      withExceptions = AssertionFailedError.class)
   void restoredOnlyReplicaOfAMovedShardLosesNoLaterSend() {
     Pipeline pipeline = createSingleBrokerPipeline();
-    SimulatedBroker restored = pipeline.listBrokers().get(0);
-    SimulatedBroker target = addBroker(pipeline);
+    addBroker(pipeline);
     moveToSecondBroker(pipeline, 0);
-    restored.getDisk().takeBackup();
+    pipeline.listBrokers().get(0).getDisk().takeBackup();
+
+    assertThatRestoreAfterAMoveLosesNoSend(pipeline);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The copy names no other broker, like the disk of a cluster that never grew",
+      withExceptions = AssertionFailedError.class)
+  void copyOfTheOnlyBrokerLosesNoSendAfterItsShardHasMoved() {
+    Pipeline pipeline = createSingleBrokerPipeline();
+    pipeline.runForMs(10_000);
+    pipeline.listBrokers().get(0).getDisk().takeBackup();
+    addBroker(pipeline);
+    moveToSecondBroker(pipeline, 0);
+
+    assertThatRestoreAfterAMoveLosesNoSend(pipeline);
+  }
+
+  private static void assertThatRestoreAfterAMoveLosesNoSend(Pipeline pipeline) {
+    SimulatedBroker restored = pipeline.listBrokers().get(0);
+    SimulatedBroker target = pipeline.listBrokers().get(1);
     moveToSecondBroker(pipeline, pipeline.findShard(INPUT).shardId());
 
     restored.crashProcess(false);
@@ -324,6 +341,36 @@ class RecoveryLimitScenarioTest {
     pipeline.runForMs(RECOVERY_TIMEOUT_MS);
 
     assertThat(pipeline.getStats(INPUT).ready()).as("ready messages").isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restart", "empty disk", "remove", "vouch"})
+  void onlyReplicaOfAQueueShardWaitsForAStoppedBrokerAfterARestart(String remedy) {
+    Pipeline pipeline = createSingleBrokerPipeline();
+    AdminClient admin = pipeline.getAdmin();
+    SimulatedBroker restarted = pipeline.listBrokers().get(0);
+    addBroker(pipeline);
+    moveToSecondBroker(pipeline, 0);
+    SimulatedBroker stopped = addDrainedBroker(pipeline);
+    stopped.crashProcess(false);
+    restarted.crashProcess(false);
+    restarted.startProcess();
+    pipeline.runForMs(10_000);
+
+    BrokerDescription description = pipeline.awaitResult(admin.describeBroker(restarted + ":1"));
+    assertThat(description.replicas().get(0).waitReason())
+        .isEqualTo("broker 1 restarted and its disk is unverified; broker 3 is unreachable");
+    switch (remedy) {
+      case "vouch" -> pipeline.awaitResult(admin.vouchForDisk(description, List.of()));
+      case "remove" -> pipeline.awaitResult(admin.removeBroker(3));
+      case "empty disk" -> {
+        stopped.getDisk().eraseData();
+        stopped.startProcess();
+      }
+      default -> stopped.startProcess();
+    }
+
+    assertThatSendIsSaved(pipeline);
   }
 
   private static void moveToSecondBroker(Pipeline pipeline, int shardId) {
