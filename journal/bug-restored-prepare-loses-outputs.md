@@ -54,16 +54,35 @@ Where an earlier build has omitted the fields, the prepare is dropped as before.
 **Tests.** In `RestoredOutboxTest`: `restoredPrepareTakesEffectOnceIfALostLeaderWroteTheWatermark`, `earlierWatermarkOfAPrepareSurvivesAFailoverOfTheDestination` and, against the loss,
 `earlierWatermarkDoesNotCoverADroppedPrepareWhoseDenialIsMissing`.
 
+## Repeated restores, and a fallback that a later leader transferred
+
+A model tester found the first case and suggested its fix. A model found the last two with tests in the queue harness.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Outputs arrived twice after a second restore. | A transfer after the first lowered the watermark, so the next query denied a stored prepare. | The proof that a prepare is stored precedes the denials. Its issuer is fenced from a denial on, so that proof is the older fact. |
+| They arrived twice if a later leader had transferred the fallback. | Only the issuer's own epoch counted as proof. | An earlier watermark that equals the prepare's last position is proof too: no transfer ends at a dropped position. |
+| They were lost after three restores from two copies. | The watermark of another history was above an unstored prepare, so its drop left no denial. A later record of its issuer then covered it. | A query denies what is above the watermark of the prepare's own issuer. |
+| They were lost after two restores if the fallback had been skipped. | Its drop left no denial either, and the next transfer raised its queue's watermark. | A query also denies what is above the lowest watermark of its queues. |
+
+**Cost.** One field in the query's answer. Without it, an earlier build's answer drops the prepare as before. No stored field changes.
+After a restore, a query that spans a skipped queue also denies the stored fallbacks of its other queues above that watermark, so their outputs arrive twice.
+
+**Tests.** These fail without the fixes: `DeferredTransferTest.skippedFallbackKeepsItsOutputAfterTwoRestores`, and in `RestoredOutboxTest`,
+`storedPrepareTakesEffectOnceAfterRepeatedRestores`, `fallbackThatALostLeaderTransferredTakesEffectOnce` and
+`prepareThatWasDroppedAfterARestoreKeepsItsOutputAfterAnother`.
+
 ## Still open
 
-**Outputs still arrive twice** if a later leader transferred the prepare's fallback, or its issuer skipped a queue in every transfer from the prepare on.
+**Outputs still arrive twice** if a later leader transferred the prepare's fallback and a later record of its issuer
+(`fallbackThatALostLeaderTransferredWithALaterRecordTakesEffectOnce`), or its issuer skipped a queue in every transfer from the prepare on.
 The commit is then repeated like one that the source's copy lacks.
+
+An attempt finished every undenied prepare below its issuer's earlier watermark, unless the list of denials was full. That test passed, but
+`prepareThatWasDroppedAfterARestoreKeepsItsOutputAfterAnother` lost an output in a further case, because not every drop leaves a denial.
 
 **A denial can be missing**, which leaves the original loss. An earlier build records none, and the list is bounded.
 
 At first, the 17th range evicted the first. Those that the watermark has reached now have their own limit (`denialBelowTheWatermarkSurvivesAnyDenialsAboveIt`).
 That narrowed the case, but did not remove it: a record of the copy can stay untransferred while over 16 leaders each lose a prepare, and then raise the watermark
 (`denialAboveTheWatermarkSurvivesBeyondTheLimit`). A destination cannot know which leader a copy is from, so any bound has such a case.
-
-**Outputs arrive twice after a second restore**, as a model tester showed. A transfer after the first lowers the watermark, so the next query denies a
-prepare that its issuer had stored. No fix was attempted, and it has no test.

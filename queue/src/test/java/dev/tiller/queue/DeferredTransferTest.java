@@ -458,6 +458,30 @@ class DeferredTransferTest extends PreparedCommitFixture {
   }
 
   @Test
+  void skippedFallbackKeepsItsOutputAfterTwoRestores() {
+    cluster.catalog.putQueue(OTHER, "other");
+    exhaustAllowance(BILLING);
+    Commit.Builder commit = leaseInput("deferred", OUTPUT);
+    Commit.Builder laterCommit = leaseInput("later", createMessage(OTHER, "o", "later"));
+    List<Call> transfers = captureTransfers();
+    worker.commit(commit);
+    worker.commit(laterCommit);
+    Map<RowKey, ByteString> copy = Map.copyOf(source.rows);
+    destination.setReachable(true);
+    deliverCall(transfers.get(0));
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+
+    source.restoreRows(copy);
+    destination.store.setDiskReserve(DiskReserve.SUFFICIENT);
+    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+    source.restoreRows(copy);
+    worker.commit(commit);
+    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+
+    assertThat(drainQueue(BILLING)).isEqualTo(List.of(BODY));
+  }
+
+  @Test
   void restoredPrepareKeepsASkippedOutputForItsSecondQueue() {
     restoreAfterSkippedFallback(false, createMessage(OTHER, "held", "held"), OUTPUT);
 

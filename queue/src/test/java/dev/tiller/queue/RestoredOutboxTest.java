@@ -67,6 +67,76 @@ class RestoredOutboxTest extends PreparedCommitFixture {
     assertThat(outputs).isEmpty();
   }
 
+  /** After the first restore, the copy's earlier record lowers the watermark below the prepare. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void storedPrepareTakesEffectOnceAfterRepeatedRestores(int restoreCount) {
+    Commit.Builder earlierCommit = leaseMessage("earlier", createMessage(BILLING, "b", "earlier"));
+    Commit.Builder commit = leaseMessage("k", OUTPUT);
+    List<Call> transfers = captureTransfers();
+    worker.commit(earlierCommit);
+    worker.commit(commit);
+    Map<RowKey, ByteString> copy = Map.copyOf(source.rows);
+    List.copyOf(transfers).forEach(this::deliverCall);
+    transferRecordOfNextLeader();
+
+    for (int index = 0; index < restoreCount; index++) {
+      restoreAndRetry(copy, commit);
+    }
+
+    assertThat(drainOutputs()).isEqualTo(List.of("earlier", BODY, "lost"));
+  }
+
+  @Test
+  void fallbackThatALostLeaderTransferredTakesEffectOnce() {
+    assertThat(restoreAfterTransferredFallback(() -> {})).isEqualTo(List.of(BODY, BODY, "lost"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A later record also raises the earlier watermark past a dropped prepare",
+      withExceptions = AssertionFailedError.class)
+  void fallbackThatALostLeaderTransferredWithALaterRecordTakesEffectOnce() {
+    Commit.Builder laterCommit = leaseMessage("later", createMessage(BILLING, "b", "later"));
+
+    assertThat(restoreAfterTransferredFallback(() -> worker.commit(laterCommit)))
+        .isEqualTo(List.of(BODY, BODY, "later", "lost"));
+  }
+
+  /**
+   * Copies the source during a prepare with two outputs, lets the next leader transfer its
+   * fallback, and restores the copy. Returns all outputs.
+   */
+  private List<String> restoreAfterTransferredFallback(Runnable beforeFailover) {
+    Commit.Builder commit = leaseMessage("k", OUTPUT, OUTPUT);
+    captureTransfers();
+    worker.commit(commit);
+    Map<RowKey, ByteString> copy = Map.copyOf(source.rows);
+    checkState(source.countRows(Tables.OUTBOX) == 1, "the commit was not prepared");
+    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+    checkState(source.countRows(Tables.OUTBOX) == 2, "the prepare did not fall back");
+    beforeFailover.run();
+    transferRecordOfNextLeader();
+
+    restoreAndRetry(copy, commit);
+    return drainOutputs();
+  }
+
+  private void transferRecordOfNextLeader() {
+    destination.setReachable(true);
+    cluster.failOver(DISPATCH);
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+    worker.commit(leaseInput(DISPATCH, "lost", createMessage(BILLING, "b", "lost")));
+    cluster.loop.advanceMs(RETRY_TIME_MS);
+  }
+
+  private void restoreAndRetry(Map<RowKey, ByteString> copy, Commit.Builder commit) {
+    source.restoreRows(copy);
+    RecordingCall retry = worker.commit(commit);
+    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+    checkState(retry.getFinalResponse().hasCommit(), "the retry got %s", retry.getFinalResponse());
+  }
+
   @Test
   void restoredPrepareThatALostLeaderDroppedKeepsItsOutput() {
     assertDroppedPrepareKeepsOutput(() -> {});
@@ -276,6 +346,31 @@ class RestoredOutboxTest extends PreparedCommitFixture {
     assertThat(retry.getFinalResponse()).matches(Response::hasCommit);
     assertThat(drainOutputs().stream().map(String::strip))
         .containsSubsequence(IntStream.range(0, outputs.length).mapToObj(String::valueOf).toList());
+  }
+
+  /** The watermark of another history is above the prepare, so the drop leaves no denial. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void prepareThatWasDroppedAfterARestoreKeepsItsOutputAfterAnother(boolean nextLeaderTransfers) {
+    Commit.Builder commit = leaseMessage("k", OUTPUT);
+    Commit.Builder laterCommit = leaseMessage("later", createMessage(BILLING, "b", "later"));
+    Map<RowKey, ByteString> olderCopy = Map.copyOf(source.rows);
+    captureTransfers();
+    worker.commit(commit);
+    worker.commit(laterCommit);
+    Map<RowKey, ByteString> copy = Map.copyOf(source.rows);
+    source.restoreRows(olderCopy);
+    transferRecordOfNextLeader();
+    source.restoreRows(copy);
+    cluster.loop.advanceMs(4 * RETRY_TIME_MS);
+    assertThat(cluster.metrics.droppedPrepares.count()).isEqualTo(1);
+    if (nextLeaderTransfers) {
+      transferRecordOfNextLeader();
+    }
+
+    restoreAndRetry(copy, commit);
+
+    assertThat(drainOutputs()).containsOnlyOnce("later", BODY);
   }
 
   /** Drops a prepare, runs {@code beforeRestore}, restores the source and retries the commit. */

@@ -110,7 +110,7 @@ public final class TransferReceiver {
       refuseEpoch(call, query.getSourceEpoch());
     } else {
       sources.fenceEarlierEpochs(source, query.getSourceEpoch());
-      sources.denyUnstoredPrepares(source, query.getPreparesList());
+      sources.denyUnstoredPrepares(source, query);
       runtime.respondAfterCommit(
           call, Response.newBuilder().setTransfer(source.describeWatermark()));
     }

@@ -114,6 +114,10 @@ final class PrepareRecovery {
    * passed a prepare that a lost leader dropped, or skipped or divided after a fallback.
    */
   private boolean isStored(PreparedGroup group, TransferResponse response) {
+    // A transfer after a restore can lower the watermark, so a stored prepare can be denied.
+    if (wasStoredByIssuer(group, response)) {
+      return true;
+    }
     IssuerHistory issuers = outbox.getIssuers();
     long issuerId = response.getWatermarkIssuerId();
     if (DeniedPrepares.overlapsRange(
@@ -122,22 +126,28 @@ final class PrepareRecovery {
     }
     if (issuers.findPositionIssuer(response.getWatermark()).getId() != issuerId
         && findIssuerId(group) != issuerId) {
-      return wasStoredByIssuer(group, response);
+      return false;
     }
     int queueId = RouteKeys.getQueueId(group.commit.outputRouteKey());
     return getLastPosition(group)
         <= response.getWatermarksByQueueOrDefault(queueId, response.getWatermark());
   }
 
-  /** Needs no denials, which may be missing: only a leader with a later epoch drops a prepare. */
+  /**
+   * Needs no denials, which may be missing: only a leader with a later epoch drops a prepare, and
+   * no transfer ends at a dropped position.
+   */
   private boolean wasStoredByIssuer(PreparedGroup group, TransferResponse response) {
     Issuer issuer = outbox.getIssuers().findPositionIssuer(group.position);
+    long lastPosition = getLastPosition(group);
     return response.getEarlierWatermarksList().stream()
+        // All leaders of earlier data formats share the ID 0.
+        .filter(earlier -> earlier.getIssuerId() == issuer.getId() && issuer.getId() != 0)
         .anyMatch(
             earlier ->
-                earlier.getIssuerId() == issuer.getId()
-                    && earlier.getEpoch() == issuer.getEpoch()
-                    && earlier.getPosition() >= getLastPosition(group));
+                earlier.getLastPosition() == lastPosition
+                    || (earlier.getEpoch() == issuer.getEpoch()
+                        && earlier.getPosition() >= lastPosition));
   }
 
   private void decideGroup(PreparedGroup group, boolean committed) {

@@ -6,6 +6,7 @@ import dev.tiller.protocol.packed.RecordView;
 import dev.tiller.protocol.packed.TransferHeader;
 import dev.tiller.protocol.wire.EpochWatermark;
 import dev.tiller.protocol.wire.PositionRange;
+import dev.tiller.protocol.wire.QueryWatermark;
 import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.rows.EarlierWatermarksRow;
 import dev.tiller.queue.rows.WatermarkRow;
@@ -97,6 +98,19 @@ public final class TransferSources {
       return minWatermark;
     }
 
+    /** Returns the part of the watermark that can cover records of {@code recordIssuerId}. */
+    private long getMaxStoredPosition(long recordIssuerId) {
+      if (recordIssuerId == issuerId) {
+        return watermark;
+      }
+      Source earlier = earlierWatermarksByIssuer.get(recordIssuerId);
+      if (earlier != null) {
+        return Math.min(watermark, earlier.watermark);
+      }
+      boolean mayBeEvicted = earlierWatermarksByIssuer.size() == MAX_EARLIER_ISSUERS;
+      return mayBeEvicted ? watermark : 0;
+    }
+
     private long getQueueWatermark(PositionIssuer issuer, int queueId) {
       return watermarksByQueue.isEmpty()
           ? getWatermark(issuer)
@@ -143,6 +157,7 @@ public final class TransferSources {
           .setIssuerId(issuerId)
           .setEpoch(firstEpoch)
           .setPosition(firstEpochPosition)
+          .setLastPosition(watermark)
           .build();
     }
 
@@ -278,13 +293,22 @@ public final class TransferSources {
   }
 
   /**
-   * Stores in the open batch the parts of {@code prepares} above the watermark. Their issuers must
-   * be fenced.
+   * Stores in the open batch the parts of the prepares of {@code query} above the watermarks. Their
+   * issuers must be fenced.
    */
-  public void denyUnstoredPrepares(Source source, List<PositionRange> prepares) {
+  public void denyUnstoredPrepares(Source source, QueryWatermark query) {
+    // A transfer with a prepare skips no queue, so only a fallback is stored above this position.
+    long queueWatermark =
+        source.watermarksByQueue.entrySet().stream()
+            .filter(entry -> entry.getKey() >= RouteKeys.getQueueId(query.getMinRouteKey()))
+            .filter(entry -> entry.getKey() <= RouteKeys.getQueueId(query.getMaxRouteKey()))
+            .mapToLong(Map.Entry::getValue)
+            .reduce(source.watermark, Math::min);
     boolean changed = false;
-    for (PositionRange range : prepares) {
-      long firstPosition = Math.max(range.getFirstPosition(), source.watermark + 1);
+    for (PositionRange range : query.getPreparesList()) {
+      long storedPosition =
+          Math.min(queueWatermark, source.getMaxStoredPosition(range.getIssuerId()));
+      long firstPosition = Math.max(range.getFirstPosition(), storedPosition + 1);
       changed |=
           source.deniedPrepares.addRange(range.toBuilder().setFirstPosition(firstPosition).build());
     }
