@@ -10,7 +10,7 @@ only the rows whose sequences Tiller had, assuming that both databases had numbe
 divergence, the relay holds all rows.
 
 **Cost.** If one relay fails before it deletes its sent rows, and the next before it records its epoch, the whole backlog is held
-instead of one batch.
+instead of one batch. A [later fix](bug-outbox-unused-epochs.md) removed that cost.
 
 **Test.** `OutboxRelayTest.rowsThatACopyOfTheDatabaseMayHaveNumberedDifferentlyAreHeld`.
 

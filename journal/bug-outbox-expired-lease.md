@@ -12,7 +12,7 @@ next relay took it while the first opened an epoch that it could not record. Tha
 **Failed attempt.** The tester found that `clock_timestamp()` instead of `now()` does not help.
 
 **Limit.** A second long lock that starts between taking the lease and recording the epoch can still leave an epoch unrecorded, as a relay's crash can.
-That is from reading the code. Rows are then held, not lost or repeated.
+Such an epoch [no longer holds rows](bug-outbox-unused-epochs.md).
 
 **Cost.** One statement per epoch.
 

@@ -36,6 +36,13 @@ public interface NamedProducer extends Producer {
    */
   Instant getPreviousSendTime();
 
+  /**
+   * Returns an upper bound on the epoch that stored the sequence before {@link
+   * #getInitialSequence}. The epochs between it and {@link #getEpoch}, such as those of opens that
+   * timed out, stored nothing.
+   */
+  long getPreviousSendEpoch();
+
   /** Returns when this epoch began, by its broker's clock. It relates that clock to another. */
   Instant getOpenTime();
 

@@ -54,10 +54,6 @@ public final class OutboxRelay {
   private static final String LOCK_TIMEOUT_SQL_STATE = "55P03";
   private static final long POLL_INTERVAL_MS = 100;
   private static final long RETRY_DELAY_MS = 1000;
-
-  /** The time in which a relay that has waited for a lock can still renew its expired lease. */
-  private static final long TAKEOVER_DELAY_MS = 500;
-
   private static final Set<ErrorCode> ROW_REFUSALS =
       Set.of(
           ErrorCode.QUEUE_NOT_FOUND,
@@ -72,14 +68,9 @@ public final class OutboxRelay {
   private static final String ACQUIRE_LEASE =
       """
       UPDATE outbox_counter SET relay_id = ?, lease_expires_at = now() + interval '3 s'
-      WHERE (relay_id = ? OR lease_expires_at < now() AND (relay_id IS NULL OR xmin::text = ?))
-        AND get_outbox_origin() IS NOT NULL
+      WHERE (relay_id = ? OR lease_expires_at < now()) AND get_outbox_origin() IS NOT NULL
       RETURNING xmin, producer_name, epoch
       """;
-
-  /** Waits for any row lock that keeps the lease's holder from renewing it. */
-  private static final String FIND_EXPIRED_LEASE =
-      "SELECT xmin FROM outbox_counter WHERE lease_expires_at < now() FOR UPDATE";
 
   /** Otherwise each standby would open an epoch that it cannot record while a table is locked. */
   private static final String AWAIT_WRITABLE_OUTBOX =
@@ -92,7 +83,7 @@ public final class OutboxRelay {
       """;
 
   private static final String RELEASE_LEASE =
-      "UPDATE outbox_counter SET relay_id = NULL, lease_expires_at = now() WHERE xmin::text = ?";
+      "UPDATE outbox_counter SET lease_expires_at = now() WHERE xmin::text = ?";
 
   /**
    * After {@code pg_restore --disable-triggers}, a session in the replica role would skip the
@@ -126,8 +117,9 @@ public final class OutboxRelay {
    *       inserted_at} in the future shows that the clock was set back.
    * </ol>
    *
-   * <p>A copy with a new producer name is treated as if Tiller had such a sequence. {@code
-   * restored_at} covers the prepared transactions, whose server may have had a faster clock.
+   * <p>An epoch that has stored nothing is ignored. A copy with a new producer name is treated as
+   * if Tiller had such a sequence. {@code restored_at} covers the prepared transactions, whose
+   * server may have had a faster clock.
    */
   private static final String START_EPOCH =
       """
@@ -136,11 +128,12 @@ public final class OutboxRelay {
       ), producer AS (
         SELECT opened.*, restored_at, restored_server_started_at,
           greatest(saved_sequence - last_sequence, 0) AS missing_count,
-          opened.epoch > counter.epoch + 1 AND saved_sequence > 0 AS has_missing_epoch,
+          send_epoch > counter.epoch AND saved_sequence > 0 AS has_missing_epoch,
           opened.incarnation = counter.incarnation AS has_same_incarnation,
           counter.epoch = 0 AND counter.incarnation IS NOT NULL AS is_renamed
         FROM counter, (
-          SELECT ? AS epoch, ? AS saved_sequence, to_timestamp((? + 1) / 1000.0) AS sent_before,
+          SELECT ? AS epoch, ? AS send_epoch, ? AS saved_sequence,
+            to_timestamp((? + 1) / 1000.0) AS sent_before,
             get_outbox_origin() || '/' || extract(epoch FROM pg_postmaster_start_time()) AS incarnation
         ) opened
       ), uncertain AS (
@@ -281,16 +274,15 @@ public final class OutboxRelay {
     // At a stricter level, the statements conflict with the application's inserts.
     database.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
     try {
-      String expiredVersion = "";
       while (true) {
         executeSql(AWAIT_WRITABLE_OUTBOX);
         executeSql(REPAIR_TRIGGER);
-        List<String> lease = updateCounter(ACQUIRE_LEASE, relayId, relayId, expiredVersion);
+        List<String> lease = updateCounter(ACQUIRE_LEASE, relayId, relayId);
         // After a wait for a lock, the lease may have expired before it was granted.
         if (!lease.isEmpty() && renewLease()) {
           runEpoch(lease.get(0), Long.parseLong(lease.get(1)));
         } else {
-          expiredVersion = pollExpiredLease();
+          Thread.sleep(POLL_INTERVAL_MS);
         }
       }
     } catch (TillerException | CompletionException failure) {
@@ -298,16 +290,6 @@ public final class OutboxRelay {
       executeSql(RELEASE_LEASE, counterVersion);
       throw failure;
     }
-  }
-
-  /**
-   * Sleeps until the next attempt to acquire the lease, and returns the version of the counter
-   * whose lease had expired before that sleep, or "".
-   */
-  private String pollExpiredLease() throws SQLException, InterruptedException {
-    List<String> expiredLease = executeSql(FIND_EXPIRED_LEASE);
-    Thread.sleep(expiredLease.isEmpty() ? POLL_INTERVAL_MS : TAKEOVER_DELAY_MS);
-    return expiredLease.isEmpty() ? "" : expiredLease.get(0);
   }
 
   private void runEpoch(String name, long previousEpoch) throws SQLException, InterruptedException {
@@ -347,6 +329,7 @@ public final class OutboxRelay {
             START_EPOCH,
             counterVersion,
             producer.getEpoch(),
+            producer.getPreviousSendEpoch(),
             producer.getInitialSequence() - 1,
             previousSendMs);
     if (counts.isEmpty()) {
@@ -461,7 +444,7 @@ public final class OutboxRelay {
 
   /**
    * Returns the columns of the first row, if the statement yields one. It repeats a statement that
-   * a lock timeout has rolled back, because an epoch that is never recorded causes rows to be held.
+   * a lock timeout has rolled back, so that a long lock does not end the epoch.
    */
   private List<String> executeSql(String sql, Object... parameters) throws SQLException {
     while (true) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tiller.client.NamedProducer;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.QueueStats;
 import dev.tiller.junit.EmbeddedBroker;
@@ -23,8 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Runs the examples against servers that are copied, silent or unusually configured. */
 @ExtendWith(TillerExtension.class)
@@ -218,9 +217,6 @@ class DatabaseEnvironmentTest {
 
   /** The trigger stands for a takeover from a relay that is paused before it records epoch 2. */
   @Test
-  @ExpectedToFail(
-      value = "An unrecorded epoch after a restart looks like a copy of the database",
-      withExceptions = AssertionFailedError.class)
   void takeoverDuringTheFirstOpenAfterARestartHoldsNoRow() throws SQLException {
     restartServerWithPendingRow();
     postgres.executeSql(
@@ -245,6 +241,28 @@ class DatabaseEnvironmentTest {
 
     try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
       assertFinalCounts(1, 1);
+    }
+  }
+
+  /** The unused epochs stand for opens that time out while a sent row's shard is unavailable. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unusedEpochsAfterASendHoldRowsOnlyIfACopySent(boolean isSentByCopy) throws SQLException {
+    NamedProducer producer = broker.getClient().openProducer("relay", 0);
+    postgres.executeSql(
+        "TRUNCATE outbox_counter; INSERT INTO outbox_counter VALUES (2, 'relay', 1)");
+    postgres.executeSql((INSERT_ROW + ";").repeat(3));
+    postgres.executeSql("UPDATE outbox SET sequence = id WHERE id <= 2");
+    if (isSentByCopy) {
+      producer = broker.getClient().openProducer("relay", 0);
+    }
+    producer.send(QUEUE, "key", "1".getBytes(UTF_8)).join();
+    for (int index = 0; index < 10; index++) {
+      broker.getClient().openProducer("relay", 0).close();
+    }
+
+    try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
+      assertFinalCounts(isSentByCopy ? 1 : 3, isSentByCopy ? 3 : 0);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.OpenSession;
 import dev.tiller.queue.rows.EpochEnd;
 import dev.tiller.queue.rows.SessionRow;
+import dev.tiller.queue.rows.SessionRowOrBuilder;
 import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.runtime.ProducerNameMetrics;
 import dev.tiller.queue.runtime.ShardMetadata;
@@ -112,16 +113,31 @@ final class NameLifecycle {
             FailureCode.CONFLICT, "sequence " + close.getUnstoredSequence() + " is stored");
   }
 
+  /**
+   * Returns an upper bound on the epoch that stored the last sequence, or 0 if none is recorded.
+   */
+  static long getLastSendEpoch(SessionRowOrBuilder row) {
+    EpochEnd end = row.getLastSendEpochEnd();
+    return end.getLastSequence() == row.getLastSequence() ? end.getEpoch() : 0;
+  }
+
   private static SessionRow.Builder recordEpochEnd(SessionRow row) {
     SessionRow.Builder newRow = row.toBuilder();
+    EpochEnd end =
+        EpochEnd.newBuilder()
+            .setEpoch(row.getEpoch())
+            .setLastSequence(row.getLastSequence())
+            .build();
+    if (getLastSendEpoch(row) == 0) {
+      newRow.setLastSendEpochEnd(end);
+    }
     int count = row.getEpochEndsCount();
     if (count > 0 && row.getEpochEnds(count - 1).getLastSequence() == row.getLastSequence()) {
       newRow.removeEpochEnds(count - 1);
     } else if (count >= MAX_EPOCH_END_COUNT) {
       newRow.removeEpochEnds(0);
     }
-    return newRow.addEpochEnds(
-        EpochEnd.newBuilder().setEpoch(row.getEpoch()).setLastSequence(row.getLastSequence()));
+    return newRow.addEpochEnds(end);
   }
 
   void recordDeletion(SessionRow row) {

@@ -193,6 +193,7 @@ public final class SessionHandler {
                 .setEpoch(row.getEpoch())
                 .setOpenedAtMs(row.getLastUsedAtMs())
                 .setLastSentAtMs(row.getLastSentAtMs())
+                .setLastSendEpoch(NameLifecycle.getLastSendEpoch(row))
                 .setNextSequence(row.getLastSequence() + 1));
   }
 

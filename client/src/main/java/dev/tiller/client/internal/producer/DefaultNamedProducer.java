@@ -58,6 +58,11 @@ public final class DefaultNamedProducer extends AbstractProducer implements Name
   }
 
   @Override
+  public long getPreviousSendEpoch() {
+    return opened.getLastSendEpoch() != 0 ? opened.getLastSendEpoch() : opened.getEpoch() - 1;
+  }
+
+  @Override
   public Instant getOpenTime() {
     return Instant.ofEpochMilli(opened.getOpenedAtMs());
   }
