@@ -12,7 +12,21 @@ After any damage it skipped entry 67 as evidence of a loss, and only a new appen
 **Wrong guess.** The damaged record was first taken to be one that lacked its predecessor, so that no shard claimed it. Fixing that left the seed failing.
 That change was undone: a review showed that a record with a damaged shard ID could then fit a wrong shard, and hide an only replica's loss.
 
-**Limit.** By the code, a damaged record that itself precedes the copy of its predecessor still counts as lost for all idle shards
-(`claimsItsFirstEntryIfThePredecessorWasRelocated`, expected to fail).
-
 **Test.** `RecoveredShardTest`
+
+## The damaged record itself precedes the copy
+
+**Found by** the simulator, with seed 9002803 on 0286bd78. Until then it was a limit known from the code.
+
+**Symptom.** A broker's first start attributed a damaged record to shard 1. Its second start read the same record and emptied five replicas.
+One of those shards had an empty replica on another broker, and never elected a leader.
+
+**Cause.** The record held entry 18. Between the starts, entries 16 and 17 were relocated, so entry 18 no longer continued a log, and counted as lost for every idle shard.
+
+**Fix.** The verdict on the other shards waits until the replay ends (`DamagedRecord`). They have lost nothing if a relocated copy has restored the record's predecessor,
+by index and term, in the shard that it names. That is the evidence that the first start used. The undone change above required none. Only replicas still count every damaged record.
+
+**Cost.** None for an intact log. With the fix, the seed's second start empties only shard 1, and the seed passes.
+
+**Test.** `DamagedWalTest.damagedEntryBeforeTheCopyOfItsPredecessorEmptiesOnlyItsShard`. `RecoveredShardTest.claimsItsFirstEntryIfThePredecessorWasRelocated`
+was expected to fail and demanded the claim before any copy; it now replays the copy first.

@@ -8,13 +8,22 @@ import com.google.protobuf.ByteString;
 import dev.tiller.replication.fixture.MemoryFileSystem;
 import dev.tiller.replication.fixture.TestBroker;
 import dev.tiller.replication.fixture.TestCluster;
+import dev.tiller.replication.format.StoredEntry;
+import dev.tiller.replication.format.WalRecord;
+import dev.tiller.replication.recovery.RecoveredShard;
+import dev.tiller.replication.recovery.Recovery;
+import dev.tiller.replication.store.Records;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
+import dev.tiller.storage.wal.WalAppender;
+import dev.tiller.storage.wal.WriteAheadLog;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
@@ -89,6 +98,19 @@ class DamagedWalTest {
       withExceptions = AssertionFailedError.class)
   void threeFlippedBitsInAShardIdOnTwoBrokersStopNoShard() {
     verifyRecoveryFromDamagedShardIds(0x70, 0);
+  }
+
+  @Test
+  void damagedEntryBeforeTheCopyOfItsPredecessorEmptiesOnlyItsShard() {
+    assertThat(findLossesAfterRelocation(101, 0, 0)).containsExactly(101);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"102, 0, 0", "101, 1, 0", "101, 0, 1"})
+  void damagedEntryThatFollowsNoRelocatedCopyEmptiesAllIdleShards(
+      int namedShardId, int indexOffset, int termOffset) {
+    assertThat(findLossesAfterRelocation(namedShardId, indexOffset, termOffset))
+        .containsExactly(TestCluster.SHARD_ID, 101, 102, 103);
   }
 
   @Test
@@ -174,6 +196,42 @@ class DamagedWalTest {
         .as("IDs of the shards with a leader")
         .isEqualTo(expectedIds);
     SHARD_IDS.forEach(shardId -> assertRowsArePresent(cluster, shardId));
+  }
+
+  /**
+   * Ends a WAL with a damaged entry of {@code namedShardId} and a relocated entry of shard 101,
+   * which is its predecessor if both offsets are 0. Returns the IDs of the shards with a loss.
+   */
+  private static List<Integer> findLossesAfterRelocation(
+      int namedShardId, int indexOffset, int termOffset) {
+    TestCluster cluster = writeRowsAndCrash(3);
+    TestBroker broker = cluster.getBroker(1);
+    ArrayDeque<WalRecord> records = new ArrayDeque<>();
+    try (WriteAheadLog wal =
+        broker.openWal(
+            broker.disk.files(),
+            (position, payload) -> records.add(Records.parseRecord(WalRecord.parser(), payload)))) {
+      records.removeIf(record -> record.getShardId() != 101 || !record.hasEntry());
+      WalRecord lastRecord = records.getLast();
+      StoredEntry last = lastRecord.getEntry();
+      StoredEntry copy = last.toBuilder().setIndex(last.getIndex() + 1).build();
+      StoredEntry.Builder damaged =
+          StoredEntry.newBuilder()
+              .setIndex(copy.getIndex() + 1 + indexOffset)
+              .setTerm(copy.getTerm() + termOffset)
+              .setPreviousTerm(copy.getTerm() + termOffset)
+              .setPayload(createValue(101, ROW_COUNT));
+      WalAppender appender = wal.newAppender(task -> {}, position -> {});
+      appender.append(lastRecord.toBuilder().setShardId(namedShardId).setEntry(damaged).build());
+      long copyPosition = appender.append(lastRecord.toBuilder().setRelocatedEntry(copy).build());
+      broker.flushThread.resume();
+      cluster.waitUntil(() -> wal.getDurablePosition() > copyPosition);
+    }
+    damageRow(broker, 101, ROW_COUNT);
+    return Recovery.recoverData(broker, 1, Long.MAX_VALUE).shards().stream()
+        .filter(shard -> shard.getHardState().getLostRecords())
+        .map(RecoveredShard::getShardId)
+        .toList();
   }
 
   private static TestBroker commitRowAndCrash(boolean wasRestarted) {

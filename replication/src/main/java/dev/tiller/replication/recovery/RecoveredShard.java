@@ -18,6 +18,8 @@ import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.mutation.MutationDecoder;
 import dev.tiller.storage.CorruptionException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,12 @@ public final class RecoveredShard {
 
   /** The last entry that lacked its predecessor. Relocated copies may yet restore both. */
   private @Nullable Entry skippedEntry;
+
+  /** The damaged records that name this shard, but did not fit its log at their positions. */
+  private final List<DamagedRecord> unclaimedRecords = new ArrayList<>();
+
+  /** The unclaimed records of all shards since this shard's last append. */
+  private final List<DamagedRecord> possibleLosses = new ArrayList<>();
 
   RecoveredShard(int shardId, BufferMemory memory) {
     this.shardId = shardId;
@@ -177,8 +185,24 @@ public final class RecoveredShard {
     return isClaimed;
   }
 
+  /** Records the loss of an unclaimed record that names this shard, and may fit it later. */
+  DamagedRecord deferClaim(WalRecord record) {
+    onRecordLost();
+    DamagedRecord damaged = new DamagedRecord(EntryRecords.getEntry(record));
+    unclaimedRecords.add(damaged);
+    return damaged;
+  }
+
+  /** Like {@link #onRecordLost}, unless {@code record} is attributed by the end of the replay. */
+  void addPossibleLoss(DamagedRecord record) {
+    possibleLosses.add(record);
+  }
+
   void finishReplay() {
     stopApplying();
+    if (!possibleLosses.stream().allMatch(DamagedRecord::isAttributed)) {
+      onRecordLost();
+    }
     boolean hasGap = positions.hasGapAfter(applied.getIndex());
     if (isLogIncomplete() || (hasGap && mayHaveGap)) {
       hardState = hardState.toBuilder().setLostRecords(true).build();
@@ -219,6 +243,10 @@ public final class RecoveredShard {
       // An append replaces all later entries, so the log is now exactly what it was then.
       hasLostRecord = false;
       skippedEntry = null;
+      possibleLosses.clear();
+      unclaimedRecords.clear();
+    } else {
+      unclaimedRecords.forEach(damaged -> damaged.onEntryRestored(entry));
     }
     raftState.replayEntry(entry);
     positions.addEntry(index, position, entry.getSizeBytes());

@@ -196,10 +196,15 @@ public final class Recovery implements RecordHandler {
     if (position < neededPosition) {
       return;
     }
-    boolean isAttributed = attributeDamagedRecord(payload);
-    shards.values().stream()
-        .filter(shard -> !isAttributed || hasOneVoter(shard))
-        .forEach(RecoveredShard::onRecordLost);
+    WalRecord record = parseDamagedRecord(payload);
+    RecoveredShard namedShard = shards.get(record.getShardId());
+    if (namedShard == null) {
+      shards.values().forEach(RecoveredShard::onRecordLost);
+    } else if (!namedShard.claimDamagedRecord(record)) {
+      DamagedRecord damaged = namedShard.deferClaim(record);
+      shards.values().forEach(shard -> shard.addPossibleLoss(damaged));
+    }
+    shards.values().stream().filter(Recovery::hasOneVoter).forEach(RecoveredShard::onRecordLost);
   }
 
   @Override
@@ -235,15 +240,14 @@ public final class Recovery implements RecordHandler {
     return "shard " + shard.getShardId() + " may have lost WAL records";
   }
 
-  private boolean attributeDamagedRecord(ByteString payload) {
+  private static WalRecord parseDamagedRecord(ByteString payload) {
     WalRecord.Builder record = WalRecord.newBuilder();
     try {
       record.mergeFrom(payload);
     } catch (InvalidProtocolBufferException e) {
       LOG.debug("Only the leading fields of a damaged WAL record are readable", e);
     }
-    RecoveredShard shard = shards.get(record.getShardId());
-    return shard != null && shard.claimDamagedRecord(record.build());
+    return record.build();
   }
 
   /** A loss must still be known when the damaged part of the WAL has been reused. */

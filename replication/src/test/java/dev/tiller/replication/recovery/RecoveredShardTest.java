@@ -2,6 +2,7 @@ package dev.tiller.replication.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.raft.Entry;
 import dev.tiller.raft.SnapshotMetadata;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.format.StoredEntry;
@@ -10,8 +11,6 @@ import dev.tiller.replication.rows.BufferMemory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Replays a damaged WAL. A record that no shard claims counts as lost for all of them. */
 class RecoveredShardTest {
@@ -44,11 +43,27 @@ class RecoveredShardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Without its predecessor, the record could be another shard's with a damaged ID",
-      withExceptions = AssertionFailedError.class)
   void claimsItsFirstEntryIfThePredecessorWasRelocated() {
-    assertThat(shard.claimDamagedRecord(createRecord(APPLIED_INDEX + 2, TERM))).isTrue();
+    DamagedRecord damaged = shard.deferClaim(createRecord(APPLIED_INDEX + 2, TERM));
+    assertThat(damaged.isAttributed()).isFalse();
+
+    StoredEntry predecessor = createRecord(APPLIED_INDEX + 1, TERM).getEntry();
+    shard.replayRecord(1, WalRecord.newBuilder().setRelocatedEntry(predecessor).build());
+
+    assertThat(damaged.isAttributed()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unattributedRecordCountsAsLostUnlessAnAppendFollows(boolean hasLaterAppend) {
+    shard.addPossibleLoss(new DamagedRecord(new Entry(APPLIED_INDEX + 9, TERM, TERM)));
+    if (hasLaterAppend) {
+      shard.replayRecord(1, createRecord(APPLIED_INDEX + 1, TERM));
+    }
+
+    shard.finishReplay();
+
+    assertThat(shard.getHardState().getLostRecords()).isEqualTo(!hasLaterAppend);
   }
 
   @Test
