@@ -3,13 +3,17 @@ package dev.tiller.cli.producer;
 import dev.tiller.cli.common.ClientCommand;
 import dev.tiller.cli.common.DestructiveCommand;
 import dev.tiller.cli.common.Table;
+import dev.tiller.client.ErrorCode;
 import dev.tiller.client.ProducerSession;
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.ProducerAdmin;
 import dev.tiller.client.admin.ProducerInfo;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -98,13 +102,52 @@ public final class ProducerCommand {
 
     @Override
     protected void runCommand(TillerClient client) {
-      ProducerInfo producer =
-          client.getAdminClient().getProducerAdmin().describeProducer(name).join();
+      Optional<ProducerInfo> producer = describeIfPermitted(client);
       requireConfirmation(
-          "Sends of producer " + name + " with epoch " + producer.epoch() + " will be refused.");
-      ProducerSession session =
-          client.getLowLevelClient().openProducer(name, producer.epoch()).join();
+          producer.isPresent()
+              ? "Sends of producer "
+                  + name
+                  + " with epoch "
+                  + producer.get().epoch()
+                  + " will be refused."
+              : "Sends of the running producer "
+                  + name
+                  + " will be refused, or the name will be created if it does not exist.");
+      ProducerSession session;
+      try {
+        long previousEpoch = producer.map(ProducerInfo::epoch).orElse(0L);
+        session = client.getLowLevelClient().openProducer(name, previousEpoch).join();
+      } catch (CompletionException exception) {
+        if (isPermissionDenied(exception) && producer.isPresent()) {
+          throw new TillerException(
+              ErrorCode.PERMISSION_DENIED,
+              "fencing producer %s requires the token of its owner, %s, with the SEND right"
+                  .formatted(name, producer.get().owner()));
+        }
+        throw exception;
+      }
       printResult(session, formatSession(name, session));
+      if (producer.isEmpty() && session.nextSequence() == 1) {
+        printNotice("The name has stored no message, so this command may have created it.");
+      }
+    }
+
+    /** Returns empty if the token lacks the READ right, which the name's owner does not need. */
+    private Optional<ProducerInfo> describeIfPermitted(TillerClient client) {
+      try {
+        return Optional.of(
+            client.getAdminClient().getProducerAdmin().describeProducer(name).join());
+      } catch (CompletionException exception) {
+        if (isPermissionDenied(exception)) {
+          return Optional.empty();
+        }
+        throw exception;
+      }
+    }
+
+    private static boolean isPermissionDenied(CompletionException exception) {
+      return exception.getCause() instanceof TillerException cause
+          && cause.getCode() == ErrorCode.PERMISSION_DENIED;
     }
   }
 

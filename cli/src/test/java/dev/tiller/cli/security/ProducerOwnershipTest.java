@@ -2,6 +2,7 @@ package dev.tiller.cli.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.cli.Tiller;
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.LowLevelClient;
 import dev.tiller.client.Message;
@@ -11,8 +12,14 @@ import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.ProducerInfo;
 import dev.tiller.client.admin.QueueOptions;
 import dev.tiller.client.admin.TokenGrant;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Follows the procedures of docs/security.md that give a producer another token. */
 @UsesSecuredCluster
@@ -54,6 +61,41 @@ class ProducerOwnershipTest {
       sendRows(successor, operations.resetProducer(name, nextSequence).join().epoch(), 5);
     }
     assertThat(countStoredMessages()).isEqualTo(5);
+  }
+
+  @Test
+  void onlyTheOwnerCanFenceAndNeedsNoReadRight(@TempDir Path directory) throws IOException {
+    assertThat(runFenceCommand(secured.files().getRootTokenFile()))
+        .contains("PERMISSION_DENIED", "the token of its owner, " + name);
+    assertThat(admin.getProducerAdmin().describeProducer(name).join().epoch())
+        .isEqualTo(firstEpoch);
+
+    TokenGrant grant = new TokenGrant(name, true, false, false);
+    Path tokenFile = directory.resolve("token");
+    Files.writeString(tokenFile, secured.createToken(name + ".other", grant));
+    assertThat(runFenceCommand(tokenFile)).contains("PERMISSION_DENIED", "another principal");
+
+    admin.revokeToken(name).join();
+    Files.writeString(tokenFile, secured.createToken(name, grant));
+    assertThat(runFenceCommand(tokenFile))
+        .contains("epoch " + (firstEpoch + 1) + " and next sequence 4");
+  }
+
+  private String runFenceCommand(Path tokenFile) {
+    StringWriter output = new StringWriter();
+    PrintWriter writer = new PrintWriter(output);
+    Tiller.createCommandLine()
+        .setOut(writer)
+        .setErr(writer)
+        .execute(
+            "producer",
+            "fence",
+            name,
+            "--yes",
+            "--bootstrap=" + secured.cluster().getBootstrap(),
+            "--tls-ca=" + secured.files().getCaFile(),
+            "--token-file=" + tokenFile);
+    return output.toString();
   }
 
   private TillerClient connectClient(String principal) {
