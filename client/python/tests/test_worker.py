@@ -5,6 +5,7 @@ import threading
 import time
 import unittest
 from collections.abc import AsyncIterator, Iterator
+from concurrent.futures import Future
 from functools import partial
 from unittest import mock
 
@@ -86,6 +87,17 @@ class WorkerTest(unittest.TestCase):
 
         wait_until(lambda: self.broker.list_bodies("nack") or self.broker.list_commits())
         self.assertEqual(self.broker.list_commits(), [])
+
+    def test_returned_future_is_nacked_unless_it_has_succeeded(self) -> None:
+        futures = {key: Future() for key in ("pending", "cancelled", "failed", "succeeded")}
+        futures["cancelled"].cancel()
+        futures["failed"].set_exception(ValueError())
+        futures["succeeded"].set_result(None)
+        self.client.start_worker("queue", lambda message, _: futures[message.key], concurrency=4)
+        self.broker.deliver_keys(*futures)
+
+        wait_until(lambda: len(self.broker.list_bodies("nack") + self.broker.list_commits()) == 4)
+        self.assertEqual([commit["lease"] for commit in self.broker.list_commits()], ["succeeded"])
 
     def test_unprintable_exception_is_nacked_and_frees_its_slot(self) -> None:
         class UnprintableValue:
@@ -268,3 +280,65 @@ class WorkerTest(unittest.TestCase):
 
             error = on_commit.call_args.args[1]
             self.assertEqual(error and error.code, expected_code, (nack_code, commit_code))
+
+    def start_worker_with_short_timeout(self, handler: tiller.Handler) -> mock.Mock:
+        """Returns the worker's on_error."""
+        self.client = tiller.Client(self.broker.url, send_timeout=0.1)
+        self.addCleanup(self.client.close, 0)
+        on_error = mock.Mock()
+        self.client.start_worker("queue", handler, on_error=on_error)
+        return on_error
+
+    def deliver_run_with_unknown_commit(self) -> None:
+        """The commit of the first of two messages takes effect, but is never confirmed."""
+
+        def number_leases(request: Request) -> JsonObject:
+            reply = self.broker.create_reply(request)
+            for index, delivery in enumerate(reply["deliveries"]):
+                delivery["lease"] = f"lease-{index}"
+            return reply
+
+        self.broker.routes["receive"] = number_leases
+        self.broker.routes["commits"] = lambda _: create_problem("OUTCOME_UNKNOWN")
+        self.broker.routes["release"] = lambda request: (
+            create_problem("LEASE_EXPIRED") if "lease-0" in request.path else {}
+        )
+        self.broker.deliver_keys("key", "key")
+
+    def test_rest_of_a_run_is_released_if_its_unknown_commit_took_effect(self) -> None:
+        self.deliver_run_with_unknown_commit()
+        self.start_worker_with_short_timeout(lambda *_: time.sleep(0.1))
+
+        wait_until(lambda: self.count_requests("release", "lease-1"))
+        self.assertEqual(self.broker.list_bodies("nack"), [])
+
+    def test_failed_message_is_nacked_if_the_unknown_commit_before_it_took_effect(self) -> None:
+        self.deliver_run_with_unknown_commit()
+        with mock.patch("tiller._run.MAX_COST", float("inf")):
+            self.start_worker_with_short_timeout(mock.Mock(side_effect=[None, ValueError()]))
+
+            wait_until(lambda: self.count_requests("nack", "lease-1"))
+        self.assertEqual(self.count_requests("release", "lease-1"), 0)
+
+    def test_release_is_retried_beyond_the_send_timeout(self) -> None:
+        for action in ("commits", "release"):
+            self.broker.routes[action] = lambda _: create_problem("UNAVAILABLE")
+        on_error = self.start_worker_with_short_timeout(self.handle_message)
+        self.broker.deliver_keys("key")
+        wait_until(lambda: on_error.call_count >= 2)
+
+        self.broker.routes["release"] = accept_release = mock.Mock(return_value={})
+        self.client.close(TIMEOUT_S)
+        accept_release.assert_called_once()
+
+    def test_release_is_not_retried_after_its_lease_has_ended(self) -> None:
+        for action in ("commits", "release"):
+            self.broker.routes[action] = lambda _: create_problem("UNAVAILABLE")
+        self.start_worker_with_short_timeout(self.handle_message)
+        self.broker.deliver_keys("key", lease_ms=900)
+        wait_until(lambda: self.broker.list_bodies("release"))
+
+        self.broker.routes["renewals"] = lambda _: {"results": [create_problem("LEASE_EXPIRED")]}
+        start_time = time.monotonic()
+        self.client.close(2 * TIMEOUT_S)
+        self.assertLess(time.monotonic() - start_time, TIMEOUT_S)

@@ -31,6 +31,8 @@ const TARGET_DURATION_MS = 20;
 const TARGET_OUTPUT_BYTES = 512 << 10;
 const TARGET_OUTPUT_COUNT = 250;
 const MAX_COST = 4;
+/** A release that times out this often while renewals succeed is abandoned, so the lease expires. */
+const MAX_RENEWED_RELEASE_TIMEOUTS = 2;
 
 /** What all runs of a worker share. */
 export interface RunOptions {
@@ -103,13 +105,33 @@ export class Run {
   /** Commits the handled messages, and nacks a failed one or releases the rest. */
   async endLease(): Promise<void> {
     const count = this.handled.length;
-    if (count > 0 && !(await this.commitRange(0, count))) {
-      return;
+    if (count === 0 || (await this.commitRange(0, count))) {
+      await this.returnRemainingMessages(count);
     }
-    if (this.nack) {
-      await this.returnMessage(count, "nack", this.nack);
-    } else if (count < this.deliveries.length) {
-      await this.returnMessage(count, "release", {});
+  }
+
+  /** Ends the lease if exactly the messages below `index` are committed. */
+  private async returnRemainingMessages(index: number): Promise<void> {
+    if (this.nack && index === this.handled.length) {
+      await this.returnMessage(index, "nack", this.nack);
+    } else if (index < this.deliveries.length) {
+      await this.releaseMessage(index);
+    }
+  }
+
+  /** Retries beyond the timeout: a lease outlasts an outage, and its expiry is an attempt. */
+  private async releaseMessage(index: number): Promise<TillerError | null> {
+    let renewedTimeoutCount = 0;
+    for (;;) {
+      const expiryTime = this.lease.minExpiryTime;
+      const error = await this.returnMessage(index, "release", {});
+      if (!error || !isRetriable(error) || this.lease.ended || this.options.aborted.aborted) {
+        return error;
+      }
+      const wasRenewed = this.lease.minExpiryTime !== expiryTime;
+      if (wasRenewed && ++renewedTimeoutCount >= MAX_RENEWED_RELEASE_TIMEOUTS) {
+        return error;
+      }
     }
   }
 
@@ -150,9 +172,10 @@ export class Run {
         .forEach(({ message }, offset) =>
           reporter.reportCommit(message, end + offset < this.unknownEnd ? error : skipped),
         );
-      // An expiry would count an attempt. If the commit took effect, the release is refused.
-      if (isOutage) {
-        await this.returnMessage(start, "release", {});
+      const needsRelease = isOutage || (isRetriable(error) && start < this.unknownEnd);
+      // If the commit took effect, the messages after it are still leased.
+      if (needsRelease && hasCode(await this.releaseMessage(start), "LEASE_EXPIRED")) {
+        await this.returnRemainingMessages(end);
       }
     }
     return !error;

@@ -12,6 +12,7 @@ import {
   toTillerError,
   UnconfirmedRefusalError,
 } from "./errors.js";
+import { checkText } from "./messages.js";
 
 const CLUSTER_HEADER = "tiller-cluster-id";
 const MAX_REQUEST_BYTES = 32 << 20;
@@ -51,6 +52,14 @@ interface Broker {
 }
 
 export function formatPath(...segments: string[]): string {
+  for (const segment of segments) {
+    if (typeof segment === "string") {
+      checkText("a key or name", segment);
+    } else if (!Number.isSafeInteger(segment)) {
+      const type = segment === null ? "null" : typeof segment;
+      throw new TypeError(`a key or name has the type ${type} but must be a string`);
+    }
+  }
   const invalid = segments.find((segment) => ["", ".", ".."].includes(segment));
   if (invalid !== undefined) {
     throw new TillerError("INVALID_REQUEST", `"${invalid}" cannot be written in a URL path`);

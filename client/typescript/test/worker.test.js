@@ -234,3 +234,69 @@ test("a refused commit is resolved by the end of its lease", async (context) => 
     deepEqual(outcomes, [expectedCode]);
   }
 });
+
+/** The commit of the first of two messages takes effect, but is never confirmed. */
+async function startRunWithUnknownCommit(context, handler) {
+  const { client, broker } = await startMocks(context, { sendTimeoutMs: 100 });
+  broker.routes.receive = async (request) => {
+    const reply = await broker.createReply(request);
+    reply.deliveries.forEach((delivery, index) => (delivery.lease = `lease-${index}`));
+    return reply;
+  };
+  broker.routes.commits = () => createProblem("OUTCOME_UNKNOWN");
+  broker.routes.release = ({ text }) =>
+    text.includes("lease-0") ? createProblem("LEASE_EXPIRED") : {};
+  broker.deliverKeys(["key", "key"]);
+  client.startWorker("queue", handler, { onError() {} });
+  return broker;
+}
+
+test("the rest of a run is released if its unknown commit took effect", async (context) => {
+  const broker = await startRunWithUnknownCommit(context, () => sleep(100));
+
+  await waitUntil(() => broker.listRequests("release", "lease-1")[0]);
+  deepEqual(broker.listRequests("nack"), []);
+});
+
+test("a failed message is nacked if the unknown commit before it took effect", async (context) => {
+  let clock;
+  const broker = await startRunWithUnknownCommit(context, () => {
+    if (clock) {
+      clock.mock.restore();
+      throw new Error("scripted");
+    }
+    // The clock stops until the second handler, so that a busy machine does not end the run early.
+    clock = context.mock.method(performance, "now", () => 0);
+  });
+
+  await waitUntil(() => broker.listRequests("nack", "lease-1")[0]);
+  deepEqual(broker.listRequests("release", "lease-1"), []);
+});
+
+/** Returns once a commit and then its release have timed out. */
+async function startUnavailableRelease(context, deliveryFields) {
+  const { client, broker } = await startMocks(context, { sendTimeoutMs: 100 });
+  broker.routes.commits = broker.routes.release = () => createProblem("UNAVAILABLE");
+  broker.deliverKeys(["key"], deliveryFields);
+  let errorCount = 0;
+  client.startWorker("queue", () => {}, { onError: () => errorCount++ });
+  await waitUntil(() => errorCount >= 2);
+  return { client, broker };
+}
+
+test("a release is retried beyond the send timeout", async (context) => {
+  const { client, broker } = await startUnavailableRelease(context);
+
+  broker.routes.release = context.mock.fn(() => ({}));
+  await client.close();
+  equal(broker.routes.release.mock.callCount(), 1);
+});
+
+test("a release is not retried after its lease has ended", async (context) => {
+  const { client, broker } = await startUnavailableRelease(context, { lease_ms: 900 });
+
+  broker.routes.renewals = () => ({ results: [createProblem("LEASE_EXPIRED")] });
+  const startTime = performance.now();
+  await client.close(60_000);
+  ok(performance.now() - startTime < 30_000);
+});

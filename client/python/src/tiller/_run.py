@@ -43,6 +43,8 @@ MAX_COST = 4
 TRANSIENT_PROXY_CODES = {"INVALID_REQUEST", "PERMISSION_DENIED", "UNAUTHENTICATED"}
 # These failures are reported before the release, which may wait for the same outage.
 OUTAGE_CODES = {"OUTCOME_UNKNOWN", "UNAVAILABLE"}
+# A release that times out this often while renewals succeed is abandoned, so the lease expires.
+MAX_RENEWED_RELEASE_TIMEOUTS = 2
 
 CommitListener = Callable[[Message, TillerError | None], None]
 ErrorListener = Callable[[BaseException, Message | None], None]
@@ -141,12 +143,28 @@ class Run:
     def end_lease(self) -> None:
         """Commits the handled messages, and nacks a failed one or releases the rest."""
         count = len(self._handled)
-        if count and not self._commit_range(0, count):
-            return
-        if self._nack is not None:
-            self._return_message(count, "nack", self._nack)
-        elif count < len(self._deliveries):
-            self._return_message(count, "release", {})
+        if not count or self._commit_range(0, count):
+            self._return_remaining_messages(count)
+
+    def _return_remaining_messages(self, index: int) -> None:
+        """Ends the lease if exactly the messages below `index` are committed."""
+        if self._nack is not None and index == len(self._handled):
+            self._return_message(index, "nack", self._nack)
+        elif index < len(self._deliveries):
+            self._release_message(index)
+
+    def _release_message(self, index: int) -> TillerError | None:
+        """Retries beyond the timeout: a lease outlasts an outage, and its expiry is an attempt."""
+        renewed_timeout_count = 0
+        while renewed_timeout_count < MAX_RENEWED_RELEASE_TIMEOUTS:
+            expiry_time = self.lease.min_expiry_time
+            error = self._return_message(index, "release", {})
+            is_retriable = error and get_refusal(error).code in RETRIABLE_CODES
+            if not is_retriable or self.lease.ended or self._aborted.is_set():
+                break
+            if self.lease.min_expiry_time != expiry_time:
+                renewed_timeout_count += 1
+        return error
 
     def _confirm_lease(self, stopping: Event) -> bool:
         """Returns whether the lease is certainly live, after a renewal if necessary."""
@@ -190,9 +208,12 @@ class Run:
             for index, effects in enumerate(self._handled[end:], end):
                 outcome = failure if index < self._unknown_end else skipped
                 self._options.report_commit(effects.message, outcome)
-            # An expiry would count an attempt. If the commit took effect, the release is refused.
-            if get_refusal(failure).code in OUTAGE_CODES:
-                self._return_message(start, "release", {})
+            code = get_refusal(failure).code
+            if code in OUTAGE_CODES or (code in RETRIABLE_CODES and start < self._unknown_end):
+                error = self._release_message(start)
+                # If the commit took effect, the messages after it are still leased.
+                if error and error.code == "LEASE_EXPIRED":
+                    self._return_remaining_messages(end)
         return failure is None
 
     def _send_commit(
@@ -261,6 +282,8 @@ class Run:
 
 
 def _is_deferred_work(result: object) -> bool:
+    if isinstance(result, Future):
+        return not result.done() or result.cancelled() or result.exception() is not None
     return inspect.isawaitable(result) or inspect.isgenerator(result) or inspect.isasyncgen(result)
 
 

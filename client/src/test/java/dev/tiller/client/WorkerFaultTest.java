@@ -13,6 +13,7 @@ import static dev.tiller.protocol.wire.Request.BodyCase.RENEW;
 import static dev.tiller.protocol.wire.Request.BodyCase.SUBSCRIBE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.QueueDescriptor;
@@ -148,6 +149,50 @@ class WorkerFaultTest {
   }
 
   @Test
+  void restOfARunIsReturnedIfItsUnknownCommitTookEffect() {
+    builder.start(
+        (message, transaction) -> {
+          for (int index = 0; index < Limits.MAX_OUTPUTS_PER_COMMIT; index++) {
+            transaction.send("b", null, new byte[0]);
+          }
+        });
+
+    cluster.refuseCall(takeReturnAfterUnknownCommit(), FailureCode.LEASE_EXPIRED);
+
+    Nack nack = takeNack();
+    assertThat(nack.getIndex()).isEqualTo(1);
+    assertThat(nack.getUnattempted()).isTrue();
+  }
+
+  @Test
+  void decisionOfTheNextHandlerAppliesIfAnUnknownCommitTookEffect() {
+    builder.start(WorkerFaultTest::parkSecondMessage);
+
+    cluster.refuseCall(takeReturnAfterUnknownCommit(), FailureCode.LEASE_EXPIRED);
+
+    Call call = cluster.takeCall(NACK);
+    assertThat(call.getRequest().getNack().getIndex()).isEqualTo(1);
+    assertThat(call.getRequest().getNack().getAction()).isEqualTo(Nack.Action.PARK);
+    cluster.refuseCall(call, FailureCode.LEASE_EXPIRED);
+    assertThat(cluster.takeCalls(NACK)).isEmpty();
+  }
+
+  @Test
+  void leaseIsRenewedUntilTheReturnAfterAnUnknownCommitEnds() {
+    builder.start(WorkerFaultTest::parkSecondMessage);
+    Call call = takeReturnAfterUnknownCommit();
+    cluster.takeCalls(RENEW).forEach(this::answerRenewal);
+
+    cluster.loop.advanceMs(LEASE_MS / 3);
+    answerRenewal(cluster.takeCall(RENEW));
+    cluster.acceptCall(call);
+    cluster.loop.advanceMs(LEASE_MS);
+
+    assertThat(cluster.takeCalls(RENEW)).isEmpty();
+    assertThat(cluster.takeCalls(NACK)).isEmpty();
+  }
+
+  @Test
   void grantThatMayHaveExpiredInTransitStartsOnlyAfterARenewal() {
     startWorker(builder.concurrency(3));
     Call subscription = cluster.takeCall(SUBSCRIBE);
@@ -193,6 +238,27 @@ class WorkerFaultTest {
 
   private Worker startWorker(WorkerBuilder configured) {
     return configured.start((message, transaction) -> handled.add(message));
+  }
+
+  private static void parkSecondMessage(ReceivedMessage message, Transaction transaction) {
+    if (message.fencingToken() == 2) {
+      transaction.park("invalid");
+    }
+  }
+
+  /** Delivers a run of two messages, and ends its first commit with an unknown outcome. */
+  private Call takeReturnAfterUnknownCommit() {
+    cluster.deliverGrants(cluster.takeCall(SUBSCRIBE), 0, createGrant(QUEUE_A, 1, "x", "y"));
+    for (int elapsedMs = 0; errors.isEmpty() && elapsedMs < 2 * SEND_TIMEOUT_MS; elapsedMs += 100) {
+      cluster
+          .takeCalls(COMMIT)
+          .forEach(call -> cluster.refuseCall(call, FailureCode.OUTCOME_UNKNOWN));
+      cluster.takeCalls(RENEW).forEach(this::answerRenewal);
+      cluster.loop.advanceMs(100);
+    }
+    Call call = cluster.takeCall(NACK);
+    assertThat(call.getRequest().getNack().getIndex()).isZero();
+    return call;
   }
 
   private void deliverMessage() {

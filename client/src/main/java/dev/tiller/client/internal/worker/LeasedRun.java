@@ -7,6 +7,7 @@ import dev.tiller.client.internal.lease.LeaseReference;
 import dev.tiller.client.internal.subscription.CreditAccount;
 import dev.tiller.protocol.packed.GrantView;
 import dev.tiller.protocol.packed.LeaseView;
+import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Nack;
 import dev.tiller.protocol.wire.Renew;
 import dev.tiller.protocol.wire.Request;
@@ -230,36 +231,53 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
       return;
     }
     ending = true;
-    stopRenewing();
-    Nack.Builder nack = createNack();
-    if (nack == null) {
-      worker.onRunEnded(this);
-    } else {
-      // If the nack is lost, the lease expires, which counts an attempt and ignores its action.
-      long requestMs = context.getMonotonicMs();
-      context
-          .getRouter()
-          .callKey(
-              getLease().routeKey(),
-              Request.newBuilder().setNack(nack),
-              context.getSettings().sendTimeoutMs(),
-              (response, earlierOutcomeUnknown) -> {
-                if (nack.getUnattempted()) {
-                  worker.onReturnEnded(nack.getLease(), response);
-                }
-                if (response.hasFailure()) {
-                  worker.onLeaseDropped();
-                } else {
-                  origin.recordAnsweredRequest(requestMs);
-                }
-                worker.onRunEnded(this);
-              });
+    // A nack waits for an undecided commit, and a lease that is overdue expires at the decision.
+    if (committer.getUnknownEndIndex() == 0) {
+      stopRenewing();
     }
+    endRun(createNack());
+  }
+
+  /** Ends the run once {@code nack}, if there is one, has its result. */
+  private void endRun(Nack.@Nullable Builder nack) {
+    if (nack == null) {
+      stopRenewing();
+      worker.onRunEnded(this);
+      return;
+    }
+    // If the nack is lost, the lease expires, which counts an attempt and ignores its action.
+    long requestMs = context.getMonotonicMs();
+    context
+        .getRouter()
+        .callKey(
+            getLease().routeKey(),
+            Request.newBuilder().setNack(nack),
+            context.getSettings().sendTimeoutMs(),
+            (response, earlierOutcomeUnknown) -> {
+              int endIndex = committer.getUnknownEndIndex();
+              if (response.getFailure().getCode() == FailureCode.LEASE_EXPIRED
+                  && nack.getIndex() < endIndex
+                  && endIndex < grant.messages().size()) {
+                // If the commit took effect, the messages after it are still leased.
+                endRun(createNackAfterCommit(endIndex));
+                return;
+              }
+              if (nack.getUnattempted()) {
+                worker.onReturnEnded(nack.getLease(), response);
+              }
+              if (response.hasFailure()) {
+                worker.onLeaseDropped();
+              } else {
+                origin.recordAnsweredRequest(requestMs);
+              }
+              endRun(null);
+            });
   }
 
   private void stopRenewing() {
     if (renewer != null) {
       renewer.stopRenewing();
+      renewer = null;
     }
   }
 
@@ -267,16 +285,23 @@ final class LeasedRun extends IntrusiveList.Node<LeasedRun> {
     if (committer.getCommittedCount() == grant.messages().size()) {
       return null;
     }
-    LeaseReference lease = new LeaseReference(getLease().toHandle(), committer.getCommittedCount());
     TillerException commitFailure = committer.getFailure();
     if (commitFailure != null) {
+      LeaseReference lease =
+          new LeaseReference(getLease().toHandle(), committer.getCommittedCount());
       if (RunCommitter.isContentRefusal(commitFailure)) {
         return lease.createNack("commit refused with " + commitFailure.getMessage());
       }
       return commitFailure.getCode() == ErrorCode.LEASE_EXPIRED ? null : lease.createReturn();
     }
+    return createNackAfterCommit(committer.getCommittedCount());
+  }
+
+  /** Returns the nack that is due if the messages below {@code index} are committed. */
+  private Nack.@Nullable Builder createNackAfterCommit(int index) {
+    LeaseReference lease = new LeaseReference(getLease().toHandle(), index);
     StagedTransaction unsuccessful = execution.getUnsuccessfulTransaction();
-    if (unsuccessful == null) {
+    if (unsuccessful == null || index < execution.getSucceededCount()) {
       return lease.createReturn();
     }
     return switch (unsuccessful.getDecision()) {

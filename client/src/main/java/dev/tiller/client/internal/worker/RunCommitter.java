@@ -46,6 +46,9 @@ final class RunCommitter {
   /** The exclusive end of the transactions in the request in flight, or 0. */
   private int inFlightEndIndex;
 
+  /** The exclusive end of the transactions whose commit has an unknown outcome, or 0. */
+  private int unknownEndIndex;
+
   private boolean resolvingQueue;
 
   /** When the lookups of the next commit give up, or the maximum if it has needed none. */
@@ -82,6 +85,10 @@ final class RunCommitter {
 
   int getCommittedCount() {
     return committedCount;
+  }
+
+  int getUnknownEndIndex() {
+    return unknownEndIndex;
   }
 
   @Nullable TillerException getFailure() {
@@ -258,6 +265,7 @@ final class RunCommitter {
       isolating = true;
     } else {
       failure = cause;
+      unknownEndIndex = cause.getCode() == ErrorCode.OUTCOME_UNKNOWN ? endIndex : 0;
       listeners.reportCommitError(execution.getTransaction(committedCount).getMessage(), cause);
       reportOutcomes(endIndex, cause);
     }
