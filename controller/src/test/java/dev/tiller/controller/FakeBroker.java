@@ -45,6 +45,7 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
   final String zone;
   final NavigableMap<Integer, FakeShard> replicas = new TreeMap<>();
   final Set<Integer> unverifiedShardIds = new TreeSet<>();
+  final Set<Integer> damagedShardIds = new TreeSet<>();
   final FakeMachine machine = new FakeMachine();
   List<ShardLoad> shardLoads = List.of();
   ControlAgent agent;
@@ -198,7 +199,7 @@ final class FakeBroker implements ReplicaManager, LocalRecords, AgentListener {
         new ReplicaStatus.Members(
             shard.voterIds, shard.getLearnerIds(), shard.membershipIndex, true),
         !unverifiedShardIds.contains(shard.shardId),
-        false,
+        damagedShardIds.contains(shard.shardId),
         ReplicaStatus.Stall.NONE,
         0,
         leading

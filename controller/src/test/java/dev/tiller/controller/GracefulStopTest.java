@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tiller.protocol.wire.ConfigureCluster;
 import dev.tiller.protocol.wire.ControllerRequest;
+import dev.tiller.protocol.wire.ShardReport;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +49,24 @@ class GracefulStopTest {
     broker.unverifiedShardIds.add(0);
 
     assertThat(checkSafeToStop(broker).orElseThrow()).contains("not yet copied and verified");
+  }
+
+  @Test
+  void damagedReplicaThatDoesNotLagFailsTheProbeOfItsPeersAndIsReported() {
+    cluster.addBrokers(3);
+    formCluster(3);
+
+    cluster.getBroker(2).damagedShardIds.add(1);
+    cluster.loop.advanceMs(5000);
+
+    for (int peerId : List.of(1, 3)) {
+      assertThat(checkSafeToStop(cluster.getBroker(peerId)))
+          .contains("shard 1 would have no quorum: broker 2 has damaged rows");
+    }
+    assertThat(checkSafeToStop(cluster.getBroker(2))).isEmpty();
+    ShardReport shard = cluster.getStatus().getShards(1);
+    assertThat(shard.getHealth()).isEqualTo(ShardReport.Health.UNDER_REPLICATED);
+    assertThat(shard.getReason()).isEqualTo("broker 2 has damaged rows");
   }
 
   private void formCluster(int replicaCount) {

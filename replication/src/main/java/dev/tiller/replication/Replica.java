@@ -109,7 +109,7 @@ final class Replica {
             rowExchange,
             electionTicks,
             shard::sendMessage,
-            isDamaged -> host.directory.setDamaged(shard.shardId, isDamaged));
+            this::publishDamage);
   }
 
   /** Campaigns at once if this broker is expected to lead. A pre-vote disturbs no actual leader. */
@@ -152,6 +152,12 @@ final class Replica {
   /** Returns whether the replica is verified, and would not count as empty after a restart. */
   boolean isVerified() {
     return node.isVerified() && !shard.log.hasStoredLoss();
+  }
+
+  /** Returns whether rows are known to be unreadable, even if their repair has not started. */
+  boolean hasDamagedRows() {
+    return repair.isDamaged()
+        || (rows.isPresent() && host.storage.getStore().hasUnreadableRows(rows.getRange()));
   }
 
   boolean isOnlyVoter() {
@@ -279,6 +285,11 @@ final class Replica {
   private void advanceRepairs() {
     followerRepairs.onTick();
     repair.onTick();
+    publishDamage();
+  }
+
+  private void publishDamage() {
+    host.directory.setDamaged(shard.shardId, !isClosed && hasDamagedRows());
   }
 
   /** Notes a durable write; returns true if it is the first since {@link #reportFlush}. */

@@ -8,7 +8,6 @@ import dev.tiller.replication.format.PeerMessage;
 import dev.tiller.replication.format.RowReply;
 import dev.tiller.replication.format.RowRequest;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 
 /**
  * Takes a replica with unreadable rows to its repair. Its log is intact, so it votes, acknowledges
@@ -22,7 +21,7 @@ final class ReplicaRepair {
   private final RowExchange rowExchange;
   private final int timeoutTicks;
   private final BiConsumer<Integer, PeerMessage.Builder> sender;
-  private final Consumer<Boolean> onDamageChanged;
+  private final Runnable onDamageChanged;
   private boolean isDamaged;
   private int remainingPermitTicks;
   private long leaderTickCount;
@@ -35,7 +34,7 @@ final class ReplicaRepair {
       RowExchange rowExchange,
       int timeoutTicks,
       BiConsumer<Integer, PeerMessage.Builder> sender,
-      Consumer<Boolean> onDamageChanged) {
+      Runnable onDamageChanged) {
     this.node = node;
     this.membershipDriver = membershipDriver;
     this.rowExchange = rowExchange;
@@ -50,7 +49,7 @@ final class ReplicaRepair {
 
   void setDamaged(boolean isDamaged) {
     this.isDamaged = isDamaged;
-    onDamageChanged.accept(isDamaged);
+    onDamageChanged.run();
   }
 
   /**

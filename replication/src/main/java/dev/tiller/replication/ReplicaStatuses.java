@@ -49,7 +49,7 @@ final class ReplicaStatuses {
             membership.getIndex(),
             membership.getIndex() <= status.commitIndex()),
         replica.isVerified(),
-        replica.repair.isDamaged(),
+        replica.hasDamagedRows(),
         role == Role.LEADER ? findStall(replica) : Stall.NONE,
         replica.node.getAppliedIndex(),
         replica.membershipDriver.listLaggingFollowers(),

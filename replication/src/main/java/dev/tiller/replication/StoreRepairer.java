@@ -5,6 +5,7 @@ import dev.tiller.replication.store.OpenStorage;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.transport.EventLoop;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,6 +14,9 @@ import org.slf4j.LoggerFactory;
  * Replaces a damaged checkpoint store by a copy, within the rate limit of snapshots. Each pass
  * copies the readable rows and reports the shards of the others. Passes repeat until those replicas
  * have been discarded. One step runs at a time, on the loop or on the checkpoint writer.
+ *
+ * <p>While the copy lacks space, passes only read the rows, so that replicas report their damage.
+ * They start no rebuild, which would write the shard to both stores and free nothing.
  */
 final class StoreRepairer {
   private static final Logger LOG = LoggerFactory.getLogger(StoreRepairer.class);
@@ -28,6 +32,8 @@ final class StoreRepairer {
   private final BiConsumer<Integer, CorruptionException> onUnreadableShard;
   private boolean lacksSpace;
   private long pageCount;
+  private boolean isFirstVerification = true;
+  private long verificationDelayMs;
 
   StoreRepairer(
       ReplicationSettings settings,
@@ -48,8 +54,11 @@ final class StoreRepairer {
 
   /** Schedules a check for damage, and so all later ones. Callable from any thread. */
   void scheduleCheck() {
-    long delayMs = (long) settings.tickMs() * settings.raft().electionTicks();
-    eventLoop.execute(() -> eventLoop.schedule(delayMs, this::checkStore));
+    eventLoop.execute(() -> eventLoop.schedule(getCheckIntervalMs(), this::checkStore));
+  }
+
+  private long getCheckIntervalMs() {
+    return (long) settings.tickMs() * settings.raft().electionTicks();
   }
 
   private void checkStore() {
@@ -76,7 +85,24 @@ final class StoreRepairer {
           pendingBytes,
           spareBytes);
     }
-    scheduleCheck();
+    if (verificationDelayMs > 0) {
+      verificationDelayMs -= getCheckIntervalMs();
+      scheduleCheck();
+    } else {
+      verifyPage();
+    }
+  }
+
+  private void verifyPage() {
+    OptionalLong readBytes =
+        storage.getStore().getOrStartCopy().verifyNextPage(settings.snapshots().chunkBytes());
+    if (readBytes.isPresent()) {
+      eventLoop.execute(() -> scheduleNextPage(readBytes.getAsLong()));
+    } else {
+      isFirstVerification = false;
+      verificationDelayMs = settings.scrub().intervalMs();
+      scheduleCheck();
+    }
   }
 
   private void copyPage() {
@@ -90,18 +116,27 @@ final class StoreRepairer {
     } else if (storage.getStore().installCopy()) {
       LOG.info("Replaced the damaged checkpoint store");
       metrics.replacedStores.increment();
+      isFirstVerification = true;
+      verificationDelayMs = 0;
       storage.submitTask(this::deleteReplacedStore);
     } else {
       scheduleCheck();
     }
   }
 
-  private void scheduleNextPage(long copiedBytes) {
-    long delayNanos =
-        copiedBytes == 0 ? 0 : throttle.reserveBytes(copiedBytes, eventLoop.getMonotonicNanos());
+  private void scheduleNextPage(long pageBytes) {
+    long delayNanos = pageBytes == 0 ? 0 : computeDelayNanos(pageBytes);
+    Runnable pageStep = lacksSpace ? this::verifyPage : this::copyPage;
     Runnable step =
-        ++pageCount % PAGES_PER_SPACE_CHECK == 0 ? this::copyPageIfRemainderFits : this::copyPage;
+        ++pageCount % PAGES_PER_SPACE_CHECK == 0 ? this::copyPageIfRemainderFits : pageStep;
     eventLoop.scheduleNanos(delayNanos, () -> storage.getWriter().submitTask(step));
+  }
+
+  /** Repeated verifications run at the scrub's rate, so they do not delay snapshots. */
+  private long computeDelayNanos(long pageBytes) {
+    return lacksSpace && !isFirstVerification
+        ? TimeUnit.SECONDS.toNanos(pageBytes) / settings.scrub().bytesPerSecond()
+        : throttle.reserveBytes(pageBytes, eventLoop.getMonotonicNanos());
   }
 
   private void deleteReplacedStore() {

@@ -13,6 +13,7 @@ import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.mutation.RowKeys;
+import dev.tiller.shard.replica.ReplicaStatus;
 import dev.tiller.storage.checkpoint.CheckpointBatch;
 import dev.tiller.storage.checkpoint.KeyValue;
 import java.util.List;
@@ -211,6 +212,67 @@ class DamagedStoreTest {
     awaitRepairs();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void damageIsReportedAndTheShardServesWhileTheCopyLacksSpace(int damagedBrokerCount) {
+    List<TestBroker> damaged = cluster.listBrokers().subList(3 - damagedBrokerCount, 3);
+    damaged.forEach(DamagedStoreTest::damageRowWithoutSpaceForCopy);
+
+    cluster.advanceMs(2 * SCRUB_MS);
+
+    for (TestBroker broker : cluster.listBrokers()) {
+      assertDamageReported(broker, damaged.contains(broker));
+      assertThat(broker.getMetric("replicas.discarded")).isZero();
+    }
+    CompletableFuture<Integer> count = new CompletableFuture<>();
+    cluster.awaitService(SHARD_ID).incrementCounter(0, count::complete);
+    assertThat(cluster.await(count)).isPositive();
+
+    damaged.forEach(broker -> broker.disk.store().freeDiskBytes = 1L << 40);
+    awaitRepairs();
+    damaged.forEach(broker -> assertDamageReported(broker, false));
+  }
+
+  @Test
+  void reportOfATransientReadErrorEndsWhileTheCopyLacksSpace() {
+    TestBroker broker = cluster.getBroker(2);
+    damageRowWithoutSpaceForCopy(broker);
+    cluster.waitUntil(() -> broker.getMetric("replicas.damaged") == 1);
+
+    broker.disk.store().clearDamagedRows();
+    cluster.advanceMs(2 * SCRUB_MS);
+
+    assertDamageReported(broker, false);
+    assertThat(broker.getMetric("replicas.discarded")).isZero();
+  }
+
+  @Test
+  void laterDamageToAnotherShardIsReportedWhileTheCopyLacksSpace() {
+    cluster.createShard(100, new KeyRange(100, 101), List.of(1, 2, 3));
+    TestBroker broker = cluster.getBroker(2);
+    damageRowWithoutSpaceForCopy(broker);
+    cluster.advanceMs(2 * SCRUB_MS);
+    assertThat(broker.getMetric("replicas.damaged")).isEqualTo(1);
+
+    damageRow(2, 100);
+
+    cluster.waitUntil(() -> broker.getMetric("replicas.damaged") == 2);
+  }
+
+  @Test
+  void onlyReplicaServesItsReadableRowsWhileTheCopyLacksSpace() {
+    TestCluster single = new TestCluster(1, 1, 1);
+    single.assertStoresConverge();
+    damageRowWithoutSpaceForCopy(single.getBroker(1));
+
+    single.advanceMs(2 * SCRUB_MS);
+
+    assertDamageReported(single.getBroker(1), true);
+    CompletableFuture<Integer> count = new CompletableFuture<>();
+    single.awaitService(SHARD_ID).incrementCounter(0, count::complete);
+    assertThat(single.await(count)).isPositive();
+  }
+
   @Test
   void fetchedRowIsDurableBeforeItsOnlyOtherCopyIsDiscarded() {
     RowKey key = RowKey.of(COUNTER_TABLE, 5);
@@ -282,6 +344,19 @@ class DamagedStoreTest {
 
   private void damageRow(int brokerId, long routeKey) {
     cluster.getBroker(brokerId).disk.store().damageRow(RowKey.of(COUNTER_TABLE, routeKey));
+  }
+
+  private static void damageRowWithoutSpaceForCopy(TestBroker broker) {
+    broker.disk.store().garbageBytes = 1L << 30;
+    broker.disk.store().freeDiskBytes = SETTINGS.disk().reserveBytes() / 4;
+    broker.disk.store().damageRow(RowKey.of(COUNTER_TABLE, broker.id));
+  }
+
+  private static void assertDamageReported(TestBroker broker, boolean isExpected) {
+    assertThat(broker.getMetric("replicas.damaged")).isEqualTo(isExpected ? 1 : 0);
+    assertThat(broker.listReplicas())
+        .extracting(ReplicaStatus::damaged)
+        .containsExactly(isExpected);
   }
 
   private boolean isRepaired(int brokerId) {

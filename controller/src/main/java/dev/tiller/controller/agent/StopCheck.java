@@ -250,6 +250,9 @@ final class StopCheck {
     if (!report.getVerified()) {
       return Optional.of("restarted and its disk is unverified");
     }
+    if (report.getDamaged()) {
+      return Optional.of("has damaged rows");
+    }
     ReplicaReport leaderReport = getReport(report.getRoute().getLeaderId(), shardId);
     if (!leaderReport.getLeading()) {
       return Optional.of("has no leader");

@@ -276,7 +276,9 @@ final class ClusterReporter {
   }
 
   private boolean isUsable(int brokerId, ReplicaReport leaderReport) {
+    ReplicaReport report = observer.findReport(brokerId, leaderReport.getRoute().getShardId());
     return !observer.isDown(brokerId)
+        && (report == null || !report.getDamaged())
         && !leaderReport.getLaggingFollowerIdsList().contains(brokerId);
   }
 }

@@ -2,6 +2,7 @@ package dev.tiller.replication.store;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
+import dev.tiller.shard.KeyRange;
 import dev.tiller.storage.CorruptionException;
 import dev.tiller.storage.OutOfSpaceException;
 import dev.tiller.storage.StorageException;
@@ -67,6 +68,12 @@ public final class RepairableStore implements CheckpointStore {
       copy = started;
     }
     return started;
+  }
+
+  /** Returns whether {@code range} is known to have unreadable rows. Does not block. */
+  public boolean hasUnreadableRows(KeyRange range) {
+    StoreCopy target = copy;
+    return target != null && target.hasUnreadableRows(range);
   }
 
   /** Switches to the copy if it is complete and the store is not busy; returns whether it did. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param range null for a replica without state, which waits for a snapshot
  * @param leaderId 0 if unknown
  * @param membership the newest one in the log, or the applied one if no leader is known
- * @param damaged it cannot read all of its rows, and so does not serve
+ * @param damaged it cannot read all of its rows
  * @param stall on a leader: why it does not serve some requests
  * @param laggingFollowerIds on a leader: members that are silent, unverified or far behind
  * @param inactiveLearnerIds on a leader: learners without a response within the election timeout
