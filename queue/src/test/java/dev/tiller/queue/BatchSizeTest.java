@@ -8,12 +8,21 @@ import static dev.tiller.queue.TestCluster.createMessage;
 import static dev.tiller.queue.TestWorker.createCommit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.protocol.wire.Grant;
+import dev.tiller.protocol.wire.LogCatalogVersion;
+import dev.tiller.protocol.wire.OpenSession;
 import dev.tiller.protocol.wire.OutgoingMessage;
+import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.SessionId;
 import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.protocol.wire.Subscribe;
+import dev.tiller.queue.rows.ShardRow;
+import dev.tiller.queue.runtime.RowCodec;
+import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.testsupport.RecordingCall;
+import dev.tiller.testsupport.TestPrincipal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -180,6 +189,50 @@ class BatchSizeTest {
 
     assertThat(cluster.metrics.recoveredPrepares.count()).isEqualTo(REQUEST_COUNT);
     assertBatchesWereBounded(source);
+  }
+
+  @Test
+  void catalogBarriersBehindOneRecovery() {
+    List<RecordingCall> calls =
+        submitDuringRecovery(
+            Request.newBuilder()
+                .setLogCatalogVersion(
+                    LogCatalogVersion.newBuilder()
+                        .setRouteKey(source.range.start())
+                        .setVersion(7)));
+
+    assertThat(calls).allMatch(call -> call.getFinalResponse().hasCatalogVersionLogged());
+    ByteString shardRow = source.rows.get(ShardMetadata.getRowKey(source.range.start()));
+    assertThat(RowCodec.parseRow(ShardRow.parser(), shardRow).getMinCatalogVersion()).isEqualTo(7);
+    assertBatchesWereBounded(source);
+  }
+
+  @Test
+  void sessionOpensBehindOneRecovery() {
+    SessionId.Builder sessionId = SessionId.newBuilder().setRouteKey(source.range.start());
+
+    List<RecordingCall> calls =
+        submitDuringRecovery(
+            Request.newBuilder().setOpenSession(OpenSession.newBuilder().setSession(sessionId)));
+
+    assertThat(calls).allMatch(call -> call.getFinalResponse().hasSessionOpened());
+    assertBatchesWereBounded(source);
+  }
+
+  /** Submits many copies of {@code request} to a new leader, and then lets its recovery end. */
+  private List<RecordingCall> submitDuringRecovery(Request.Builder request) {
+    cluster.catalog.outdated = true;
+    source.failOver();
+    source.store.setMaxBatchBytes(MAX_BATCH_BYTES);
+    List<RecordingCall> calls =
+        IntStream.range(0, 2000)
+            .mapToObj(
+                index -> cluster.submitRequest(source.range.start(), request, TestPrincipal.BROKER))
+            .toList();
+    assertThat(calls).noneMatch(RecordingCall::isEnded);
+    cluster.catalog.outdated = false;
+    cluster.loop.advanceMs(1000);
+    return calls;
   }
 
   /** Commits runs of long keys, whose outputs the destination stores without committing. */

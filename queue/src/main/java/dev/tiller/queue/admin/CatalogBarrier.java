@@ -46,9 +46,9 @@ public final class CatalogBarrier {
           FailureCode.STALE_METADATA,
           "catalog version " + request.getVersion() + " is not yet known");
     } else {
+      // The seal writes the row once, however many calls the batch answers.
       ShardRow.Builder row = metadata.getRow();
       row.setMinCatalogVersion(Math.max(row.getMinCatalogVersion(), request.getVersion()));
-      metadata.writeRow();
       CatalogVersionLogged.Builder result =
           CatalogVersionLogged.newBuilder()
               .setEndKey(runtime.range.end())

@@ -111,7 +111,7 @@ public final class SessionHandler {
   private void answerCall(Call call, SessionId id, Function<Session, Response.Builder> handler) {
     sessions.runOperation(
         Session.getRowKey(id),
-        new Operation(),
+        new Operation(runtime.batchGate),
         session -> {
           if (ShardRuntime.failIfRevoked(call)) {
             return;
