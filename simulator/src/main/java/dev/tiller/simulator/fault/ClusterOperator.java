@@ -5,6 +5,7 @@ import dev.tiller.client.admin.ClusterStatus;
 import dev.tiller.simulator.cluster.SimulatedCluster;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.workload.Workload;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -18,6 +19,7 @@ final class ClusterOperator {
   private final Scheduler scheduler;
   private final Workload workload;
   private final AdminClient admin;
+  private final List<CompletableFuture<Void>> requests = new ArrayList<>();
 
   ClusterOperator(SimulatedCluster cluster, Workload workload) {
     this.cluster = cluster;
@@ -88,7 +90,17 @@ final class ClusterOperator {
                     () -> admin.drainBroker(scheduler.drawElement(status.brokers()).brokerId())));
   }
 
+  /** Runs until each earlier request has succeeded or failed. */
+  void awaitRequests() {
+    scheduler.runUntil(
+        () -> requests.stream().allMatch(CompletableFuture::isDone),
+        SimulatedCluster.PROGRESS_TIMEOUT_MS,
+        () -> "an operator's request never completed");
+  }
+
   private void requestChange(String name, Function<ClusterStatus, CompletableFuture<Void>> change) {
-    workload.countOutcome(name, admin.getClusterStatus(true).thenCompose(change));
+    CompletableFuture<Void> request = admin.getClusterStatus(true).thenCompose(change);
+    requests.add(request);
+    workload.countOutcome(name, request);
   }
 }

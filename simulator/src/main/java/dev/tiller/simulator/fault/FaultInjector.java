@@ -122,6 +122,8 @@ public final class FaultInjector {
       new LastingPartition(cluster, workload).injectFault();
     } else {
       scheduler.addCount("fault.stale-leader", 1);
+      // A drain that is still in flight would leave too few brokers for the drains of this fault.
+      operator.awaitRequests();
       awaitRecovery(new StaleLeaderFault(cluster).injectFault());
     }
   }
