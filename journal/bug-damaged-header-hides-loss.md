@@ -8,9 +8,15 @@ with four of five saved messages. Damage to the body alone made it refuse the st
 **Cause.** Recovery trusted the shard ID and the index of a record that failed its checksum. They named an entry that was already applied, so the record was
 ignored. With other replicas, the restart rule covers such a mistake. Nothing covers an only replica.
 
-**Fix.** Every only replica counts a damaged record as its own, until a later entry shows that its log is complete.
+**Fix.** Every only replica counts a damaged record with an unverified header as its own, until a later entry shows that its log is complete. The header is verified
+if the salvage corrects it, or if the checksum shows a single flipped bit after it.
 
-**Cost.** A broker with an idle only replica now also refuses to start if the damaged record was harmless: one that its shard's checkpoint covers, but that lies
-in the part of the log which another shard still needs. An intact log costs nothing more.
+**Failed attempt.** The first fix counted every damaged record. A second model tester showed that one flipped bit in a record of the replicated controller then kept
+a broker with intact only replicas from starting.
 
-**Test.** `DamagedWalTest.onlyReplicaDoesNotStartIfItsDamagedLastEntryNamesAnotherShard`.
+**Limit.** Other damage has the checksum of a single flipped bit once in 130,000 cases for a record of 4 KiB, and once in 512 for 1 MiB (its bits / 2^32).
+
+**Cost.** A broker with an idle only replica refuses to start after worse damage to any record that the checkpoints may need, even another shard's. An intact log costs nothing more.
+
+**Tests.** `DamagedWalTest.onlyReplicaDoesNotStartIfItsDamagedLastEntryNamesAnotherShard`, `onlyReplicaStartsDespiteAFlippedBitInAnEntryOfAReplicatedShard`
+and `BatchSalvageTest.prefixIsVerifiedOnlyIfTheDamageIsLocated`.

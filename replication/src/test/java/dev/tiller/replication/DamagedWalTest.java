@@ -137,6 +137,17 @@ class DamagedWalTest {
   }
 
   @Test
+  void onlyReplicaStartsDespiteAFlippedBitInAnEntryOfAReplicatedShard() {
+    TestCluster cluster = writeRowsAndCrash(new TestCluster(1, 3, 1));
+    damageRow(cluster.getBroker(1), 101, ROW_COUNT - 1);
+
+    cluster.listBrokers().forEach(TestBroker::start);
+
+    assertRowsArePresent(cluster, 101);
+    cluster.awaitLeader(TestCluster.SHARD_ID);
+  }
+
+  @Test
   void onlyReplicaDoesNotStartIfItsDamagedLastEntryNamesAnotherShard() {
     TestCluster cluster = new TestCluster(1, 1, 1);
     for (int entryCount = 0; entryCount < 10 * ROW_COUNT; entryCount++) {

@@ -189,10 +189,11 @@ public final class Recovery implements RecordHandler {
   /**
    * Attributes the loss to the shard that the record names, if it fits there. Should that be wrong,
    * the true shard either shows a gap or looks rolled back, which the restart rule covers. It does
-   * not cover an only replica, so each of those counts the record as its own.
+   * not cover an only replica, so each of those counts a record with an unverified header as its
+   * own.
    */
   @Override
-  public void onDamagedRecord(long position, ByteString payload) {
+  public void onDamagedRecord(long position, ByteString payload, boolean isPrefixVerified) {
     if (position < neededPosition) {
       return;
     }
@@ -204,7 +205,9 @@ public final class Recovery implements RecordHandler {
       DamagedRecord damaged = namedShard.deferClaim(record);
       shards.values().forEach(shard -> shard.addPossibleLoss(damaged));
     }
-    shards.values().stream().filter(Recovery::hasOneVoter).forEach(RecoveredShard::onRecordLost);
+    if (!isPrefixVerified) {
+      shards.values().stream().filter(Recovery::hasOneVoter).forEach(RecoveredShard::onRecordLost);
+    }
   }
 
   @Override

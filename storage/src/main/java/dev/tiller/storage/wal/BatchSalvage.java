@@ -63,20 +63,18 @@ final class BatchSalvage {
       ByteString payload = reader.readRecord(position, endPosition);
       if (payload != null) {
         handler.onRecord(position, payload);
-        continue;
-      }
-      payload = readDamagedRecord(position, endPosition);
-      if (payload == null) {
+      } else if (!reportDamagedRecord(position, endPosition)) {
         return false;
       }
-      handler.onDamagedRecord(position, payload);
     }
     return true;
   }
 
-  /** An uncorrected size is trusted only if it leads to an intact record or to the batch's end. */
-  private @Nullable ByteString readDamagedRecord(long position, long endPosition)
-      throws IOException {
+  /**
+   * Returns whether the record's end is known. An uncorrected size is trusted only if it leads to
+   * an intact record or to the batch's end.
+   */
+  private boolean reportDamagedRecord(long position, long endPosition) throws IOException {
     ByteString corrected =
         searchInvertedBits(
             listDataBits(position, 0, Integer.BYTES),
@@ -85,14 +83,22 @@ final class BatchSalvage {
       corrected = correctPayload(position, endPosition);
     }
     if (corrected != null) {
-      return corrected;
+      handler.onDamagedRecord(position, corrected, true);
+      return true;
     }
     boolean isSizeTrusted =
         reader.decodeRecord(position, endPosition) != null
             && (reader.getPosition() == endPosition
                 || reader.readRecord(reader.getPosition(), endPosition) != null);
     DecodedRecord record = isSizeTrusted ? reader.decodeRecord(position, endPosition) : null;
-    return record == null ? null : record.payload();
+    if (record == null) {
+      return false;
+    }
+    // correctPayload has found no flipped bit in the prefix, so a single one lies after it.
+    ByteString payload = record.payload();
+    handler.onDamagedRecord(
+        position, payload, PositionedChecksum.isSingleBitError(record.syndrome(), payload.size()));
+    return true;
   }
 
   /** Returns the first result of {@code decoder} with one or two of {@code bits} inverted. */

@@ -14,8 +14,11 @@ public interface RecordHandler {
     throw damage;
   }
 
-  /** Handles one record that fails its checksum. Any byte of {@code payload} may be wrong. */
-  default void onDamagedRecord(long position, ByteString payload) {}
+  /**
+   * Handles one record that fails its checksum. Any byte of {@code payload} may be wrong, except
+   * its first 64 if {@code isPrefixVerified}.
+   */
+  default void onDamagedRecord(long position, ByteString payload, boolean isPrefixVerified) {}
 
   /** Handles the loss of an unknown number of records that end before {@code endPosition}. */
   default void onRecordsLost(long endPosition) {}

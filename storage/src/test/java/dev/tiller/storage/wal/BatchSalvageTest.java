@@ -28,12 +28,28 @@ class BatchSalvageTest {
       long position = fixture.appendRecord(100);
       fixture.appendDurableRecord(10);
 
-      SalvageHandler handler = flipTwoBitsAndReopen(fixture, position, offset, byteCount);
+      SalvageHandler handler = flipBitsAndReopen(fixture, 2, position, offset, byteCount);
 
       assertThat(handler.damagedRecords)
           .isEqualTo(Map.of(position, fixture.appended.remove(position)));
       assertThat(handler.intactRecords).isEqualTo(fixture.appended);
       assertThat(handler.hasLostRecords).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1008, true", "2, 4, true", "3, 64, false", "3, 1000, false"})
+  void prefixIsVerifiedOnlyIfTheDamageIsLocated(int bitCount, int byteCount, boolean expected) {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      WalFixture fixture = new WalFixture(seed);
+      long position = fixture.appendRecord(1004);
+      fixture.appendDurableRecord(10);
+
+      SalvageHandler handler =
+          flipBitsAndReopen(fixture, bitCount, position, Integer.BYTES, byteCount);
+
+      assertThat(handler.damagedRecords).containsOnlyKeys(position);
+      assertThat(handler.isPrefixVerified).isEqualTo(expected);
     }
   }
 
@@ -45,7 +61,7 @@ class BatchSalvageTest {
       fixture.appendDurableRecord(100);
 
       SalvageHandler handler =
-          flipTwoBitsAndReopen(fixture, position, 0, WalFormat.BATCH_HEADER_BYTES);
+          flipBitsAndReopen(fixture, 2, position, 0, WalFormat.BATCH_HEADER_BYTES);
 
       assertThat(handler.intactRecords).isEqualTo(fixture.appended);
       assertThat(handler.hasLostRecords).isFalse();
@@ -53,8 +69,8 @@ class BatchSalvageTest {
   }
 
   /** {@code offset} and {@code byteCount} select data after {@code position}, without stamps. */
-  private static SalvageHandler flipTwoBitsAndReopen(
-      WalFixture fixture, long position, int offset, int byteCount) {
+  private static SalvageHandler flipBitsAndReopen(
+      WalFixture fixture, int bitCount, long position, int offset, int byteCount) {
     fixture.appendDurableRecord(10);
     List<Long> bitPositions = new ArrayList<>();
     LongStream.iterate(position * Byte.SIZE, bit -> bit + 1)
@@ -63,7 +79,7 @@ class BatchSalvageTest {
         .limit((long) byteCount * Byte.SIZE)
         .forEach(bitPositions::add);
     Collections.shuffle(bitPositions, fixture.random);
-    for (long bit : bitPositions.subList(0, 2)) {
+    for (long bit : bitPositions.subList(0, bitCount)) {
       fixture.flipBit(bit / Byte.SIZE, (int) (bit % Byte.SIZE));
     }
     SalvageHandler handler = new SalvageHandler();
@@ -75,6 +91,7 @@ class BatchSalvageTest {
     final Map<Long, ByteString> intactRecords = new HashMap<>();
     final Map<Long, ByteString> damagedRecords = new HashMap<>();
     boolean hasLostRecords;
+    boolean isPrefixVerified;
 
     @Override
     public void onRecord(long position, ByteString payload) {
@@ -85,7 +102,8 @@ class BatchSalvageTest {
     public void onDamagedBatch(CorruptionException damage) {}
 
     @Override
-    public void onDamagedRecord(long position, ByteString payload) {
+    public void onDamagedRecord(long position, ByteString payload, boolean isPrefixVerified) {
+      this.isPrefixVerified = isPrefixVerified;
       damagedRecords.put(position, payload);
     }
 

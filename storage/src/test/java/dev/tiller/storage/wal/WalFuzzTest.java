@@ -180,7 +180,7 @@ class WalFuzzTest {
     public void onDamagedBatch(CorruptionException damage) {}
 
     @Override
-    public void onDamagedRecord(long position, ByteString payload) {
+    public void onDamagedRecord(long position, ByteString payload, boolean isPrefixVerified) {
       maxLostCount++;
     }
 
