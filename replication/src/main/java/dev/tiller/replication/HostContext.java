@@ -43,7 +43,8 @@ final class HostContext {
   /** By shard ID, the index of a committed membership in which this broker is no voter. */
   volatile Map<Integer, Long> exclusionIndexes = Map.of();
 
-  volatile PeerConfirmation peerConfirmation = new PeerConfirmation(List.of(), Set.of(), Map.of());
+  volatile PeerConfirmation peerConfirmation =
+      new PeerConfirmation(List.of(), Set.of(), Map.of(), List.of());
 
   HostContext(HostEnvironment environment, Recovery.Result recovered) {
     this.environment = environment;

@@ -93,8 +93,7 @@ final class LocalShard {
                   recovered.getBuffers(),
                   recovered.getRaftState()),
               Verification.UNVERIFIED);
-      if (!host.peerConfirmation.confirmsMembership(
-          shardId, restored.node.getMembership().getIndex())) {
+      if (!restored.isConfirmedBy(host.peerConfirmation)) {
         restored.node.suspendSoleVoter();
       }
       restored.start(checkpoint.getLeaderId() == loop.getBrokerId());

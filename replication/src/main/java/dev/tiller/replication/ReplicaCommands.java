@@ -187,9 +187,7 @@ final class ReplicaCommands implements ReplicaManager {
   private static boolean resumeSoleVoters(ReplicaLoop loop, PeerConfirmation confirmation) {
     boolean isWaiting = false;
     for (Replica replica : loop.shards.listReplicas()) {
-      if (replica.node.isSuspended()
-          && confirmation.confirmsMembership(
-              replica.shard.shardId, replica.node.getMembership().getIndex())) {
+      if (replica.node.isSuspended() && replica.isConfirmedBy(confirmation)) {
         replica.node.resumeSoleVoter();
         replica.advance();
       }

@@ -181,6 +181,9 @@ final class AgentRequestHandler {
                 .getReplicaListBuilder()
                 .putAllMembershipIndexes(
                     SoleControllerCheck.findOtherMembershipIndexes(
+                        context.metadata(), reports, soleVoterId))
+                .addAllOtherStartKeys(
+                    SoleControllerCheck.findOtherStartKeys(
                         context.metadata(), reports, soleVoterId));
           }
           sendInternalResponse(call, response);

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 
 /**
  * Asks every other broker for the shards' memberships while a restarted only voter of the
@@ -31,6 +32,7 @@ final class SoleControllerCheck {
   private final Set<Integer> provisionalAnswerIds = new HashSet<>();
 
   private final Map<Integer, Long> membershipIndexes = new HashMap<>();
+  private final Set<Long> otherStartKeys = new HashSet<>();
 
   SoleControllerCheck(AgentContext context) {
     this.context = context;
@@ -55,7 +57,7 @@ final class SoleControllerCheck {
     Map<Integer, Long> indexes = new HashMap<>();
     ObjLongConsumer<ShardRoute> addMembership =
         (route, index) -> {
-          if (route.getReplicaIdsList().stream().anyMatch(voterId -> voterId != soleVoterId)) {
+          if (hasOtherVoter(route, soleVoterId)) {
             indexes.merge(route.getShardId(), index, Math::max);
           }
         };
@@ -66,6 +68,23 @@ final class SoleControllerCheck {
         .filter(ReplicaReport::getMembershipCommitted)
         .forEach(report -> addMembership.accept(report.getRoute(), report.getMembershipIndex()));
     return indexes;
+  }
+
+  /** Returns the start keys of the known shards with a voter other than {@code soleVoterId}. */
+  static List<Long> findOtherStartKeys(
+      ClusterMetadata metadata, List<ReplicaReport> reports, int soleVoterId) {
+    return Stream.concat(
+            metadata.getShards().stream().map(ShardRecord::getRoute),
+            reports.stream().map(ReplicaReport::getRoute))
+        .filter(route -> route.getStartKey() != route.getEndKey())
+        .filter(route -> hasOtherVoter(route, soleVoterId))
+        .map(ShardRoute::getStartKey)
+        .distinct()
+        .toList();
+  }
+
+  private static boolean hasOtherVoter(ShardRoute route, int soleVoterId) {
+    return route.getReplicaIdsList().stream().anyMatch(voterId -> voterId != soleVoterId);
   }
 
   /** Passes the answers so far to the replicas. */
@@ -84,7 +103,10 @@ final class SoleControllerCheck {
             .replicas()
             .setPeerConfirmation(
                 new PeerConfirmation(
-                    pendingIds, Set.copyOf(emptyBrokerIds), Map.copyOf(membershipIndexes))),
+                    pendingIds,
+                    Set.copyOf(emptyBrokerIds),
+                    Map.copyOf(membershipIndexes),
+                    List.copyOf(otherStartKeys))),
         isWaiting -> {
           if (isWaiting) {
             onStillWaiting.run();
@@ -131,6 +153,7 @@ final class SoleControllerCheck {
       (answer.getMetadataLost() ? provisionalAnswerIds : answeredBrokerIds).add(brokerId);
       recordMembership(RouteKeys.CONTROLLER_SHARD_ID, answer.getControllerMembershipIndex());
       answer.getMembershipIndexesMap().forEach(this::recordMembership);
+      otherStartKeys.addAll(answer.getOtherStartKeysList());
       publishAnswers();
     }
   }

@@ -226,14 +226,16 @@ final class ShardOperations {
   }
 
   /**
-   * Returns the oldest other broker if {@code shard} is the controller with one voter, and that
-   * broker has not saved the move's targets. A copy of the voter's disk that lists any current peer
-   * lists that one, so after a restore it learns of the targets and awaits their answers.
+   * Returns the oldest other broker if {@code shard} and the controller have the same only voter,
+   * and that broker has not saved the move's targets. A copy of the voter's disk that lists any
+   * current peer lists that one, so after a restore it learns of the targets and awaits their
+   * answers.
    */
   Optional<Integer> findAwaitedPeerId(ShardRecord shard) {
     List<Integer> voterIds = shard.getRoute().getReplicaIdsList();
-    if (shard.getRoute().getShardId() != RouteKeys.CONTROLLER_SHARD_ID
-        || voterIds.size() > 1
+    ShardRecord controller = requireNonNull(metadata.findShard(RouteKeys.CONTROLLER_SHARD_ID));
+    if (voterIds.size() > 1
+        || !voterIds.equals(controller.getRoute().getReplicaIdsList())
         || voterIds.containsAll(shard.getTargetVoterIdsList())) {
       return Optional.empty();
     }

@@ -27,7 +27,7 @@ import org.opentest4j.AssertionFailedError;
  * {@link AssertionFailedError}, so a broken setup fails the test.
  */
 class RecoveryLimitScenarioTest {
-  private static final int RECOVERY_TIMEOUT_MS = 60_000;
+  static final int RECOVERY_TIMEOUT_MS = 60_000;
 
   @Test
   void brokerRestoredToWhenItWasTheOnlyControllerReplicaStartsNoSecondController() {
@@ -373,7 +373,7 @@ class RecoveryLimitScenarioTest {
     assertThatSendIsSaved(pipeline);
   }
 
-  private static void moveToSecondBroker(Pipeline pipeline, int shardId) {
+  static void moveToSecondBroker(Pipeline pipeline, int shardId) {
     pipeline.awaitResult(pipeline.getAdmin().moveReplica(shardId, 1, 2));
     pipeline.runUntil(
         () ->
@@ -383,7 +383,7 @@ class RecoveryLimitScenarioTest {
     pipeline.runForMs(10_000);
   }
 
-  private static SimulatedBroker addDrainedBroker(Pipeline pipeline) {
+  static SimulatedBroker addDrainedBroker(Pipeline pipeline) {
     SimulatedBroker broker = addBroker(pipeline);
     int brokerId = pipeline.listBrokers().size();
     pipeline.awaitResult(pipeline.getAdmin().drainBroker(brokerId));
@@ -391,7 +391,7 @@ class RecoveryLimitScenarioTest {
     return broker;
   }
 
-  private static Pipeline createSingleBrokerPipeline() {
+  static Pipeline createSingleBrokerPipeline() {
     return Pipeline.createSizedPipelines(1, Map.of()).findFirst().orElseThrow();
   }
 
@@ -496,14 +496,14 @@ class RecoveryLimitScenarioTest {
     assertThatSendIsSaved(pipeline);
   }
 
-  private static void assertThatSendIsSaved(Pipeline pipeline) {
+  static void assertThatSendIsSaved(Pipeline pipeline) {
     CompletableFuture<?> send =
         pipeline.startApplication().client().openProducer().send(Pipeline.createMessage(KEY, "b"));
     pipeline.runForMs(RECOVERY_TIMEOUT_MS);
     assertThat(send.isDone() && !send.isCompletedExceptionally()).as("%s", send).isTrue();
   }
 
-  private static SimulatedBroker addBroker(Pipeline pipeline) {
+  static SimulatedBroker addBroker(Pipeline pipeline) {
     pipeline.addBroker();
     int brokerCount = pipeline.listBrokers().size();
     pipeline.runUntil(() -> getStatus(pipeline).brokers().size() == brokerCount);
@@ -511,7 +511,7 @@ class RecoveryLimitScenarioTest {
     return pipeline.listBrokers().get(brokerCount - 1);
   }
 
-  private static int countVoters(Pipeline pipeline, SimulatedBroker broker, int shardId) {
+  static int countVoters(Pipeline pipeline, SimulatedBroker broker, int shardId) {
     List<ReplicaStatus> replicas = pipeline.createInspector().findReplicas(broker);
     return Objects.requireNonNullElse(replicas, List.<ReplicaStatus>of()).stream()
         .filter(replica -> replica.shardId() == shardId)
@@ -519,7 +519,7 @@ class RecoveryLimitScenarioTest {
         .sum();
   }
 
-  private static ClusterStatus getStatus(Pipeline pipeline) {
+  static ClusterStatus getStatus(Pipeline pipeline) {
     return pipeline.awaitResult(pipeline.getAdmin().getClusterStatus(true));
   }
 }
