@@ -77,3 +77,19 @@ Waiting for lagging voters (seed 3014371) had removed a case. Half of the partit
 
 Two failed on 98bf1572. 8013431 is [a bug of the recovery](bug-relocated-entry-counts-as-lost.md). In 8019322, an emptied broker's only other seed was the leader
 that the fault kept paused, although the manual requires two running ones. That leader no longer counts as a seed, and the schedule passes.
+
+## Seeds 9000001 to 9060000
+
+Eight failed on 0286bd78, none with lost data or a wrong answer.
+
+| Seeds | Symptom | Cause |
+|---|---|---|
+| 9002803 | A shard did not answer | [A damaged record emptied other shards' replicas](bug-relocated-entry-counts-as-lost.md). |
+| 9012968, 9013723, 9051723 | An entry exceeded the limit | [Copies of the shard row](bug-barrier-calls-overfill-batch.md), 41 in the last seed. |
+| 9035492, 9043217, 9049870 | A request never completed | Test: [two faults drained too many brokers](bug-simulated-drains-overlap.md). The stale-leader fault still catches its three planted bugs, with seed 51. |
+| 9047239 | A queue had ready messages and no workers | Test: the only seed of both clients was removed while they were cut off from it, although the manual requires a running one. No routing response to them had named another broker. |
+
+While the queues drain, a client now restarts with current seeds if its seeds and the brokers of all its routing responses have been removed.
+The network records those responses, so a client that forgets or ignores an address still fails the run (`WorkloadTest`).
+
+Seeds 9043217, 9047239, 9049870 and 9051723 each pass on 0286bd78 with only their fix applied.

@@ -220,7 +220,7 @@ public final class SimulatedCluster {
   }
 
   /** Keeps removed brokers in the list, as an application's configuration would. */
-  private List<String> listClientSeeds() {
+  public List<String> listClientSeeds() {
     return brokers.stream().map(broker -> broker + ":1").toList();
   }
 }

@@ -240,6 +240,7 @@ final class Endpoint implements Connection {
       throw new AssertionError(
           "a frame of " + frame.bytes().size() + " bytes exceeds the receiver's limit");
     }
+    network.reportRouting(thread.getProcess(), frame);
     SharedBuffer buffer = frame.copyToBuffer();
     handler.onFrame(buffer);
     buffer.release();

@@ -2,6 +2,8 @@ package dev.tiller.simulator.network;
 
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.packed.RequestReader;
+import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.Routing;
 import dev.tiller.replication.peer.PeerFrame;
 import dev.tiller.simulator.runtime.Scheduler;
 import dev.tiller.simulator.runtime.SimulatedProcess;
@@ -53,6 +55,7 @@ public final class SimulatedNetwork implements Network {
   private final Set<Endpoint> openEndpoints = new LinkedHashSet<>();
   private final Map<String, Integer> sendDelaysMs = new HashMap<>();
   private final Set<String> refusingHosts = new HashSet<>();
+  private final Map<SimulatedProcess, Consumer<Routing>> routingListeners = new HashMap<>();
   private ToIntFunction<RequestBody> transferListener = request -> 0;
   private @Nullable FrameCounts frameCounts;
   private @Nullable Consumer<SentRequest> requestListener;
@@ -148,6 +151,23 @@ public final class SimulatedNetwork implements Network {
   /** Sets what sees every further replication frame that is not dropped. */
   public void setReplicationListener(Consumer<PeerFrame> listener) {
     replicationListener = listener;
+  }
+
+  /** Sets what sees every further routing response that {@code process} receives. */
+  public void setRoutingListener(SimulatedProcess process, Consumer<Routing> listener) {
+    routingListeners.put(process, listener);
+  }
+
+  void reportRouting(SimulatedProcess receiver, SentFrame frame) {
+    Consumer<Routing> listener = routingListeners.get(receiver);
+    if (listener == null) {
+      return;
+    }
+    for (Object item : frame.decodeItems()) {
+      if (item instanceof Response response && response.hasRouting()) {
+        listener.accept(response.getRouting());
+      }
+    }
   }
 
   /** Adds every further frame to {@code counts}. */

@@ -12,8 +12,11 @@ import dev.tiller.verifier.recording.RecordedEvent;
 import dev.tiller.verifier.verification.Item;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -32,6 +35,9 @@ public final class Workload {
   private final RevocationActor revocation;
   private final boolean usesStateTtl;
   private final Map<String, SimulatedProcess> processes = new TreeMap<>();
+
+  /** The seeds of each started client, and the brokers in all routing responses to it. */
+  private final Map<SimulatedProcess, Set<String>> knownAddresses = new HashMap<>();
 
   /** Creates the queues and starts the clients. */
   public Workload(SimulatedCluster cluster, History history) {
@@ -109,6 +115,7 @@ public final class Workload {
     long deadlineMs = scheduler.getNowMs() + SimulatedCluster.PROGRESS_TIMEOUT_MS;
     String problem;
     do {
+      restartClientsWithoutBroker();
       long eventCount = history.getEventCount();
       scheduler.runForMs(POLL_INTERVAL_MS);
       try {
@@ -145,11 +152,39 @@ public final class Workload {
     processes.put(host, thread.getProcess());
     thread.execute(
         () -> {
+          trackKnownAddresses(thread.getProcess());
           TillerClient client = cluster.createRandomClient(thread);
           new WorkerActor(traffic, thread).startWorkers(client);
           new ProducerActor(traffic, client, thread).openProducer();
           new LowLevelActor(traffic, client.getLowLevelClient(), thread).runStep();
         });
+  }
+
+  private void trackKnownAddresses(SimulatedProcess process) {
+    Set<String> addresses = new HashSet<>(cluster.listClientSeeds());
+    knownAddresses.put(process, addresses);
+    cluster
+        .getNetwork()
+        .setRoutingListener(
+            process,
+            routing ->
+                routing.getBrokersList().forEach(broker -> addresses.add(broker.getAddress())));
+  }
+
+  /**
+   * Gives current seeds to each client that has only ever had addresses of removed brokers, as an
+   * operator must. Every other client must recover without a restart.
+   */
+  private void restartClientsWithoutBroker() {
+    for (SimulatedProcess process : listProcesses()) {
+      Set<String> addresses = knownAddresses.get(process);
+      if (addresses != null
+          && cluster.listBrokers().stream()
+              .noneMatch(broker -> addresses.contains(broker + ":1"))) {
+        scheduler.addCount("client.seeds-replaced", 1);
+        restartClient(process);
+      }
+    }
   }
 
   private @Nullable String findUndrainedQueue() {
