@@ -63,3 +63,15 @@ The database's clock in each send would not separate them: it can be set back be
 `OutboxRelayTest.rowsInsertedAfterARestoreUnderARunningRelayAllArrive`.
 
 **Tests.** `OutboxClockTest.rowThatACopySentIsHeldAfterTheDatabaseClockWasSetBack`; `rowThatACopySentIsHeldAfterTheClockHasPassedItsTimestampAgain` is expected to fail.
+
+## After a numbered row was deleted
+
+**Found by** a model tester. An operator deleted a numbered row, and a copy sent the next row with that sequence. The original sent it again.
+
+**Cause.** Without a restart, an unknown epoch held the outbox only if a row still had one of its sequences.
+
+**Fix.** An unknown epoch that may have sent now holds all rows in that case.
+
+**Cost.** A broker of an earlier release does not report [unused epochs](bug-outbox-unused-epochs.md). With it, a relay that fails between an open and its record makes the next one hold the pending rows.
+
+**Test.** `DatabaseEnvironmentTest.rowThatACopySentWithTheSequenceOfADeletedRowIsHeldWithoutARestart`.

@@ -109,9 +109,9 @@ public final class OutboxRelay {
    *   <li>Those of a dump.
    *   <li>Those from before the server's start, if Tiller has a sequence or an epoch that the
    *       counter lacks. Only that distinguishes a restore of the server's files from a restart.
-   *   <li>All, if Tiller has such a sequence and nothing shows when the restore took place.
-   *   <li>Those whose sequences an unknown epoch may have used, as a copy of the database would. A
-   *       copy may have numbered its rows differently, so rule 3 applies to these sequences too.
+   *   <li>All, if Tiller has such a sequence or epoch and nothing shows when the restore or the
+   *       copy took place.
+   *   <li>Those whose sequences an unknown epoch may have used, as a copy of the database would.
    *   <li>In the first epoch since the server's start: those inserted before the last send of an
    *       unknown epoch. A copy may have been taken since that start. All, if an {@code
    *       inserted_at} in the future shows that the clock was set back.
@@ -142,10 +142,8 @@ public final class OutboxRelay {
           OR (missing_count > 0 OR is_renamed OR has_missing_epoch
               OR server_started_at < restored_at AND server_started_at <> restored_server_started_at)
             AND server_started_at <> pg_postmaster_start_time()
-          OR (missing_count > 0 OR is_renamed) AND has_same_incarnation
+          OR (missing_count > 0 OR is_renamed OR has_missing_epoch) AND has_same_incarnation
           OR has_missing_epoch AND sequence <= saved_sequence
-          OR has_missing_epoch AND has_same_incarnation
-            AND (SELECT min(sequence) FROM outbox) <= saved_sequence
           OR (missing_count > 0 OR has_missing_epoch) AND has_same_incarnation IS NOT TRUE
             AND (inserted_at < sent_before OR (SELECT max(inserted_at) > clock_timestamp() FROM outbox))
         RETURNING id, queue, key, body, sequence

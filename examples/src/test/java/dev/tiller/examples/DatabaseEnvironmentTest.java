@@ -244,6 +244,23 @@ class DatabaseEnvironmentTest {
     }
   }
 
+  /** Sequence 2 went to a deleted row, and the server has not restarted since epoch 1. */
+  @Test
+  void rowThatACopySentWithTheSequenceOfADeletedRowIsHeldWithoutARestart() throws SQLException {
+    postgres.executeSql("TRUNCATE outbox_counter; INSERT INTO outbox_counter VALUES (0, 'relay')");
+    postgres.executeSql(INSERT_ROW);
+    try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
+      assertFinalCounts(1, 0);
+    }
+    postgres.executeSql("UPDATE outbox_counter SET last_sequence = 2");
+    postgres.executeSql(INSERT_ROW);
+    broker.getClient().openProducer("relay", 0).send(QUEUE, "key", "1".getBytes(UTF_8)).join();
+
+    try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
+      assertFinalCounts(2, 1);
+    }
+  }
+
   /** The unused epochs stand for opens that time out while a sent row's shard is unavailable. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
