@@ -18,6 +18,11 @@ public interface Network {
   /** Starts to look up a host, so that a first connection to it can succeed without DNS. */
   default void prefetchAddress(String address) {}
 
+  /** Returns this network without any mapping of the process's own address to its listener. */
+  default Network getUnmappedNetwork() {
+    return this;
+  }
+
   /**
    * Binds {@code address} and spreads accepted connections over {@code loops}.
    *

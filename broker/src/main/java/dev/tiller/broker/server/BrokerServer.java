@@ -68,7 +68,7 @@ public final class BrokerServer implements AutoCloseable {
         new BrokerEnvironment(
             transport.getLoops(),
             controlTransport.getLoops().get(0),
-            transport,
+            new MappedNetwork(transport, this::resolveAddress),
             limits,
             pools.createPool("checkpoint", 1),
             pools.createPool("read", settings.readThreadCount()),

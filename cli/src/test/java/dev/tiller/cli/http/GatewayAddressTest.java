@@ -112,7 +112,7 @@ class GatewayAddressTest {
     }
   }
 
-  private static JsonNode receiveMessage(HttpCaller http, String queue) {
+  static JsonNode receiveMessage(HttpCaller http, String queue) {
     JsonNode deliveries =
         http.post("/v1/queues/" + queue + "/receive", "{'wait_ms':20000}")
             .expectSuccess()

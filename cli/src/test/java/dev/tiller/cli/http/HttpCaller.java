@@ -56,6 +56,10 @@ public record HttpCaller(HttpClient client, Map<String, String> headers) {
     return createCaller(broker.getHttpUrl(), new HttpClientOptions());
   }
 
+  static HttpCaller forPort(int port) {
+    return createCaller("http://127.0.0.1:" + port, new HttpClientOptions());
+  }
+
   public static HttpCaller forSecuredBroker(LocalBroker broker, Path caFile) {
     return createCaller(broker.getHttpUrl(), createTlsOptions(caFile));
   }

@@ -22,6 +22,7 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Hello;
 import dev.tiller.protocol.wire.Request;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.transport.Network;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -39,6 +40,7 @@ final class ControlClient {
   private final AgentConfiguration configuration;
   private final ClusterMetadata metadata;
   private final ConnectionPool pool;
+  private final ConnectionPool unmappedPool;
   private final ControllerLocator locator;
   private boolean closed;
 
@@ -63,6 +65,14 @@ final class ControlClient {
     pool =
         new ConnectionPool(environment.loop(), environment.network(), this::createHello, settings);
     locator = new ControllerLocator(metadata, pool, configuration.address());
+    Network unmappedNetwork = environment.network().getUnmappedNetwork();
+    if (unmappedNetwork.equals(environment.network())) {
+      unmappedPool = pool;
+    } else {
+      unmappedPool =
+          new ConnectionPool(environment.loop(), unmappedNetwork, this::createHello, settings);
+      unmappedPool.setAdvertisedAddressTest(address -> metadata.findBrokerId(address) != 0);
+    }
   }
 
   /** Returns the controller's leader. Requests to it are retried until the broker timeout. */
@@ -91,17 +101,28 @@ final class ControlClient {
   }
 
   boolean isDirectlyConnected(String address) {
-    return pool.isDirectlyConnected(address);
+    return selectAgentPool(address).isDirectlyConnected(address);
   }
 
   void closeConnection(String address) {
-    pool.closeConnection(address);
+    selectAgentPool(address).closeConnection(address);
   }
 
   /** Closes the connections. No callback runs afterwards. */
   void close() {
     closed = true;
     pool.close();
+    if (!unmappedPool.equals(pool)) {
+      unmappedPool.close();
+    }
+  }
+
+  /**
+   * {@link AddressCheck} and {@link ClusterInitialization} must reach the process that really
+   * answers at this broker's address.
+   */
+  private ConnectionPool selectAgentPool(String address) {
+    return address.equals(configuration.address()) ? unmappedPool : pool;
   }
 
   private Endpoint createRetryingEndpoint(
@@ -124,7 +145,7 @@ final class ControlClient {
       String address, InternalRequest.Builder request, ResponseHandler handler) {
     AgentRequest.Builder body =
         AgentRequest.newBuilder().setInternal(request.build().toByteString());
-    pool.send(address, Request.newBuilder().setAgent(body), handler);
+    selectAgentPool(address).send(address, Request.newBuilder().setAgent(body), handler);
   }
 
   private void fetchPages(

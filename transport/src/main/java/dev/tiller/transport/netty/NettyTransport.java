@@ -104,6 +104,12 @@ public final class NettyTransport implements Network, AutoCloseable {
 
   @Override
   public Connection connect(EventLoop loop, String address, ConnectionHandler handler) {
+    return connect(loop, address, handler, addressResolver);
+  }
+
+  /** Starts to connect to the result of {@code addressResolver} for {@code address}. */
+  public Connection connect(
+      EventLoop loop, String address, ConnectionHandler handler, AddressResolver addressResolver) {
     NettyEventLoop nettyLoop = (NettyEventLoop) loop;
     NettyConnection connection = new NettyConnection(nettyLoop, counters, unused -> handler);
     addressResolver
