@@ -40,6 +40,20 @@ Without the first run, the peak is lower in every run, by at least 6%. A repetit
 | p99 at 160,000 commits/s, ms | 52, 471, 59 | 81, 47, 171 |
 | Broker CPU per commit at that rate, µs | 48, 49, 49 | 52, 48, 54 |
 
+The last comparison is with ea0a5683. The host withheld at most 1.5 s.
+
+| | 14245a5 | ea0a5683 |
+|---|---|---|
+| Peak, thousand commits/s | 253, 226, 218 | 221, 228, 228 |
+| p99 at 2,000 sends/s, ms | 10.9, 10.4, 9.7 | 9.8, 8.7, 9.1 |
+| p99 at 100,000 commits/s, ms | 598, 33, 40 | 31, 38, 36 |
+| p99 at 160,000 commits/s, ms | 49, 58, 65 | 45, 55, 4,063 |
+| p99 at 200,000 commits/s, ms | 141, 181, 162 | 477, 115, 1,376 |
+| Broker CPU per commit at 160,000 commits/s, µs | 48, 50, 49 | 48, 50, 58 |
+| Heap allocation per commit at that rate, KB | 3.5, 3.5, 3.4 | 4.0, 3.8, 5.3 |
+
+The third run of ea0a5683 fell behind at 160,000 commits/s, for an unknown reason. It reached its peak while catching up in the next step, and only 163,000 with 260,000 offered.
+
 ## Availability
 
 | Change | Cost |
@@ -50,6 +64,9 @@ Without the first run, the peak is lower in every run, by at least 6%. A repetit
 | [Tickets](bug-late-administrative-requests.md) | One more round trip for an administrative write |
 | [An only replica's log](bug-lost-sector-erases-last-batch.md) | Two flushes for each write |
 | [Tickets for subscriptions](bug-late-subscribe.md) | One more round trip for each receive, which was not timed |
-| [A restored only controller](bug-restored-sole-controller.md) | After a restart it waits for all other brokers, or a vouch. |
+| [A restored only replica](bug-restored-only-replica.md) | After a restart it waits for all other brokers, or a vouch. |
+| [Its move](bug-stale-peer-confirms-moved-shard.md) | It can wait for the oldest other broker. |
+| [A damaged log record beside an only replica](bug-damaged-header-hides-loss.md) | Damage beyond correction prevents the start. |
+| [Damaged rows without space for their repair](bug-scrubbed-damage-unreported.md) | A rolling restart waits. |
 | [An empty voter of two](bug-empty-voter-of-two.md) | The shard can wait for the old disk. |
 | [Quotas for waiting HTTP writes](bug-waiting-writes-fill-http-memory.md) | During an outage, a healthy write for several shards can get `OVERLOADED`. |
