@@ -24,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Runs the examples against servers that are copied, silent or unusually configured. */
 @ExtendWith(TillerExtension.class)
@@ -258,6 +260,23 @@ class DatabaseEnvironmentTest {
 
     try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
       assertFinalCounts(2, 1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The row is invisible when the relay detects the copy",
+      withExceptions = AssertionFailedError.class)
+  void preparedRowThatACopySentIsHeldWithoutARestart() throws SQLException {
+    postgres.executeSql("TRUNCATE outbox_counter; INSERT INTO outbox_counter VALUES (0, 'relay')");
+    postgres.executeSql("BEGIN; " + INSERT_ROW + "; PREPARE TRANSACTION 'payment'");
+    broker.getClient().openProducer("relay", 0).send(QUEUE, "key", "1".getBytes(UTF_8)).join();
+
+    try (ChildProcess relay = postgres.startExample(OutboxRelay.class, broker)) {
+      postgres.awaitNumber("SELECT sign(epoch) FROM outbox_counter", 1);
+      postgres.executeSql("COMMIT PREPARED 'payment'");
+
+      assertFinalCounts(1, 1);
     }
   }
 
