@@ -1,0 +1,104 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.tiller</groupId>
+    <artifactId>tiller-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+    <relativePath>../..</relativePath>
+  </parent>
+  <artifactId>tiller-bundle</artifactId>
+  <packaging>pom</packaging>
+  <description>The artifacts for applications, with dependencies relocated so that no version conflicts.</description>
+
+  <modules>
+    <module>client</module>
+    <module>junit</module>
+  </modules>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <artifactId>maven-jar-plugin</artifactId>
+          <configuration>
+            <!-- Otherwise a second build would bundle the first one's classes. -->
+            <forceCreation>true</forceCreation>
+          </configuration>
+        </plugin>
+        <plugin>
+          <artifactId>maven-shade-plugin</artifactId>
+          <version>3.6.2</version>
+          <configuration>
+            <promoteTransitiveDependencies>true</promoteTransitiveDependencies>
+            <artifactSet>
+              <excludes>
+                <exclude>dev.tiller:tiller-client</exclude>
+                <exclude>org.jspecify:*</exclude>
+                <!-- Its native library refers to its classes by name. -->
+                <exclude>org.rocksdb:*</exclude>
+                <exclude>org.slf4j:*</exclude>
+              </excludes>
+            </artifactSet>
+            <filters>
+              <filter>
+                <artifact>*:*</artifact>
+                <includes>
+                  <include>**/*.class</include>
+                  <include>dev/tiller/**</include>
+                  <include>META-INF/LICENSE*</include>
+                  <include>META-INF/NOTICE*</include>
+                </includes>
+                <excludes>
+                  <exclude>**/module-info.class</exclude>
+                </excludes>
+              </filter>
+            </filters>
+            <relocations>
+              <relocation>
+                <pattern>com.google.</pattern>
+                <shadedPattern>dev.tiller.shaded.com.google.</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>io.micrometer.</pattern>
+                <shadedPattern>dev.tiller.shaded.io.micrometer.</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>io.netty.</pattern>
+                <shadedPattern>dev.tiller.shaded.io.netty.</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>it.unimi.</pattern>
+                <shadedPattern>dev.tiller.shaded.it.unimi.</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>org.HdrHistogram.</pattern>
+                <shadedPattern>dev.tiller.shaded.org.HdrHistogram.</shadedPattern>
+              </relocation>
+              <relocation>
+                <pattern>org.LatencyUtils.</pattern>
+                <shadedPattern>dev.tiller.shaded.org.LatencyUtils.</shadedPattern>
+              </relocation>
+            </relocations>
+          </configuration>
+          <executions>
+            <execution>
+              <phase>package</phase>
+              <goals>
+                <goal>shade</goal>
+              </goals>
+            </execution>
+          </executions>
+        </plugin>
+      </plugins>
+    </pluginManagement>
+  </build>
+</project>
