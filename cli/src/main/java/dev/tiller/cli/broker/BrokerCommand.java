@@ -1,8 +1,8 @@
 package dev.tiller.cli.broker;
 
 import dev.tiller.cli.cluster.DrainBrokerCommand;
+import dev.tiller.cli.cluster.MarkVerifiedCommand;
 import dev.tiller.cli.cluster.RemoveBrokerCommand;
-import dev.tiller.cli.cluster.VouchCommand;
 import picocli.CommandLine.Command;
 
 /** {@code tiller broker}. */
@@ -14,6 +14,6 @@ import picocli.CommandLine.Command;
       SettingsCommand.class,
       DrainBrokerCommand.class,
       RemoveBrokerCommand.class,
-      VouchCommand.class,
+      MarkVerifiedCommand.class,
     })
 public final class BrokerCommand {}

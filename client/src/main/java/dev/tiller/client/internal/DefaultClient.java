@@ -77,10 +77,10 @@ public final class DefaultClient extends ClosingResource implements TillerClient
 
   @Override
   public CompletableFuture<Void> resolveQueue(String queue) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () -> {
           Errors.throwIfRefused(Validation.checkName("queue", queue));
-          return Operation.start(
+          return ClientCall.start(
               context,
               operation -> operation.resolveQueue(queue, queueId -> operation.complete(null)));
         });

@@ -24,7 +24,7 @@ final class LookupAdmission {
   private static final int MAX_DETACHED_LOOKUP_COUNT = 4096;
 
   private final ClientContext context;
-  private final Operation<?> operation;
+  private final ClientCall<?> operation;
   private final ResponseBudget budget;
   private final BiConsumer<String, Lookup> onFinished;
   private final List<Registration> registrations = new ArrayList<>();
@@ -32,7 +32,7 @@ final class LookupAdmission {
 
   LookupAdmission(
       ClientContext context,
-      Operation<?> operation,
+      ClientCall<?> operation,
       ResponseBudget budget,
       BiConsumer<String, Lookup> onFinished) {
     this.context = context;

@@ -27,7 +27,7 @@ class MissingVolumeTest {
     broker.addReplica(cluster.shards.get(0));
   }
 
-  /** {@code broker vouch} fails for the shards that have a wait reason. */
+  /** {@code broker mark-verified} fails for the shards that have a wait reason. */
   @Test
   void brokerDescriptionHasAWaitReasonForEachMissingReplica() {
     BrokerDescription description =

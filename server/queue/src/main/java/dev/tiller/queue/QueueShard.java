@@ -52,7 +52,7 @@ import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.outbox.TransferSources;
 import dev.tiller.queue.producer.Producers;
 import dev.tiller.queue.runtime.CoalescingTimer;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
@@ -151,7 +151,7 @@ final class QueueShard implements KeyListener {
 
   /** Reads the only tables that must be in memory, then runs {@code onRecovered}. */
   void recoverState(Runnable onRecovered) {
-    Operation recovery = new Operation();
+    DependentTask recovery = new DependentTask();
     recovery.addDependency();
     outbox.recoverRecords(commitWriter::recoverPreparedCommit, recovery::resolveDependency);
     recovery.addDependency();

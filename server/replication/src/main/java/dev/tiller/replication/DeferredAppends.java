@@ -150,7 +150,7 @@ final class DeferredAppends {
   }
 
   private Entry compactEntry(Entry entry) {
-    SharedBuffer payload = replica.rows.heldEntries.compactPayload(entry.index());
+    SharedBuffer payload = replica.rows.committedEntries.compactPayload(entry.index());
     if (payload == null) {
       entry.payload().retain();
       return entry;

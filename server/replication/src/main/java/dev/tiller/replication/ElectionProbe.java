@@ -26,7 +26,7 @@ final class ElectionProbe {
     startTimesByShard = new Int2LongOpenHashMap(0);
     for (Replica replica : replicas) {
       int shardId = replica.shard.shardId;
-      LeaderSession session = replica.getSession();
+      LeaderRowStore session = replica.getSession();
       if (session != null) {
         if (servedTermsByShard.put(shardId, session.getTerm()) != session.getTerm()) {
           waits.recordIncident(Incident.Kind.ELECTION, shardId, "term " + session.getTerm());

@@ -65,7 +65,7 @@ final class Replica {
   private final HostContext host;
   private final EntryPositions positions;
   private final LongConsumer releaseHandler = this::onEntryReleased;
-  private @Nullable LeaderSession session;
+  private @Nullable LeaderRowStore session;
   private @Nullable Membership publishedMembership;
   private int publishedLeaderId;
   private long unreportedWriteSequence;
@@ -132,7 +132,7 @@ final class Replica {
     repair.setDamaged(false);
   }
 
-  @Nullable LeaderSession getSession() {
+  @Nullable LeaderRowStore getSession() {
     return session;
   }
 
@@ -345,9 +345,9 @@ final class Replica {
       LOG.debug("Serving shard {} in term {}", shard.shardId, servingTerm);
       host.metrics.serviceStarts.increment();
       // A session finds only its own entries by key.
-      rows.heldEntries.applyEntries();
-      rows.heldEntries.discardEntries();
-      session = new LeaderSession(this, servingTerm);
+      rows.committedEntries.applyEntries();
+      rows.committedEntries.discardEntries();
+      session = new LeaderRowStore(this, servingTerm);
     }
   }
 
@@ -410,7 +410,7 @@ final class Replica {
       return;
     }
     long nowMs = loop.eventLoop.getMonotonicMs();
-    Split split = rows.heldEntries.addEntry(entry.index(), entry.payload(), nowMs);
+    Split split = rows.committedEntries.addEntry(entry.index(), entry.payload(), nowMs);
     deferredAppends.restartCommitWait(nowMs);
     if (session != null && session.getTerm() == entry.term()) {
       session.onEntryApplied(entry.index());
@@ -434,7 +434,7 @@ final class Replica {
   }
 
   private void stopSession() {
-    LeaderSession stopped = session;
+    LeaderRowStore stopped = session;
     if (stopped != null) {
       session = null;
       deferredAppends.stopDeferring();

@@ -78,7 +78,7 @@ public final class ReplicaHost implements AutoCloseable {
   public @Nullable ShardService findService(EventLoop currentLoop, int shardId) {
     ReplicaLoop loop = getReplicaLoop(shardId);
     Replica replica = loop.eventLoop.equals(currentLoop) ? loop.shards.findReplica(shardId) : null;
-    LeaderSession session = replica == null ? null : replica.getSession();
+    LeaderRowStore session = replica == null ? null : replica.getSession();
     return session == null ? null : session.acquireService();
   }
 

@@ -42,13 +42,13 @@ final class ReplicaLoop {
   final DrainLimits drainLimits;
   final WaitSampler waits;
 
-  private final PeerOutbox outbox;
+  private final PeerSendQueue outbox;
   private final ReadBatcher reads;
   private final ReadStallDetector readStalls;
   private final StarvationDetector starvation;
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
   private final List<Replica> flushedReplicas = new ArrayList<>();
-  private final ArrayDeque<LeaderSession> unsealedSessions = new ArrayDeque<>();
+  private final ArrayDeque<LeaderRowStore> unsealedSessions = new ArrayDeque<>();
 
   private final Runnable flushTask = this::flushIteration;
   private boolean isFlushScheduled;
@@ -71,7 +71,7 @@ final class ReplicaLoop {
     shards = new ShardTable(this);
     waits = new WaitSampler(eventLoop, host.waitLog);
     drainLimits = new DrainLimits(host.settings.raft().electionTicks());
-    outbox = new PeerOutbox(host, loopIndex);
+    outbox = new PeerSendQueue(host, loopIndex);
     starvation = new StarvationDetector(host.settings.tickMs(), eventLoop.getMonotonicMs());
     readStalls = new ReadStallDetector(host.settings.tickMs(), host.readGraceDeadlineMs);
     reads =
@@ -169,7 +169,7 @@ final class ReplicaLoop {
         });
   }
 
-  void scheduleSeal(LeaderSession session) {
+  void scheduleSeal(LeaderRowStore session) {
     unsealedSessions.add(session);
     scheduleFlush();
   }

@@ -6,7 +6,7 @@ import dev.tiller.raft.Verification;
 import dev.tiller.replication.format.ShardCheckpoint;
 import dev.tiller.replication.format.SplitRecord;
 import dev.tiller.replication.rows.BufferStack;
-import dev.tiller.replication.rows.HeldEntries;
+import dev.tiller.replication.rows.CommittedEntryBuffer;
 import dev.tiller.replication.rows.WriteBuffer;
 import dev.tiller.replication.store.CheckpointWriter;
 import dev.tiller.replication.store.MetadataKind;
@@ -40,7 +40,7 @@ final class ReplicaRows {
   private static final int MAX_HOLD_TICKS = 5;
 
   final BufferStack buffers;
-  final HeldEntries heldEntries;
+  final CommittedEntryBuffer committedEntries;
   private final LocalShard shard;
   private final HostContext host;
   private final RaftNode node;
@@ -55,7 +55,7 @@ final class ReplicaRows {
     this.node = node;
     this.buffers = buffers;
     host = shard.loop.host;
-    heldEntries = new HeldEntries(buffers, host.memory);
+    committedEntries = new CommittedEntryBuffer(buffers, host.memory);
     splits = new ArrayList<>(checkpoint.getSplitsList());
     range = Records.toKeyRange(checkpoint.getRange());
     checkpointIndex = checkpoint.getApplied().getIndex();
@@ -75,7 +75,7 @@ final class ReplicaRows {
   }
 
   void onTick() {
-    heldEntries.trimCapacity();
+    committedEntries.trimCapacity();
     if (isPresent() && tickCount++ % SIZE_ESTIMATE_INTERVAL_TICKS == 0) {
       KeyRange estimatedRange = range;
       host.storage.submitRead(
@@ -86,14 +86,15 @@ final class ReplicaRows {
   }
 
   void close() {
-    heldEntries.discardEntries();
+    committedEntries.discardEntries();
     buffers.releaseBuffer(buffers.freezeBuffer());
   }
 
   /** Applies and releases the entries that need not be held any longer. */
   void releaseEntries(long nowMs, LongConsumer beforeRelease) {
     long expiryMs = nowMs - (long) MAX_HOLD_TICKS * host.settings.tickMs();
-    heldEntries.releaseEntries(expiryMs, host.checkpoints.getBufferBytesLimit(), beforeRelease);
+    committedEntries.releaseEntries(
+        expiryMs, host.checkpoints.getBufferBytesLimit(), beforeRelease);
     host.checkpoints.checkBufferSize();
   }
 
@@ -128,7 +129,7 @@ final class ReplicaRows {
   private void writeCheckpoint(CheckpointBatch batch) {
     checkpointIndex = node.getAppliedIndex();
     host.shardStore.putCheckpoint(batch, shard.shardId, describeState());
-    heldEntries.applyEntries();
+    committedEntries.applyEntries();
     WriteBuffer frozen = buffers.freezeBuffer();
     CheckpointWriter writer = host.storage.getWriter();
     writer.writeBatch(

@@ -36,7 +36,7 @@ final class ReplicaStatuses {
                   ? Role.CANDIDATE
                   : Role.LEADER;
         };
-    LeaderSession session = replica.getSession();
+    LeaderRowStore session = replica.getSession();
     return new ReplicaStatus(
         replica.shard.shardId,
         replica.rows.isPresent() ? replica.rows.getRange() : null,
@@ -100,7 +100,7 @@ final class ReplicaStatuses {
     if (leader.membershipDriver.isCommitStalled()) {
       return Stall.COMMIT;
     }
-    LeaderSession session = leader.getSession();
+    LeaderRowStore session = leader.getSession();
     if (session != null && session.isRefusingCommits()) {
       return Stall.OUTPUT_SPACE;
     }

@@ -157,7 +157,7 @@ final class RowExchange {
     received.forEach(row -> batch.put(row.key(), row.value()));
     rows.writeCheckpoint();
     // A held insertion that was omitted would cancel the deletion of the row that is stored here.
-    rows.heldEntries.discardEntries();
+    rows.committedEntries.discardEntries();
     storage.getWriter().writeBatch(batch);
     return true;
   }

@@ -34,7 +34,7 @@ final class SplitDriver {
   }
 
   void startSplit(Attempt attempt, SplitPoint point) {
-    LeaderSession session = replica.getSession();
+    LeaderRowStore session = replica.getSession();
     ShardService service = session == null ? null : session.acquireService();
     KeyRange range = replica.rows.getRange();
     boolean isBusy = lastAttempt != null && !lastAttempt.result().isDone();
@@ -96,8 +96,8 @@ final class SplitDriver {
   }
 
   /** Runs the next {@code step} of an attempt, or ends the attempt if the shard cannot split. */
-  private void runIfReady(Attempt attempt, Consumer<LeaderSession> step) {
-    LeaderSession session = replica.getSession();
+  private void runIfReady(Attempt attempt, Consumer<LeaderRowStore> step) {
+    LeaderRowStore session = replica.getSession();
     if (session == null || replica.rows.getRange().end() != attempt.expectedEndKey()) {
       refuseSplit(attempt, SplitResult.NOT_READY, "the leadership ended");
     } else if (!replica.membershipDriver.isStable()) {

@@ -67,7 +67,7 @@ class SplitAndMoveTest {
   @Test
   void splitWhoseInheritedRowsExceedAnEntryCreatesFewerEqualParts() {
     requireNonNull(leader.findService(SHARD_ID)).bytesPerChild =
-        LeaderSession.MAX_INHERITED_BYTES / 3;
+        LeaderRowStore.MAX_INHERITED_BYTES / 3;
     SplitPoint point = new SplitPoint.AtKeys(LongStream.range(1, 16).boxed().toList());
 
     assertThat(cluster.await(startSplit(point))).isEqualTo(SplitResult.APPLIED);

@@ -15,8 +15,8 @@ import dev.tiller.client.admin.QueuePage;
 import dev.tiller.client.admin.QueueQuery;
 import dev.tiller.client.admin.TokenGrant;
 import dev.tiller.client.admin.TokenInfo;
+import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
-import dev.tiller.client.internal.Operation;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.TokenSecrets;
 import dev.tiller.protocol.routing.ConnectionPool;
@@ -206,7 +206,7 @@ public final class DefaultAdminClient implements AdminClient {
 
   @Override
   public CompletableFuture<Map<Integer, String>> getBrokerAddresses() {
-    return Operation.start(
+    return ClientCall.start(
         context,
         operation ->
             context
@@ -222,7 +222,7 @@ public final class DefaultAdminClient implements AdminClient {
   @Override
   public CompletableFuture<BrokerMetrics> getBrokerMetrics(String address) {
     // A proxy reserves the result in advance, since a refusal would report the broker as missing.
-    return Operation.start(
+    return ClientCall.start(
         context,
         operation ->
             callBroker(
@@ -307,10 +307,10 @@ public final class DefaultAdminClient implements AdminClient {
 
   @Override
   public CompletableFuture<List<TokenInfo>> listTokens() {
-    return Operation.start(context, operation -> readTokenPage(operation, new ArrayList<>()));
+    return ClientCall.start(context, operation -> readTokenPage(operation, new ArrayList<>()));
   }
 
-  private static void readTokenPage(Operation<List<TokenInfo>> operation, List<TokenInfo> tokens) {
+  private static void readTokenPage(ClientCall<List<TokenInfo>> operation, List<TokenInfo> tokens) {
     String afterName = tokens.isEmpty() ? "" : tokens.get(tokens.size() - 1).name();
     operation.restartTimeout();
     callController(
@@ -330,7 +330,7 @@ public final class DefaultAdminClient implements AdminClient {
 
   private CompletableFuture<QueueInfo> writeQueue(
       String name, QueueOptions options, PutQueue.Mode mode) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () -> {
           PutQueue.Builder request =
               PutQueue.newBuilder()
@@ -354,7 +354,7 @@ public final class DefaultAdminClient implements AdminClient {
       ControllerRequest.Builder readRequest,
       Function<ControllerResponse, ControllerRequest.Builder> writeRequestFactory,
       Runnable onWritten) {
-    return Operation.start(
+    return ClientCall.start(
         context,
         operation -> {
           Consumer<Response> complete =
@@ -374,7 +374,7 @@ public final class DefaultAdminClient implements AdminClient {
 
   private <T> CompletableFuture<T> readController(
       ControllerRequest.Builder request, Function<ControllerResponse, T> converter) {
-    return Operation.start(
+    return ClientCall.start(
         context,
         operation ->
             callController(
@@ -390,7 +390,7 @@ public final class DefaultAdminClient implements AdminClient {
 
   private <T> CompletableFuture<T> writeController(
       ControllerRequest.Builder request, Function<ControllerResponse, @Nullable T> converter) {
-    return Operation.start(
+    return ClientCall.start(
         context,
         operation ->
             callController(
@@ -402,7 +402,7 @@ public final class DefaultAdminClient implements AdminClient {
 
   private <T> CompletableFuture<T> readBroker(
       String address, Request.Builder request, Function<Response, T> converter) {
-    return Operation.start(
+    return ClientCall.start(
         context,
         operation ->
             callBroker(
@@ -414,7 +414,7 @@ public final class DefaultAdminClient implements AdminClient {
 
   private <T> CompletableFuture<T> writeAgent(
       String address, AgentRequest.Builder request, Function<AgentResponse, T> converter) {
-    return Operation.start(
+    return ClientCall.start(
         context,
         operation ->
             callBroker(
@@ -426,7 +426,7 @@ public final class DefaultAdminClient implements AdminClient {
   }
 
   private void callBroker(
-      Operation<?> operation,
+      ClientCall<?> operation,
       String address,
       Request.Builder request,
       RetryingRequest.Callback callback) {
@@ -439,7 +439,7 @@ public final class DefaultAdminClient implements AdminClient {
   }
 
   private static void callController(
-      Operation<?> operation,
+      ClientCall<?> operation,
       ControllerRequest.Builder request,
       RetryingRequest.Callback callback) {
     operation.callKey(

@@ -14,9 +14,9 @@ import dev.tiller.client.admin.RedriveResult;
 import dev.tiller.client.admin.StoredMessage;
 import dev.tiller.client.admin.StoredState;
 import dev.tiller.client.admin.WorkerInfo;
+import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
-import dev.tiller.client.internal.Operation;
 import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.client.proxy.PurgeListener;
 import dev.tiller.protocol.RouteKeys;
@@ -66,7 +66,7 @@ public final class DefaultMessageAdmin implements MessageAdmin {
 
   @Override
   public CompletableFuture<QueueRanking> rankQueues(RankingQuery query) {
-    return Operation.catchRefusal(() -> new RankingOperation(context, reports, query).rankQueues());
+    return ClientCall.catchRefusal(() -> new RankingCall(context, reports, query).rankQueues());
   }
 
   @Override
@@ -90,7 +90,7 @@ public final class DefaultMessageAdmin implements MessageAdmin {
   @Override
   public CompletableFuture<Page<StoredMessage>> peekMessagePage(
       String queue, @Nullable String key, @Nullable String cursor, int maxCount) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () -> {
           ByteString encodedKey = key == null ? ByteString.EMPTY : StagedMessage.encodeKey(key);
           PeekMessages.Builder peek = PeekMessages.newBuilder().setKey(encodedKey);
@@ -114,7 +114,7 @@ public final class DefaultMessageAdmin implements MessageAdmin {
   public CompletableFuture<Page<KeyInfo>> listKeyPage(
       String queue, boolean stuckOnly, @Nullable String cursor, int maxCount) {
     ListKeys.Builder list = ListKeys.newBuilder().setStuckOnly(stuckOnly);
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () ->
             readPage(
                 queue,
@@ -130,7 +130,7 @@ public final class DefaultMessageAdmin implements MessageAdmin {
   @Override
   public CompletableFuture<Page<StoredState>> listStates(
       String queue, @Nullable String cursor, int maxCount) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () ->
             readPage(
                 queue,
@@ -146,7 +146,7 @@ public final class DefaultMessageAdmin implements MessageAdmin {
   @Override
   public CompletableFuture<List<KeyInfo>> findStuckKeys(
       String queue, Predicate<KeyInfo> filter, int maxCount) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () -> {
           checkCount(maxCount);
           ListKeys.Builder list =
@@ -166,7 +166,7 @@ public final class DefaultMessageAdmin implements MessageAdmin {
 
   @Override
   public CompletableFuture<KeyInfo> describeKey(String queue, String key) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () -> {
           ByteString encodedKey = StagedMessage.encodeKey(key);
           return readQueue(
@@ -206,7 +206,7 @@ public final class DefaultMessageAdmin implements MessageAdmin {
   /** Purges from {@code cursor}, or from the start of the queue if that is null. */
   public CompletableFuture<Long> continuePurge(
       String queue, OptionalInt queueId, @Nullable String cursor, PurgeListener listener) {
-    return Operation.start(
+    return ClientCall.start(
         context,
         operation ->
             new Purge(context, operation, listener).deleteMessages(queue, queueId, cursor));
@@ -215,7 +215,7 @@ public final class DefaultMessageAdmin implements MessageAdmin {
   @Override
   public CompletableFuture<RedriveResult> redriveMessages(
       String deadLetterQueue, RedriveOptions options, LongConsumer progressListener) {
-    return Operation.start(
+    return ClientCall.start(
         context,
         operation ->
             new Redrive(context, operation, options, progressListener)
@@ -223,7 +223,7 @@ public final class DefaultMessageAdmin implements MessageAdmin {
   }
 
   private CompletableFuture<Void> resolveHead(String headReference, ResolveKey.Builder resolve) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () -> {
           KeyDescription head = ShardConversions.parseHeadReference(headReference);
           resolve
@@ -233,14 +233,14 @@ public final class DefaultMessageAdmin implements MessageAdmin {
               .setFailureNumber(head.getFailureNumber());
           ShardAdminRequest.Builder request =
               ShardAdminCalls.createRequest(head.getRouteKey()).setResolveKey(resolve);
-          return Operation.start(
+          return ClientCall.start(
               context, operation -> ShardAdminCalls.writeShard(operation, request));
         });
   }
 
   private <T> CompletableFuture<T> startOnQueue(
-      String queue, BiConsumer<Operation<T>, Integer> firstStep) {
-    return Operation.start(
+      String queue, BiConsumer<ClientCall<T>, Integer> firstStep) {
+    return ClientCall.start(
         context,
         operation ->
             operation.resolveQueue(queue, queueId -> firstStep.accept(operation, queueId)));
@@ -283,7 +283,7 @@ public final class DefaultMessageAdmin implements MessageAdmin {
       Function<ShardAdminResponse, List<T>> itemGetter,
       int maxCount,
       Function<Stream<T>, R> finisher) {
-    return Operation.start(
+    return ClientCall.start(
         context,
         operation ->
             operation.resolveQueue(

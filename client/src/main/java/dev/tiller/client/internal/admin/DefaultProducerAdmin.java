@@ -3,9 +3,9 @@ package dev.tiller.client.internal.admin;
 import com.google.protobuf.ByteString;
 import dev.tiller.client.admin.ProducerAdmin;
 import dev.tiller.client.admin.ProducerInfo;
+import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
-import dev.tiller.client.internal.Operation;
 import dev.tiller.client.internal.producer.ProducerIds;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.DeleteProducer;
@@ -30,7 +30,7 @@ final class DefaultProducerAdmin implements ProducerAdmin {
 
   @Override
   public CompletableFuture<List<ProducerInfo>> listProducers(int maxCount) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () -> {
           Errors.throwIfRefused(Validation.checkRange("limit", maxCount, 1, Integer.MAX_VALUE));
           return listFromCursor(ShardAdminCalls.createRequest(0), maxCount);
@@ -39,7 +39,7 @@ final class DefaultProducerAdmin implements ProducerAdmin {
 
   @Override
   public CompletableFuture<List<ProducerInfo>> listProducers(String after, int limit) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () -> {
           Errors.throwIfRefused(Validation.checkRange("limit", limit, 1, MAX_PAGE_SIZE));
           if (after.isEmpty()) {
@@ -53,7 +53,7 @@ final class DefaultProducerAdmin implements ProducerAdmin {
 
   @Override
   public CompletableFuture<ProducerInfo> describeProducer(String name) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () ->
             readProducers(
                 createHomeRequest(name)
@@ -64,12 +64,12 @@ final class DefaultProducerAdmin implements ProducerAdmin {
 
   @Override
   public CompletableFuture<Void> deleteProducer(String name, long epoch) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () -> {
           ShardAdminRequest.Builder request =
               createHomeRequest(name)
                   .setDeleteProducer(DeleteProducer.newBuilder().setName(name).setEpoch(epoch));
-          return Operation.start(
+          return ClientCall.start(
               context, operation -> ShardAdminCalls.writeShard(operation, request));
         });
   }
@@ -82,7 +82,7 @@ final class DefaultProducerAdmin implements ProducerAdmin {
 
   private <T> CompletableFuture<T> readProducers(
       ShardAdminRequest.Builder request, int maxCount, Function<Stream<ProducerInfo>, T> finisher) {
-    return Operation.start(
+    return ClientCall.start(
         context,
         operation ->
             ShardAdminCalls.collectPages(

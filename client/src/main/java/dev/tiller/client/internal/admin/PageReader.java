@@ -2,7 +2,7 @@ package dev.tiller.client.internal.admin;
 
 import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.Page;
-import dev.tiller.client.internal.Operation;
+import dev.tiller.client.internal.ClientCall;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.AdminCursor;
 import dev.tiller.protocol.wire.Request;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one {@link Page} of a queue from as many responses as it takes. Owned by the loop. */
 final class PageReader<T> {
-  private final Operation<Page<T>> operation;
+  private final ClientCall<Page<T>> operation;
   private final IntFunction<ShardAdminRequest.Builder> requestFactory;
   private final Function<ShardAdminResponse, Stream<T>> itemGetter;
   private final int maxCount;
@@ -26,7 +26,7 @@ final class PageReader<T> {
 
   /** {@code requestFactory} creates the request for the first items, given their number. */
   PageReader(
-      Operation<Page<T>> operation,
+      ClientCall<Page<T>> operation,
       IntFunction<ShardAdminRequest.Builder> requestFactory,
       Function<ShardAdminResponse, Stream<T>> itemGetter,
       int maxCount,
@@ -53,7 +53,7 @@ final class PageReader<T> {
    * returns null if {@link Cursors#parseCursor} refuses it.
    */
   static @Nullable AdminCursor resolveCursor(
-      Operation<?> operation, @Nullable String cursor, AdminCursor firstCursor, int requestType) {
+      ClientCall<?> operation, @Nullable String cursor, AdminCursor firstCursor, int requestType) {
     if (cursor == null || cursor.isEmpty()) {
       return firstCursor;
     }

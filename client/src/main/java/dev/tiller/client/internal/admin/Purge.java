@@ -2,9 +2,9 @@ package dev.tiller.client.internal.admin;
 
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
-import dev.tiller.client.internal.Operation;
 import dev.tiller.client.proxy.PurgeListener;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.RetryingRequest;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Purge {
   private final ClientContext context;
-  private final Operation<Long> operation;
+  private final ClientCall<Long> operation;
   private final PurgeListener progressListener;
   private long purgedCount;
   private boolean started;
@@ -39,7 +39,7 @@ final class Purge {
   /** The step's deadline by the wall clock, which also advances while the machine is suspended. */
   private long wallClockDeadlineMs;
 
-  Purge(ClientContext context, Operation<Long> operation, PurgeListener progressListener) {
+  Purge(ClientContext context, ClientCall<Long> operation, PurgeListener progressListener) {
     this.context = context;
     this.operation = operation;
     this.progressListener = progressListener;

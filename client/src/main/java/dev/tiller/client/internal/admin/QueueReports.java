@@ -3,8 +3,8 @@ package dev.tiller.client.internal.admin;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueStats;
 import dev.tiller.client.admin.WorkerInfo;
+import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
-import dev.tiller.client.internal.Operation;
 import dev.tiller.protocol.wire.GetQueueStats;
 import dev.tiller.protocol.wire.ListWorkers;
 import dev.tiller.protocol.wire.ShardAdminRequest;
@@ -31,7 +31,7 @@ final class QueueReports {
     this.context = context;
   }
 
-  void readStats(Operation<QueueStats> operation, int queueId) {
+  void readStats(ClientCall<QueueStats> operation, int queueId) {
     List<ShardQueueStats> parts = new ArrayList<>();
     new ShardFanOut(
             context.getRouter().getTable(),
@@ -43,7 +43,7 @@ final class QueueReports {
         .visitQueue(queueId);
   }
 
-  void listWorkers(Operation<List<WorkerInfo>> operation, int queueId) {
+  void listWorkers(ClientCall<List<WorkerInfo>> operation, int queueId) {
     NavigableMap<WorkerGroup, WorkerGroup> groups = new TreeMap<>(WORKER_ORDER);
     new ShardFanOut(
             context.getRouter().getTable(),

@@ -4,9 +4,9 @@ import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.RedriveOptions;
 import dev.tiller.client.admin.RedriveResult;
+import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
-import dev.tiller.client.internal.Operation;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.RetryingRequest;
 import dev.tiller.protocol.wire.AdminCursor;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Has the shards of a dead-letter queue move its messages, step by step. Owned by the loop. */
 final class Redrive {
   private final ClientContext context;
-  private final Operation<RedriveResult> operation;
+  private final ClientCall<RedriveResult> operation;
   private final RedriveOptions options;
   private final LongConsumer progressListener;
   private final long startMs;
@@ -39,7 +39,7 @@ final class Redrive {
 
   Redrive(
       ClientContext context,
-      Operation<RedriveResult> operation,
+      ClientCall<RedriveResult> operation,
       RedriveOptions options,
       LongConsumer progressListener) {
     this.context = context;

@@ -1,6 +1,6 @@
 package dev.tiller.client.internal.admin;
 
-import dev.tiller.client.internal.Operation;
+import dev.tiller.client.internal.ClientCall;
 import dev.tiller.protocol.routing.RetryingRequest;
 import dev.tiller.protocol.wire.AdminCursor;
 import dev.tiller.protocol.wire.Request;
@@ -24,7 +24,7 @@ final class ShardAdminCalls {
   }
 
   /** Makes a request that has an effect and no result, and ends the operation. */
-  static void writeShard(Operation<Void> operation, ShardAdminRequest.Builder request) {
+  static void writeShard(ClientCall<Void> operation, ShardAdminRequest.Builder request) {
     callShard(operation, request, operation.afterWrite(response -> operation.complete(null)));
   }
 
@@ -33,7 +33,7 @@ final class ShardAdminCalls {
    * {@code maxCount} is the largest integer, a full response budget also ends the list.
    */
   static <T> void collectPages(
-      Operation<?> operation,
+      ClientCall<?> operation,
       ShardAdminRequest.Builder request,
       Function<ShardAdminResponse, List<T>> itemGetter,
       int maxCount,
@@ -53,7 +53,7 @@ final class ShardAdminCalls {
 
   /** Repeats a request with each next cursor while {@code visitor} returns true. */
   private static void visitPages(
-      Operation<?> operation,
+      ClientCall<?> operation,
       ShardAdminRequest.Builder request,
       Predicate<ShardAdminResponse> visitor,
       Runnable nextStep) {
@@ -71,7 +71,7 @@ final class ShardAdminCalls {
   }
 
   private static void callShard(
-      Operation<?> operation,
+      ClientCall<?> operation,
       ShardAdminRequest.Builder request,
       RetryingRequest.Callback callback) {
     operation.callKey(

@@ -1,8 +1,8 @@
 package dev.tiller.client.internal.admin;
 
 import dev.tiller.client.TillerException;
+import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.Errors;
-import dev.tiller.client.internal.Operation;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.routing.RetryingRequest;
@@ -26,7 +26,7 @@ final class ShardFanOut {
 
   private final RoutingTable table;
   private final int routingResetCount;
-  private final Operation<?> operation;
+  private final ClientCall<?> operation;
   private final ShardAdminRequest request;
   private final Consumer<ShardAdminResponse> visitor;
   private final Runnable onFinished;
@@ -35,10 +35,10 @@ final class ShardFanOut {
   private boolean answered;
   private Predicate<TillerException> failureFilter = failure -> false;
 
-  /** {@code visitor} must meet the conditions of {@link Operation#afterTransientRead}. */
+  /** {@code visitor} must meet the conditions of {@link ClientCall#afterTransientRead}. */
   ShardFanOut(
       RoutingTable table,
-      Operation<?> operation,
+      ClientCall<?> operation,
       ShardAdminRequest.Builder request,
       Consumer<ShardAdminResponse> visitor,
       Runnable onFinished) {

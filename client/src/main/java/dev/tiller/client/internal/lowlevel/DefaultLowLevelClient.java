@@ -10,9 +10,9 @@ import dev.tiller.client.ProducerSession;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.SendReceipt;
 import dev.tiller.client.StateChange;
+import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
-import dev.tiller.client.internal.Operation;
 import dev.tiller.client.internal.StagedMessage;
 import dev.tiller.client.internal.lease.LeaseReference;
 import dev.tiller.client.internal.producer.ProducerIds;
@@ -64,15 +64,15 @@ public final class DefaultLowLevelClient implements LowLevelClient {
   /** Opens a producer name, and converts the result on the loop. */
   public <T> CompletableFuture<T> openSession(
       String name, OpenSession.Builder open, Function<SessionOpened, T> converter) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () -> {
           open.setSession(ProducerIds.parseName(name));
-          return Operation.start(context, operation -> submitOpen(operation, open, converter));
+          return ClientCall.start(context, operation -> submitOpen(operation, open, converter));
         });
   }
 
   private <T> void submitOpen(
-      Operation<T> operation, OpenSession.Builder open, Function<SessionOpened, T> converter) {
+      ClientCall<T> operation, OpenSession.Builder open, Function<SessionOpened, T> converter) {
     operation.callKey(
         open.getSession().getRouteKey(),
         Request.newBuilder().setOpenSession(open.setOpenId(context.getRandom().nextLong())),
@@ -87,7 +87,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
 
   @Override
   public CompletableFuture<ProducerSession> resetProducer(String name, long nextSequence) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () -> {
           Errors.throwIfRefused(
               Validation.checkRange("next_sequence", nextSequence, 1, Limits.MAX_SEQUENCE));
@@ -109,7 +109,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
 
   @Override
   public CompletableFuture<AnonymousSession> openAnonymousSession(@Nullable String queue) {
-    return Operation.start(
+    return ClientCall.start(
         context,
         operation -> {
           if (queue == null) {
@@ -122,7 +122,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
         });
   }
 
-  private void submitAnonymousOpen(Operation<AnonymousSession> operation, long homeKey) {
+  private void submitAnonymousOpen(ClientCall<AnonymousSession> operation, long homeKey) {
     submitOpen(
         operation,
         OpenSession.newBuilder().setSession(SessionId.newBuilder().setRouteKey(homeKey)),
@@ -141,12 +141,12 @@ public final class DefaultLowLevelClient implements LowLevelClient {
   /** Closes a session, or fails with {@code CONFLICT} if its message {@code sequence} is stored. */
   public CompletableFuture<Void> closeSessionUnlessStored(
       String producerId, long epoch, long sequence) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () -> {
           Errors.throwIfRefused(
               Validation.checkRange("unstored_sequence", sequence, 0, Long.MAX_VALUE));
           SessionId session = ProducerIds.parseId(producerId);
-          return Operation.start(
+          return ClientCall.start(
               context,
               operation ->
                   operation.callKey(
@@ -164,12 +164,12 @@ public final class DefaultLowLevelClient implements LowLevelClient {
   @Override
   public CompletableFuture<List<SendReceipt>> send(
       String producerId, long epoch, long firstSequence, List<Message> messages) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () -> {
           Errors.throwIfRefused(Validation.checkRange("epoch", epoch, 0, Long.MAX_VALUE));
           SessionId session = ProducerIds.parseId(producerId);
           List<StagedMessage> staged = messages.stream().map(StagedMessage::copyOf).toList();
-          return Operation.start(
+          return ClientCall.start(
               context,
               operation ->
                   routeMessages(
@@ -192,7 +192,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
   /** Receives for a worker at {@code proxiedHost}, or for this process if that is empty. */
   public CompletableFuture<List<Delivery>> receiveForHost(
       String proxiedHost, String queue, ReceiveOptions options, boolean confirmsIsolation) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () -> {
           Errors.throwIfRefused(Validation.checkName("queue", queue));
           Errors.throwIfRefused(
@@ -203,10 +203,10 @@ public final class DefaultLowLevelClient implements LowLevelClient {
                   "max_messages_per_key", options.maxMessagesPerKey(), 1, Limits.MAX_RUN_LENGTH));
           Errors.toCheckedMs("wait_ms", options.waitTime(), MAX_WAIT_MS);
           toLeaseMs(options.leaseDuration());
-          return Operation.start(
+          return ClientCall.start(
               context,
               operation ->
-                  new ReceiveOperation(context, operation, queue, options, confirmsIsolation)
+                  new ReceiveCall(context, operation, queue, options, confirmsIsolation)
                       .startCollecting(proxiedHost));
         });
   }
@@ -214,7 +214,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
   @Override
   public CompletableFuture<CommitReceipt> commit(
       String lease, int messageCount, StateChange stateChange, List<Message> outputs) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () -> {
           LeaseReference reference = LeaseReference.decodeText(lease);
           byte[] newState = stateChange.getNewState();
@@ -230,7 +230,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
                       stateChange.isDeletion(),
                       state);
           List<StagedMessage> staged = outputs.stream().map(StagedMessage::copyOf).toList();
-          return Operation.start(
+          return ClientCall.start(
               context,
               operation -> {
                 RunSequencer.Sender sender =
@@ -246,19 +246,19 @@ public final class DefaultLowLevelClient implements LowLevelClient {
 
   @Override
   public CompletableFuture<Void> release(String lease) {
-    return Operation.catchRefusal(() -> sendNack(LeaseReference.decodeText(lease).createReturn()));
+    return ClientCall.catchRefusal(() -> sendNack(LeaseReference.decodeText(lease).createReturn()));
   }
 
   @Override
   public CompletableFuture<Duration> renew(String lease, Duration leaseDuration) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () -> {
           Renew renew =
               Renew.newBuilder()
                   .setLease(LeaseReference.decodeText(lease).handle())
                   .setLeaseMs(toLeaseMs(leaseDuration))
                   .build();
-          return Operation.start(
+          return ClientCall.start(
               context,
               operation ->
                   admission.admitOperation(
@@ -271,7 +271,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
 
   @Override
   public CompletableFuture<Void> nack(String lease, @Nullable Duration delay, String error) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () -> {
           Nack.Builder nack = LeaseReference.decodeText(lease).createNack(error);
           if (delay != null) {
@@ -292,12 +292,12 @@ public final class DefaultLowLevelClient implements LowLevelClient {
   }
 
   private CompletableFuture<Void> sendFinalNack(String lease, String error, Nack.Action action) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () -> sendNack(LeaseReference.decodeText(lease).createNack(error).setAction(action)));
   }
 
   private CompletableFuture<Void> sendNack(Nack.Builder nack) {
-    return Operation.start(
+    return ClientCall.start(
         context,
         operation -> {
           RunSequencer.Sender sender =
@@ -315,10 +315,10 @@ public final class DefaultLowLevelClient implements LowLevelClient {
 
   @Override
   public CompletableFuture<Optional<byte[]>> readState(String queue, String key) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () -> {
           ByteString encodedKey = StagedMessage.encodeKey(key);
-          return Operation.start(
+          return ClientCall.start(
               context,
               operation ->
                   operation.resolveQueue(
@@ -327,7 +327,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
   }
 
   private void routeMessages(
-      Operation<?> operation,
+      ClientCall<?> operation,
       long routeKey,
       List<StagedMessage> staged,
       Consumer<List<MessageView>> next) {
@@ -346,7 +346,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
   }
 
   private static void submitSend(
-      Operation<List<SendReceipt>> operation, String producerId, SendView send) {
+      ClientCall<List<SendReceipt>> operation, String producerId, SendView send) {
     Failure refusal = Validation.checkSend(send);
     if (refusal != null) {
       operation.fail(Errors.toException(refusal));
@@ -360,7 +360,10 @@ public final class DefaultLowLevelClient implements LowLevelClient {
   }
 
   private static void onSendResult(
-      Operation<List<SendReceipt>> operation, String producerId, SendView send, SendResult result) {
+      ClientCall<List<SendReceipt>> operation,
+      String producerId,
+      SendView send,
+      SendResult result) {
     operation.complete(
         IntStream.range(0, send.messages().size())
             .mapToObj(
@@ -374,7 +377,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
   }
 
   private static void submitCommit(
-      Operation<CommitReceipt> operation, RunSequencer.Sender sender, CommitView commit) {
+      ClientCall<CommitReceipt> operation, RunSequencer.Sender sender, CommitView commit) {
     Failure refusal = Validation.checkCommit(commit);
     if (refusal != null) {
       operation.fail(Errors.toException(refusal));
@@ -388,7 +391,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
                     operation.complete(new CommitReceipt(response.getCommit().getDuplicate()))));
   }
 
-  private static void submitRenew(Operation<Duration> operation, Renew renew) {
+  private static void submitRenew(ClientCall<Duration> operation, Renew renew) {
     operation.callKey(
         renew.getLease().getRouteKey(),
         Request.newBuilder().setRenew(renew),
@@ -398,7 +401,7 @@ public final class DefaultLowLevelClient implements LowLevelClient {
   }
 
   private static void submitRead(
-      Operation<Optional<byte[]>> operation, int queueId, ByteString key) {
+      ClientCall<Optional<byte[]>> operation, int queueId, ByteString key) {
     long routeKey = RouteKeys.ofKey(queueId, key);
     operation.callKey(
         routeKey,

@@ -2,8 +2,8 @@ package dev.tiller.client.internal.lowlevel;
 
 import dev.tiller.client.ErrorCode;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
-import dev.tiller.client.internal.Operation;
 import dev.tiller.client.proxy.DestinationSet;
 import dev.tiller.client.proxy.ResponseBudget;
 import dev.tiller.protocol.RouteKeys;
@@ -37,7 +37,7 @@ final class DestinationAdmission {
 
   /** Fails {@code operation}, or runs {@code submit}, which sends it to {@code routeKey}. */
   void admitOperation(
-      Operation<?> operation, long routeKey, List<MessageView> messages, Runnable submit) {
+      ClientCall<?> operation, long routeKey, List<MessageView> messages, Runnable submit) {
     ResponseBudget budget = operation.getRetention().findBudget();
     if (budget != null && !tryChargeDestinations(operation, budget, messages)) {
       refuseOperation(operation, "the destinations of these messages");
@@ -50,7 +50,7 @@ final class DestinationAdmission {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The future of observeEnd never fails.
   private boolean tryChargeDestinations(
-      Operation<?> operation, ResponseBudget budget, List<MessageView> messages) {
+      ClientCall<?> operation, ResponseBudget budget, List<MessageView> messages) {
     if (messages.isEmpty()) {
       return true;
     }
@@ -64,7 +64,7 @@ final class DestinationAdmission {
   }
 
   private void probeShards(
-      Operation<?> operation,
+      ClientCall<?> operation,
       ResponseBudget budget,
       long routeKey,
       List<MessageView> messages,
@@ -93,7 +93,7 @@ final class DestinationAdmission {
   }
 
   private void awaitProbes(
-      Operation<?> operation, Iterator<ShardProber.Probe> probes, Runnable submit) {
+      ClientCall<?> operation, Iterator<ShardProber.Probe> probes, Runnable submit) {
     while (probes.hasNext()) {
       ShardProber.Probe probe = probes.next();
       if (probe.isPending() || probe.hasFailed()) {
@@ -105,7 +105,7 @@ final class DestinationAdmission {
   }
 
   private void onProbeFinished(
-      Operation<?> operation,
+      ClientCall<?> operation,
       ShardProber.Probe probe,
       Iterator<ShardProber.Probe> remainingProbes,
       Runnable submit) {
@@ -119,7 +119,7 @@ final class DestinationAdmission {
     }
   }
 
-  private void refuseOperation(Operation<?> operation, String destinations) {
+  private void refuseOperation(ClientCall<?> operation, String destinations) {
     refreshRoutingIfDue();
     operation.fail(
         new TillerException(

@@ -1,7 +1,7 @@
 package dev.tiller.client.internal.lowlevel;
 
+import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.Errors;
-import dev.tiller.client.internal.Operation;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.packed.RequestBody;
 import dev.tiller.protocol.routing.RetryingRequest;
@@ -34,7 +34,7 @@ final class RunSequencer {
    * Orders {@code operation} on message {@code index} after the unfinished ones on the same run.
    */
   @SuppressWarnings("FutureReturnValueIgnored") // A step's futures never fail.
-  Sender appendOperation(LeaseHandle handle, int index, Operation<?> operation) {
+  Sender appendOperation(LeaseHandle handle, int index, ClientCall<?> operation) {
     Step predecessor = lastSteps.get(handle);
     if (predecessor != null
         && predecessor.index >= index
@@ -53,7 +53,7 @@ final class RunSequencer {
   private static final class Step implements Sender {
     private static final CompletableFuture<?> COMPLETED = CompletableFuture.completedFuture(null);
 
-    private final Operation<?> operation;
+    private final ClientCall<?> operation;
     private final long routeKey;
     private final int index;
     private final CompletableFuture<?> predecessorsFinished;
@@ -64,7 +64,7 @@ final class RunSequencer {
 
     private final CompletableFuture<?> finished;
 
-    Step(Operation<?> operation, long routeKey, int index, @Nullable Step predecessor) {
+    Step(ClientCall<?> operation, long routeKey, int index, @Nullable Step predecessor) {
       this.operation = operation;
       this.routeKey = routeKey;
       this.index = index;

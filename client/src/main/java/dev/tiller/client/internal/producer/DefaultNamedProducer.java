@@ -5,9 +5,9 @@ import dev.tiller.client.Message;
 import dev.tiller.client.NamedProducer;
 import dev.tiller.client.SendReceipt;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
-import dev.tiller.client.internal.Operation;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.SessionOpened;
@@ -69,7 +69,7 @@ public final class DefaultNamedProducer extends AbstractProducer implements Name
 
   @Override
   public CompletableFuture<SendReceipt> send(Message message) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () -> {
           checkSequenceSource(SequenceSource.SESSION);
           return submitSend(message, PendingSend.NO_SEQUENCE);
@@ -78,7 +78,7 @@ public final class DefaultNamedProducer extends AbstractProducer implements Name
 
   @Override
   public CompletableFuture<SendReceipt> send(long sequence, Message message) {
-    return Operation.catchRefusal(
+    return ClientCall.catchRefusal(
         () -> {
           Errors.throwIfRefused(
               Validation.checkRange("sequence", sequence, 1, Limits.MAX_SEQUENCE));

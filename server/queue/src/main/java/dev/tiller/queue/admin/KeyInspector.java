@@ -14,7 +14,7 @@ import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.AdminCall;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
@@ -50,7 +50,7 @@ public final class KeyInspector {
   }
 
   void describeKey(AdminCall call, DescribeKey request) {
-    Operation operation = new Operation();
+    DependentTask operation = new DependentTask();
     KeyEntry entry = keys.acquireKey(call.getRouteKey(), request.getKey(), operation);
     // The key is described last, so a message that becomes due meanwhile is not missed.
     delayedMessages.findFirstDueMs(
@@ -99,7 +99,7 @@ public final class KeyInspector {
   }
 
   private void describeEntries(AdminCall call, List<KeyEntry> entries, Runnable onDescribed) {
-    Operation operation = new Operation();
+    DependentTask operation = new DependentTask();
     for (KeyEntry entry : entries) {
       describeEntry(entry, call.response.addKeysBuilder(), operation);
     }
@@ -112,7 +112,7 @@ public final class KeyInspector {
 
   /** Starts again if the first message is removed before it has been read. */
   private void describeEntry(
-      KeyEntry entry, KeyDescription.Builder description, Operation operation) {
+      KeyEntry entry, KeyDescription.Builder description, DependentTask operation) {
     describeRow(entry, description.clear());
     if (entry.getMessageCount() == 0) {
       return;

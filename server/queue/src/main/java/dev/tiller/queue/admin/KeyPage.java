@@ -3,7 +3,7 @@ package dev.tiller.queue.admin;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.shard.Row;
@@ -29,7 +29,7 @@ record KeyPage(List<KeyEntry> entries, @Nullable RowKey nextKey) {
         runtime.getQueueRange(queueId).end(),
         maxCount,
         page -> {
-          Operation operation = new Operation();
+          DependentTask operation = new DependentTask();
           keys.getQueues().acquireQueue(queueId, operation);
           List<KeyEntry> entries = new ArrayList<>();
           for (Row row : page.rows()) {

@@ -10,7 +10,7 @@ import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.MessageReader;
 import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.runtime.AdminCall;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.TicketIssuer;
 import java.util.List;
@@ -40,14 +40,14 @@ public final class KeyResolver {
       call.call.fail(failure);
       return;
     }
-    Operation operation = new Operation();
+    DependentTask operation = new DependentTask();
     KeyEntry entry = keys.acquireKey(call.getRouteKey(), request.getKey(), operation);
     operation.start(() -> readHead(call, request, entry));
   }
 
   private void readHead(AdminCall call, ResolveKey request, KeyEntry entry) {
     long headSequence = entry.getHeadSequence();
-    Operation write = new Operation(runtime.batchGate);
+    DependentTask write = new DependentTask(runtime.batchGate);
     reader.readMessages(
         entry,
         0,

@@ -13,7 +13,7 @@ import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.AdminCall;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
 import java.util.ArrayList;
@@ -55,14 +55,14 @@ public final class MessagePeeker {
             readKeys(call, page.entries(), maxCount);
           });
     } else {
-      Operation operation = new Operation();
+      DependentTask operation = new DependentTask();
       KeyEntry entry = keys.acquireKey(call.getRouteKey(), request.getKey(), operation);
       operation.start(() -> readKeys(call, List.of(entry), maxCount));
     }
   }
 
   private void readKeys(AdminCall call, List<KeyEntry> entries, int maxCount) {
-    Operation operation = new Operation();
+    DependentTask operation = new DependentTask();
     List<List<PeekedMessage>> results = new ArrayList<>();
     List<Hold> pendingHolds = new ArrayList<>();
     int remainingCount = maxCount;
@@ -98,7 +98,11 @@ public final class MessagePeeker {
 
   /** Returns a list that is filled, like {@code pendingHolds}, before {@code operation} runs. */
   private List<PeekedMessage> readMessages(
-      KeyEntry entry, long firstIndex, int count, List<Hold> pendingHolds, Operation operation) {
+      KeyEntry entry,
+      long firstIndex,
+      int count,
+      List<Hold> pendingHolds,
+      DependentTask operation) {
     List<PeekedMessage> result = new ArrayList<>();
     ByteString key = entry.isUnkeyed() ? ByteString.EMPTY : entry.wrapKey();
     operation.addDependency();

@@ -11,7 +11,7 @@ import dev.tiller.queue.ordering.MessageReader;
 import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.outbox.WaiterList;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
@@ -26,7 +26,7 @@ public final class QueuePurger {
   interface Step extends DelayedMessages.PurgeCallback {
     /** Runs {@code action} after all {@code decisions}, or else {@code cleanup}. */
     default void awaitDecisions(List<WaiterList> decisions, Runnable action, Runnable cleanup) {
-      Operation operation = new Operation();
+      DependentTask operation = new DependentTask();
       for (WaiterList decision : decisions) {
         operation.addDependency();
         decision.addWaiter(operation::resolveDependency);
@@ -92,7 +92,7 @@ public final class QueuePurger {
   }
 
   private void readKeys(KeyPage page, long cutoff, Step step) {
-    Operation operation = new Operation(runtime.batchGate);
+    DependentTask operation = new DependentTask(runtime.batchGate);
     List<KeyDeletion> deletions = new ArrayList<>();
     long remainingCount = (long) runtime.sizes.pageRows() * PAGES_PER_STEP;
     long remainingBytes = (long) runtime.sizes.pageBytes() * PAGES_PER_STEP;
@@ -153,7 +153,7 @@ public final class QueuePurger {
       endSequence = entry.getHeadSequence() + count;
     }
 
-    void readMessages(int count, long cutoff, Operation operation) {
+    void readMessages(int count, long cutoff, DependentTask operation) {
       operation.addDependency();
       reader.readRemainingMessages(
           entry,
@@ -172,7 +172,7 @@ public final class QueuePurger {
      * Lowers {@link #endSequence} to the first message from {@code cutoff} on, by bisection. Those
      * below {@code minSequence} are known to precede it, and {@code probeSequence} is read next.
      */
-    void searchCutoff(long minSequence, long probeSequence, long cutoff, Operation operation) {
+    void searchCutoff(long minSequence, long probeSequence, long cutoff, DependentTask operation) {
       if (Math.max(minSequence, entry.getHeadSequence()) >= endSequence) {
         return;
       }

@@ -12,7 +12,7 @@ import dev.tiller.queue.ordering.OldestMessageFinder;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.QueueTable;
 import dev.tiller.queue.runtime.AdminCall;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Catalog;
 import java.util.Comparator;
@@ -176,7 +176,7 @@ public final class QueueRanker {
       } else if (runtime.loop.getMonotonicMs() >= deadlineMs) {
         failRanking(FailureCode.OVERLOADED, "the shard is still reading the ages of its queues");
       } else {
-        Operation searches = new Operation();
+        DependentTask searches = new DependentTask();
         for (OldestMessageFinder finder : finders) {
           if (hasAgeCandidate()) {
             searches.addDependency();
@@ -188,7 +188,7 @@ public final class QueueRanker {
     }
 
     private void searchAge(OldestMessageFinder finder, Candidate candidate, Runnable onFound) {
-      Operation load = new Operation();
+      DependentTask load = new DependentTask();
       QueueState queue = queues.acquireQueue(candidate.queueId(), load);
       load.start(
           () ->

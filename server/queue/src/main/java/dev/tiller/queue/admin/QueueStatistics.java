@@ -15,7 +15,7 @@ import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.rows.QueueRowOrBuilder;
 import dev.tiller.queue.runtime.AdminCall;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Principal;
 import java.util.ArrayList;
@@ -58,7 +58,7 @@ public final class QueueStatistics {
         return;
       }
     }
-    Operation operation = new Operation();
+    DependentTask operation = new DependentTask();
     List<QueueState> reportedQueues = new ArrayList<>();
     long nextRouteKey = RouteKeys.END_KEY;
     for (int queueId : request.getQueueIdsList()) {
@@ -86,7 +86,7 @@ public final class QueueStatistics {
   }
 
   private void reportQueues(AdminCall call, List<QueueState> queues) {
-    Operation operation = new Operation();
+    DependentTask operation = new DependentTask();
     Map<QueueState, OldestTime> oldestTimes = new HashMap<>();
     for (QueueState queue : new LinkedHashSet<>(queues)) {
       operation.addDependency();

@@ -24,7 +24,7 @@ import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.rows.MessageRow;
 import dev.tiller.queue.runtime.AdminCall;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Principal;
@@ -145,7 +145,7 @@ public final class RedriveMover {
     }
 
     void readKeys(int maxCount) {
-      Operation reads = new Operation();
+      DependentTask reads = new DependentTask();
       long remainingCount = maxCount;
       long remainingBytes = runtime.sizes.pageBytes();
       for (KeyEntry entry : page.entries()) {
@@ -244,7 +244,7 @@ public final class RedriveMover {
         progress.setRefusal(refreshFailure);
       }
       moves.forEach(this::createCopies);
-      Operation operation = new Operation(runtime.batchGate);
+      DependentTask operation = new DependentTask(runtime.batchGate);
       KeyPins pins =
           writer.pinKeysOfCopies(
               moves.stream().flatMap(move -> move.copies.stream()).toList(), operation);

@@ -4,7 +4,7 @@ import dev.tiller.protocol.packed.GrantWriter;
 import dev.tiller.protocol.packed.LeaseView;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.QueueDescriptor;
-import dev.tiller.queue.flow.Flow;
+import dev.tiller.queue.flow.TokenBucket;
 import dev.tiller.queue.lease.IsolatedAttempts;
 import dev.tiller.queue.lease.LeaseTable;
 import dev.tiller.queue.ordering.KeyEntry;
@@ -197,7 +197,7 @@ final class Dispatcher {
 
   /** If the queue's flow is closed, activates the queue again in its next turn. */
   private boolean isFlowOpen(QueueSubscribers subscribers) {
-    Flow flow = runtime.flows.getDeliveryFlow(subscribers.queue.queueId);
+    TokenBucket flow = runtime.flows.getDeliveryFlow(subscribers.queue.queueId);
     if (flow.isOpen()) {
       return true;
     }

@@ -10,7 +10,7 @@ import dev.tiller.queue.ordering.MessageReader;
 import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.ValueViews;
 import dev.tiller.transport.buffer.SharedBuffer;
@@ -112,7 +112,7 @@ public final class RunLoader {
     Run run = new Run();
     long reservedBytes = estimateMessageBytes(entry, maxRunLength);
     chargeMemory(run, reservedBytes + maxStateBytes);
-    Operation stateRead = new Operation();
+    DependentTask stateRead = new DependentTask();
     stateRead.addDependency();
     states.readState(
         entry,
@@ -146,7 +146,7 @@ public final class RunLoader {
    * that are in memory are borrowed only then, which saves their copy.
    */
   private void readMessages(
-      KeyEntry entry, int count, Operation stateRead, Consumer<List<StoredMessage>> callback) {
+      KeyEntry entry, int count, DependentTask stateRead, Consumer<List<StoredMessage>> callback) {
     if (reader.borrowMessages(entry, count).isEmpty()) {
       reader.readMessages(
           entry, 0, count, messages -> stateRead.start(() -> callback.accept(messages)));

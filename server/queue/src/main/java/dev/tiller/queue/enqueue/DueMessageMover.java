@@ -7,7 +7,7 @@ import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.QueueTable;
 import dev.tiller.queue.rows.DelayIndexRow;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.queue.runtime.Tables;
@@ -61,7 +61,7 @@ final class DueMessageMover implements DelayTimers.DueHandler {
       findNextKey(page.nextKey(), to, onFinished);
       return;
     }
-    Operation operation = new Operation();
+    DependentTask operation = new DependentTask();
     QueueState queue = queues.acquireQueue(RouteKeys.getQueueId(to.routeKey()), operation);
     operation.start(
         () -> {
@@ -101,7 +101,7 @@ final class DueMessageMover implements DelayTimers.DueHandler {
 
   private void readRecords(List<RowKey> messageKeys, Consumer<List<TransferRecord>> callback) {
     TransferRecord[] records = new TransferRecord[messageKeys.size()];
-    Operation operation = new Operation();
+    DependentTask operation = new DependentTask();
     for (int index = 0; index < records.length; index++) {
       int recordIndex = index;
       operation.addDependency();
@@ -122,7 +122,7 @@ final class DueMessageMover implements DelayTimers.DueHandler {
       List<RowKey> messageKeys,
       List<TransferRecord> records,
       Runnable onCommitted) {
-    Operation operation = new Operation(runtime.batchGate);
+    DependentTask operation = new DependentTask(runtime.batchGate);
     KeyPins pins =
         writer.pinKeysOfCopies(
             records.stream().map(TransferRecord::getMessage).toList(), operation);

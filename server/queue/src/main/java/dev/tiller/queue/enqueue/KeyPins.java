@@ -2,7 +2,7 @@ package dev.tiller.queue.enqueue;
 
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,7 +21,7 @@ public final class KeyPins {
   }
 
   /** Takes over an acquired key, and makes {@code operation} wait until it is loaded. */
-  void addKey(KeyEntry entry, Operation operation) {
+  void addKey(KeyEntry entry, DependentTask operation) {
     entries.add(keys.awaitKey(entry, operation));
   }
 }

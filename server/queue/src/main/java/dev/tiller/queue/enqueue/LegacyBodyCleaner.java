@@ -3,7 +3,7 @@ package dev.tiller.queue.enqueue;
 import com.google.common.primitives.Longs;
 import dev.tiller.protocol.wire.AwaitOutbox;
 import dev.tiller.protocol.wire.TransferRequest;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.queue.runtime.Tables;
@@ -26,7 +26,7 @@ final class LegacyBodyCleaner {
   }
 
   private void cleanPage(List<Row> markers, Runnable continuation) {
-    Operation page = new Operation();
+    DependentTask page = new DependentTask();
     for (Row marker : markers) {
       page.addDependency();
       awaitSource(marker, page);
@@ -34,7 +34,7 @@ final class LegacyBodyCleaner {
     page.start(continuation);
   }
 
-  private void awaitSource(Row marker, Operation page) {
+  private void awaitSource(Row marker, DependentTask page) {
     runtime.sendTransfer(
         Longs.fromByteArray(marker.value().toByteArray()),
         TransferRequest.newBuilder().setAwaitOutbox(AwaitOutbox.getDefaultInstance()),
@@ -47,7 +47,7 @@ final class LegacyBodyCleaner {
         });
   }
 
-  private void deleteIfOrphaned(Row marker, Operation page) {
+  private void deleteIfOrphaned(Row marker, DependentTask page) {
     runtime.store.get(
         marker.key(),
         value -> {

@@ -3,7 +3,7 @@ package dev.tiller.queue.enqueue;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.outbox.Outbox;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.queue.runtime.Tables;
@@ -44,7 +44,7 @@ final class LegacyDelayMigration {
       return;
     }
     List<TransferRecord> records = rows.stream().map(LegacyDelayMigration::parseRecord).toList();
-    Operation operation = new Operation();
+    DependentTask operation = new DependentTask();
     KeyPins pins =
         writer.pinKeysOfCopies(
             records.stream().map(TransferRecord::getMessage).toList(), operation);

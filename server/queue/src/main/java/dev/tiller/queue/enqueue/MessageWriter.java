@@ -10,7 +10,7 @@ import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.outbox.Outbox;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.RowKey;
@@ -78,14 +78,14 @@ public final class MessageWriter {
   }
 
   /** Makes {@code operation} wait for the messages' keys. Its body must release the result. */
-  public KeyPins pinKeys(List<MessageView> messages, Operation operation) {
+  public KeyPins pinKeys(List<MessageView> messages, DependentTask operation) {
     KeyPins pins = new KeyPins(keys);
     messages.forEach(message -> pinKey(pins, message.routeKey(), message.key(), operation));
     return pins;
   }
 
   /** Like {@link #pinKeys}, for {@link #storeCopy} and {@link #storeRecord}. */
-  public KeyPins pinKeysOfCopies(List<OutgoingMessage> messages, Operation operation) {
+  public KeyPins pinKeysOfCopies(List<OutgoingMessage> messages, DependentTask operation) {
     KeyPins pins = new KeyPins(keys);
     for (OutgoingMessage message : messages) {
       pinKey(pins, message.getRouteKey(), SharedBuffer.copyOf(message.getKey()), operation);
@@ -166,7 +166,7 @@ public final class MessageWriter {
   }
 
   /** The synthetic key of an unkeyed message stays unused, and only pins its queue. */
-  private void pinKey(KeyPins pins, long routeKey, SharedBuffer key, Operation operation) {
+  private void pinKey(KeyPins pins, long routeKey, SharedBuffer key, DependentTask operation) {
     if (runtime.range.contains(routeKey)) {
       pins.addKey(acquireKey(routeKey, key), operation);
     }

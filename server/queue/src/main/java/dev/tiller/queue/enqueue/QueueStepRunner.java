@@ -4,7 +4,7 @@ import dev.tiller.protocol.RouteKeys;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.QueueTable;
 import dev.tiller.queue.runtime.CoalescingTimer;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.ScanResult;
@@ -67,7 +67,7 @@ final class QueueStepRunner {
                 pageCount * runtime.sizes.pageRows(),
                 pageCount * runtime.sizes.pageBytes(),
                 page -> {
-                  Operation operation = new Operation();
+                  DependentTask operation = new DependentTask();
                   QueueState queue = queues.acquireQueue(queueId, operation);
                   operation.start(
                       () -> {

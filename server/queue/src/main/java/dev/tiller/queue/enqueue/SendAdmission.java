@@ -7,7 +7,7 @@ import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.QueueTable;
 import dev.tiller.queue.outbox.Outbox;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.RowKey;
@@ -79,7 +79,7 @@ public final class SendAdmission {
       call.fail(runtime.createWrongShard());
       return;
     }
-    Operation operation = new Operation();
+    DependentTask operation = new DependentTask();
     QueueState queue = queues.acquireQueue(RouteKeys.getQueueId(routeKey), operation);
     operation.start(
         () -> {

@@ -14,7 +14,7 @@ import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.outbox.TransferSources;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
@@ -131,7 +131,7 @@ public final class TransferReceiver {
   }
 
   private void executeAfterReads(Call call, TransferView transfer, TransferSources.Source source) {
-    Operation operation = new Operation(runtime.batchGate);
+    DependentTask operation = new DependentTask(runtime.batchGate);
     source.appendOperation(operation);
     List<RecordView> records = new ArrayList<>(transfer.records());
     List<MessageView> messages = new ArrayList<>(records.size());
@@ -209,7 +209,7 @@ public final class TransferReceiver {
   }
 
   /** Replaces a record for a deleted queue by one for the system's dead-letter queue. */
-  private void redirectRecord(List<RecordView> records, int index, Operation operation) {
+  private void redirectRecord(List<RecordView> records, int index, DependentTask operation) {
     RecordView view = records.get(index);
     TransferRecord record = RecordView.mergeExtras(view.message(), view.extras()).build();
     TransferRecord redirected =

@@ -3,7 +3,7 @@ package dev.tiller.queue.enqueue;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.outbox.Outbox;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import java.util.List;
 
@@ -30,7 +30,7 @@ final class UnroutableRecordMover {
 
   private void moveRecord(TransferRecord record) {
     OutgoingMessage copy = DeadLetterMessages.createForInvalidQueue(record.getMessage());
-    Operation operation = new Operation(runtime.batchGate);
+    DependentTask operation = new DependentTask(runtime.batchGate);
     KeyPins pins = writer.pinKeysOfCopies(List.of(copy), operation);
     operation.start(
         () -> {

@@ -10,7 +10,7 @@ import dev.tiller.queue.ordering.KeyStates;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.rows.IdleStateRow;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -83,7 +83,7 @@ public final class StateSweeper {
     private final QueueSettings settings;
     private final QueueState queueState;
     private final LongSet changedRouteKeys;
-    private final Operation reads = new Operation();
+    private final DependentTask reads = new DependentTask();
     private final List<RowKey> missingIdleRows = new ArrayList<>();
     private final List<KeyEntry> overdueKeys = new ArrayList<>();
 

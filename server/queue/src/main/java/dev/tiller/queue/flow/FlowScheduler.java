@@ -8,10 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Shares one loop among the {@link Flow}s of its shards. A round divides a bounded amount equally
- * among the flows that need it, and the loop handles all its input between two rounds. Rounds
- * therefore follow each other as fast as the loop finishes the work that they admit, whatever the
- * latency of the network. Owned by that loop. See docs/flow-control.md.
+ * Shares one loop among the {@link TokenBucket}s of its shards. A round divides a bounded amount
+ * equally among the flows that need it, and the loop handles all its input between two rounds.
+ * Rounds therefore follow each other as fast as the loop finishes the work that they admit,
+ * whatever the latency of the network. Owned by that loop. See docs/flow-control.md.
  */
 public final class FlowScheduler {
   private static final int SLICES_PER_ROUND = 64;
@@ -34,9 +34,9 @@ public final class FlowScheduler {
   private final FlowSettings settings;
 
   /** The flows that need a refill, in the order of their turns. */
-  private final ArrayDeque<Flow> flows = new ArrayDeque<>();
+  private final ArrayDeque<TokenBucket> flows = new ArrayDeque<>();
 
-  private final List<Flow> roundFlows = new ArrayList<>();
+  private final List<TokenBucket> roundFlows = new ArrayList<>();
 
   private long chargedBytes;
   private long roundNanos;
@@ -86,7 +86,7 @@ public final class FlowScheduler {
     return delayNanos < SATURATED_DELAY_NANOS ? 0 : delayNanos;
   }
 
-  void addFlow(Flow flow) {
+  void addFlow(TokenBucket flow) {
     flows.add(flow);
   }
 
@@ -119,7 +119,7 @@ public final class FlowScheduler {
     roundNanos = nowNanos;
     exhausted = refillFlows();
     limitedFlowCount = 0;
-    for (Flow flow : roundFlows) {
+    for (TokenBucket flow : roundFlows) {
       limitedFlowCount += flow.hasReachedSharedLimit() ? 1 : 0;
       flow.finishRound();
     }
@@ -155,7 +155,7 @@ public final class FlowScheduler {
     long sliceBytes = Math.max(1, settings.roundBytes() / SLICES_PER_ROUND);
     long remainingBytes = roundBytes;
     while (remainingBytes > 0 && !flows.isEmpty()) {
-      Flow flow = flows.remove();
+      TokenBucket flow = flows.remove();
       if (flow.tryJoinRound()) {
         roundFlows.add(flow);
       }

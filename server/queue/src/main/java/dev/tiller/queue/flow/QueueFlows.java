@@ -17,13 +17,13 @@ final class QueueFlows {
   private static final double DELIVERY_PRESSURE_OFFSET = 0.5;
 
   /** The sends of producers. */
-  final Flow sends;
+  final TokenBucket sends;
 
   /** Outputs and forwarded messages. They never wait here: their debt slows their sources. */
-  final Flow arrivals;
+  final TokenBucket arrivals;
 
   /** Grants, and what commits cost beyond their grants. */
-  final Flow deliveries;
+  final TokenBucket deliveries;
 
   /** The debt of this queue's arrivals on other shards. */
   final MeanPressure remotePressure;
@@ -45,23 +45,23 @@ final class QueueFlows {
     this.store = store;
     remotePressure = new MeanPressure(loop);
     outputPressure = new MeanPressure(loop);
-    deliveries = new Flow(scheduler, Flow.Role.FINISHING, this::getDeliveryPressure);
+    deliveries = new TokenBucket(scheduler, TokenBucket.Role.FINISHING, this::getDeliveryPressure);
     // Arrivals ignore the output pressure, which would sustain itself in a cycle of queues.
     arrivals =
-        new Flow(
+        new TokenBucket(
             scheduler,
-            Flow.Role.FINISHING,
+            TokenBucket.Role.FINISHING,
             store::getWritePressure,
             deliveries.createQuotaSource(this::shouldLimitArrivals));
     sends =
-        new Flow(
+        new TokenBucket(
             scheduler,
-            Flow.Role.ADMITTING,
+            TokenBucket.Role.ADMITTING,
             this::getSendPressure,
             deliveries.createQuotaSource(this::areDeliveriesWaiting));
   }
 
-  List<Flow> listFlows() {
+  List<TokenBucket> listFlows() {
     return List.of(sends, arrivals, deliveries);
   }
 
@@ -82,7 +82,7 @@ final class QueueFlows {
   /** In a cycle of queues, deliveries that wait for their outputs' arrivals must not slow those. */
   private boolean shouldLimitArrivals() {
     return areDeliveriesWaiting()
-        && DESTINATION_GAIN * outputPressure.getPressure() < Flow.MIN_PRESSURE;
+        && DESTINATION_GAIN * outputPressure.getPressure() < TokenBucket.MIN_PRESSURE;
   }
 
   private double getDeliveryPressure() {

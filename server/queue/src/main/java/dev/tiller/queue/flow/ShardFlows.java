@@ -41,12 +41,12 @@ public final class ShardFlows {
   }
 
   /** Returns the flow of the sends to a queue. */
-  public Flow getSendFlow(int queueId) {
+  public TokenBucket getSendFlow(int queueId) {
     return getFlows(queueId).sends;
   }
 
   /** Returns the flow of a queue's grants and commits. */
-  public Flow getDeliveryFlow(int queueId) {
+  public TokenBucket getDeliveryFlow(int queueId) {
     return getFlows(queueId).deliveries;
   }
 
@@ -93,10 +93,10 @@ public final class ShardFlows {
   /** Charges a record from another shard, and reports its queue's pressure in {@code response}. */
   public void onRecordStored(MessageView message, TransferResponse.Builder response) {
     int queueId = RouteKeys.getQueueId(message.routeKey());
-    Flow arrivals = getFlows(queueId).arrivals;
+    TokenBucket arrivals = getFlows(queueId).arrivals;
     arrivals.chargeCost(computeStoreCost(1, message.getSizeBytes()));
     double pressure = arrivals.getDebtPressure();
-    if (QueueFlows.DESTINATION_GAIN * pressure >= Flow.MIN_PRESSURE) {
+    if (QueueFlows.DESTINATION_GAIN * pressure >= TokenBucket.MIN_PRESSURE) {
       response.putPressurePercentByQueue(queueId, (int) Math.ceil(pressure * PERCENT));
     }
   }
@@ -126,10 +126,10 @@ public final class ShardFlows {
 
   /** Ensures that no waiter runs any more. */
   public void close() {
-    visitFlows(Flow::close);
+    visitFlows(TokenBucket::close);
   }
 
-  private void visitFlows(Consumer<Flow> visitor) {
+  private void visitFlows(Consumer<TokenBucket> visitor) {
     flowsByQueue.values().forEach(flows -> flows.listFlows().forEach(visitor));
   }
 

@@ -2,7 +2,7 @@ package dev.tiller.queue.lease;
 
 import dev.tiller.protocol.WorkCost;
 import dev.tiller.protocol.packed.CommitView;
-import dev.tiller.queue.flow.Flow;
+import dev.tiller.queue.flow.TokenBucket;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.runtime.ShardRuntime;
 import java.util.concurrent.atomic.AtomicReference;
@@ -44,7 +44,7 @@ final class CommitAdmission {
     }
     long excessBytes = computeExcessBytes(entry, commit);
     runtime.flows.onAmplifyingCommit(entry.queue.queueId);
-    Flow flow = runtime.flows.getDeliveryFlow(entry.queue.queueId);
+    TokenBucket flow = runtime.flows.getDeliveryFlow(entry.queue.queueId);
     long maxWaitMs = Math.min(MAX_WAIT_MS, leases.getRemainingMs(entry, commit.lease()) / 2);
     if (flow.isOpen() || maxWaitMs <= 0) {
       startCommit(entry, excessBytes, starter);

@@ -19,7 +19,7 @@ import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.outbox.OutboxMemory;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
@@ -93,7 +93,7 @@ public final class CommitHandler {
 
   /** Executes a commit after its reads, its key's earlier requests and its admission. */
   private void enqueueCommit(Call call, KeyEntry entry, CommitView commit) {
-    Operation operation = new Operation(runtime.batchGate);
+    DependentTask operation = new DependentTask(runtime.batchGate);
     keys.awaitKey(entry, operation);
     if (commit.firstIndex() > 0) {
       entry.appendWait(operation, outbox::runWhenStoredOrOverdue);

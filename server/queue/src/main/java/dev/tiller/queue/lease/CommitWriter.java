@@ -13,7 +13,7 @@ import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.outbox.PreparedCommit;
 import dev.tiller.queue.outbox.PreparedGroup;
 import dev.tiller.queue.outbox.PreparedOutputs;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
 import dev.tiller.transport.buffer.SharedBuffer;
@@ -62,7 +62,7 @@ public final class CommitWriter {
   /** Loads the key of a recovered prepare, then runs {@code onRecovered}. */
   public void recoverPreparedCommit(PreparedGroup group, Runnable onRecovered) {
     RowKey owner = group.getOwner();
-    Operation load = new Operation();
+    DependentTask load = new DependentTask();
     KeyEntry entry = keys.acquireKey(owner.routeKey(), owner.suffix(), load);
     load.start(
         () -> {

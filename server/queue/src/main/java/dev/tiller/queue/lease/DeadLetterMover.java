@@ -16,7 +16,7 @@ import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.outbox.OutboxMemory;
 import dev.tiller.queue.runtime.CoalescingTimer;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -144,7 +144,7 @@ public final class DeadLetterMover {
       return;
     }
     long headSequence = entry.getHeadSequence();
-    Operation operation = new Operation(runtime.batchGate);
+    DependentTask operation = new DependentTask(runtime.batchGate);
     KeyPins pins = writer.pinKeysOfCopies(List.of(copy), operation);
     operation.start(
         () -> {

@@ -8,7 +8,7 @@ import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
@@ -82,7 +82,7 @@ public final class IsolationLocks {
       call.fail(runtime.createWrongShard());
       return;
     }
-    Operation operation = new Operation();
+    DependentTask operation = new DependentTask();
     KeyEntry entry = keys.acquireKey(claim.getRouteKey(), claim.getKey(), operation);
     operation.start(
         () -> {

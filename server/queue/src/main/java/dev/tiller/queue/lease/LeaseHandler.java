@@ -14,7 +14,7 @@ import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.Lease;
 import dev.tiller.queue.outbox.PreparedOutputs;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
 import java.util.OptionalLong;
@@ -90,7 +90,7 @@ public final class LeaseHandler {
       runtime.failAfterCommit(call, failure);
       return;
     }
-    Operation operation = new Operation(runtime.batchGate);
+    DependentTask operation = new DependentTask(runtime.batchGate);
     KeyEntry entry = keys.acquireKey(handle.routeKey(), handle.key().copyToByteString(), operation);
     if (ordered) {
       entry.appendWait(operation, prepares::runWhenDecidedOrOverdue);

@@ -41,7 +41,7 @@ public final class LeaseTable {
   private final ShardMetadata metadata;
   private final KeyTable keys;
   private final KeyEditor editor;
-  private final RevocationLog revocations;
+  private final UncommittedLeaseLog revocations;
   private final LeaseSigner signer;
   private final IsolatedAttempts isolatedAttempts;
 
@@ -61,7 +61,7 @@ public final class LeaseTable {
     this.metadata = metadata;
     this.keys = keys;
     this.editor = editor;
-    revocations = new RevocationLog(runtime, metadata);
+    revocations = new UncommittedLeaseLog(runtime, metadata);
     signer = new LeaseSigner(metadata.getRow());
     isolatedAttempts = new IsolatedAttempts(runtime, keys, editor);
     runtime.addStopAction(() -> runtime.metrics.activeLeases.add(-publishedMessageCount));
@@ -183,7 +183,7 @@ public final class LeaseTable {
     }
   }
 
-  RevocationLog getRevocations() {
+  UncommittedLeaseLog getRevocations() {
     return revocations;
   }
 

@@ -3,8 +3,8 @@ package dev.tiller.queue.ordering;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.queue.rows.KeyRow;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.MemoryBudget;
-import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
 import dev.tiller.shard.RowStore;
@@ -55,7 +55,7 @@ public final class KeyEntry {
   boolean headTimeExact;
 
   /** Non-null until the row has been read. */
-  @Nullable List<Operation> loadWaiters;
+  @Nullable List<DependentTask> loadWaiters;
 
   /** The last batch that changed the key, or 0 once that has committed. */
   long uncommittedBatch;
@@ -80,7 +80,7 @@ public final class KeyEntry {
   @Nullable KeyEntry nextInQueue;
 
   MemoryBudget.@Nullable Account chargedAccount;
-  @Nullable Operation lastOperation;
+  @Nullable DependentTask lastOperation;
 
   KeyEntry(long routeKey, byte[] key, int hash, QueueState queue) {
     this.routeKey = routeKey;
@@ -173,7 +173,7 @@ public final class KeyEntry {
   }
 
   /** Orders {@code operation} after those passed here before. The entry must be acquired. */
-  public void appendOperation(Operation operation) {
+  public void appendOperation(DependentTask operation) {
     operation.runAfter(lastOperation);
     lastOperation = operation;
   }
@@ -182,8 +182,8 @@ public final class KeyEntry {
    * Makes {@code operation}, which must be appended next, wait until {@code wait} runs its second
    * argument. That starts with the key's row key once the earlier operations have run.
    */
-  public void appendWait(Operation operation, BiConsumer<RowKey, Runnable> wait) {
-    Operation barrier = new Operation();
+  public void appendWait(DependentTask operation, BiConsumer<RowKey, Runnable> wait) {
+    DependentTask barrier = new DependentTask();
     appendOperation(barrier);
     operation.addDependency();
     barrier.start(() -> wait.accept(getRowKey(), operation::resolveDependency));

@@ -3,7 +3,7 @@ package dev.tiller.queue.ordering;
 import com.google.common.primitives.Longs;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.queue.rows.KeyRow;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -78,7 +78,7 @@ final class KeySweep {
       // An expiry would ignore the max_attempts of a queue that the catalog does not know yet.
       runtime.scheduleTask(runtime.timing.tickMs(), () -> loadKeys(liveKeys, onLoaded));
     } else {
-      Operation operation = new Operation();
+      DependentTask operation = new DependentTask();
       List<KeyEntry> entries =
           liveKeys.stream()
               .map(key -> keys.acquireKey(key.routeKey(), key.suffix(), operation))

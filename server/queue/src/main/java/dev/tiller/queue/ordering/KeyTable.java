@@ -8,7 +8,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.queue.rows.KeyRow;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -66,7 +66,7 @@ public final class KeyTable {
    * Pins a key in memory and makes {@code operation} wait until it is loaded. The operation must
    * pass the entry to {@link #releaseKey}.
    */
-  public KeyEntry acquireKey(long routeKey, ByteString key, Operation operation) {
+  public KeyEntry acquireKey(long routeKey, ByteString key, DependentTask operation) {
     return awaitKey(acquireKey(routeKey, key.toByteArray()), operation);
   }
 
@@ -94,7 +94,7 @@ public final class KeyTable {
   }
 
   /** Makes {@code operation} wait until an acquired key is loaded, and returns the key. */
-  public KeyEntry awaitKey(KeyEntry entry, Operation operation) {
+  public KeyEntry awaitKey(KeyEntry entry, DependentTask operation) {
     if (entry.loadWaiters != null) {
       operation.addDependency();
       entry.loadWaiters.add(operation);
@@ -368,20 +368,20 @@ public final class KeyTable {
   private void loadEntry(KeyEntry entry) {
     entry.loadWaiters = new ArrayList<>(1);
     entry.queue.loadingKeyCount++;
-    Operation read = new Operation();
+    DependentTask read = new DependentTask();
     queues.acquireQueue(entry.queue.queueId, read);
     read.start(() -> runtime.store.get(entry.getRowKey(), value -> onRowRead(entry, value)));
   }
 
   private void onRowRead(KeyEntry entry, @Nullable ByteString value) {
-    List<Operation> waiters = requireNonNull(entry.loadWaiters);
+    List<DependentTask> waiters = requireNonNull(entry.loadWaiters);
     entry.loadWaiters = null;
     entry.queue.loadingKeyCount--;
     if (value != null) {
       applyRow(entry, RowCodec.parseRow(KeyRow.parser(), value));
       reindexKey(entry);
     }
-    waiters.forEach(Operation::resolveDependency);
+    waiters.forEach(DependentTask::resolveDependency);
   }
 
   private void applyRow(KeyEntry entry, KeyRow row) {

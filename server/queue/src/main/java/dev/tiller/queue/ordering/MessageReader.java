@@ -3,7 +3,7 @@ package dev.tiller.queue.ordering;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.queue.runtime.ValueViews;
 import dev.tiller.shard.RowKey;
@@ -94,7 +94,7 @@ public final class MessageReader {
     private final KeyEntry entry;
     private final long headSequence;
     private final StoredMessage[] messages;
-    private final Operation operation = new Operation();
+    private final DependentTask operation = new DependentTask();
 
     Read(KeyEntry entry, int count) {
       this.entry = entry;

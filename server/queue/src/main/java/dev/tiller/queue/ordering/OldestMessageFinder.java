@@ -8,7 +8,7 @@ import dev.tiller.queue.ordering.SpilledKeyTimes.Bound;
 import dev.tiller.queue.ordering.SpilledKeyTimes.Segment;
 import dev.tiller.queue.rows.KeyRow;
 import dev.tiller.queue.runtime.CoalescingTimer;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Row;
@@ -87,7 +87,7 @@ public final class OldestMessageFinder {
    * time is not exact if that message was deleted during the read.
    */
   private void readHeadTime(RowKey key, Consumer<OldestTime> callback) {
-    Operation operation = new Operation();
+    DependentTask operation = new DependentTask();
     KeyEntry entry = keys.acquireKey(key.routeKey(), key.suffix(), operation);
     operation.start(
         () -> {

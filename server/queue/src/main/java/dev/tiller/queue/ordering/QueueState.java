@@ -4,7 +4,7 @@ import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.queue.rows.QueueRow;
 import dev.tiller.queue.rows.QueueRowOrBuilder;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
 import java.util.ArrayList;
@@ -37,7 +37,7 @@ public final class QueueState {
   final QueueRow.Builder counts = QueueRow.newBuilder();
 
   /** Non-null until the counts have been read. */
-  @Nullable List<Operation> loadWaiters = new ArrayList<>();
+  @Nullable List<DependentTask> loadWaiters = new ArrayList<>();
 
   boolean dirty;
 

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.queue.rows.QueueRow;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.QueueMaps;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -46,7 +46,7 @@ public final class QueueTable {
   }
 
   /** Returns a queue, and makes {@code operation} wait for its counts. */
-  public QueueState acquireQueue(int queueId, Operation operation) {
+  public QueueState acquireQueue(int queueId, DependentTask operation) {
     QueueState queue = getQueue(queueId);
     if (queue.loadWaiters != null) {
       operation.addDependency();
@@ -150,9 +150,9 @@ public final class QueueTable {
       queue.counts.mergeFrom(RowCodec.parseRow(QueueRow.parser(), value));
     }
     queue.rate.startWindow(runtime.loop.getMonotonicMs(), queue.counts);
-    List<Operation> waiters = requireNonNull(queue.loadWaiters);
+    List<DependentTask> waiters = requireNonNull(queue.loadWaiters);
     queue.loadWaiters = null;
     loadListener.accept(queue);
-    waiters.forEach(Operation::resolveDependency);
+    waiters.forEach(DependentTask::resolveDependency);
   }
 }

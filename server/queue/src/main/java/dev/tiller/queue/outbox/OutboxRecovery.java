@@ -1,6 +1,6 @@
 package dev.tiller.queue.outbox;
 
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.shard.Row;
@@ -109,7 +109,7 @@ final class OutboxRecovery {
     unsentRecords.subList(0, records.size()).clear();
     sender.sendRecords(records);
     List<PreparedGroup> groups = new ArrayList<>();
-    Operation loads = new Operation();
+    DependentTask loads = new DependentTask();
     for (OutboxRecord record : records) {
       if (record.group instanceof PreparedGroup group) {
         groups.add(group);

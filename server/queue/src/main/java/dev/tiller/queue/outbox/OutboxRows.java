@@ -7,7 +7,7 @@ import dev.tiller.protocol.packed.MessageView;
 import dev.tiller.protocol.packed.RecordView;
 import dev.tiller.protocol.wire.TransferRecord;
 import dev.tiller.queue.rows.LegacyOutboxRow;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
@@ -78,7 +78,7 @@ final class OutboxRows {
    * Returns an array that has the contents of {@code records} when {@code operation} runs. They are
    * valid until anything is written. One is null if its row has been deleted meanwhile.
    */
-  SharedBuffer[] readContents(List<OutboxRecord> records, Operation operation) {
+  SharedBuffer[] readContents(List<OutboxRecord> records, DependentTask operation) {
     SharedBuffer[] contents = new SharedBuffer[records.size()];
     boolean needsRead = false;
     for (int index = 0; index < contents.length; index++) {
@@ -152,7 +152,7 @@ final class OutboxRows {
   }
 
   private void readContent(
-      OutboxRecord record, SharedBuffer[] contents, int index, Operation operation) {
+      OutboxRecord record, SharedBuffer[] contents, int index, DependentTask operation) {
     operation.addDependency();
     store.get(
         getRowKey(record.position),

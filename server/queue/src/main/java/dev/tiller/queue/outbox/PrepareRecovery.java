@@ -9,8 +9,8 @@ import dev.tiller.protocol.wire.QueryWatermark;
 import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.rows.Issuer;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.IssuerHistory;
-import dev.tiller.queue.runtime.Operation;
 import dev.tiller.queue.runtime.ShardRuntime;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -82,7 +82,7 @@ final class PrepareRecovery {
             for (PreparedGroup group : groups) {
               boolean stored = isStored(group, response.getTransfer());
               // Earlier versions did not limit the size of these decisions.
-              new Operation(runtime.batchGate).start(() -> decideGroup(group, stored));
+              new DependentTask(runtime.batchGate).start(() -> decideGroup(group, stored));
             }
           }
         });

@@ -10,7 +10,7 @@ import dev.tiller.protocol.wire.QueryWatermark;
 import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.rows.EarlierWatermarksRow;
 import dev.tiller.queue.rows.WatermarkRow;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
@@ -61,7 +61,7 @@ public final class TransferSources {
     private long firstEpochPosition;
     private long completedBelow;
     private long minEpoch;
-    private @Nullable Operation lastOperation;
+    private @Nullable DependentTask lastOperation;
 
     private Source(long startKey) {
       this.startKey = startKey;
@@ -172,7 +172,7 @@ public final class TransferSources {
     }
 
     /** Orders {@code operation} after those passed here before. */
-    public void appendOperation(Operation operation) {
+    public void appendOperation(DependentTask operation) {
       operation.runAfter(lastOperation);
       lastOperation = operation;
     }
@@ -236,7 +236,7 @@ public final class TransferSources {
 
   /** Reads the watermarks, then runs {@code onRecovered}. */
   public void recoverWatermarks(Runnable onRecovered) {
-    Operation recovery = new Operation();
+    DependentTask recovery = new DependentTask();
     scanRows(Tables.WATERMARK, this::recoverWatermark, recovery);
     scanRows(Tables.EARLIER_WATERMARKS, this::recoverEarlierWatermarks, recovery);
     recovery.start(
@@ -341,7 +341,7 @@ public final class TransferSources {
         .sum();
   }
 
-  private void scanRows(int table, Consumer<Row> rowHandler, Operation recovery) {
+  private void scanRows(int table, Consumer<Row> rowHandler, DependentTask recovery) {
     recovery.addDependency();
     TableScan.scanTable(
         runtime,

@@ -11,7 +11,7 @@ import dev.tiller.protocol.wire.Response;
 import dev.tiller.protocol.wire.TransferRequest;
 import dev.tiller.protocol.wire.TransferResponse;
 import dev.tiller.queue.rows.Issuer;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.transport.buffer.SharedBuffer;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -206,7 +206,7 @@ final class TransferStream {
     issuerEndPosition =
         outbox.getIssuers().findIssuerEndPosition(unsentRecords.getFirst().position);
     List<OutboxRecord> records = takeUnsentRecords();
-    Operation operation = new Operation();
+    DependentTask operation = new DependentTask();
     // A row is gone only if a stream that replaced this one has transferred it.
     SharedBuffer[] contents = outbox.getRows().readContents(records, operation);
     int expectedGeneration = generation;

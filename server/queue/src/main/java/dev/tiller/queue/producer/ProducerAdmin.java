@@ -11,7 +11,7 @@ import dev.tiller.protocol.wire.ProducerDescription;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.rows.SessionRow;
 import dev.tiller.queue.runtime.AdminCall;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
@@ -99,7 +99,7 @@ public final class ProducerAdmin {
   private void runWithProducer(AdminCall call, String name, BiConsumer<Session, SessionRow> body) {
     sessions.runOperation(
         new RowKey(Tables.NAMED_SESSION, call.getRouteKey(), ByteString.copyFromUtf8(name)),
-        new Operation(),
+        new DependentTask(),
         session -> {
           if (ShardRuntime.failIfRevoked(call.call)) {
             return;

@@ -15,7 +15,7 @@ import dev.tiller.queue.enqueue.MessageWriter;
 import dev.tiller.queue.enqueue.SendAdmission;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.rows.SessionRow;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
@@ -72,7 +72,7 @@ public final class SendHandler {
       answerSend(call, readySession, throttled, onReleased);
       return;
     }
-    Operation operation = new Operation(runtime.batchGate);
+    DependentTask operation = new DependentTask(runtime.batchGate);
     KeyPins pins = writer.pinKeys(send.messages(), operation);
     sessions.runOperation(
         sessionKey,

@@ -6,8 +6,8 @@ import dev.tiller.protocol.waits.WaitSampler;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Wait;
-import dev.tiller.queue.flow.Flow;
 import dev.tiller.queue.flow.ShardFlows;
+import dev.tiller.queue.flow.TokenBucket;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.Principal;
@@ -188,7 +188,7 @@ public final class SendScheduler {
       Call call, int queueId, long sizeBytes, long reserveBytes, boolean throttled) {
     SendView send = call.getSend();
     long costBytes = ShardFlows.computeStoreCost(send.messages().size(), send.getSizeBytes());
-    Flow flow = runtime.flows.getSendFlow(queueId);
+    TokenBucket flow = runtime.flows.getSendFlow(queueId);
     flow.chargeCost(costBytes);
     flow.addUnfinishedCost(costBytes);
     usedReserveBytes += reserveBytes;

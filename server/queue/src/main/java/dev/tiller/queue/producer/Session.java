@@ -2,7 +2,7 @@ package dev.tiller.queue.producer;
 
 import dev.tiller.protocol.wire.SessionId;
 import dev.tiller.queue.rows.SessionRow;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,7 @@ final class Session {
   /** The last batch that has pinned the session. */
   long pinningBatch;
 
-  @Nullable Operation lastOperation;
+  @Nullable DependentTask lastOperation;
 
   Session(RowKey rowKey) {
     this.rowKey = rowKey;

@@ -13,7 +13,7 @@ import dev.tiller.protocol.wire.SessionId;
 import dev.tiller.protocol.wire.SessionOpened;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.rows.SessionRow;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.AuditLog;
@@ -111,7 +111,7 @@ public final class SessionHandler {
   private void answerCall(Call call, SessionId id, Function<Session, Response.Builder> handler) {
     sessions.runOperation(
         Session.getRowKey(id),
-        new Operation(runtime.batchGate),
+        new DependentTask(runtime.batchGate),
         session -> {
           if (ShardRuntime.failIfRevoked(call)) {
             return;

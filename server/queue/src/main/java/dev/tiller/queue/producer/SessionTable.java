@@ -1,7 +1,7 @@
 package dev.tiller.queue.producer;
 
 import dev.tiller.queue.rows.SessionRow;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -30,7 +30,7 @@ final class SessionTable {
    * Starts {@code operation} with {@code body}, after the session's earlier operations and once its
    * row is in memory.
    */
-  void runOperation(RowKey rowKey, Operation operation, Consumer<Session> body) {
+  void runOperation(RowKey rowKey, DependentTask operation, Consumer<Session> body) {
     Session cachedSession = sessions.get(rowKey);
     Session session = cachedSession != null ? cachedSession : loadSession(rowKey, operation);
     pinSession(session);
@@ -89,7 +89,7 @@ final class SessionTable {
   }
 
   /** Later operations need not wait for the read, because they are ordered after this one. */
-  private Session loadSession(RowKey rowKey, Operation operation) {
+  private Session loadSession(RowKey rowKey, DependentTask operation) {
     Session session = addSession(rowKey);
     operation.addDependency();
     runtime.store.get(

@@ -6,7 +6,7 @@ import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.Response;
 import dev.tiller.queue.rows.SessionRow;
 import dev.tiller.queue.rows.ShardRow;
-import dev.tiller.queue.runtime.Operation;
+import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RowCodec;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
@@ -70,12 +70,12 @@ public final class SessionTrimmer {
         rows.stream()
             .filter(row -> isExpired(RowCodec.parseRow(SessionRow.parser(), row.value())))
             .toList();
-    Operation page = new Operation();
+    DependentTask page = new DependentTask();
     for (Row row : expiredRows) {
       page.addDependency();
       sessions.runOperation(
           row.key(),
-          new Operation(),
+          new DependentTask(),
           session -> {
             if (session.row != null && isExpired(session.row)) {
               shardRow.setTrimmedSessionUsedAtMs(

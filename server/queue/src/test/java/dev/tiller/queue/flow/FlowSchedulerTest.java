@@ -16,7 +16,7 @@ class FlowSchedulerTest {
   private final ManualEventLoop loop = new ManualEventLoop();
   private final FlowScheduler scheduler =
       new FlowScheduler(loop, new FlowSettings(ROUND_BYTES, MIN_BYTES_PER_S));
-  private final List<Flow> startedItems = new ArrayList<>();
+  private final List<TokenBucket> startedItems = new ArrayList<>();
   private double pressure;
 
   @Test
@@ -41,7 +41,7 @@ class FlowSchedulerTest {
 
   @Test
   void flowsGetEqualCostWhateverTheSizeOfTheirItems() {
-    Flow largeItems = startFlow(100, 100_000);
+    TokenBucket largeItems = startFlow(100, 100_000);
     startFlow(10_000, 1000);
 
     loop.runUntilIdle();
@@ -52,10 +52,13 @@ class FlowSchedulerTest {
   @Test
   void flowGetsOnlyWhatAnotherIsChargedWhileTheConditionHolds() {
     AtomicBoolean condition = new AtomicBoolean(true);
-    Flow deliveries = startFlow(0, 0);
+    TokenBucket deliveries = startFlow(0, 0);
     addItems(
-        new Flow(
-            scheduler, Flow.Role.ADMITTING, () -> 0, deliveries.createQuotaSource(condition::get)),
+        new TokenBucket(
+            scheduler,
+            TokenBucket.Role.ADMITTING,
+            () -> 0,
+            deliveries.createQuotaSource(condition::get)),
         1000,
         1000);
     loop.runUntilIdle();
@@ -117,7 +120,7 @@ class FlowSchedulerTest {
   void lightFlowStaysOpenBesideAHeavyOne() {
     pressure = 0.5;
     startFlow(1000, ROUND_BYTES);
-    Flow lightFlow = startFlow(0, 0);
+    TokenBucket lightFlow = startFlow(0, 0);
 
     for (int count = 0; count < 200; count++) {
       assertThat(lightFlow.isOpen()).isTrue();
@@ -128,7 +131,7 @@ class FlowSchedulerTest {
 
   @Test
   void pausedFlowResumesAndClosedFlowDoesNot() {
-    Flow pausedFlow = startFlow(3, ROUND_BYTES);
+    TokenBucket pausedFlow = startFlow(3, ROUND_BYTES);
     pausedFlow.setPaused(true);
     startFlow(3, ROUND_BYTES).close();
     loop.advanceMs(100);
@@ -140,11 +143,14 @@ class FlowSchedulerTest {
     assertThat(startedItems).containsExactly(pausedFlow, pausedFlow, pausedFlow);
   }
 
-  private Flow startFlow(int itemCount, int itemBytes) {
-    return addItems(new Flow(scheduler, Flow.Role.ADMITTING, () -> pressure), itemCount, itemBytes);
+  private TokenBucket startFlow(int itemCount, int itemBytes) {
+    return addItems(
+        new TokenBucket(scheduler, TokenBucket.Role.ADMITTING, () -> pressure),
+        itemCount,
+        itemBytes);
   }
 
-  private Flow addItems(Flow flow, int itemCount, int itemBytes) {
+  private TokenBucket addItems(TokenBucket flow, int itemCount, int itemBytes) {
     for (int index = 0; index < itemCount; index++) {
       flow.awaitTurn(
           () -> {

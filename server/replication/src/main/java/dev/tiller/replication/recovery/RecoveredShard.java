@@ -12,7 +12,7 @@ import dev.tiller.replication.log.EntryPositions;
 import dev.tiller.replication.log.EntryRecords;
 import dev.tiller.replication.rows.BufferMemory;
 import dev.tiller.replication.rows.BufferStack;
-import dev.tiller.replication.rows.HeldEntries;
+import dev.tiller.replication.rows.CommittedEntryBuffer;
 import dev.tiller.replication.store.Records;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.mutation.MutationDecoder;
@@ -39,7 +39,7 @@ public final class RecoveredShard {
 
   private final int shardId;
   private final BufferStack buffers;
-  private final HeldEntries heldEntries;
+  private final CommittedEntryBuffer committedEntries;
   private final RecoveredState raftState = new RecoveredState();
   private final EntryPositions positions = new EntryPositions();
   private final ArrayDeque<Entry> unappliedEntries = new ArrayDeque<>();
@@ -67,7 +67,7 @@ public final class RecoveredShard {
   RecoveredShard(int shardId, BufferMemory memory) {
     this.shardId = shardId;
     this.buffers = new BufferStack(memory);
-    heldEntries = new HeldEntries(buffers, memory);
+    committedEntries = new CommittedEntryBuffer(buffers, memory);
   }
 
   public int getShardId() {
@@ -153,8 +153,8 @@ public final class RecoveredShard {
   /** Leaves all further entries to be read back from the WAL. */
   void stopApplying() {
     isApplying = false;
-    heldEntries.applyEntries();
-    heldEntries.discardEntries();
+    committedEntries.applyEntries();
+    committedEntries.discardEntries();
     unappliedEntries.clear();
     unappliedBytes = 0;
   }
@@ -280,8 +280,8 @@ public final class RecoveredShard {
           stopApplying();
           return;
         }
-        heldEntries.addEntry(entry.index(), entry.payload(), position);
-        heldEntries.releaseEntries(position - MAX_HELD_BYTES, MAX_HELD_BYTES, index -> {});
+        committedEntries.addEntry(entry.index(), entry.payload(), position);
+        committedEntries.releaseEntries(position - MAX_HELD_BYTES, MAX_HELD_BYTES, index -> {});
       } else if (entry.hasMembership()) {
         applied.setMembership(entry.membership());
       } else if (entry.hasBarrier()) {

@@ -72,7 +72,7 @@ class MutationDecoderTest {
   boolean tryApplyPayload(ByteString payload) {
     boolean applied = true;
     try {
-      HeldEntries held = new HeldEntries(buffers, new BufferMemory(1));
+      CommittedEntryBuffer held = new CommittedEntryBuffer(buffers, new BufferMemory(1));
       held.addEntry(1, SharedBuffer.copyOf(payload), 0);
       held.applyEntries();
     } catch (MalformedBufferException e) {

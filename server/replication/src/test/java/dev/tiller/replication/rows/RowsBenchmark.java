@@ -22,7 +22,7 @@ public final class RowsBenchmark {
   private final RecentBatches batches = new RecentBatches(1);
   private final BufferMemory memory = new BufferMemory(1);
   private final BufferStack buffers = new BufferStack(memory);
-  private final HeldEntries held = new HeldEntries(buffers, memory);
+  private final CommittedEntryBuffer held = new CommittedEntryBuffer(buffers, memory);
   private final int maxHeldCount;
   private long encodeNanos;
   private long sealNanos;

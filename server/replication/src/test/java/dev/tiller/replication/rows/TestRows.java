@@ -14,7 +14,7 @@ import java.util.List;
 final class TestRows {
   final BufferMemory memory = new BufferMemory(1);
   final BufferStack buffers = new BufferStack(memory);
-  final HeldEntries held = new HeldEntries(buffers, memory);
+  final CommittedEntryBuffer held = new CommittedEntryBuffer(buffers, memory);
   final List<SharedBuffer> log = new ArrayList<>();
   private final MemoryStore store = new MemoryStore();
   private int checkpointIndex;

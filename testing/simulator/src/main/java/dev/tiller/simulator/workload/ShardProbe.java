@@ -1,9 +1,9 @@
 package dev.tiller.simulator.workload;
 
 import dev.tiller.broker.Broker;
+import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.DefaultClient;
-import dev.tiller.client.internal.Operation;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.AdminCursor;
 import dev.tiller.protocol.wire.ListProducers;
@@ -69,7 +69,7 @@ record ShardProbe(SimulatedCluster cluster) {
                 ShardAdminRequest.newBuilder()
                     .setCursor(cursor)
                     .setListProducers(ListProducers.newBuilder().setMaxCount(PAGE_SIZE)));
-    return Operation.start(
+    return ClientCall.start(
         context,
         operation ->
             operation.callKey(

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class LeaderSessionTest {
+class LeaderRowStoreTest {
   private static final RowKey KEY = RowKey.of(2, 5);
   private static final ByteString VALUE = ByteString.copyFrom(new byte[200]);
 
@@ -175,7 +175,7 @@ class LeaderSessionTest {
     TestCluster otherCluster = new TestCluster(1, replicaCount, replicaCount);
     CounterService oldService = otherCluster.awaitService(SHARD_ID);
     ByteString value = ByteString.copyFrom(new byte[1 << 20]);
-    for (int index = 0; index < LeaderSession.MAX_ENTRY_BYTES / value.size(); index++) {
+    for (int index = 0; index < LeaderRowStore.MAX_ENTRY_BYTES / value.size(); index++) {
       oldService.store.put(KEY, value);
     }
     CompletableFuture<Void> commit = new CompletableFuture<>();

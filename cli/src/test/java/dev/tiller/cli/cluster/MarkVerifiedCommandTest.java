@@ -11,7 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import picocli.CommandLine;
 
-class VouchCommandTest {
+class MarkVerifiedCommandTest {
   @Test
   void refusesABrokerThatAnswersAtTheAddressOfAnother() {
     BrokerDescription third =
@@ -26,7 +26,7 @@ class VouchCommandTest {
                         method.getName().equals("describeBroker")
                             ? third
                             : Map.of(2, "broker-2:7400", 3, "broker-3:7400")));
-    VouchCommand command = CommandLine.populateCommand(new VouchCommand(), "2");
+    MarkVerifiedCommand command = CommandLine.populateCommand(new MarkVerifiedCommand(), "2");
 
     assertThatThrownBy(() -> command.describeRequestedBroker(admin))
         .hasMessageContainingAll("broker-2:7400", "broker 3");

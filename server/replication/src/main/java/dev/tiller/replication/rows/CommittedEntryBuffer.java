@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * a consistent state only after {@link #applyEntries}. See {@code journal/held-entries.md}. Owned
  * by the shard's loop.
  */
-public final class HeldEntries {
+public final class CommittedEntryBuffer {
   /** About the heap memory that a leader needs for each held entry and each of its mutations. */
   private static final int ENTRY_OVERHEAD_BYTES = 192;
 
@@ -38,7 +38,7 @@ public final class HeldEntries {
   /** The newest entries. The others stay only so that their payloads can be read and compacted. */
   private final ArrayDeque<HeldEntry> unappliedEntries = new ArrayDeque<>(0);
 
-  public HeldEntries(BufferStack buffers, BufferMemory memory) {
+  public CommittedEntryBuffer(BufferStack buffers, BufferMemory memory) {
     this.buffers = buffers;
     this.memory = memory;
   }

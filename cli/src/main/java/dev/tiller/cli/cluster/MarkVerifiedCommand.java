@@ -21,16 +21,20 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The {@code tiller broker vouch} command. */
+/** The {@code tiller broker mark-verified} command. */
 @Command(
-    name = "vouch",
+    name = "mark-verified",
+    aliases = "vouch",
     description = {
       "Assert that a restarted broker's disk has lost nothing, so that its waiting shards can resume.",
-      "Use it only if the brokers that a shard waits for are gone permanently. Vouching for a disk that was restored from a backup or snapshot can lose saved messages.",
-      "It fails if a shard still waits afterwards. A shard needs a majority of intact disks, so vouching does not help when two of three are lost."
+      "Use it only if the brokers that a shard waits for are gone permanently. Marking a disk that was restored from a backup or snapshot can lose saved messages.",
+      "It fails if a shard still waits afterwards. A shard needs a majority of intact disks, so this command does not help when two of three are lost."
     },
-    footer = {"  tiller broker vouch 2", "  tiller broker vouch broker-2:7400 --shard 0 --shard 5"})
-public final class VouchCommand extends DestructiveCommand {
+    footer = {
+      "  tiller broker mark-verified 2",
+      "  tiller broker mark-verified broker-2:7400 --shard 0 --shard 5"
+    })
+public final class MarkVerifiedCommand extends DestructiveCommand {
   /** A broker that has just started needs an election timeout to learn which voters answer. */
   private static final Duration CONTACT_TIMEOUT = Duration.ofSeconds(2);
 
@@ -41,7 +45,7 @@ public final class VouchCommand extends DestructiveCommand {
       names = "--shard",
       paramLabel = "ID",
       split = ",",
-      description = "Vouch only for this shard. Repeatable. Default: all.")
+      description = "Mark only this shard's replica. Repeatable. Default: all.")
   private List<Integer> shardIds = new ArrayList<>();
 
   @Override

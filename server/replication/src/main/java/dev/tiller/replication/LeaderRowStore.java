@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * One run of a shard's service, and the {@link RowStore} that turns its writes into log entries. It
  * ends with the term or with a split. Owned by the shard's loop.
  */
-final class LeaderSession extends AbstractRowStore {
+final class LeaderRowStore extends AbstractRowStore {
   /**
    * Above a full batch with the largest request and its key rows, and below the limits of a WAL
    * record and of a replication frame.
@@ -47,7 +47,7 @@ final class LeaderSession extends AbstractRowStore {
   /** Leaves room for the open batch, and for rows that are added while a split is prepared. */
   static final int MAX_INHERITED_BYTES = MAX_ENTRY_BYTES / 4;
 
-  private static final Logger LOG = LoggerFactory.getLogger(LeaderSession.class);
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderRowStore.class);
 
   /**
    * While this many batches are uncommitted, a small open batch waits for the next commit. More
@@ -103,7 +103,7 @@ final class LeaderSession extends AbstractRowStore {
   private DiskReserve peerDiskReserve = DiskReserve.SUFFICIENT;
 
   /** Creates the service, which may use this store at once. */
-  LeaderSession(Replica replica, long term) {
+  LeaderRowStore(Replica replica, long term) {
     super(replica.shard.loop.host.memory.getHashSeed());
     this.replica = replica;
     this.term = term;
@@ -223,7 +223,7 @@ final class LeaderSession extends AbstractRowStore {
       return;
     }
     long newerBatchCount = committedBatch - batches.getLastBatchOfTable(from.table());
-    replica.rows.heldEntries.applyEntriesExceptNewest(Math.max(0, newerBatchCount));
+    replica.rows.committedEntries.applyEntriesExceptNewest(Math.max(0, newerBatchCount));
     PageScan scan = replica.rows.buffers.startScan(start, end, maxRows, maxBytes);
     loop.submitScan(scan, guardedCallback, damageHandler);
   }

@@ -13,7 +13,7 @@ import dev.tiller.transport.buffer.SharedBuffer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-class HeldEntriesTest {
+class CommittedEntryBufferTest {
   private static final RowKey KEY = RowKey.of(1, 7);
   private static final ByteString BODY = ByteString.copyFrom(new byte[2000]);
   private static final ByteString STATE = ByteString.copyFromUtf8("state");

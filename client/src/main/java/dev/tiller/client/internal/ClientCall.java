@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * One call of the low-level or administrative API: a chain of requests with one deadline and one
  * future. Apart from the static methods, it is owned by the loop.
  */
-public final class Operation<T> implements Resource {
+public final class ClientCall<T> implements Resource {
   private final ClientContext context;
   private final CompletableFuture<T> future;
   private final ResponseRetention retention = ResponseRetention.getCurrent();
@@ -57,15 +57,15 @@ public final class Operation<T> implements Resource {
 
   private boolean namesVerified;
 
-  private Operation(ClientContext context) {
+  private ClientCall(ClientContext context) {
     this.context = context;
     future = context.createFuture();
   }
 
   /** Runs {@code firstStep} on the loop. */
   public static <T> CompletableFuture<T> start(
-      ClientContext context, Consumer<Operation<T>> firstStep) {
-    Operation<T> operation = new Operation<>(context);
+      ClientContext context, Consumer<ClientCall<T>> firstStep) {
+    ClientCall<T> operation = new ClientCall<>(context);
     if (!context.tryExecute(() -> operation.runFirstStep(firstStep))) {
       operation.future.completeExceptionally(Errors.createClosed("client"));
     }
@@ -379,7 +379,7 @@ public final class Operation<T> implements Resource {
     }
   }
 
-  private void runFirstStep(Consumer<Operation<T>> firstStep) {
+  private void runFirstStep(Consumer<ClientCall<T>> firstStep) {
     if (context.getResources().tryRegister(this)) {
       restartTimeout();
       runUnlessFinished(() -> firstStep.accept(this));

@@ -21,7 +21,7 @@ import java.util.function.LongSupplier;
  * Records each grant that ended without committing all its messages. An issued token that is
  * neither live nor recorded here was committed, so a commit itself writes no receipt.
  */
-final class RevocationLog {
+final class UncommittedLeaseLog {
   /** What became of messages of a grant that is no longer live. */
   enum Outcome {
     COMMITTED,
@@ -34,7 +34,7 @@ final class RevocationLog {
   private final IssuerHistory issuers;
   private boolean trimming;
 
-  RevocationLog(ShardRuntime runtime, ShardMetadata metadata) {
+  UncommittedLeaseLog(ShardRuntime runtime, ShardMetadata metadata) {
     this.runtime = runtime;
     issuers = metadata.getIssuers();
     shardRow = metadata.getRow();

@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
  * A token bucket for one kind of work of one queue on one shard. Work starts while the balance is
  * positive and is charged in full, so the balance can become a debt. Owned by the shard's loop.
  */
-public final class Flow {
+public final class TokenBucket {
   /** A lower pressure limits nothing. */
   static final double MIN_PRESSURE = 0.125;
 
@@ -44,12 +44,12 @@ public final class Flow {
   private boolean inRound;
   private boolean paused;
 
-  Flow(FlowScheduler scheduler, Role role, DoubleSupplier pressureSource) {
+  TokenBucket(FlowScheduler scheduler, Role role, DoubleSupplier pressureSource) {
     this(scheduler, role, pressureSource, () -> NO_LIMIT);
   }
 
   /** Creates a flow that gets at most the minimum rate beyond the quotas of {@code quotaSource}. */
-  Flow(
+  TokenBucket(
       FlowScheduler scheduler, Role role, DoubleSupplier pressureSource, LongSupplier quotaSource) {
     this.quotaSource = quotaSource;
     this.role = role;

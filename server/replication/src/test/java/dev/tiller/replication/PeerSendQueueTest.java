@@ -7,7 +7,7 @@ import dev.tiller.replication.fixture.TestCluster;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class PeerOutboxTest {
+class PeerSendQueueTest {
   private final TestCluster cluster = new TestCluster(1, 3, 3);
   private final TestBroker leader = cluster.awaitLeader(TestCluster.SHARD_ID);
 

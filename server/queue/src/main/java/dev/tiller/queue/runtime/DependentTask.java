@@ -9,27 +9,27 @@ import org.jspecify.annotations.Nullable;
  * Work that runs atomically once the rows it needs are in memory and its predecessor has run. The
  * creator adds the dependencies, then calls {@link #start}. Without any, the body runs inline.
  */
-public final class Operation {
+public final class DependentTask {
   /** The missing call of {@link #start} counts as one. */
   private int dependencyCount = 1;
 
   private @Nullable Runnable body;
-  private @Nullable Operation successor;
+  private @Nullable DependentTask successor;
   private @Nullable BatchGate gate;
   private long arrivalNumber;
   private boolean finished;
 
   /** Creates an operation whose body writes little or nothing. */
-  public Operation() {}
+  public DependentTask() {}
 
   /** Creates an operation whose last dependency is room in the open batch. */
-  public Operation(BatchGate gate) {
+  public DependentTask(BatchGate gate) {
     this.gate = gate;
     arrivalNumber = gate.allocateArrivalNumber();
   }
 
   /** Orders this operation after {@code predecessor}, which must have no other successor. */
-  public void runAfter(@Nullable Operation predecessor) {
+  public void runAfter(@Nullable DependentTask predecessor) {
     if (predecessor != null && !predecessor.finished) {
       checkState(predecessor.successor == null, "the predecessor already has a successor");
       predecessor.successor = this;
@@ -44,7 +44,7 @@ public final class Operation {
 
   /** Resolves one dependency. After the last, runs the body and each successor that is ready. */
   public void resolveDependency() {
-    Operation operation = this;
+    DependentTask operation = this;
     while (operation != null && --operation.dependencyCount == 0) {
       operation = operation.tryPassGate() ? operation.runBody() : null;
     }
@@ -73,9 +73,9 @@ public final class Operation {
   }
 
   /** Returns the successor. A finished operation may stay reachable, so it keeps no references. */
-  private @Nullable Operation runBody() {
+  private @Nullable DependentTask runBody() {
     requireNonNull(body).run();
-    Operation next = successor;
+    DependentTask next = successor;
     body = null;
     successor = null;
     finished = true;

@@ -13,7 +13,7 @@ import java.util.ArrayDeque;
  * link up to a limit of bytes and time, because Raft recovers from a loss by sending its whole
  * window again. Owned by that loop.
  */
-final class PeerOutbox {
+final class PeerSendQueue {
   private static final int RETRY_INTERVAL_MS = 1;
 
   /** Entries for a congested link are dropped once this many Raft windows wait for it. */
@@ -36,7 +36,7 @@ final class PeerOutbox {
   private final Int2ObjectLinkedOpenHashMap<PeerQueue> queues = new Int2ObjectLinkedOpenHashMap<>();
   private boolean isRetryScheduled;
 
-  PeerOutbox(HostContext host, int loopIndex) {
+  PeerSendQueue(HostContext host, int loopIndex) {
     this.host = host;
     this.loopIndex = loopIndex;
     this.eventLoop = host.environment.loops().get(loopIndex);

@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.TillerException;
+import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
-import dev.tiller.client.internal.Operation;
 import dev.tiller.client.internal.Resource;
 import dev.tiller.client.internal.lease.GrantedMessage;
 import dev.tiller.client.internal.lease.LeaseReference;
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * unsubscribes. It delays the client's close until it has returned the grants that the caller did
  * not get. Owned by the loop.
  */
-final class ReceiveOperation implements SubscriptionListener, Resource {
+final class ReceiveCall implements SubscriptionListener, Resource {
   private enum Phase {
     COLLECTING,
     /** Waiting for the grants that the shards made before they saw the cancellation. */
@@ -56,7 +56,7 @@ final class ReceiveOperation implements SubscriptionListener, Resource {
   private static final long INITIAL_STALL_TIMEOUT_MS = 500;
 
   private final ClientContext context;
-  private final Operation<List<Delivery>> operation;
+  private final ClientCall<List<Delivery>> operation;
   private final String queue;
   private final boolean confirmsIsolation;
   private final long waitMs;
@@ -85,9 +85,9 @@ final class ReceiveOperation implements SubscriptionListener, Resource {
   /** The caller has the result, or the return of its grants has started. */
   private boolean resultHandled;
 
-  ReceiveOperation(
+  ReceiveCall(
       ClientContext context,
-      Operation<List<Delivery>> operation,
+      ClientCall<List<Delivery>> operation,
       String queue,
       ReceiveOptions options,
       boolean confirmsIsolation) {

@@ -7,9 +7,9 @@ import dev.tiller.client.admin.QueueRanking;
 import dev.tiller.client.admin.QueueStats;
 import dev.tiller.client.admin.RankedQueue;
 import dev.tiller.client.admin.RankingQuery;
+import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientContext;
 import dev.tiller.client.internal.Errors;
-import dev.tiller.client.internal.Operation;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.TopQueues;
 import dev.tiller.protocol.Validation;
@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** One ranking: merges the candidates of all shards, and then reads the counts of the winners. */
-final class RankingOperation {
+final class RankingCall {
   private final ClientContext context;
   private final QueueReports reports;
   private final RankingQuery query;
@@ -33,7 +33,7 @@ final class RankingOperation {
   private final Map<String, QueueRank> partialRanks = new HashMap<>();
   private volatile boolean complete = true;
 
-  RankingOperation(ClientContext context, QueueReports reports, RankingQuery query) {
+  RankingCall(ClientContext context, QueueReports reports, RankingQuery query) {
     Errors.throwIfRefused(
         Validation.checkRange("limit", query.maxCount(), 1, RankingQuery.MAX_COUNT));
     this.context = context;
@@ -43,10 +43,10 @@ final class RankingOperation {
   }
 
   CompletableFuture<QueueRanking> rankQueues() {
-    return Operation.start(context, this::selectQueues).thenCompose(this::readQueues);
+    return ClientCall.start(context, this::selectQueues).thenCompose(this::readQueues);
   }
 
-  private void selectQueues(Operation<List<QueueRank>> operation) {
+  private void selectQueues(ClientCall<List<QueueRank>> operation) {
     operation.halveTimeout();
     RankQueues.Builder request =
         RankQueues.newBuilder()
@@ -102,7 +102,7 @@ final class RankingOperation {
   /** The result is empty if the queue has been deleted or is unavailable. */
   private CompletableFuture<Optional<RankedQueue>> readQueue(String name) {
     CompletableFuture<QueueStats> read =
-        Operation.start(
+        ClientCall.start(
             context,
             operation -> {
               operation.halveTimeout();
