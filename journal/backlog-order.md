@@ -42,7 +42,7 @@ The first guess, that paging was the only cause, was wrong. The two others were 
 - **Shards with unequal traffic.** The slowest 1% all waited on one of eight shards, to which workers gave the same credit as to the
   others. Shards now report their backlog's age. Giving all credit to the oldest was rejected, since a slow broker would then hold
   every slot. The weight is 4, so it cannot equalize a larger ratio of traffic, and a new backlog beside an old one on another shard
-  gets a fifth of a saturated worker instead of half. [Extra turns](bug-worker-starves-large-shard.md) came later.
+  gets a fifth of a saturated worker instead of half. [Extra turns](bugs/worker-starves-large-shard.md) came later.
 
 `BacklogOrderTest` has a backlog of 1,000 keys on one shard. Its longest waits, as multiples of the backlog, were 2.7 to 5.8 before.
 With paging by age they were 1.21 to 1.26, except for two cases:

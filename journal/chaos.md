@@ -169,7 +169,7 @@ Three later runs, again on saturated cores, also passed:
 - Mass rejections appear once scheduling delays exceed the lease. In the second run the loops lagged by up to 1.1 s, and the commit rate was an eighth of the first run's.
   The backlog still drained, about 75 s after the load ended. We infer that load averages of 60 to 160 did the same to leases of 2 s.
 - The 87 s of seed 12 did not recur. Every stall above 10 s began in an episode that stopped or separated all three brokers.
-- The first attempt at that seed never recovered, because of [a mistake in a fault](bug-chaos-damages-one-shard-twice.md).
+- The first attempt at that seed never recovered, because of [a mistake in a fault](bugs/chaos-damages-one-shard-twice.md).
 
 ## The audit's own mistake
 

@@ -76,4 +76,4 @@ Running each type alone again found a stall. With 180 connections that pipelined
 took 8 to 25 s. In an earlier run, its HTTP read got no answer for 2 minutes, which ended that run before the remaining types and both protocols together. The load average was about 70 on 32 cores.
 
 A thread dump showed both HTTP threads answering these requests. Each is answered before the next is decoded, so the limit of 32 unanswered requests never applies, and a
-thread answers all that it reads from one connection before it serves another. This is [fixed](bug-pipelined-probes-stall-http.md).
+thread answers all that it reads from one connection before it serves another. This is [fixed](bugs/pipelined-probes-stall-http.md).

@@ -58,15 +58,15 @@ The third run of ea0a5683 fell behind at 160,000 commits/s, for an unknown reaso
 
 | Change | Cost |
 |---|---|
-| [A known loss](bug-diverged-replica.md) | The shard waits instead of serving. |
-| [Two refilled empty disks](bug-stale-leader-refills-empty-disks.md) | The same |
-| [A read error at the start](bug-read-errors-quarantine-store.md), or [a stalled event loop](bug-blocked-log-output.md) | The broker exits. |
-| [Tickets](bug-late-administrative-requests.md) | One more round trip for an administrative write |
-| [An only replica's log](bug-lost-sector-erases-last-batch.md) | Two flushes for each write |
-| [Tickets for subscriptions](bug-late-subscribe.md) | One more round trip for each receive, which was not timed |
-| [A restored only replica](bug-restored-only-replica.md) | After a restart it waits for all other brokers, or a vouch. |
-| [Its move](bug-stale-peer-confirms-moved-shard.md) | It can wait for the oldest other broker. |
-| [A damaged log record beside an only replica](bug-damaged-header-hides-loss.md) | Damage beyond correction prevents the start. |
-| [Damaged rows without space for their repair](bug-scrubbed-damage-unreported.md) | A rolling restart waits. |
-| [An empty voter of two](bug-empty-voter-of-two.md) | The shard can wait for the old disk. |
-| [Quotas for waiting HTTP writes](bug-waiting-writes-fill-http-memory.md) | During an outage, a healthy write for several shards can get `OVERLOADED`. |
+| [A known loss](bugs/diverged-replica.md) | The shard waits instead of serving. |
+| [Two refilled empty disks](bugs/stale-leader-refills-empty-disks.md) | The same |
+| [A read error at the start](bugs/read-errors-quarantine-store.md), or [a stalled event loop](bugs/blocked-log-output.md) | The broker exits. |
+| [Tickets](bugs/late-administrative-requests.md) | One more round trip for an administrative write |
+| [An only replica's log](bugs/lost-sector-erases-last-batch.md) | Two flushes for each write |
+| [Tickets for subscriptions](bugs/late-subscribe.md) | One more round trip for each receive, which was not timed |
+| [A restored only replica](bugs/restored-only-replica.md) | After a restart it waits for all other brokers, or a vouch. |
+| [Its move](bugs/stale-peer-confirms-moved-shard.md) | It can wait for the oldest other broker. |
+| [A damaged log record beside an only replica](bugs/damaged-header-hides-loss.md) | Damage beyond correction prevents the start. |
+| [Damaged rows without space for their repair](bugs/scrubbed-damage-unreported.md) | A rolling restart waits. |
+| [An empty voter of two](bugs/empty-voter-of-two.md) | The shard can wait for the old disk. |
+| [Quotas for waiting HTTP writes](bugs/waiting-writes-fill-http-memory.md) | During an outage, a healthy write for several shards can get `OVERLOADED`. |

@@ -56,7 +56,7 @@ only to name the shard, never as data.
 
 `DamagedDiskTest` flips a bit on each of three brokers in a table file, a blob file and the log: each time 240 of 240 messages are
 delivered once. A broker still exited if a compaction or a read of the log found the bit first, which
-[a later fix](bug-damage-exits-broker.md) ended.
+[a later fix](bugs/damage-exits-broker.md) ended.
 
 On commit 459b057, with 30% of the simulator's faults drawn as scattered damage, seeds 1 to 4,000 pass. They discard 6,140 replicas,
 replace 6,975 stores and replay 7,377 damaged log batches. Three `tiller chaos` runs of `chaos.json` at 2,000 sends/s, the last on that

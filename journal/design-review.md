@@ -148,16 +148,16 @@ rate limiter tunes itself within a factor of 20 (`kAllowedRangeFactor`), and par
 
 | Change to a test | Judgement | Action |
 |---|---|---|
-| `CapacityPlacementTest` allowed full utilization and had less noise | Weaker, and it hid [a bug](bug-placement-does-not-settle.md) | Both values are restored. |
+| `CapacityPlacementTest` allowed full utilization and had less noise | Weaker, and it hid [a bug](bugs/placement-does-not-settle.md) | Both values are restored. |
 | The isolation test of `ConformanceTest` also passed if the last attempt ran first | Weaker | It repeats its setup until the attempt runs second. |
 | `BacklogOrderTest` allowed 2.5 times the backlog after a clock jump | Needed only for a backward jump with keys outside memory | The other cases allow twice the backlog. |
-| `DamagedDiskTest` avoided a compaction | Weaker, and it hid [a bug](bug-damage-exits-broker.md) | Restored. Its 8 cases then passed 6 runs on two busy cores. |
+| `DamagedDiskTest` avoided a compaction | Weaker, and it hid [a bug](bugs/damage-exits-broker.md) | Restored. Its 8 cases then passed 6 runs on two busy cores. |
 | `FloodTest` allows 300,000 bytes after a flood | Justified: the measuring request reserves 262,144 | None |
 | The scenario of an overloaded shard requires a lower rate | Justified: a queue that is split in advance missed the old one too | None |
 | The scenario of wide queues deletes each queue after its case | Justified: all assertions remain | None |
 | `AttributionScenarioTest` slows every thread of a disk that every quorum needs | Justified: the old stall hit one random thread | None |
 | The simulator's leak check follows each buffer | Justified: [waiting requests always hold some](shared-buffers.md) | None |
 
-Runs of the process and thread tests on busy CPUs found [a bug](bug-unflushed-http-responses.md) and two tests that needed an idle machine.
+Runs of the process and thread tests on busy CPUs found [a bug](bugs/unflushed-http-responses.md) and two tests that needed an idle machine.
 In `ChainedOperationTest`, a routing table that took over 500 ms made two requests fail before they reached the mock broker. The test now loads it first.
 `AuthenticationTest` counted a broker's start towards the 30 s for its refusal. The start now has the 3 minutes that `LocalCluster` allows.

@@ -252,5 +252,5 @@ one store read waited for 24.8 s, and neighbouring shards changed leaders repeat
 the waiting commits queued behind those reads. That work is finite, and the stall ended unaided. The 1,000-machine run had four loops on two cores, so the same
 cause is likely but not shown.
 
-**Second election terms** have one proven cause, [crossing pre-votes](bug-crossing-pre-votes.md), which run 1 exposed. With the fix, run 2 still had some. In the test cluster
+**Second election terms** have one proven cause, [crossing pre-votes](bugs/crossing-pre-votes.md), which run 1 exposed. With the fix, run 2 still had some. In the test cluster
 they remain from about 400 ms per message, where a vote takes nearly an election timeout. Whether the earlier ones on 197 brokers had either cause is unknown.

@@ -13,7 +13,7 @@ waited up to 23 s in them beside an idle core. Nothing slowed transfers or count
 | A threshold on the loop's lag | Not built. Virtual machines lag by milliseconds while they have a core idle. |
 | Grants strictly before sends | Not built. A long backlog would stop its queue's producers until it had drained. |
 | Delaying transfers at their destination | Not built. A stream is ordered, so quiet queues would wait behind a flood. |
-| A bounded round per loop iteration, shared equally, and a rate limit that follows waiting bytes | Kept: `docs/flow-control.md` |
+| A bounded round per loop iteration, shared equally, and a rate limit that follows waiting bytes | Kept: `docs/internals/flow-control.md` |
 
 ## Jitter
 

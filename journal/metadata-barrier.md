@@ -52,7 +52,7 @@ shard's session would need barriers in both directions, which can deadlock.
 | The last token of each deleted name | Memory grows with the names, and format 1 did not record them. |
 | **One floor for the cluster**, which each round raises to the highest counter of any shard | Chosen. |
 
-Tokens grow with the cluster's deliveries or [with the clock](bug-restore-loses-new-outputs.md), whichever is faster, so 2.4 million a second take
+Tokens grow with the cluster's deliveries or [with the clock](bugs/restore-loses-new-outputs.md), whichever is faster, so 2.4 million a second take
 over 100 years to reach 2^53. Data of format 1 has no confirmed version, so its deletions cause one round at the upgrade.
 
 ## A test that proved too little

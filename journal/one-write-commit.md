@@ -13,14 +13,14 @@ further round trip, so a rate threshold switched between the two (`staged-output
 | Staging, last in commit 5281f5d | 1 | 3 | The same |
 | Prepare, and let the destination's write decide | 1 | 2 | The same. Its new leader needs three more flushes before it transfers to a destination that has a prepare. |
 
-The third was built; `docs/queue-internals.md` has its rules. Staging is deleted, although it also served forwarded sends and outputs
+The third was built; `docs/internals/queue-internals.md` has its rules. Staging is deleted, although it also served forwarded sends and outputs
 for several shards. Those now always use the outbox.
 
 ## Choices within it
 
 | Question | Choice | Reason |
 |---|---|---|
-| A run's commit with several outputs | Prepared if all go to one shard, as one indivisible transfer | The row needs only the first output's route key: a shard that stored any of them stored all. [A restore breaks that](bug-restored-prepare-loses-outputs.md), so they must now have one route key. |
+| A run's commit with several outputs | Prepared if all go to one shard, as one indivisible transfer | The row needs only the first output's route key: a shard that stored any of them stored all. [A restore breaks that](bugs/restored-prepare-loses-outputs.md), so they must now have one route key. |
 | The destination splits between them | Fall back, and send nothing until that has committed | The model loses an output without either half of this rule. |
 | A transfer fails | Fall back at once | Every resend then comes from a row, and a dead destination holds no memory. |
 | Records wait for the destination | Use the outbox from the start | A prepare would only fall back later, and write its state twice for nothing. |

@@ -61,7 +61,7 @@ Two cases needed more:
 
 ## Seen and not changed
 
-- A broker notices that a worker is cut off only [at its first expiry](bug-grants-to-cut-off-worker.md). During a cut of load machines,
+- A broker notices that a worker is cut off only [at its first expiry](bugs/grants-to-cut-off-worker.md). During a cut of load machines,
   messages waited for one or two lease times of 10 s although other workers were idle.
 - A grid forwarder is bypassed once it is silent for 1.2 s. One that is slow but answers delays each transfer and stops none: with 400 ms of delay,
   30 of 30 simulated transfers used it. `ForwardingScenarioTest.transfersBypassASlowForwarder` is expected to fail.

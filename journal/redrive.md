@@ -25,7 +25,7 @@ existing horizon trims it, and a request below the horizon moves nothing.
 The source is a name, so a queue that is created again gets its dead letters. The shard refreshes its catalog before it reports a name as missing.
 
 A row of format 1 does not say who set the header. It first counted if the named queue had this dead-letter queue, and now
-[never does](bug-forged-source-header.md).
+[never does](bugs/forged-source-header.md).
 
 ## Result
 

@@ -33,8 +33,8 @@ Seed numbers are those of the code at the time.
 | 94869, 98172 | A shard never served again | A repaired leader stayed damaged until its last entry was applied, whose quorum needed a snapshot from it. | Only its service waits (`DamagedStoreTest.repairedLeaderSendsTheSnapshotThatItsUnappliedEntryNeeds`). |
 | 202757, 310307, 312338 | A stale state, or two empty voters | Test: two disks were damaged at once. After a power loss with slow handshakes, every broker had its ID but was still checking its address. None listed a replica, so "all voters are verified" was true. | The injector requires that each broker's replicas run (`InspectorScenarioTest`). |
 | 501504, 502655 | The controller stopped during a lasting fault | Test: a graceful restart ended after its nominal duration, so one broker restarted while another was paused. | Lasting faults wait for pending handovers. |
-| 2000761, 2001188, 2006607, 2015186 | A voter was never verified | Snapshots restarted for as long as traffic ran. | See [its entry](bug-throttled-snapshot-restarts.md). |
-| 2005300 | An entry exceeded the limit | One page of 60 due messages moved in one batch. | See [its entry](bug-due-page-overfills-batch.md). |
+| 2000761, 2001188, 2006607, 2015186 | A voter was never verified | Snapshots restarted for as long as traffic ran. | See [its entry](bugs/throttled-snapshot-restarts.md). |
+| 2005300 | An entry exceeded the limit | One page of 60 due messages moved in one batch. | See [its entry](bugs/due-page-overfills-batch.md). |
 | 3014371 | A shard did not answer for 10 s of a lasting partition | Test: the partition began while a needed voter was 566 entries behind, with 1 KiB in flight. It answered after 17 s. | The fault waits for lagging voters, which must catch up under traffic. |
 | 3016872 | Two leaders in one term | Test: a second former member was restored 101 ms after the first, which still had outdated metadata and so counted as damaged. | The fault waits for that metadata. No broker could refuse instead: the three, cut off from the others, look exactly like current members after a power loss with one old disk, which must resume. |
 | 4001734 | An emptied broker never rejoined | Test: its other seeds had been removed, although the manual requires two running ones. | A start adds members to the seeds until they include two. |
@@ -59,7 +59,7 @@ Model testers found bugs on a commit that passed 40,000 seeds. Each addition bel
 | A limit on entry size | `batch-gate-stays-open` | The real limit is far above any simulated entry. The check allows a full batch, twice the largest request and 4 KiB. |
 
 The first drain under traffic did not end in one seed. It had drawn 8 KiB of retained log and 82 ms per snapshot chunk, so the log was
-replaced between two chunks and every transfer restarted. Traffic stopped 20 s into that fault until [the restarts](bug-throttled-snapshot-restarts.md) were fixed.
+replaced between two chunks and every transfer restarted. Traffic stopped 20 s into that fault until [the restarts](bugs/throttled-snapshot-restarts.md) were fixed.
 
 Raising the share of bit flips that corrupt the whole store made quarantines frequent enough for the fixed sample, but at the cost of
 flips in the log. The share is 20% again, and a corrupt store is also a fault of its own.
@@ -67,7 +67,7 @@ flips in the log. The share is 20% again, and a corrupt store is also a fault of
 ## Seeds 5000001 to 5020000 and 6000001 to 6020000
 
 The first range had one failure on f4ec2409: 5018905, in which an only controller replica awaited a removed broker. That is fixed.
-The second had eight on c3280b20, all of progress. Seven are an [interrupted join](bug-interrupted-join-stops-sole-controller.md).
+The second had eight on c3280b20, all of progress. Seven are an [interrupted join](bugs/interrupted-join-stops-sole-controller.md).
 In 6003844, the check during a lasting partition visited 19 shards in turn. Each answered within 2 s, but the sum exceeded its 10 s.
 `ShardProbe` now asks all shards at once, with the same timeout, and that schedule passes.
 
@@ -75,7 +75,7 @@ Waiting for lagging voters (seed 3014371) had removed a case. Half of the partit
 
 ## Seeds 8000001 to 8020000
 
-Two failed on 98bf1572. 8013431 is [a bug of the recovery](bug-relocated-entry-counts-as-lost.md). In 8019322, an emptied broker's only other seed was the leader
+Two failed on 98bf1572. 8013431 is [a bug of the recovery](bugs/relocated-entry-counts-as-lost.md). In 8019322, an emptied broker's only other seed was the leader
 that the fault kept paused, although the manual requires two running ones. That leader no longer counts as a seed, and the schedule passes.
 
 ## Seeds 9000001 to 9060000
@@ -84,9 +84,9 @@ Eight failed on 0286bd78, none with lost data or a wrong answer.
 
 | Seeds | Symptom | Cause |
 |---|---|---|
-| 9002803 | A shard did not answer | [A damaged record emptied other shards' replicas](bug-relocated-entry-counts-as-lost.md). |
-| 9012968, 9013723, 9051723 | An entry exceeded the limit | [Copies of the shard row](bug-barrier-calls-overfill-batch.md), 41 in the last seed. |
-| 9035492, 9043217, 9049870 | A request never completed | Test: [two faults drained too many brokers](bug-simulated-drains-overlap.md). The stale-leader fault still catches its three planted bugs, with seed 51. |
+| 9002803 | A shard did not answer | [A damaged record emptied other shards' replicas](bugs/relocated-entry-counts-as-lost.md). |
+| 9012968, 9013723, 9051723 | An entry exceeded the limit | [Copies of the shard row](bugs/barrier-calls-overfill-batch.md), 41 in the last seed. |
+| 9035492, 9043217, 9049870 | A request never completed | Test: [two faults drained too many brokers](bugs/simulated-drains-overlap.md). The stale-leader fault still catches its three planted bugs, with seed 51. |
 | 9047239 | A queue had ready messages and no workers | Test: the only seed of both clients was removed while they were cut off from it, although the manual requires a running one. No routing response to them had named another broker. |
 
 While the queues drain, a client now restarts with current seeds if its seeds and the brokers of all its routing responses have been removed.

@@ -17,7 +17,7 @@ main job, codecs and Netty took 18 of 67 µs per commit.
 | SBE or LightProto | Not built. Agrona needs `--add-opens` in the users' JVMs, and both have mutable, reused messages. |
 | Packed columns, with one call per shard and frame | Not built. Every commit waits for the log and is answered alone, so it needs a handle anyway, and on a large cluster a frame has about one request. |
 | Reusable flyweights over the frame | Not built. A handler that waits would have to detach them, and the sending side would need a second set of types. |
-| **Items with a fixed header. The frequent ones decode to small immutable records of slices; the others stay Protocol Buffers.** | Chosen. `docs/architecture.md` has the layout. |
+| **Items with a fixed header. The frequent ones decode to small immutable records of slices; the others stay Protocol Buffers.** | Chosen. `docs/internals/architecture.md` has the layout. |
 
 - One record serves both directions, and decoding checks every bound on the connection's loop. A shard's loop sees no undecoded byte.
 - The call holds the frame and its memory reservation, so a handler that waits retains nothing itself.

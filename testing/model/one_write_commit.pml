@@ -1,5 +1,5 @@
 /*
- * The commit that writes its outputs only at their destination (docs/queue-internals.md). Run it
+ * The commit that writes its outputs only at their destination (docs/internals/queue-internals.md). Run it
  * with testing/model/run.
  *
  * Checked: no output is stored twice; a commit that was reported or acknowledged loses no output;

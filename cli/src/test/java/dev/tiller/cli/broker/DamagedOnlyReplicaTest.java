@@ -133,7 +133,7 @@ class DamagedOnlyReplicaTest {
     return content;
   }
 
-  /** docs/storage.md has the format. */
+  /** docs/internals/storage.md has the format. */
   private static long readReplayPosition(Path walManifest) {
     try {
       return ByteBuffer.wrap(Files.readAllBytes(walManifest)).getLong(4 * Integer.BYTES);

@@ -29,7 +29,7 @@ public record ClientLimits(
   /** The heap that one frame or HTTP request may need. An idle broker always has this much. */
   public static final int MAX_RESERVATION_BYTES = 64 << 20;
 
-  // The heap of one TLS connection that no pool counts (journal/bug-heap-bound.md).
+  // The heap of one TLS connection that no pool counts (journal/bugs/heap-bound.md).
   public static final int HANDSHAKE_BYTES = 40 << 10;
   public static final int CONNECTION_BYTES = 16 << 10;
   public static final int HTTP_CONNECTION_BYTES = 88 << 10;

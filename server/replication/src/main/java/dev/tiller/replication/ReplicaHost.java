@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one broker's shard replicas on its event loops, over one WAL and one checkpoint store.
- * Thread-safe; only {@link #open} and {@link #close} block. {@code docs/replication.md} describes
- * the design.
+ * Thread-safe; only {@link #open} and {@link #close} block. {@code docs/internals/replication.md}
+ * describes the design.
  */
 public final class ReplicaHost implements AutoCloseable {
   private final HostContext host;

@@ -12,7 +12,7 @@ import java.util.Set;
  * Limits the {@link dev.tiller.protocol.WorkCost} of the unanswered requests of all of a client's
  * sessions at one shard. Few sends are then transmitted only to wait or to be refused, and few
  * precede a commit on the connection. The window halves when the shard throttles or refuses a
- * request, and grows with each success. Owned by the loop. See docs/flow-control.md.
+ * request, and grows with each success. Owned by the loop. See docs/internals/flow-control.md.
  */
 public final class SendWindow {
   private static final int MIN_SIZE_DIVISOR = 64;

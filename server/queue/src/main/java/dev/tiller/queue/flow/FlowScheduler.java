@@ -11,7 +11,7 @@ import java.util.List;
  * Shares one loop among the {@link TokenBucket}s of its shards. A round divides a bounded amount
  * equally among the flows that need it, and the loop handles all its input between two rounds.
  * Rounds therefore follow each other as fast as the loop finishes the work that they admit,
- * whatever the latency of the network. Owned by that loop. See docs/flow-control.md.
+ * whatever the latency of the network. Owned by that loop. See docs/internals/flow-control.md.
  */
 public final class FlowScheduler {
   private static final int SLICES_PER_ROUND = 64;

@@ -2,7 +2,7 @@ package dev.tiller.queue.flow;
 
 /**
  * The sizes of flow control, in the unit of {@link dev.tiller.protocol.WorkCost}. See
- * docs/flow-control.md.
+ * docs/internals/flow-control.md.
  *
  * @param roundBytes the work that one iteration of a loop admits
  * @param minBytesPerS the rate of one flow at a pressure of 1

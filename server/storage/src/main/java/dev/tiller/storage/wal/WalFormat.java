@@ -1,7 +1,7 @@
 package dev.tiller.storage.wal;
 
 /**
- * Constants of the on-disk format, which {@code docs/storage.md} specifies.
+ * Constants of the on-disk format, which {@code docs/internals/storage.md} specifies.
  *
  * <pre>
  * sector = stamp:int64 data                   stamp is the position of the sector's batch

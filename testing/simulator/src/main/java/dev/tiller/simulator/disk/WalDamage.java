@@ -15,7 +15,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** Damages one shard's part of a WAL that is not in use. {@code docs/storage.md} has the format. */
+/**
+ * Damages one shard's part of a WAL that is not in use. {@code docs/internals/storage.md} has the
+ * format.
+ */
 record WalDamage(SimulatedFileSystem files, WalSettings settings, SimulatedDisk scratchDisk) {
   private static final int MANIFEST_HEADER_BYTES = 24;
 

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 
-/** The faults of a chaos run. docs/testing.md describes them. */
+/** The faults of a chaos run. docs/internals/testing.md describes them. */
 public enum FaultKind {
   KILL,
   PAUSE,

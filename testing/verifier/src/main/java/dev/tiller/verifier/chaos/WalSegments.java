@@ -6,7 +6,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Finds the records of a shard in a WAL segment, whose format docs/storage.md specifies. */
+/**
+ * Finds the records of a shard in a WAL segment, whose format docs/internals/storage.md specifies.
+ */
 final class WalSegments {
   private static final int BLOCK_BYTES = 4096;
   private static final int SECTOR_BYTES = 512;
