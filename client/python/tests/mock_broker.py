@@ -72,9 +72,11 @@ class MockBroker(ThreadingHTTPServer):
 
 class RequestHandler(BaseHTTPRequestHandler):
     server: MockBroker
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
 
     def do_POST(self) -> None:
-        content = self.rfile.read(int(self.headers["Content-Length"]))
+        content = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         action = self.path.partition("?")[0].rpartition("/")[2]
         request = Request(action, self.path, json.loads(content or "{}"), len(content))
         self.server.requests.append(request)
@@ -84,10 +86,12 @@ class RequestHandler(BaseHTTPRequestHandler):
             return
         self.send_response(503 if "code" in reply else 200)
         self.send_header("Tiller-Cluster-Id", "mock")
+        content = json.dumps(reply).encode()
+        self.send_header("Content-Length", str(len(content)))
         self.end_headers()
-        self.wfile.write(json.dumps(reply).encode())
+        self.wfile.write(content)
 
-    do_PUT = do_POST
+    do_GET = do_PUT = do_POST
 
     def log_message(self, *_: object) -> None:
         pass

@@ -8,12 +8,14 @@ import threading
 import time
 from collections.abc import Sequence
 from contextlib import suppress
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
 from ._closeable import Closeable
 from ._errors import StaleTicketError, TillerError
 from ._messages import JsonObject, decode_content, encode_json, to_milliseconds
+from ._process import ProcessLocal
 from ._producer import NamedProducer, Producer, ProducerSettings
 from ._retry import retry_request
 from ._run import CommitListener, ErrorListener, RunOptions
@@ -24,8 +26,26 @@ from ._transport import REQUEST_TIMEOUT_S, Transport, format_path
 from ._worker import MAX_RECEIVE_COUNT, Worker
 
 
+@dataclass(frozen=True)
+class ClientResources:
+    """What a client owns in one process."""
+
+    transport: Transport
+    workers: set[Closeable] = field(default_factory=set)
+    producers: set[Closeable] = field(default_factory=set)
+    closing: threading.Event = field(default_factory=threading.Event)
+    closed: threading.Event = field(default_factory=threading.Event)
+
+    def reopen_in_child(self) -> "ClientResources":
+        resources = ClientResources(self.transport.reopen_in_child())
+        if self.closing.is_set():
+            resources.closing.set()
+            resources.closed.set()
+        return resources
+
+
 class Client(Closeable):
-    """The connections to one cluster. Thread-safe: share one in a process, created after any fork.
+    """The connections to one cluster. Thread-safe, and a forked child opens its own.
 
     Args:
         urls: The HTTP addresses of some brokers, as a sequence or separated by commas.
@@ -49,22 +69,24 @@ class Client(Closeable):
         _check_range("send_timeout", send_timeout, 0.1, threading.TIMEOUT_MAX)
         _check_range("send_buffer_bytes", send_buffer_bytes, 1, math.inf)
         urls = urls.split(",") if isinstance(urls, str) else urls
-        self._transport = Transport(urls, token, ssl_context)
-        self._workers: set[Closeable] = set()
-        self._producers: set[Closeable] = set()
+        resources = ClientResources(Transport(urls, token, ssl_context))
+        self._resources_by_process = ProcessLocal(resources, ClientResources.reopen_in_child)
         self._settings = ProducerSettings(
-            send_timeout, send_buffer_bytes, trace_context, self._producers.discard
+            send_timeout,
+            send_buffer_bytes,
+            trace_context,
+            on_closed=lambda producer: self._resources.producers.discard(producer),
+            open_producer=self._create_producer,
         )
-        self._closing = threading.Event()
-        self._closed = threading.Event()
+
+    @property
+    def _resources(self) -> ClientResources:
+        return self._resources_by_process.get_value()
 
     def open_producer(self) -> Producer:
         """Returns an anonymous producer, which deduplicates its own retries."""
         self._require_open()
-        session = AnonymousSession(self._transport)
-        producer = Producer(session, self._settings)
-        self._producers.add(producer)
-        return producer
+        return self._create_producer()
 
     def open_named_producer(self, name: str, previous_epoch: int = 0) -> NamedProducer:
         """Opens `name`, which fences its previous holder.
@@ -76,9 +98,11 @@ class Client(Closeable):
         reply = self._write_with_ticket(
             "POST", path, encode_json({"previous_epoch": previous_epoch})
         )
-        session = Session(self._transport, reply["id"], reply["epoch"], reply["next_sequence"])
+        session = Session(
+            self._resources.transport, reply["id"], reply["epoch"], reply["next_sequence"]
+        )
         producer = NamedProducer(session, self._settings)
-        self._producers.add(producer)
+        self._resources.producers.add(producer)
         return producer
 
     def start_worker(
@@ -121,9 +145,14 @@ class Client(Closeable):
             self._settings.trace_context,
         )
         worker = Worker(
-            self._transport, options, concurrency, max_run_length, lease_ms, self._workers.discard
+            self._resources.transport,
+            options,
+            concurrency,
+            max_run_length,
+            lease_ms,
+            self._resources.workers.discard,
         )
-        self._workers.add(worker)
+        self._resources.workers.add(worker)
         return worker
 
     def read_state(self, queue: str, key: str) -> bytes | None:
@@ -145,15 +174,22 @@ class Client(Closeable):
         try:
             with suppress(KeyboardInterrupt):
                 # A signal that another thread receives does not interrupt the wait.
-                while not self._closing.wait(0.2):
+                while not self._resources.closing.wait(0.2):
                     pass
         finally:
             signal.signal(signal.SIGTERM, previous_handler)
 
+    def _create_producer(self) -> Producer:
+        producer = Producer(AnonymousSession(self._resources.transport), self._settings)
+        self._resources.producers.add(producer)
+        if self._resources.closing.is_set():
+            producer._start_closing()
+        return producer
+
     def _call_api(self, method: str, path: str, body: bytes = b"") -> JsonObject:
-        attempt = partial(self._transport.send_request, method, path, body)
+        attempt = partial(self._resources.transport.send_request, method, path, body)
         deadline = time.monotonic() + REQUEST_TIMEOUT_S
-        return retry_request(attempt, deadline, self._closed, has_effect=method != "GET")
+        return retry_request(attempt, deadline, self._resources.closed, has_effect=method != "GET")
 
     def _write_with_ticket(self, method: str, path: str, body: bytes) -> JsonObject:
         """Makes a write whose late copy cannot undo a later one."""
@@ -164,29 +200,31 @@ class Client(Closeable):
             for _ in range(2):  # The first request may only fetch the ticket.
                 try:
                     uri = f"{path}?ticket={ticket}"
-                    return self._transport.send_request(method, uri, body, timeout)
+                    return self._resources.transport.send_request(method, uri, body, timeout)
                 except StaleTicketError as error:
                     ticket = error.ticket
             raise TillerError("UNAVAILABLE", "concurrent writes invalidated the request's ticket")
 
-        return retry_request(attempt_write, time.monotonic() + REQUEST_TIMEOUT_S, self._closed)
+        return retry_request(
+            attempt_write, time.monotonic() + REQUEST_TIMEOUT_S, self._resources.closed
+        )
 
     def _require_open(self) -> None:
-        if self._closing.is_set():
+        if self._resources.closing.is_set():
             raise TillerError("UNAVAILABLE", "the client is closed")
 
     def _start_closing(self) -> None:
-        self._closing.set()
+        self._resources.closing.set()
 
     def _finish_closing(self, deadline: float) -> None:
         # Workers close first, because their handlers may use the producers.
-        for resources in (self._workers.copy(), self._producers.copy()):
+        for resources in (self._resources.workers.copy(), self._resources.producers.copy()):
             for resource in resources:
                 resource._start_closing()
             for resource in resources:
                 resource._finish_closing(deadline)
-        self._closed.set()
-        self._transport.close()
+        self._resources.closed.set()
+        self._resources.transport.close()
 
 
 def _check_range(name: str, value: float, minimum: float, maximum: float) -> None:

@@ -18,6 +18,7 @@ from ._errors import (
 )
 from ._limits import check_limits
 from ._messages import encode_message
+from ._process import ProcessLocal
 from ._session import AnonymousSession, Session
 from ._threads import logger, start_thread
 from ._tracing import TraceContext, add_trace_context
@@ -39,6 +40,7 @@ class ProducerSettings:
     buffer_bytes: int
     trace_context: TraceContext | None
     on_closed: Callable[[Closeable], None]
+    open_producer: Callable[[], "Producer"]
 
 
 @dataclass(slots=True)
@@ -53,7 +55,10 @@ Halves = tuple[list[PendingSend], list[PendingSend]]
 
 
 class Producer(Closeable):
-    """Batches and retries sends. Each is stored once, in its key's call order. Thread-safe."""
+    """Batches and retries sends. Each is stored once, in its key's call order. Thread-safe.
+
+    In a forked child it delegates to a producer of that process, with a session of its own.
+    """
 
     def __init__(self, session: Session | AnonymousSession, settings: ProducerSettings) -> None:
         self._session = session
@@ -67,6 +72,7 @@ class Producer(Closeable):
         self._max_batch_bytes = MIN_BATCH_BYTES
         self._has_ended = False
         self._aborted = threading.Event()
+        self._delegate = ProcessLocal(self, self._reopen_in_child)
         self._thread = start_thread("producer", self._send_batches)
 
     def send(
@@ -83,6 +89,7 @@ class Producer(Closeable):
         The call blocks while the send buffer is full. A message whose `key` is None has no order
         and no state. `delay` is in seconds.
         """
+        producer = self._delegate.get_value()
         future: Future[None] = Future()
         future.set_running_or_notify_cancel()
         try:
@@ -90,7 +97,7 @@ class Producer(Closeable):
                 headers = add_trace_context(headers, self._settings.trace_context())
             encoded = encode_message(queue, key, body, headers, delay)
             check_limits(queue, key, body, headers, delay)
-            self._enqueue_send(queue, encoded, future)
+            producer._enqueue_send(queue, encoded, future)
         except BaseException as error:
             self._on_send_failed(error, was_enqueued=False)
             if not isinstance(error, TillerError):
@@ -103,12 +110,22 @@ class Producer(Closeable):
     def flush(self, timeout: float | None = None) -> None:
         """Waits until every earlier send has succeeded or failed, or raises TimeoutError."""
         deadline = None if timeout is None else time.monotonic() + timeout
-        if last_future := self._last_future:
+        producer = self._delegate.get_value()
+        if last_future := producer._last_future:
             last_future.exception(timeout)
             # The sends of a refused batch are resolved queue by queue.
-            futures = [send.future for send in self._batch]
+            futures = [send.future for send in producer._batch]
             for future in futures[: futures.index(last_future)] if last_future in futures else ():
                 future.exception(deadline and max(0, deadline - time.monotonic()))
+
+    def close(self, timeout: float = 30.0) -> None:
+        Closeable.close(self._delegate.get_value(), timeout)
+
+    def _reopen_in_child(self, inherited: "Producer") -> "Producer":
+        producer = self._settings.open_producer()
+        if inherited._refusal:
+            producer._refuse_new_sends(inherited._refusal)
+        return producer
 
     def _enqueue_send(self, queue: str, encoded: bytes, future: Future[None]) -> None:
         with self._condition:
@@ -250,6 +267,16 @@ class NamedProducer(Producer):
         """The sequence of the first send, from 1. All lower sequences are stored."""
         self._named_session = session
         super().__init__(session, settings)
+
+    def close(self, timeout: float = 30.0) -> None:
+        if not self._named_session.transport.is_inherited():
+            super().close(timeout)
+
+    def _reopen_in_child(self, inherited: Producer) -> Producer:
+        raise RuntimeError(
+            "a named producer cannot be used after a fork, since two processes would share its "
+            "sequences: call open_named_producer in this process"
+        )
 
     def _split_batch(self, batch: list[PendingSend], refusal: TillerError) -> Halves:
         """Every send keeps its sequence."""

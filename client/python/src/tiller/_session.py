@@ -23,7 +23,7 @@ class Session:
     """
 
     def __init__(self, transport: Transport, producer_id: str, epoch: int, sequence: int) -> None:
-        self._transport = transport
+        self.transport = transport
         self.producer_id = producer_id
         self.epoch = epoch
         self.next_sequence = sequence
@@ -44,7 +44,7 @@ class Session:
         end_sequence = self.next_sequence + len(messages)
         self._send_start_time = time.monotonic()
         try:
-            attempt = partial(self._transport.send_batch, path, body, len(messages))
+            attempt = partial(self.transport.send_batch, path, body, len(messages))
             retry_request(attempt, deadline, cancelled)
         except TillerError as error:
             if not isinstance(error, NotSentError):
@@ -66,7 +66,7 @@ class Session:
         if is_named:
             body["epoch"] = self.epoch
         try:
-            _call_api(self._transport, _get_close_path(self), body, deadline, cancelled)
+            _call_api(self.transport, _get_close_path(self), body, deadline, cancelled)
         except TillerError as close_error:
             if close_error.code == "CONFLICT":
                 return None

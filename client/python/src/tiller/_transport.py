@@ -1,6 +1,8 @@
 """Single HTTP requests over pooled connections, with failover between brokers."""
 
+import copy
 import json
+import os
 import random
 import select
 import ssl
@@ -74,6 +76,9 @@ class ConnectionPool:
         connection.sock.settimeout(timeout)
         return connection
 
+    def create_empty_copy(self) -> "ConnectionPool":
+        return ConnectionPool(self.url, self._ssl_context)
+
     def release_connection(self, connection: HTTPConnection) -> None:
         self._idle.append((connection, time.monotonic() + MAX_IDLE_S))
 
@@ -106,7 +111,11 @@ class ConnectionPool:
 
 
 class Transport:
-    """Sends requests to one broker until it fails, and then to the next. Thread-safe."""
+    """Sends requests to one broker until it fails, and then to the next. Thread-safe.
+
+    Only the process that created it may use it: two that share a connection read each other's
+    responses. Threads end at a fork, but gevent's greenlets continue in the child.
+    """
 
     def __init__(
         self, urls: Sequence[str], token: str | None, ssl_context: ssl.SSLContext | None
@@ -117,12 +126,26 @@ class Transport:
         random.shuffle(self._pools)
         self.broker_count = len(self._pools)
         self._pool_index = 0
+        self._process_id = os.getpid()
         self._closed = False
         self._headers = {"Content-Type": "application/json"}
         if token := (token or "").strip():
             if not (token.isascii() and token.isprintable()):
                 raise ValueError("token must consist of printable ASCII characters")
             self._headers["Authorization"] = f"Bearer {token}"
+
+    def is_inherited(self) -> bool:
+        return self._process_id != os.getpid()
+
+    def reopen_in_child(self) -> "Transport":
+        """Returns a transport to the same cluster, and closes the inherited idle descriptors."""
+        transport = copy.copy(self)
+        transport._process_id = os.getpid()
+        transport._pools = [pool.create_empty_copy() for pool in self._pools]
+        random.shuffle(transport._pools)
+        for pool in self._pools:
+            pool.close()
+        return transport
 
     def send_request(
         self, method: str, path: str, body: bytes, timeout: float = ATTEMPT_TIMEOUT_S
@@ -161,6 +184,8 @@ class Transport:
     def _send_with_failover(
         self, index: int, method: str, path: str, body: bytes, timeout: float
     ) -> JsonObject:
+        if self.is_inherited():
+            raise NotSentError("INVALID_REQUEST", "the request belongs to the parent process")
         if len(body) > MAX_REQUEST_BYTES:
             detail = f"the request has {len(body)} bytes but the limit is {MAX_REQUEST_BYTES}"
             raise NotSentError("TOO_LARGE", detail)

@@ -31,7 +31,10 @@ COST_SMOOTHING_FACTOR = 0.2
 
 
 class Worker(Closeable):
-    """Calls a handler for the messages of one queue until it is closed."""
+    """Calls a handler for the messages of one queue until it is closed.
+
+    It runs only in the process that started it. In a forked child, `close` does nothing.
+    """
 
     def __init__(
         self,
@@ -74,7 +77,8 @@ class Worker(Closeable):
 
     def stop(self) -> None:
         """Starts to close without waiting. A handler or listener must use it instead of `close`."""
-        self._stopping.set()
+        if not self._transport.is_inherited():
+            self._stopping.set()
 
     def _receive_until_stopped(self) -> None:
         while slot_count := self._wait_for_slots():
@@ -103,7 +107,8 @@ class Worker(Closeable):
         """Returns how many runs may start, or 0 once the worker is stopping."""
         self._wait_until(lambda: self._count_free_slots() > 0)
         self._wait_until(lambda: self._count_free_slots() == self._concurrency, LINGER_S)
-        return 0 if self._stopping.is_set() else self._count_free_slots()
+        is_stopped = self._stopping.is_set() or self._transport.is_inherited()
+        return 0 if is_stopped else self._count_free_slots()
 
     def _count_free_slots(self) -> int:
         return self._concurrency - max(self._handling_count, self._run_count - MAX_PENDING_COMMITS)
@@ -187,6 +192,8 @@ class Worker(Closeable):
         self.stop()
 
     def _finish_closing(self, deadline: float) -> None:
+        if self._transport.is_inherited():
+            return
         self._thread.join(deadline - time.monotonic())
         self._aborted.set()
         self._renewer.close()

@@ -1,0 +1,103 @@
+"""A client that a child process inherits through fork."""
+
+import multiprocessing
+import unittest
+from collections.abc import Callable
+from functools import partial
+from itertools import count
+
+import tiller
+from mock_broker import TIMEOUT_S, MockBroker, wait_until
+
+
+class ForkTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.broker = MockBroker()
+        self.addCleanup(self.broker.close)
+        self.client = tiller.Client(self.broker.url)
+        self.addCleanup(self.client.close, 0)
+
+    def run_in_children(self, *targets: Callable[[], None]) -> None:
+        children = [multiprocessing.get_context("fork").Process(target=t) for t in targets]
+        for child in children:
+            child.start()
+            self.addCleanup(child.kill)
+        for child in children:
+            child.join(TIMEOUT_S)
+            self.assertEqual(child.exitcode, 0)
+
+    def test_each_child_reads_the_state_of_its_own_key(self) -> None:
+        self.broker.routes["state"] = lambda request: {"state": request.path.split("/")[-2]}
+
+        def read_states(key: str) -> None:
+            for _ in range(50):
+                self.assertEqual(self.client.read_state("queue", key), key.encode())
+
+        read_states("parent")
+        self.run_in_children(*(partial(read_states, f"child-{index}") for index in range(4)))
+        read_states("parent")
+
+    def test_anonymous_producer_has_a_session_in_each_process(self) -> None:
+        ids = count(1)
+        session = {"epoch": 1, "next_sequence": 1}
+        self.broker.routes["producers"] = lambda _: session | {"id": f"session-{next(ids)}"}
+        producer = self.client.open_producer()
+        producer.send("queue", "key", "parent").result(TIMEOUT_S)
+
+        def send_and_close() -> None:
+            future = producer.send("queue", "key", "child")
+            producer.flush(TIMEOUT_S)
+            future.result(0)
+            self.client.close()
+
+        self.run_in_children(send_and_close)
+        producer.send("queue", "key", "parent").result(TIMEOUT_S)
+
+        requests = [
+            (request.path.split("/")[-2], request.action, request.body.get("first_sequence"))
+            for request in self.broker.requests
+            if request.action != "producers"
+        ]
+        expected = [
+            ("session-1", "send", 1),
+            ("session-2", "send", 1),
+            ("session-2", "close", None),
+            ("session-1", "send", 2),
+        ]
+        self.assertEqual(requests, expected)
+
+    def test_closed_producer_stays_closed_in_a_child(self) -> None:
+        producer = self.client.open_producer()
+        producer.close()
+
+        def send_message() -> None:
+            with self.assertRaisesRegex(tiller.TillerError, "closed"):
+                producer.send("queue", "key", "child").result(0)
+
+        self.run_in_children(send_message)
+
+    def test_named_producer_raises_in_a_child_and_continues_in_the_parent(self) -> None:
+        producer = self.client.open_named_producer("name")
+
+        def send_and_close() -> None:
+            with self.assertRaisesRegex(RuntimeError, "open_named_producer"):
+                producer.send("queue", "key", "child")
+            producer.close(2 * TIMEOUT_S)
+
+        self.run_in_children(send_and_close)
+        producer.send("queue", "key", "parent").result(TIMEOUT_S)
+
+        self.assertEqual([body["first_sequence"] for body in self.broker.list_bodies("send")], [1])
+
+    def test_child_leaves_the_parents_worker_running_and_can_start_its_own(self) -> None:
+        worker = self.client.start_worker("queue", lambda message, transaction: None)
+
+        def restart_worker() -> None:
+            worker.close(2 * TIMEOUT_S)
+            self.client.start_worker("child", lambda message, transaction: None)
+            self.client.close(2 * TIMEOUT_S)
+
+        self.run_in_children(restart_worker)
+        self.broker.deliver_keys("key")
+
+        wait_until(self.broker.list_commits)
