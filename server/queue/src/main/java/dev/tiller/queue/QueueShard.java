@@ -7,9 +7,8 @@ import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.TransferView;
 import dev.tiller.protocol.wire.FailureCode;
-import dev.tiller.protocol.wire.Request;
+import dev.tiller.protocol.wire.Request.BodyCase;
 import dev.tiller.protocol.wire.TransferRequest;
-import dev.tiller.queue.admin.AdminHandler;
 import dev.tiller.queue.admin.CatalogBarrier;
 import dev.tiller.queue.admin.DeletedQueueCleaner;
 import dev.tiller.queue.admin.KeyInspector;
@@ -17,7 +16,6 @@ import dev.tiller.queue.admin.KeyResolver;
 import dev.tiller.queue.admin.MessagePeeker;
 import dev.tiller.queue.admin.PurgeHandler;
 import dev.tiller.queue.admin.QueuePurger;
-import dev.tiller.queue.admin.QueueRanker;
 import dev.tiller.queue.admin.QueueStatistics;
 import dev.tiller.queue.admin.RedriveHandler;
 import dev.tiller.queue.admin.RedriveMover;
@@ -53,10 +51,15 @@ import dev.tiller.queue.outbox.TransferSources;
 import dev.tiller.queue.producer.Producers;
 import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.DependentTask;
+import dev.tiller.queue.runtime.RequestHandlers;
+import dev.tiller.queue.runtime.ShardComponent;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.TableDescriptor;
+import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.KeyRange;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Connects the parts of a queue service whose shard row has been read. */
@@ -70,22 +73,18 @@ final class QueueShard implements KeyListener {
   private final TransferSources sources;
   private final MessageWriter writer;
   private final LegacyDelayBarrier legacyDelays;
-  private final SendAdmission admission;
   private final TransferReceiver transferReceiver;
   private final Producers producers;
   private final LeaseTable leases;
-  private final LeaseHandler leaseHandler;
   private final IsolationLocks isolationLocks;
   private final CommitWriter commitWriter;
   private final CommitHandler commitHandler;
-  private final StateReader stateReader;
-  private final StateSweepScheduler stateSweeps;
   private final DeadLetterMover deadLetterMover;
   private final Subscriptions subscriptions;
-  private final AdminHandler adminHandler;
-  private final DeletedQueueCleaner cleaner;
   private final CoalescingTimer tickTimer;
   private final CatalogBarrier catalogBarrier;
+  private final List<ShardComponent> components = new ArrayList<>();
+  private final RequestHandlers handlers;
 
   QueueShard(ShardRuntime runtime, ShardMetadata metadata, LoadSampler loadSampler) {
     this.runtime = runtime;
@@ -101,17 +100,17 @@ final class QueueShard implements KeyListener {
     growth = new GrowthLimiter(runtime.store, runtime.range, outbox, holds);
     writer = new MessageWriter(runtime, metadata, keys, editor, outbox, growth);
     legacyDelays = new LegacyDelayBarrier(runtime, metadata);
-    admission = new SendAdmission(runtime, keys.getQueues(), outbox);
+    SendAdmission admission = new SendAdmission(runtime, keys.getQueues(), outbox);
     transferReceiver =
         new TransferReceiver(
             runtime, sources, outbox, holds, writer, admission, growth, legacyDelays);
     producers = new Producers(runtime, metadata, outbox, writer, admission);
 
     leases = new LeaseTable(runtime, metadata, keys, editor, growth);
-    leaseHandler = new LeaseHandler(runtime, keys, leases, outbox.getPrepares());
+    LeaseHandler leaseHandler = new LeaseHandler(runtime, keys, leases, outbox.getPrepares());
     isolationLocks = new IsolationLocks(runtime, keys, leases.getIsolatedAttempts());
     KeyActivity activity = new KeyActivity(runtime);
-    stateSweeps =
+    StateSweepScheduler stateSweeps =
         new StateSweepScheduler(
             runtime,
             legacyDelays,
@@ -121,7 +120,6 @@ final class QueueShard implements KeyListener {
         new CommitWriter(
             runtime.store, keys, states, activity, leases, writer, outbox.getPrepares());
     commitHandler = new CommitHandler(runtime, keys, leases, commitWriter, writer, outbox, growth);
-    stateReader = new StateReader(runtime, outbox);
     deadLetterMover =
         new DeadLetterMover(runtime, keys, editor, writer, growth, outbox.getMemory());
     RunLoader loader = new RunLoader(runtime, keys, states, outbox, holds);
@@ -129,23 +127,39 @@ final class QueueShard implements KeyListener {
 
     QueuePurger purger =
         new QueuePurger(runtime, writer.getDelayedMessages(), keys, editor, leases, growth, outbox);
-    cleaner = new DeletedQueueCleaner(runtime, keys.getQueues(), purger, subscriptions);
-    adminHandler =
-        new AdminHandler(
-            runtime,
-            new QueueStatistics(runtime, keys, outbox, subscriptions),
-            new QueueRanker(runtime, keys),
-            new MessagePeeker(runtime, keys, holds, outbox),
-            new KeyInspector(runtime, metadata, keys, outbox, holds, writer.getDelayedMessages()),
-            new StateLister(runtime, outbox),
-            new KeyResolver(runtime, keys, editor, growth),
-            new PurgeHandler(runtime, metadata, outbox, purger),
-            new RedriveHandler(
-                runtime,
-                metadata,
-                outbox,
-                new RedriveMover(runtime, keys, editor, writer, outbox, holds, growth)),
-            producers.admin);
+
+    components.add(producers.trimmer);
+    components.add(producers.admin);
+    components.add(admission);
+    components.add(deadLetterMover);
+    components.add(stateSweeps);
+    components.add(new QueueStatistics(runtime, keys, outbox, subscriptions));
+    components.add(new MessagePeeker(runtime, keys, holds, outbox));
+    components.add(
+        new KeyInspector(runtime, metadata, keys, outbox, holds, writer.getDelayedMessages()));
+    components.add(new StateLister(runtime, outbox));
+    components.add(new KeyResolver(runtime, keys, editor, growth));
+    components.add(new PurgeHandler(runtime, metadata, outbox, purger));
+    RedriveMover redriveMover =
+        new RedriveMover(runtime, keys, editor, writer, outbox, holds, growth);
+    components.add(new RedriveHandler(runtime, metadata, outbox, redriveMover));
+
+    // The cleaner needs the tables of all other components.
+    List<TableDescriptor> tables = new ArrayList<>(Tables.CORE_TABLES);
+    components.forEach(component -> tables.addAll(component.getTables()));
+    components.add(
+        new DeletedQueueCleaner(runtime, keys.getQueues(), purger, subscriptions, tables));
+
+    handlers = new RequestHandlers(runtime);
+    handlers.addHandler(BodyCase.TRANSFER, this::handleTransfer);
+    handlers.addHandler(BodyCase.NACK, leaseHandler::onNack);
+    handlers.addHandler(BodyCase.RENEW, leaseHandler::onRenew);
+    handlers.addHandler(BodyCase.SUBSCRIBE, subscriptions::onSubscribe);
+    handlers.addHandler(BodyCase.OPEN_SESSION, producers.sessionHandler::onOpenSession);
+    handlers.addHandler(BodyCase.CLOSE_SESSION, producers.sessionHandler::onCloseSession);
+    handlers.addHandler(BodyCase.LOG_CATALOG_VERSION, catalogBarrier::onLogCatalogVersion);
+    handlers.addHandler(BodyCase.READ_STATE, new StateReader(runtime, outbox)::onReadState);
+    components.forEach(component -> component.registerHandlers(handlers));
     tickTimer = runtime.createTimer(this::onTick);
   }
 
@@ -158,6 +172,7 @@ final class QueueShard implements KeyListener {
     sources.recoverWatermarks(recovery::resolveDependency);
     recovery.addDependency();
     metadata.getIssuers().getArchive().recoverIssuers(recovery::resolveDependency);
+    components.forEach(component -> component.recoverState(recovery));
     recovery.start(
         () -> {
           writer.startBackgroundTasks(legacyDelays);
@@ -188,28 +203,13 @@ final class QueueShard implements KeyListener {
       case COMMIT -> commitHandler.onCommit(call);
       case UPDATE_SUBSCRIPTION -> subscriptions.onUpdateSubscription(call);
       case STORE_RECORDS -> handleTransfer(call);
-      default -> handleProtobufCall(call);
-    }
-  }
-
-  private void handleProtobufCall(Call call) {
-    Request.BodyCase bodyCase = call.getRequest().getBodyCase();
-    switch (bodyCase) {
-      case TRANSFER -> handleTransfer(call);
-      case NACK -> leaseHandler.onNack(call);
-      case RENEW -> leaseHandler.onRenew(call);
-      case SUBSCRIBE -> subscriptions.onSubscribe(call);
-      case OPEN_SESSION -> producers.sessionHandler.onOpenSession(call);
-      case CLOSE_SESSION -> producers.sessionHandler.onCloseSession(call);
-      case LOG_CATALOG_VERSION -> catalogBarrier.onLogCatalogVersion(call);
-      case READ_STATE -> stateReader.onReadState(call);
-      case SHARD_ADMIN -> adminHandler.onAdminRequest(call);
-      default -> call.fail(FailureCode.INVALID_REQUEST, "a queue shard cannot handle " + bodyCase);
+      default -> handlers.handleCall(call);
     }
   }
 
   void beforeSeal() {
     subscriptions.beforeSeal();
+    components.forEach(ShardComponent::beforeSeal);
     keys.writeDirtyRows();
     outbox.beforeSeal();
     metadata.writeRow();
@@ -230,7 +230,11 @@ final class QueueShard implements KeyListener {
   boolean isReadyToSplit(List<Long> splitKeys) {
     // Collecting the queues first starts all their reads together.
     List<QueueState> queues = splitKeys.stream().map(this::getSplitQueue).toList();
-    return queues.stream().allMatch(QueueState::isLoaded) && outbox.isEmpty();
+    boolean ready = queues.stream().allMatch(QueueState::isLoaded);
+    for (ShardComponent component : components) {
+      ready &= component.isReadyToSplit(splitKeys);
+    }
+    return ready && outbox.isEmpty();
   }
 
   /** Returns the size of the rows of {@link #writeSplit} whose number has no small bound. */
@@ -245,6 +249,7 @@ final class QueueShard implements KeyListener {
     long endKey = runtime.range.end();
     for (long splitKey : Lists.reverse(splitKeys)) {
       KeyRange childRange = new KeyRange(splitKey, endKey);
+      components.forEach(component -> component.writeChildRows(childRange));
       keys.getQueues()
           .writeChildRow(getSplitQueue(splitKey), childRange, metadata.getRow().getNextNumber());
       sources.writeChildRows(splitKey, metadata.getRow().getNextOutboxPosition());
@@ -303,12 +308,8 @@ final class QueueShard implements KeyListener {
     metadata.advanceTickClock();
     leases.onTick();
     runtime.flows.onTick();
-    producers.trimmer.onTick();
     growth.onTick(runtime.timing.tickMs());
-    admission.onTick();
-    deadLetterMover.onTick();
-    cleaner.onTick();
-    stateSweeps.startDueSweep();
+    components.forEach(ShardComponent::onTick);
     tickTimer.scheduleWithin(runtime.timing.tickMs());
   }
 }

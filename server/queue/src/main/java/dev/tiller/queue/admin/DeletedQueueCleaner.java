@@ -3,11 +3,14 @@ package dev.tiller.queue.admin;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.queue.delivery.Subscriptions;
 import dev.tiller.queue.ordering.QueueTable;
+import dev.tiller.queue.runtime.ShardComponent;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.queue.runtime.TableDescriptor;
 import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.Row;
 import dev.tiller.shard.RowKey;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 
@@ -15,16 +18,10 @@ import java.util.List;
  * Removes the rows of deleted queues, one page per commit. A queue's row of counts goes last, so a
  * new leader finds what is left by scanning those rows.
  */
-public final class DeletedQueueCleaner {
+public final class DeletedQueueCleaner implements ShardComponent {
   /** In order of deletion. */
-  private static final List<Integer> QUEUE_TABLES =
-      List.of(
-          Tables.DELAYED_MESSAGE,
-          Tables.KEY,
-          Tables.DELAY_INDEX,
-          Tables.STATE,
-          Tables.IDLE_STATE,
-          Tables.QUEUE);
+  private final List<Integer> queueTables =
+      new ArrayList<>(List.of(Tables.DELAYED_MESSAGE, Tables.KEY));
 
   private final ShardRuntime runtime;
   private final QueueTable queues;
@@ -34,16 +31,25 @@ public final class DeletedQueueCleaner {
   private long cleanedDeletionCount;
   private boolean cleaning;
 
-  /** Creates a cleaner. */
+  /** Creates a cleaner of the messages and of those {@code tables} that belong to queues. */
   public DeletedQueueCleaner(
-      ShardRuntime runtime, QueueTable queues, QueuePurger purger, Subscriptions subscriptions) {
+      ShardRuntime runtime,
+      QueueTable queues,
+      QueuePurger purger,
+      Subscriptions subscriptions,
+      List<TableDescriptor> tables) {
     this.runtime = runtime;
     this.queues = queues;
     this.purger = purger;
     this.subscriptions = subscriptions;
+    tables.stream()
+        .filter(table -> table.scope() != TableDescriptor.Scope.SHARD)
+        .forEach(table -> queueTables.add(table.id()));
+    queueTables.add(Tables.QUEUE);
   }
 
   /** Acts on the deletions that the catalog has learned of. */
+  @Override
   public void onTick() {
     long deletionCount = runtime.catalog.getDeletionCount();
     if (deletionCount != seenDeletionCount) {
@@ -77,7 +83,7 @@ public final class DeletedQueueCleaner {
         runtime.store.afterCommit(
             () ->
                 deleteQueueRows(
-                    queueKey, QUEUE_TABLES.iterator(), () -> cleanNextQueue(rows, continuation)));
+                    queueKey, queueTables.iterator(), () -> cleanNextQueue(rows, continuation)));
         return;
       }
     }

@@ -1,10 +1,13 @@
 package dev.tiller.queue.admin;
 
+import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.DescribeKey;
 import dev.tiller.protocol.wire.KeyDescription;
 import dev.tiller.protocol.wire.KeyStatus;
 import dev.tiller.protocol.wire.ListKeys;
+import dev.tiller.protocol.wire.ShardAdminRequest.BodyCase;
 import dev.tiller.queue.enqueue.DelayedMessages;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
@@ -14,16 +17,20 @@ import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.AdminCall;
+import dev.tiller.queue.runtime.AdminRequestHandler;
 import dev.tiller.queue.runtime.DependentTask;
+import dev.tiller.queue.runtime.RequestHandlers;
+import dev.tiller.queue.runtime.ShardComponent;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 
 /** Explains why keys are or are not being delivered. */
-public final class KeyInspector {
+public final class KeyInspector implements ShardComponent {
   private final ShardRuntime runtime;
   private final ShardMetadata metadata;
   private final KeyTable keys;
@@ -47,6 +54,26 @@ public final class KeyInspector {
     this.holds = holds;
     this.delayedMessages = delayedMessages;
     reader = new MessageReader(runtime.store);
+  }
+
+  @Override
+  public void registerHandlers(RequestHandlers handlers) {
+    handlers.addAdminHandler(
+        BodyCase.LIST_KEYS,
+        new AdminRequestHandler(
+            handlers.requireQueueRight(Principal.Right.READ),
+            call -> listKeys(call, call.request.getListKeys())));
+    handlers.addAdminHandler(
+        BodyCase.DESCRIBE_KEY,
+        new AdminRequestHandler(
+            request ->
+                Validation.checkRange(
+                    "key size in bytes",
+                    request.getDescribeKey().getKey().size(),
+                    1,
+                    Limits.MAX_KEY_BYTES),
+            handlers.requireQueueRight(Principal.Right.READ),
+            call -> describeKey(call, call.request.getDescribeKey())));
   }
 
   void describeKey(AdminCall call, DescribeKey request) {
@@ -106,7 +133,7 @@ public final class KeyInspector {
     operation.start(
         () -> {
           onDescribed.run();
-          call.respond();
+          call.respondAfterCommit();
         });
   }
 

@@ -1,8 +1,11 @@
 package dev.tiller.queue.admin;
 
+import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.ResolveKey;
+import dev.tiller.protocol.wire.ShardAdminRequest.BodyCase;
 import dev.tiller.queue.enqueue.GrowthLimiter;
 import dev.tiller.queue.ordering.KeyEditor;
 import dev.tiller.queue.ordering.KeyEntry;
@@ -10,13 +13,17 @@ import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.MessageReader;
 import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.runtime.AdminCall;
+import dev.tiller.queue.runtime.AdminRequestHandler;
 import dev.tiller.queue.runtime.DependentTask;
+import dev.tiller.queue.runtime.RequestHandlers;
+import dev.tiller.queue.runtime.ShardComponent;
 import dev.tiller.queue.runtime.ShardRuntime;
+import dev.tiller.shard.Principal;
 import dev.tiller.shard.TicketIssuer;
 import java.util.List;
 
 /** Lets an operator retry or discard the message that blocks a key. */
-public final class KeyResolver {
+public final class KeyResolver implements ShardComponent {
   private final ShardRuntime runtime;
   private final KeyTable keys;
   private final KeyEditor editor;
@@ -34,10 +41,25 @@ public final class KeyResolver {
     tickets = new TicketIssuer<>(runtime.loop, runtime.random);
   }
 
+  @Override
+  public void registerHandlers(RequestHandlers handlers) {
+    handlers.addAdminHandler(
+        BodyCase.RESOLVE_KEY,
+        new AdminRequestHandler(
+            request ->
+                Validation.checkRange(
+                    "key size in bytes",
+                    request.getResolveKey().getKey().size(),
+                    1,
+                    Limits.MAX_KEY_BYTES),
+            handlers.requireQueueRight(Principal.Right.ADMIN),
+            call -> resolveKey(call, call.request.getResolveKey())));
+  }
+
   void resolveKey(AdminCall call, ResolveKey request) {
     Failure failure = tickets.checkTicket(call.ticket, call.getRouteKey());
     if (failure != null) {
-      call.call.fail(failure);
+      call.failImmediately(failure);
       return;
     }
     DependentTask operation = new DependentTask();
@@ -70,20 +92,20 @@ public final class KeyResolver {
       AdminCall call, ResolveKey request, KeyEntry entry, List<StoredMessage> messages) {
     Failure failure = tickets.checkTicket(call.ticket, call.getRouteKey());
     if (failure != null) {
-      call.call.fail(failure);
+      call.failImmediately(failure);
     } else if (messages.isEmpty()
         || messages.get(0).getArrivalNumber() != request.getHeadNumber()) {
-      call.fail(
+      call.failAfterCommit(
           FailureCode.CONFLICT,
           "the key's first message has changed since head_reference was read");
     } else if (entry.getFailureNumber() != request.getFailureNumber()) {
-      call.fail(
+      call.failAfterCommit(
           FailureCode.CONFLICT,
           "the key's first message has been retried or has failed since head_reference was read");
     } else if (!entry.isStuck()) {
-      call.fail(FailureCode.CONFLICT, "the key's first message has no failed attempt");
+      call.failAfterCommit(FailureCode.CONFLICT, "the key's first message has no failed attempt");
     } else if (entry.getLease() != null) {
-      call.fail(FailureCode.CONFLICT, "the key's first message is leased");
+      call.failAfterCommit(FailureCode.CONFLICT, "the key's first message is leased");
     } else {
       tickets.recordWrite(call.getRouteKey());
       call.logQueueChange(request.getDiscard() ? "discard_message" : "retry_message", request);
@@ -93,7 +115,7 @@ public final class KeyResolver {
       } else {
         editor.clearFailures(entry);
       }
-      call.respond();
+      call.respondAfterCommit();
     }
   }
 }

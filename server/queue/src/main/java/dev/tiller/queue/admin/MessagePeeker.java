@@ -2,10 +2,13 @@ package dev.tiller.queue.admin;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.Hold;
 import dev.tiller.protocol.wire.PeekMessages;
 import dev.tiller.protocol.wire.PeekedMessage;
+import dev.tiller.protocol.wire.ShardAdminRequest.BodyCase;
 import dev.tiller.queue.ordering.KeyEntry;
 import dev.tiller.queue.ordering.KeyTable;
 import dev.tiller.queue.ordering.MessageReader;
@@ -13,14 +16,18 @@ import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.outbox.HoldTracker;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.AdminCall;
+import dev.tiller.queue.runtime.AdminRequestHandler;
 import dev.tiller.queue.runtime.DependentTask;
+import dev.tiller.queue.runtime.RequestHandlers;
+import dev.tiller.queue.runtime.ShardComponent;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
+import dev.tiller.shard.Principal;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Reads messages without leasing them. Like a worker, it sees no part of an incomplete commit. */
-public final class MessagePeeker {
+public final class MessagePeeker implements ShardComponent {
   private final ShardRuntime runtime;
   private final KeyTable keys;
   private final HoldTracker holds;
@@ -34,6 +41,21 @@ public final class MessagePeeker {
     this.holds = holds;
     this.outbox = outbox;
     reader = new MessageReader(runtime.store);
+  }
+
+  @Override
+  public void registerHandlers(RequestHandlers handlers) {
+    handlers.addAdminHandler(
+        BodyCase.PEEK_MESSAGES,
+        new AdminRequestHandler(
+            request ->
+                Validation.checkRange(
+                    "key size in bytes",
+                    request.getPeekMessages().getKey().size(),
+                    0,
+                    Limits.MAX_KEY_BYTES),
+            handlers.requireQueueRight(Principal.Right.READ),
+            call -> peekMessages(call, call.request.getPeekMessages())));
   }
 
   void peekMessages(AdminCall call, PeekMessages request) {
@@ -92,7 +114,7 @@ public final class MessagePeeker {
           entries.forEach(keys::releaseKey);
           outbox
               .getWaitingReplies()
-              .addReply(call.call, holds.requestReleases(pendingHolds), call::respond);
+              .addReply(call.call, holds.requestReleases(pendingHolds), call::respondAfterCommit);
         });
   }
 

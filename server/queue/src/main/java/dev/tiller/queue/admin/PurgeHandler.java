@@ -10,10 +10,14 @@ import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.PurgeQueue;
 import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.ShardAdminRequest.BodyCase;
 import dev.tiller.protocol.wire.Ticket;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.outbox.WaiterList;
 import dev.tiller.queue.runtime.AdminCall;
+import dev.tiller.queue.runtime.AdminRequestHandler;
+import dev.tiller.queue.runtime.RequestHandlers;
+import dev.tiller.queue.runtime.ShardComponent;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
@@ -30,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A step's cutoff is the shard's counter at an earlier response. Its caller was still waiting
  * then, so no step deletes a message that was saved after the purge had ended.
  */
-public final class PurgeHandler {
+public final class PurgeHandler implements ShardComponent {
   private static final ByteString RECEIPT_SUFFIX = ByteString.copyFromUtf8("P");
 
   private final ShardRuntime runtime;
@@ -51,6 +55,12 @@ public final class PurgeHandler {
     tickets = new TicketIssuer<>(runtime.loop, runtime.random);
   }
 
+  @Override
+  public void registerHandlers(RequestHandlers handlers) {
+    handlers.addAdminHandler(
+        BodyCase.PURGE_QUEUE, new AdminRequestHandler(this::checkPurge, this::purgeQueue));
+  }
+
   /** Returns the refusal if {@code principal} may not now purge the queue, or null. */
   @Nullable Failure checkPurge(Principal principal, int queueId) {
     Failure failure = runtime.checkAccess(principal, Principal.Right.ADMIN, queueId);
@@ -63,7 +73,7 @@ public final class PurgeHandler {
     long minRemainingMs = call.cursor.getPurgeToken() == 0 ? Limits.LAST_HTTP_PURGE_STEP_MS : 0;
     Failure failure = tickets.checkTicket(call.ticket, call.getQueueId(), minRemainingMs);
     if (failure != null) {
-      call.call.fail(failure);
+      call.failImmediately(failure);
       return;
     }
     // A ticket that is issued after a wait would hide another purge's writes during that wait.
@@ -107,7 +117,7 @@ public final class PurgeHandler {
       }
       call.response.setNextTicket(nextTicket);
     }
-    call.respond();
+    call.respondAfterCommit();
   }
 
   /**

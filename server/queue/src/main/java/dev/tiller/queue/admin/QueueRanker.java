@@ -1,7 +1,11 @@
 package dev.tiller.queue.admin;
 
+import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.TopQueues;
+import dev.tiller.protocol.Validation;
+import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.QueueRank;
@@ -20,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Answers {@link RankQueues}. It does no work between requests. */
 public final class QueueRanker {
@@ -49,9 +54,16 @@ public final class QueueRanker {
         Stream.generate(() -> new OldestMessageFinder(runtime, keys)).limit(FINDER_COUNT).toList();
   }
 
+  static @Nullable Failure checkRanking(RankQueues request) {
+    return request.getOrder() == RankQueues.Order.UNRECOGNIZED
+        ? Failures.create(
+            FailureCode.INVALID_REQUEST, "order " + request.getOrderValue() + " is unknown")
+        : Validation.checkRange("max_count", request.getMaxCount(), 1, Limits.MAX_RANKED_QUEUES);
+  }
+
   void rankQueues(AdminCall call, RankQueues request) {
     if (rankingCount == MAX_CONCURRENT_RANKINGS) {
-      call.fail(
+      call.failAfterCommit(
           FailureCode.OVERLOADED, "the shard already runs " + rankingCount + " rankings of queues");
       return;
     }
@@ -172,7 +184,7 @@ public final class QueueRanker {
         rankingCount--;
         call.response.addAllQueueRanks(topQueues.listRanks());
         call.setNextCursor(null, RouteKeys.END_KEY);
-        call.respond();
+        call.respondAfterCommit();
       } else if (runtime.loop.getMonotonicMs() >= deadlineMs) {
         failRanking(FailureCode.OVERLOADED, "the shard is still reading the ages of its queues");
       } else {
@@ -206,7 +218,7 @@ public final class QueueRanker {
 
     private void failRanking(FailureCode code, String detail) {
       rankingCount--;
-      call.fail(code, detail);
+      call.failAfterCommit(code, detail);
     }
   }
 }

@@ -3,9 +3,11 @@ package dev.tiller.queue.admin;
 import static java.util.Objects.requireNonNull;
 
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.GetQueueStats;
 import dev.tiller.protocol.wire.QueueDescriptor;
+import dev.tiller.protocol.wire.ShardAdminRequest.BodyCase;
 import dev.tiller.protocol.wire.ShardQueueStats;
 import dev.tiller.queue.delivery.Subscriptions;
 import dev.tiller.queue.ordering.KeyTable;
@@ -15,7 +17,10 @@ import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.rows.QueueRowOrBuilder;
 import dev.tiller.queue.runtime.AdminCall;
+import dev.tiller.queue.runtime.AdminRequestHandler;
 import dev.tiller.queue.runtime.DependentTask;
+import dev.tiller.queue.runtime.RequestHandlers;
+import dev.tiller.queue.runtime.ShardComponent;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Principal;
 import java.util.ArrayList;
@@ -23,16 +28,19 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reports this shard's part of the statistics of queues. */
-public final class QueueStatistics {
+public final class QueueStatistics implements ShardComponent {
   private static final int MAX_WORKER_GROUPS = 10_000;
+  private static final int MAX_QUEUES_PER_REQUEST = 100_000;
 
   private final ShardRuntime runtime;
   private final KeyTable keys;
   private final Outbox outbox;
   private final Subscriptions subscriptions;
   private final OldestMessageFinder oldestMessages;
+  private final QueueRanker ranker;
 
   /** Creates a reporter. */
   public QueueStatistics(
@@ -42,6 +50,32 @@ public final class QueueStatistics {
     this.outbox = outbox;
     this.subscriptions = subscriptions;
     oldestMessages = new OldestMessageFinder(runtime, keys);
+    ranker = new QueueRanker(runtime, keys);
+  }
+
+  @Override
+  public void registerHandlers(RequestHandlers handlers) {
+    // The answers have only the queues on which the caller has a right.
+    handlers.addAdminHandler(
+        BodyCase.GET_QUEUE_STATS,
+        new AdminRequestHandler(
+            request -> checkQueueIds(request.getGetQueueStats().getQueueIdsList()),
+            (principal, queueId) -> null,
+            call ->
+                runWhenCountsAreCurrent(
+                    call, () -> reportStatistics(call, call.request.getGetQueueStats()))));
+    handlers.addAdminHandler(
+        BodyCase.RANK_QUEUES,
+        new AdminRequestHandler(
+            request -> QueueRanker.checkRanking(request.getRankQueues()),
+            (principal, queueId) -> null,
+            call ->
+                runWhenCountsAreCurrent(
+                    call, () -> ranker.rankQueues(call, call.request.getRankQueues()))));
+    handlers.addAdminHandler(
+        BodyCase.LIST_WORKERS,
+        new AdminRequestHandler(
+            handlers.requireQueueRight(Principal.Right.READ), this::listWorkers));
   }
 
   /** A commit that an earlier leader confirmed counts as a lease until it is decided again. */
@@ -54,7 +88,7 @@ public final class QueueStatistics {
       if (runtime.overlapsQueue(queueId) && runtime.catalog.findQueue(queueId) == null) {
         // Leaving the queue out would report it, or a newer queue of its name, as empty.
         Failure failure = runtime.createUnknownQueue(queueId);
-        call.fail(failure.getCode(), failure.getDetail());
+        call.failAfterCommit(failure.getCode(), failure.getDetail());
         return;
       }
     }
@@ -82,7 +116,7 @@ public final class QueueStatistics {
         .limit(MAX_WORKER_GROUPS)
         .forEach(call.response::addWorkers);
     call.setNextCursor(null, RouteKeys.getQueueEnd(call.getQueueId()));
-    call.respond();
+    call.respondAfterCommit();
   }
 
   private void reportQueues(AdminCall call, List<QueueState> queues) {
@@ -103,7 +137,7 @@ public final class QueueStatistics {
             call.response.addQueueStats(
                 describeQueue(queue, requireNonNull(oldestTimes.get(queue))));
           }
-          call.respond();
+          call.respondAfterCommit();
         });
   }
 
@@ -128,5 +162,11 @@ public final class QueueStatistics {
         .setWorkerCount(subscriptions.countWorkers(queue.queueId))
         .setOutboxLagMs(outbox.getLagMs())
         .build();
+  }
+
+  private static @Nullable Failure checkQueueIds(List<Integer> queueIds) {
+    Failure failure =
+        Validation.checkRange("queue count", queueIds.size(), 0, MAX_QUEUES_PER_REQUEST);
+    return failure != null ? failure : Validation.checkQueueIds(queueIds);
   }
 }

@@ -5,15 +5,20 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.tiller.protocol.Limits;
 import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.AdminCursor;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.RedriveMessages;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.ShardAdminRequest.BodyCase;
 import dev.tiller.protocol.wire.ShardAdminResponse;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.AdminCall;
+import dev.tiller.queue.runtime.AdminRequestHandler;
+import dev.tiller.queue.runtime.RequestHandlers;
 import dev.tiller.queue.runtime.RowCodec;
+import dev.tiller.queue.runtime.ShardComponent;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
@@ -30,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * cursor or above the cutoff. Each shard stores its first token and its cutoff under the redrive's
  * ID, so a repeated cursor leads through the same steps in every later shard.
  */
-public final class RedriveHandler {
+public final class RedriveHandler implements ShardComponent {
   private static final ByteString RECEIPT_SUFFIX = ByteString.copyFromUtf8("R");
 
   private final ShardRuntime runtime;
@@ -50,6 +55,18 @@ public final class RedriveHandler {
     receipts = new StepReceipts(runtime, metadata, metadata.getRow()::getNextTokenHorizon);
   }
 
+  @Override
+  public void registerHandlers(RequestHandlers handlers) {
+    handlers.addAdminHandler(
+        BodyCase.REDRIVE_MESSAGES,
+        new AdminRequestHandler(
+            request ->
+                Validation.checkQueueId(
+                    "target_queue_id", request.getRedriveMessages().getTargetQueueId()),
+            handlers.requireQueueRight(Principal.Right.CONSUME),
+            call -> redriveMessages(call, call.request.getRedriveMessages())));
+  }
+
   void redriveMessages(AdminCall call, RedriveMessages request) {
     RowKey receiptKey = createReceiptKey(call.cursor);
     receipts.runOnce(
@@ -65,7 +82,7 @@ public final class RedriveHandler {
     Failure failure =
         targetId == 0 ? null : runtime.checkAccess(call.principal, Principal.Right.SEND, targetId);
     if (failure != null) {
-      call.fail(failure.getCode(), failure.getDetail());
+      call.failAfterCommit(failure.getCode(), failure.getDetail());
       return;
     }
     call.logQueueChange("redrive_messages", request);
@@ -73,7 +90,7 @@ public final class RedriveHandler {
       issueStoredToken(call);
     } else {
       setNextCursor(call, call.getCursorKey(Tables.KEY));
-      call.respond();
+      call.respondAfterCommit();
     }
   }
 
@@ -98,7 +115,7 @@ public final class RedriveHandler {
             setNextCursor(call, call.getCursorKey(Tables.KEY));
             receipts.insertRow(startKey, call.response.getNextCursor().toByteString());
           }
-          call.respond();
+          call.respondAfterCommit();
         });
   }
 
@@ -126,13 +143,14 @@ public final class RedriveHandler {
         () -> {
           runtime.deliveryMemory.releaseBytes(reservedBytes);
           receipts.releaseKey(receiptKey);
-          call.fail(FailureCode.OVERLOADED, "the broker's memory for waiting reads is full");
+          call.failAfterCommit(
+              FailureCode.OVERLOADED, "the broker's memory for waiting reads is full");
         });
   }
 
   private void refuseOverloaded(AdminCall call, RowKey acquiredKey) {
     receipts.releaseKey(acquiredKey);
-    call.fail(
+    call.failAfterCommit(
         FailureCode.OVERLOADED,
         runtime.store.isDiskFull()
             ? "a disk of shard " + runtime.shardId + " is full"

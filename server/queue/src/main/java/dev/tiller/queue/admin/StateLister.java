@@ -2,8 +2,12 @@ package dev.tiller.queue.admin;
 
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.ListStates;
+import dev.tiller.protocol.wire.ShardAdminRequest.BodyCase;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.AdminCall;
+import dev.tiller.queue.runtime.AdminRequestHandler;
+import dev.tiller.queue.runtime.RequestHandlers;
+import dev.tiller.queue.runtime.ShardComponent;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
 import dev.tiller.queue.runtime.Tables;
@@ -12,7 +16,7 @@ import dev.tiller.shard.RowKey;
 import dev.tiller.shard.ScanResult;
 
 /** Lists a queue's states. Like a read of one state, it reveals no commit that is incomplete. */
-public final class StateLister {
+public final class StateLister implements ShardComponent {
   private final ShardRuntime runtime;
   private final Outbox outbox;
 
@@ -20,6 +24,14 @@ public final class StateLister {
   public StateLister(ShardRuntime runtime, Outbox outbox) {
     this.runtime = runtime;
     this.outbox = outbox;
+  }
+
+  @Override
+  public void registerHandlers(RequestHandlers handlers) {
+    handlers.addAdminHandler(
+        BodyCase.LIST_STATES,
+        new AdminRequestHandler(
+            runtime::checkStateAccess, call -> listStates(call, call.request.getListStates())));
   }
 
   void listStates(AdminCall call, ListStates request) {
@@ -42,7 +54,7 @@ public final class StateLister {
   private void onPage(AdminCall call, ScanResult page) {
     // The rows of a deleted queue disappear gradually, which must not look like the listing's end.
     if (runtime.catalog.isDeleted(call.getQueueId())) {
-      call.call.fail(ShardRuntime.createQueueNotFound(call.getQueueId()));
+      call.failImmediately(ShardRuntime.createQueueNotFound(call.getQueueId()));
       return;
     }
     for (Row row : page.rows()) {
@@ -57,6 +69,6 @@ public final class StateLister {
             ? RowKey.of(Tables.KEY, runtime.getQueueRange(call.getQueueId()).end())
             : nextKey.withTable(Tables.KEY),
         call.call,
-        call::respond);
+        call::respondAfterCommit);
   }
 }

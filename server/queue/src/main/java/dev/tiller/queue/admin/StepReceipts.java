@@ -79,7 +79,8 @@ final class StepReceipts {
     if (pendingReceipts.add(key)) {
       runtime.store.get(key, callback);
     } else {
-      call.fail(FailureCode.OUTCOME_UNKNOWN, "an earlier request for this step is in progress");
+      call.failAfterCommit(
+          FailureCode.OUTCOME_UNKNOWN, "an earlier request for this step is in progress");
     }
   }
 

@@ -8,6 +8,7 @@ import dev.tiller.queue.ordering.QueueState;
 import dev.tiller.queue.ordering.QueueTable;
 import dev.tiller.queue.outbox.Outbox;
 import dev.tiller.queue.runtime.DependentTask;
+import dev.tiller.queue.runtime.ShardComponent;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.shard.Call;
 import dev.tiller.shard.RowKey;
@@ -16,7 +17,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which queues have no room for sends. {@link GrowthLimiter} limits other writes. */
-public final class SendAdmission {
+public final class SendAdmission implements ShardComponent {
 
   private final ShardRuntime runtime;
   private final QueueTable queues;
@@ -68,6 +69,7 @@ public final class SendAdmission {
   }
 
   /** Polls other shards even without sends, so that the next send is judged by recent depths. */
+  @Override
   public void onTick() {
     pollIfDivided(runtime.range.start());
     pollIfDivided(runtime.range.end());

@@ -3,6 +3,7 @@ package dev.tiller.queue.expiry;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.queue.enqueue.LegacyDelayBarrier;
+import dev.tiller.queue.runtime.ShardComponent;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.Tables;
 import dev.tiller.shard.RowKey;
@@ -12,7 +13,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** Sweeps the shard's queues that have a state TTL, one at a time and the most overdue first. */
-public final class StateSweepScheduler {
+public final class StateSweepScheduler implements ShardComponent {
   /** One sweep finds a key idle and another finds it overdue, so a state lasts up to 1.5 TTLs. */
   private static final int SWEEPS_PER_TTL = 4;
 
@@ -37,8 +38,13 @@ public final class StateSweepScheduler {
     this.sweeper = sweeper;
   }
 
+  @Override
+  public void onTick() {
+    startDueSweep();
+  }
+
   /** Starts a sweep if one is due and none is running. */
-  public void startDueSweep() {
+  private void startDueSweep() {
     if (sweeping) {
       return;
     }

@@ -17,6 +17,7 @@ import dev.tiller.queue.ordering.StoredMessage;
 import dev.tiller.queue.outbox.OutboxMemory;
 import dev.tiller.queue.runtime.CoalescingTimer;
 import dev.tiller.queue.runtime.DependentTask;
+import dev.tiller.queue.runtime.ShardComponent;
 import dev.tiller.queue.runtime.ShardRuntime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Moves the first message of each parked key to its queue's dead-letter queue, if it has one. The
  * move is atomic like a commit. Parking is its durable intent, so a new leader resumes it.
  */
-public final class DeadLetterMover {
+public final class DeadLetterMover implements ShardComponent {
   /** Bounds the message bodies in memory. */
   private static final int MAX_CONCURRENT_MOVES = 16;
 
@@ -87,6 +88,7 @@ public final class DeadLetterMover {
   }
 
   /** Takes over the parked keys of the queues that have got a dead-letter queue. */
+  @Override
   public void onTick() {
     if (!refusedKeys.isEmpty()) {
       waitingKeys.addAll(refusedKeys);

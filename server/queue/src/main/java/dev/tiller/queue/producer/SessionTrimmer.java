@@ -8,6 +8,7 @@ import dev.tiller.queue.rows.SessionRow;
 import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.queue.runtime.DependentTask;
 import dev.tiller.queue.runtime.RowCodec;
+import dev.tiller.queue.runtime.ShardComponent;
 import dev.tiller.queue.runtime.ShardMetadata;
 import dev.tiller.queue.runtime.ShardRuntime;
 import dev.tiller.queue.runtime.TableScan;
@@ -16,7 +17,7 @@ import dev.tiller.shard.Row;
 import java.util.List;
 
 /** Deletes idle anonymous sessions, one page per commit. */
-public final class SessionTrimmer {
+public final class SessionTrimmer implements ShardComponent {
   private static final int SCANS_PER_RETENTION_TIME = 4;
 
   private final ShardRuntime runtime;
@@ -31,6 +32,7 @@ public final class SessionTrimmer {
   }
 
   /** Starts a scan if one is due. */
+  @Override
   public void onTick() {
     long nowMs = shardRow.getTickClockMs();
     long intervalMs = runtime.timing.sessionRetentionMs() / SCANS_PER_RETENTION_TIME;

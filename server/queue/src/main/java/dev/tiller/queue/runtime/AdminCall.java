@@ -4,9 +4,11 @@ import com.google.protobuf.Message;
 import dev.tiller.protocol.Failures;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.AdminCursor;
+import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.FailureCode;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.Response;
+import dev.tiller.protocol.wire.ShardAdminRequest;
 import dev.tiller.protocol.wire.ShardAdminResponse;
 import dev.tiller.protocol.wire.Ticket;
 import dev.tiller.shard.AuditLog;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link ShardAdminRequest} whose cursor lies in this shard, and its response so far. */
 public final class AdminCall {
+  public final ShardAdminRequest request;
   public final AdminCursor cursor;
   public final Ticket ticket;
   public final Principal principal;
@@ -28,7 +31,8 @@ public final class AdminCall {
   public AdminCall(ShardRuntime runtime, Call call) {
     this.runtime = runtime;
     this.call = call;
-    cursor = call.getRequest().getShardAdmin().getCursor();
+    request = call.getRequest().getShardAdmin();
+    cursor = request.getCursor();
     ticket = call.getRequest().getTicket();
     principal = call.getPrincipal();
   }
@@ -86,12 +90,17 @@ public final class AdminCall {
   }
 
   /** Sends the response once the open batch has committed. */
-  public void respond() {
+  public void respondAfterCommit() {
     runtime.respondAfterCommit(call, Response.newBuilder().setShardAdmin(response));
   }
 
   /** Sends a refusal once the open batch has committed. */
-  public void fail(FailureCode code, String detail) {
+  public void failAfterCommit(FailureCode code, String detail) {
     runtime.failAfterCommit(call, Failures.create(code, detail));
+  }
+
+  /** Sends a refusal that does not depend on replicated state. */
+  public void failImmediately(Failure failure) {
+    call.fail(failure);
   }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.tiller.shard.RowKey;
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /** The tables of a queue shard and the keys of their rows. They are part of the stored format. */
 public final class Tables {
@@ -74,6 +75,16 @@ public final class Tables {
 
   /** The watermarks of a source's earlier leaders, with the keys of {@link #WATERMARK}. */
   public static final int EARLIER_WATERMARKS = 20;
+
+  /**
+   * The tables above whose rows are deleted page by page with their queue. A feature declares its
+   * tables in {@link ShardComponent#getTables} instead.
+   */
+  public static final List<TableDescriptor> CORE_TABLES =
+      List.of(
+          new TableDescriptor(DELAY_INDEX, TableDescriptor.Scope.QUEUE),
+          new TableDescriptor(STATE, TableDescriptor.Scope.KEY),
+          new TableDescriptor(IDLE_STATE, TableDescriptor.Scope.KEY));
 
   private Tables() {}
 
