@@ -218,6 +218,17 @@ public final class ClientCall<T> implements Resource {
     return new TicketCallback(callback);
   }
 
+  /** Runs {@code nextStep} if the feature level is active, or else refuses {@code feature}. */
+  public void requireFeatureLevel(int level, String feature, Runnable nextStep) {
+    context
+        .getFeatureLevels()
+        .requireLevel(
+            level,
+            feature,
+            getRemainingMs(),
+            failure -> runUnlessFinished(failure == null ? nextStep : () -> fail(failure)));
+  }
+
   /** Retries a request to the shard of {@code routeKey} until the deadline. */
   public void callKey(long routeKey, Request.Builder request, RetryingRequest.Callback callback) {
     if (proxiedTicket != null) {

@@ -38,6 +38,7 @@ public final class ClientContext {
   private final ShardRouter router;
   private final LeaderWatches leaderWatches;
   private final QueueDirectory queues;
+  private final FeatureLevelCache featureLevels;
   private final Map<Integer, SendWindow> sendWindowsByShard = new HashMap<>();
   private final BacklogHistory backlogHistory = new BacklogHistory();
   private final ResourceRegistry resources = new ResourceRegistry();
@@ -65,6 +66,7 @@ public final class ClientContext {
             settings.tuning().minWatchBrokers(),
             settings.tuning().minIdlePings());
     queues = new QueueDirectory(environment.loop(), router, settings.requestTimeoutMs());
+    featureLevels = new FeatureLevelCache(router);
     renewalTimers = new BatchedTimers(environment.loop());
     handlerIsolation = new HandlerIsolation(environment.loop());
   }
@@ -134,6 +136,10 @@ public final class ClientContext {
 
   public LeaderWatches getLeaderWatches() {
     return leaderWatches;
+  }
+
+  public FeatureLevelCache getFeatureLevels() {
+    return featureLevels;
   }
 
   public QueueDirectory getQueues() {

@@ -3,6 +3,7 @@ package dev.tiller.client.proxy;
 import dev.tiller.client.Delivery;
 import dev.tiller.client.ReceiveOptions;
 import dev.tiller.client.TillerClient;
+import dev.tiller.client.internal.ClientCall;
 import dev.tiller.client.internal.ClientEnvironment;
 import dev.tiller.client.internal.ClientSettings;
 import dev.tiller.client.internal.DefaultClient;
@@ -128,6 +129,16 @@ public final class ClientGroup implements AutoCloseable {
       PurgeListener listener) {
     return ((DefaultMessageAdmin) client.getAdminClient().getMessageAdmin())
         .continuePurge(queue, queueId, cursor, listener);
+  }
+
+  /**
+   * Returns a future that fails with the refusal of {@code feature} unless {@code level} is active.
+   */
+  public static CompletableFuture<Void> requireFeatureLevel(
+      TillerClient client, int level, String feature) {
+    return ClientCall.start(
+        ((DefaultClient) client).getContext(),
+        operation -> operation.requireFeatureLevel(level, feature, () -> operation.complete(null)));
   }
 
   private static DefaultLowLevelClient getOperations(TillerClient client) {

@@ -1,5 +1,7 @@
 package dev.tiller.controller;
 
+import dev.tiller.protocol.FeatureLevel;
+
 /**
  * Intervals and bounds of the controller and the control agents.
  *
@@ -12,6 +14,8 @@ package dev.tiller.controller;
  * @param maxQueueCount further queues are refused
  * @param maxMetadataBytes queues and tokens that would need more heap on the controller's leader
  *     are refused
+ * @param initialFeatureLevel the highest level of a cluster that this broker forms. A lower one
+ *     than the default lets brokers of the previous release join.
  */
 public record ControlSettings(
     int heartbeatIntervalMs,
@@ -21,6 +25,7 @@ public record ControlSettings(
     int maxTombstoneCount,
     int maxQueueCount,
     long maxMetadataBytes,
+    int initialFeatureLevel,
     PlannerSettings planner) {
   /** The production settings. */
   public static final ControlSettings DEFAULT =
@@ -32,6 +37,7 @@ public record ControlSettings(
           10_000,
           250_000,
           Math.max(128L << 20, Runtime.getRuntime().maxMemory() / 8),
+          FeatureLevel.MAX,
           PlannerSettings.DEFAULT);
 
   /** Checks the relationships between the settings. */

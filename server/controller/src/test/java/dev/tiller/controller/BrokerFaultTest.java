@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.tiller.controller.wire.InternalRequest;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.wire.BrokerReport;
 import dev.tiller.protocol.wire.ClusterReport;
 import dev.tiller.protocol.wire.ConfigureCluster;
@@ -62,7 +63,15 @@ class BrokerFaultTest {
   void answersWithin3SecondsOfAnElectionDespiteALongBrokerTimeout() {
     ControlSettings settings =
         new ControlSettings(
-            1500, 9000, 5000, 4096, 10_000, 1000, 128L << 20, ControlSettings.DEFAULT.planner());
+            1500,
+            9000,
+            5000,
+            4096,
+            10_000,
+            1000,
+            128L << 20,
+            FeatureLevel.MAX,
+            ControlSettings.DEFAULT.planner());
     FakeCluster slowCluster = FakeCluster.startCluster(settings, 3, 1);
     slowCluster.loop.advanceMs(10_000);
     slowCluster.getBroker(1).killProcess();

@@ -7,6 +7,7 @@ import dev.tiller.controller.metadata.InitialMetadata;
 import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.controller.wire.QueueRecord;
 import dev.tiller.controller.wire.TokenRecord;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.TokenSecrets;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.CreateToken;
@@ -27,7 +28,15 @@ class MetadataLimitTest {
   private final FakeCluster cluster =
       FakeCluster.startCluster(
           new ControlSettings(
-              500, 3000, 5000, 100, 100, 1000, LIMIT_BYTES, PlannerSettings.DEFAULT),
+              500,
+              3000,
+              5000,
+              100,
+              100,
+              1000,
+              LIMIT_BYTES,
+              FeatureLevel.MAX,
+              PlannerSettings.DEFAULT),
           3,
           1);
 

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.tiller.controller.metadata.ClusterMetadata;
 import dev.tiller.controller.metadata.InitialMetadata;
 import dev.tiller.controller.wire.MetadataRecord;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.wire.AgentRequest;
 import dev.tiller.protocol.wire.ControllerRequest;
 import dev.tiller.protocol.wire.CreateToken;
@@ -38,7 +39,8 @@ import org.junit.jupiter.api.Test;
 
 class QueueCatalogTest {
   private static final ControlSettings SMALL_BOUNDS =
-      new ControlSettings(500, 3000, 5000, 2, 2, 20, Long.MAX_VALUE, PlannerSettings.DEFAULT);
+      new ControlSettings(
+          500, 3000, 5000, 2, 2, 20, Long.MAX_VALUE, FeatureLevel.MAX, PlannerSettings.DEFAULT);
   private static final Principal BILLING_ADMIN =
       new TestPrincipal("billing", false, (right, queue) -> queue.startsWith("billing"));
 

@@ -1,5 +1,6 @@
 package dev.tiller.queue;
 
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.protocol.wire.QueueSettings;
 import dev.tiller.shard.Catalog;
@@ -19,6 +20,7 @@ public final class TestCatalog implements Catalog {
   private final Set<Integer> deletedIds = new HashSet<>();
 
   boolean outdated;
+  int featureLevel = FeatureLevel.MAX;
 
   void putQueue(int queueId, String name) {
     QueueSettings.Builder settings =
@@ -76,6 +78,11 @@ public final class TestCatalog implements Catalog {
   @Override
   public boolean hasVersion(long version) {
     return !outdated;
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return featureLevel;
   }
 
   @Override

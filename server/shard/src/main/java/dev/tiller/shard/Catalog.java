@@ -1,5 +1,6 @@
 package dev.tiller.shard;
 
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.Failure;
 import dev.tiller.protocol.wire.QueueDescriptor;
@@ -53,6 +54,22 @@ public interface Catalog {
 
   /** Returns whether this copy has the controller's changes up to {@code version}. */
   boolean hasVersion(long version);
+
+  /**
+   * Returns the cluster's {@link FeatureLevel}. A queue shard's leader never sees a lower one than
+   * an earlier leader saw when it wrote a committed batch.
+   */
+  int getFeatureLevel();
+
+  /** Returns whether the features of {@code level} may be used. */
+  default boolean hasFeatureLevel(int level) {
+    return getFeatureLevel() >= level;
+  }
+
+  /** Returns the refusal of {@link FeatureLevel#checkLevel}, or null if {@code level} is active. */
+  default @Nullable Failure checkFeatureLevel(int level, String feature) {
+    return FeatureLevel.checkLevel(getFeatureLevel(), level, feature);
+  }
 
   /** Returns a fencing token above those of each deleted queue whose name may be in use again. */
   long getMinFencingToken();

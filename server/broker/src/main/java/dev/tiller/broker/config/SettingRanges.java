@@ -2,6 +2,7 @@ package dev.tiller.broker.config;
 
 import dev.tiller.broker.BrokerSettings;
 import dev.tiller.controller.PlannerSettings;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.raft.RaftSettings;
 import dev.tiller.transport.Connection;
 import java.util.LinkedHashMap;
@@ -102,6 +103,7 @@ public final class SettingRanges {
           new Range(0, MAX_DURATION_MS);
       case "queue.timing.reconnect-grace-ms", "router.frame-spacing.min-latency-ms" ->
           new Range(0, MINUTE_MS);
+      case "control.initial-feature-level" -> new Range(FeatureLevel.V3, FeatureLevel.MAX);
       case "router.frame-spacing.max-interval-ms" -> new Range(0, 100);
       default -> getUnitRange(name);
     };

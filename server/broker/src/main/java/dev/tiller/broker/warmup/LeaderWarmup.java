@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.tiller.controller.metadata.InitialMetadata;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.FrameSpacing;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.packed.CommitView;
@@ -265,6 +266,11 @@ public final class LeaderWarmup {
     @Override
     public boolean hasVersion(long version) {
       return true;
+    }
+
+    @Override
+    public int getFeatureLevel() {
+      return FeatureLevel.MAX;
     }
 
     @Override

@@ -39,6 +39,7 @@ final class BootstrapParticipant {
     promisedNonce = OptionalLong.of(nonce);
     return BootstrapPromise.newBuilder()
         .setNonce(nonce)
+        .setMaxFeatureLevel(context.getSettings().initialFeatureLevel())
         .addAllArbiterAddresses(arbiterAddresses)
         .setClusterId(context.getClusterId())
         .setMetadataVersion(context.metadata().getVersion())

@@ -18,6 +18,7 @@ import dev.tiller.controller.wire.ReplicaList;
 import dev.tiller.controller.wire.ReplicaReport;
 import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.protocol.Failures;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.TokenSecrets;
 import dev.tiller.protocol.Validation;
 import dev.tiller.protocol.wire.AgentResponse;
@@ -197,11 +198,17 @@ final class ClusterInitialization {
               .setZone(requireNonNull(promises.get(address)).getZone())
               .build());
     }
+    int featureLevel =
+        promises.values().stream()
+            .mapToInt(promise -> FeatureLevel.decodeLevel(promise.getMaxFeatureLevel()))
+            .reduce(FeatureLevel.MAX, Math::min);
     ClusterRecord identity =
         ClusterRecord.newBuilder()
             .setClusterId(HexFormat.of().toHexDigits(context.environment().random().nextLong()))
             .setInitFingerprint(computeFingerprint())
             .setReplicaCount(replicaCount)
+            .setFeatureLevel(featureLevel)
+            .setRequiredVersion(featureLevel)
             .build();
     return InitialMetadata.createMetadata(
         identity, brokers, context.getSettings().planner().shardsPerBroker());

@@ -61,7 +61,8 @@ final class LocalView {
   }
 
   void publishRouting() {
-    Routing.Builder builder = Routing.newBuilder();
+    Routing.Builder builder =
+        Routing.newBuilder().setFeatureLevel(context.metadata().getFeatureLevel());
     for (BrokerRecord broker : context.metadata().getBrokers()) {
       builder.addBrokers(
           BrokerRoute.newBuilder()

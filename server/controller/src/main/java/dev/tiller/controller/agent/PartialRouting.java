@@ -15,7 +15,8 @@ final class PartialRouting {
     if (shardIds.isEmpty()) {
       return routing;
     }
-    Routing.Builder selection = Routing.newBuilder().setPartial(true);
+    Routing.Builder selection =
+        Routing.newBuilder().setPartial(true).setFeatureLevel(routing.getFeatureLevel());
     Set<Integer> selectedIds = new HashSet<>(shardIds);
     Set<Integer> brokerIds = new HashSet<>();
     for (ShardRoute route : routing.getShardsList()) {

@@ -53,6 +53,11 @@ record RefreshingCatalog(Catalog cache, MetadataSynchronizer synchronizer) imple
   }
 
   @Override
+  public int getFeatureLevel() {
+    return cache.getFeatureLevel();
+  }
+
+  @Override
   public long getMinFencingToken() {
     return cache.getMinFencingToken();
   }

@@ -10,6 +10,7 @@ import dev.tiller.controller.wire.MetadataRecord;
 import dev.tiller.controller.wire.QueueRecord;
 import dev.tiller.controller.wire.ShardRecord;
 import dev.tiller.controller.wire.TokenRecord;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.protocol.RouteKeys;
 import dev.tiller.protocol.wire.QueueDescriptor;
 import dev.tiller.shard.Catalog;
@@ -268,6 +269,11 @@ public final class ClusterMetadata implements Catalog {
   @Override
   public boolean hasVersion(long version) {
     return this.version >= version;
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return FeatureLevel.decodeLevel(cluster.getFeatureLevel());
   }
 
   @Override

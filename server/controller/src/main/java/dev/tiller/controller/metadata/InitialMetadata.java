@@ -32,7 +32,7 @@ public final class InitialMetadata {
   /**
    * Returns the metadata of a new cluster.
    *
-   * @param identity holds the cluster's ID, fingerprint and replica count
+   * @param identity holds the cluster's ID, fingerprint, replica count and feature level
    * @param brokers with the IDs 1, 2, ...
    */
   public static ClusterMetadata createMetadata(

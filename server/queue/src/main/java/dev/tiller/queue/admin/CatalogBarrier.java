@@ -25,9 +25,11 @@ public final class CatalogBarrier {
     this.metadata = metadata;
   }
 
-  /** Runs {@code action} once the broker's catalog has the logged version. */
+  /** Runs {@code action} once the broker's catalog has the logged version and feature level. */
   public void awaitCatalog(Runnable action) {
-    if (runtime.catalog.hasVersion(metadata.getRow().getMinCatalogVersion())) {
+    ShardRow.Builder row = metadata.getRow();
+    if (runtime.catalog.hasVersion(row.getMinCatalogVersion())
+        && runtime.catalog.hasFeatureLevel(row.getFeatureLevel())) {
       action.run();
     } else {
       runtime.scheduleTask(CATALOG_POLL_MS, () -> awaitCatalog(action));

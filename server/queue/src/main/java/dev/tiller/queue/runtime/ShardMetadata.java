@@ -1,6 +1,7 @@
 package dev.tiller.queue.runtime;
 
 import com.google.protobuf.ByteString;
+import dev.tiller.protocol.FeatureLevel;
 import dev.tiller.queue.rows.ShardRow;
 import dev.tiller.shard.KeyRange;
 import dev.tiller.shard.RowKey;
@@ -103,6 +104,9 @@ public final class ShardMetadata {
   public void writeRow() {
     issuers.trimIssuers();
     clock.logClock();
+    if (runtime.catalog.hasFeatureLevel(FeatureLevel.V4)) {
+      row.setFeatureLevel(Math.max(row.getFeatureLevel(), runtime.catalog.getFeatureLevel()));
+    }
     runtime.store.put(getRowKey(runtime.range.start()), row.build().toByteString());
   }
 

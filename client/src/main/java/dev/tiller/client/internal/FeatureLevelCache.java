@@ -1,0 +1,55 @@
+package dev.tiller.client.internal;
+
+import dev.tiller.client.TillerException;
+import dev.tiller.protocol.FeatureLevel;
+import dev.tiller.protocol.RouteKeys;
+import dev.tiller.protocol.routing.ShardRouter;
+import dev.tiller.protocol.wire.Failure;
+import dev.tiller.protocol.wire.GetRouting;
+import dev.tiller.protocol.wire.Request;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The highest {@link FeatureLevel} that a broker has reported to this client. A broker of an
+ * earlier release ignores unknown fields, so a request may have a new one only once its level is
+ * confirmed here. Owned by the loop.
+ */
+public final class FeatureLevelCache {
+  private final ShardRouter router;
+  private volatile int activeLevel = FeatureLevel.V3;
+
+  FeatureLevelCache(ShardRouter router) {
+    this.router = router;
+  }
+
+  /** Returns whether {@link #requireLevel} has confirmed {@code level}. Callable on any thread. */
+  public boolean isConfirmed(int level) {
+    return activeLevel >= level;
+  }
+
+  /**
+   * Passes null to {@code callback} if {@code level} is active, and otherwise the refusal of {@code
+   * feature} or the reason why no broker answered. A confirmed level is reported inline, and any
+   * other costs one request.
+   */
+  public void requireLevel(
+      int level, String feature, long timeoutMs, Consumer<@Nullable TillerException> callback) {
+    if (isConfirmed(level)) {
+      callback.accept(null);
+      return;
+    }
+    GetRouting.Builder request = GetRouting.newBuilder().addShardIds(RouteKeys.CONTROLLER_SHARD_ID);
+    router.callAnyBroker(
+        Request.newBuilder().setGetRouting(request),
+        timeoutMs,
+        (response, earlierOutcomeUnknown) -> {
+          activeLevel = Math.max(activeLevel, response.getRouting().getFeatureLevel());
+          Failure failure =
+              response.hasFailure()
+                  ? response.getFailure()
+                  : FeatureLevel.checkLevel(activeLevel, level, feature);
+          callback.accept(failure == null ? null : Errors.toReadException(failure));
+        });
+  }
+}
