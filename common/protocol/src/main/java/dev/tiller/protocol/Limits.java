@@ -34,6 +34,10 @@ public final class Limits {
   public static final int MIN_LEASE_MS = 100;
   public static final int MAX_LEASE_MS = 12 * 60 * 60 * 1000;
   public static final long MAX_DELAY_MS = 366L * 24 * 60 * 60 * 1000;
+
+  /** The encoded size of a message's options. Valid values never reach it. */
+  public static final int MAX_OPTIONS_BYTES = 2048;
+
   public static final int MAX_RUN_LENGTH = 1024;
   public static final int MAX_CREDIT = 1 << 20;
   public static final int MAX_QUEUES_PER_SUBSCRIPTION = 100_000;

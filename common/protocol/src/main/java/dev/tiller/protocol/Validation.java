@@ -137,6 +137,10 @@ public final class Validation {
   }
 
   private static @Nullable Failure checkMessage(MessageView message) {
+    if (message.hasOptions()) {
+      return Failures.create(
+          FailureCode.INVALID_REQUEST, "this broker supports no message options");
+    }
     MessageContent content = message.content();
     Failure failure =
         checkContent(

@@ -149,6 +149,7 @@ public final class PackedForms {
         grant.getLeaseMs(),
         grant.getAttempt(),
         grant.getIsolated(),
+        grant.getTimerName(),
         grant.hasState() ? SharedBuffer.copyOf(grant.getState()) : null);
     for (DeliveredMessage message : grant.getMessagesList()) {
       writer.addMessage(
@@ -165,7 +166,8 @@ public final class PackedForms {
             .setLease(grant.lease().toHandle())
             .setLeaseMs(grant.leaseMs())
             .setAttempt(grant.attempt())
-            .setIsolated(grant.isolated());
+            .setIsolated(grant.isolated())
+            .setTimerName(grant.timerName());
     if (grant.state() != null) {
       builder.setState(grant.state().copyToByteString());
     }

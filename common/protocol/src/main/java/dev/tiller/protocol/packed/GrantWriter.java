@@ -1,5 +1,6 @@
 package dev.tiller.protocol.packed;
 
+import com.google.protobuf.ByteString;
 import dev.tiller.transport.buffer.BufferReader;
 import dev.tiller.transport.buffer.BufferWriter;
 import dev.tiller.transport.buffer.SharedBuffer;
@@ -17,13 +18,23 @@ public final class GrantWriter {
 
   /** Starts a grant, to which at least one message must be added. */
   public void startGrant(
-      LeaseView lease, int leaseMs, int attempt, boolean isolated, @Nullable SharedBuffer state) {
+      LeaseView lease,
+      int leaseMs,
+      int attempt,
+      boolean isolated,
+      String timerName,
+      @Nullable SharedBuffer state) {
     grantCount++;
     sizeOffset = writer.reserveBytes(Integer.BYTES);
     lease.writeTo(writer);
     writer.writeInt(leaseMs);
     writer.writeInt(attempt);
-    Fields.writeBoolean(writer, isolated);
+    writer.writeByte(
+        (isolated ? GrantView.ISOLATED_FLAG : 0)
+            | (timerName.isEmpty() ? 0 : GrantView.TIMER_FLAG));
+    if (!timerName.isEmpty()) {
+      Fields.writeShortSlice(writer, SharedBuffer.copyOf(ByteString.copyFromUtf8(timerName)));
+    }
     Fields.writeOptionalSlice(writer, state);
   }
 

@@ -1,5 +1,9 @@
 package dev.tiller.protocol.packed;
 
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
+import dev.tiller.protocol.Limits;
+import dev.tiller.protocol.wire.MessageOptions;
 import dev.tiller.protocol.wire.OutgoingMessage;
 import dev.tiller.transport.buffer.BufferReader;
 import dev.tiller.transport.buffer.BufferWriter;
@@ -10,10 +14,19 @@ import java.util.List;
 /**
  * A message on its way to a queue: a send or an output.
  *
+ * <pre>
+ * message = routeKey:8 marker:1 optionsSize:2 delayMs:5 size:2 key options content
+ * </pre>
+ *
+ * <p>{@code size} covers the key and the options. Without options, {@code marker} and {@code
+ * optionsSize} are 0. A broker of protocol 3 reads both as part of the delay, so it can parse a
+ * message with options, and refuses it as out of range.
+ *
  * @param routeKey holds the queue ID and the hash of the key, which is arbitrary without a key
  * @param key empty for an unkeyed message
  */
-public record MessageView(long routeKey, long delayMs, SharedBuffer key, MessageContent content) {
+public record MessageView(
+    long routeKey, long delayMs, SharedBuffer key, MessageContent content, MessageOptions options) {
   /** The heap of a decoded message, whose bytes stay in its frame. */
   public static final int HEAP_BYTES = 112;
 
@@ -22,33 +35,78 @@ public record MessageView(long routeKey, long delayMs, SharedBuffer key, Message
   /** The size of an unkeyed, empty message. */
   static final int MIN_BYTES = FIXED_BYTES + Integer.BYTES + MessageContent.PREFIX_BYTES;
 
+  private static final int DELAY_BITS = 40;
+  private static final int MARKER_SHIFT = DELAY_BITS + Short.SIZE;
+  private static final long OPTIONS_MARKER = 0x40;
+
+  /** No validation covers an unknown field, so none may reach a row. */
+  private static final Parser<MessageOptions> OPTIONS_PARSER =
+      DiscardUnknownFieldsParser.wrap(MessageOptions.parser());
+
+  /** Creates a message without options. */
+  public MessageView(long routeKey, long delayMs, SharedBuffer key, MessageContent content) {
+    this(routeKey, delayMs, key, content, MessageOptions.getDefaultInstance());
+  }
+
   /** Returns a copy on the heap, without the origin. */
   public static MessageView copyOf(OutgoingMessage message) {
     return new MessageView(
         message.getRouteKey(),
         message.getDelayMs(),
         SharedBuffer.copyOf(message.getKey()),
-        MessageContent.encode(message.getHeadersList(), message.getBody()));
+        MessageContent.encode(message.getHeadersList(), message.getBody()),
+        message.getOptions());
   }
 
   public static MessageView readFrom(BufferReader reader) {
-    return new MessageView(
-        reader.readLong(),
-        reader.readLong(),
-        Fields.readShortSlice(reader),
-        MessageContent.readFrom(reader));
+    long routeKey = reader.readLong();
+    long delayField = reader.readLong();
+    if (delayField >>> MARKER_SHIFT != OPTIONS_MARKER) {
+      return new MessageView(
+          routeKey, delayField, Fields.readShortSlice(reader), MessageContent.readFrom(reader));
+    }
+    int optionBytes = Short.toUnsignedInt((short) (delayField >>> DELAY_BITS));
+    if (optionBytes > Limits.MAX_OPTIONS_BYTES) {
+      throw new MalformedBufferException(
+          "options size in bytes is "
+              + optionBytes
+              + " but the limit is "
+              + Limits.MAX_OPTIONS_BYTES);
+    }
+    SharedBuffer key = reader.readSlice(reader.readUnsignedShort() - optionBytes);
+    MessageOptions options = reader.readMessage(OPTIONS_PARSER, optionBytes);
+    long delayMs = delayField & ((1L << DELAY_BITS) - 1);
+    return new MessageView(routeKey, delayMs, key, MessageContent.readFrom(reader), options);
   }
 
   public void writeTo(BufferWriter writer) {
     writer.writeLong(routeKey);
-    writer.writeLong(delayMs);
-    Fields.writeShortSlice(writer, key);
+    if (hasOptions()) {
+      int optionBytes = options.getSerializedSize();
+      writer.writeLong(
+          (OPTIONS_MARKER << MARKER_SHIFT) | ((long) optionBytes << DELAY_BITS) | delayMs);
+      writer.writeShort(Fields.toUnsignedShort(key.getLength() + optionBytes));
+      writer.writeBytes(key);
+      writer.writeMessage(options);
+    } else {
+      writer.writeLong(delayMs);
+      Fields.writeShortSlice(writer, key);
+    }
     content.writeTo(writer);
   }
 
   /** Returns the number of bytes that {@link #writeTo} writes. */
   public int getSizeBytes() {
-    return FIXED_BYTES + key.getLength() + content.getSizeBytes();
+    return FIXED_BYTES + key.getLength() + options.getSerializedSize() + content.getSizeBytes();
+  }
+
+  public boolean hasOptions() {
+    return options.getSerializedSize() > 0;
+  }
+
+  /** Returns whether the message sets or cancels a timer. */
+  public boolean isTimer() {
+    return hasOptions() && !options.getTimerName().isEmpty();
   }
 
   public boolean isUnkeyed() {
@@ -56,18 +114,19 @@ public record MessageView(long routeKey, long delayMs, SharedBuffer key, Message
   }
 
   public MessageView withRouteKey(long newRouteKey) {
-    return new MessageView(newRouteKey, delayMs, key, content);
+    return new MessageView(newRouteKey, delayMs, key, content, options);
   }
 
   /** Returns a copy that stays valid after the frame is released. */
   public OutgoingMessage toMessage() {
-    return OutgoingMessage.newBuilder()
-        .setRouteKey(routeKey)
-        .setDelayMs(delayMs)
-        .setKey(key.copyToByteString())
-        .setBody(content.getBody().copyToByteString())
-        .addAllHeaders(content.copyHeaders())
-        .build();
+    OutgoingMessage.Builder message =
+        OutgoingMessage.newBuilder()
+            .setRouteKey(routeKey)
+            .setDelayMs(delayMs)
+            .setKey(key.copyToByteString())
+            .setBody(content.getBody().copyToByteString())
+            .addAllHeaders(content.copyHeaders());
+    return (hasOptions() ? message.setOptions(options) : message).build();
   }
 
   /** Reads the number (i32) of the messages that follow, which must fit the remaining bytes. */
