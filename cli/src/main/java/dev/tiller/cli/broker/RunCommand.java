@@ -144,7 +144,8 @@ final class RunCommand implements Callable<Integer> {
                 server.getProbes()::checkSafeToStop),
             server::checkToken,
             server.getClientHeap(),
-            server::resolveAddress);
+            server::resolveAddress,
+            api -> {});
     Runnable shutDown =
         () -> {
           log.info("Handing over leadership and stopping");

@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,13 +67,14 @@ public final class Gateway implements AutoCloseable {
       BrokerProbes probes,
       TokenVerifier verifier,
       ClientHeap heap) {
-    this(configuration, probes, verifier, heap, null);
+    this(configuration, probes, verifier, heap, null, api -> {});
   }
 
   /**
    * Starts to listen.
    *
    * @param resolver resolves the brokers' advertised addresses, unless it is null
+   * @param extension adds the routes of other modules
    * @throws IllegalStateException if the address cannot be bound
    */
   public Gateway(
@@ -80,7 +82,8 @@ public final class Gateway implements AutoCloseable {
       BrokerProbes probes,
       TokenVerifier verifier,
       ClientHeap heap,
-      @Nullable AddressResolver resolver) {
+      @Nullable AddressResolver resolver,
+      Consumer<ApiRouter> extension) {
     outputPool = heap.createDirectPool("http_output", LIMITS.outputBytes() / 2);
     requestPool = heap.createPool("http_requests", LIMITS.httpRequestBytes());
     GatewayConfiguration.TlsFiles tls = configuration.tls();
@@ -111,7 +114,8 @@ public final class Gateway implements AutoCloseable {
             requestPool,
             probes,
             tls == null ? null : verifier,
-            address.getAddress().isLoopbackAddress());
+            address.getAddress().isLoopbackAddress(),
+            extension);
     try {
       awaitResult(
           vertx.deployVerticle(
@@ -154,7 +158,8 @@ public final class Gateway implements AutoCloseable {
       MemoryPool requestPool,
       BrokerProbes probes,
       @Nullable TokenVerifier verifier,
-      boolean loopback) {
+      boolean loopback,
+      Consumer<ApiRouter> extension) {
     Router router = Router.router(vertx);
     router.route().handler(new OriginGuard(loopback && verifier == null));
     router.route().handler(new ClusterGuard(probes.clusterId()));
@@ -166,6 +171,7 @@ public final class Gateway implements AutoCloseable {
     RankingApi.addRoutes(api);
     RepairApi.addRoutes(api);
     ClusterApi.addRoutes(api);
+    extension.accept(api);
     router.get("/healthz").handler(context -> sendText(context, 200, "ok\n"));
     router.get("/readyz").handler(createProbeHandler(probes.canServe(), "ready"));
     router.get("/safe-to-stop").handler(createProbeHandler(probes.safeToStop(), "safe to stop"));

@@ -42,7 +42,9 @@ class AbandonedRequestTest {
             "unused.invalid:7400", TlsContexts.DISABLED, ClientHeap.createUnlimited())) {
       int port =
           startServer(
-              vertx, Gateway.createRouter(vertx, clients, new MemoryPool(0), probes, null, true));
+              vertx,
+              Gateway.createRouter(
+                  vertx, clients, new MemoryPool(0), probes, null, true, api -> {}));
       try (Socket first = sendRequest(port, path)) {
         for (int index = 0; index < REQUEST_COUNT; index++) {
           sendRequest(port, path).close();

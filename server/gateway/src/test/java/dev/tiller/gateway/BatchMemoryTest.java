@@ -312,7 +312,7 @@ class BatchMemoryTest {
         .createHttpServer(new HttpServerOptions().setHttp2ClearTextEnabled(false))
         .connectionHandler(
             connection -> LimitedConnection.install(connection, new MemoryPool(POOL_BYTES), pool))
-        .requestHandler(Gateway.createRouter(vertx, clients, pool, probes, null, true))
+        .requestHandler(Gateway.createRouter(vertx, clients, pool, probes, null, true, api -> {}))
         .listen(0, "127.0.0.1")
         .await()
         .actualPort();

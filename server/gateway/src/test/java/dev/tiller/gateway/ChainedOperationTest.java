@@ -120,7 +120,8 @@ class ChainedOperationTest {
             .createHttpServer()
             .connectionHandler(
                 connection -> LimitedConnection.install(connection, new MemoryPool(1 << 20), pool))
-            .requestHandler(Gateway.createRouter(vertx, clients, pool, probes, null, true))
+            .requestHandler(
+                Gateway.createRouter(vertx, clients, pool, probes, null, true, api -> {}))
             .listen(0, HOST.getHostAddress())
             .await()
             .actualPort();

@@ -81,7 +81,7 @@ class OpenApiTest {
             "unused.invalid:7400", TlsContexts.DISABLED, ClientHeap.createUnlimited())) {
       BrokerProbes probes =
           new BrokerProbes(() -> "", () -> "", CompletableFuture::new, CompletableFuture::new);
-      return Gateway.createRouter(vertx, clients, new MemoryPool(0), probes, null, true)
+      return Gateway.createRouter(vertx, clients, new MemoryPool(0), probes, null, true, api -> {})
           .getRoutes()
           .stream()
           .filter(route -> route.getPath() != null && !route.getPath().startsWith("/console/"))

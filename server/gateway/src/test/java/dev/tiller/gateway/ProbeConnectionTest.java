@@ -57,7 +57,8 @@ class ProbeConnectionTest {
         vertx
             .createHttpServer(new HttpServerOptions().setHttp2ClearTextEnabled(false))
             .connectionHandler(connection -> LimitedConnection.install(connection, pool, pool))
-            .requestHandler(Gateway.createRouter(vertx, clients, pool, probes, null, true))
+            .requestHandler(
+                Gateway.createRouter(vertx, clients, pool, probes, null, true, api -> {}))
             .listen(0, HOST)
             .await()
             .actualPort();

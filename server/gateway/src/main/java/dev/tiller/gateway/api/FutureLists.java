@@ -4,11 +4,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Combines futures. */
-final class FutureLists {
+public final class FutureLists {
   private FutureLists() {}
 
   /** Returns the results in the order of {@code futures}, once all are complete. */
-  static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
+  public static <T> CompletableFuture<List<T>> collectResults(List<CompletableFuture<T>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> futures.stream().map(CompletableFuture::join).toList());
   }

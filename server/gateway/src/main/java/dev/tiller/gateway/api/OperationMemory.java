@@ -8,13 +8,13 @@ import java.util.stream.Stream;
  * Charges a request for the calls to brokers that it starts together, which can wait until their
  * timeout. Methods throw the request's refusal.
  */
-final class OperationMemory {
+public final class OperationMemory {
   private static final long OPERATION_BYTES = 2048;
   private static final long LOOKUP_BYTES = 1024;
 
   private OperationMemory() {}
 
-  static void reserveOperations(ApiRequest request, int operationCount) {
+  public static void reserveOperations(ApiRequest request, int operationCount) {
     request.reserveBytes(operationCount * OPERATION_BYTES);
   }
 

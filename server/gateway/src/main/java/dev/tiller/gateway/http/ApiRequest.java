@@ -13,6 +13,7 @@ import dev.tiller.gateway.json.JsonInput;
 import dev.tiller.gateway.json.JsonOutput;
 import dev.tiller.gateway.json.StrictTextInputStream;
 import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.RoutingContext;
 import java.io.IOException;
 import java.io.InputStream;
@@ -55,6 +56,21 @@ public final class ApiRequest {
   /** Returns whether the reply is so large that its list may have ended before its limit. */
   public boolean isReplyFull() {
     return memory.isFull();
+  }
+
+  RoutingContext getContext() {
+    return context;
+  }
+
+  public @Nullable String findHeader(String name) {
+    return context.request().getHeader(name);
+  }
+
+  /** Returns the scheme, host and port by which the caller has addressed this broker. */
+  public String getOrigin() {
+    HttpServerRequest request = context.request();
+    String host = request.getHeader("Host");
+    return request.scheme() + "://" + (host == null ? request.localAddress() : host);
   }
 
   public String getPathParameter(String name) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,8 @@ public final class ApiRouter {
 
   /** The heap of an operation, which may outlive its connection. */
   private static final int OPERATION_BYTES = MemoryPool.STEP_BYTES;
+
+  private static final String TOKEN_KEY = "token";
 
   private final Router router;
   private final ClientCache clients;
@@ -63,6 +66,41 @@ public final class ApiRouter {
     router.route(method, path).handler(context -> onRequest(context, operation, knownNames));
   }
 
+  /** Adds a route without query parameters, whose token and failures follow {@code protocol}. */
+  public void addForeignRoute(
+      HttpMethod method, String path, ForeignProtocol protocol, Operation operation) {
+    // This precedes the guards, so that their refusals have the protocol's format too.
+    router
+        .route(method, path)
+        .order(-1)
+        .handler(
+            context -> {
+              protocol.addHeaders(context.response());
+              context.put(ForeignProtocol.class.getName(), protocol).next();
+            });
+    addRoute(method, path, operation);
+  }
+
+  /**
+   * Starts work that outlives {@code request}, with a client of the same token. No request's memory
+   * covers it, so the caller must bound it.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback only releases the client.
+  public void startBackgroundWork(
+      ApiRequest request, Function<TillerClient, CompletableFuture<?>> starter) {
+    RoutingContext context = request.getContext();
+    ClientCache.Entry entry = clients.acquireClient(context.get(TOKEN_KEY), 0);
+    context
+        .vertx()
+        .runOnContext(
+            unused ->
+                starter
+                    .apply(entry.getClient())
+                    .whenComplete(
+                        (result, failure) ->
+                            clients.releaseClient(entry, isTokenRefused(failure))));
+  }
+
   private void onRequest(RoutingContext context, Operation operation, List<String> queryNames) {
     // The router has removed such segments, so the request would apply to another resource.
     if (EMPTY_OR_DOT_SEGMENT.matcher(context.request().path()).find()) {
@@ -79,6 +117,7 @@ public final class ApiRouter {
 
   private void serveRequest(RoutingContext context, Operation operation, String token) {
     LimitedConnection connection = LimitedConnection.of(context.request().connection());
+    context.put(TOKEN_KEY, token);
     RequestMemory memory = new RequestMemory(pool, retryPool, quotas);
     if (context.request().method().equals(HttpMethod.GET)) {
       context.addEndHandler(unused -> memory.markAbandoned());
@@ -149,7 +188,10 @@ public final class ApiRouter {
     } else {
       ReplyBody body = new ReplyBody();
       JsonOutput.writeValue(body, reply == null ? JsonOutput.createObject() : reply);
-      body.endResponse(context.response().putHeader("Content-Type", "application/json"));
+      if (ForeignProtocol.findProtocol(context) == null) {
+        context.response().putHeader("Content-Type", "application/json");
+      }
+      body.endResponse(context.response());
     }
   }
 }

@@ -33,7 +33,8 @@ final class Authenticator {
       onAccepted.accept("");
       return;
     }
-    String token = readToken(context);
+    ForeignProtocol protocol = ForeignProtocol.findProtocol(context);
+    String token = protocol == null ? readToken(context) : protocol.readToken(context.request());
     CompletableFuture<Optional<Failure>> check = verifier.checkToken(token);
     Consumer<Optional<Failure>> resultHandler =
         refusal -> {

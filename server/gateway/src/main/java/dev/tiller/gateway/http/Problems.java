@@ -42,7 +42,14 @@ public final class Problems {
   }
 
   static void sendFailure(RoutingContext context, @Nullable Throwable failure) {
-    if (!context.response().closed()) {
+    if (context.response().closed()) {
+      return;
+    }
+    ForeignProtocol protocol = ForeignProtocol.findProtocol(context);
+    if (protocol != null) {
+      Object document = protocol.formatFailure(context.response(), failure);
+      context.response().end(Buffer.buffer(JsonOutput.encodeValue(document)));
+    } else {
       Problem problem = Problem.fromFailure(failure);
       sendProblem(context.response(), problem, createDocument(failure, problem));
     }

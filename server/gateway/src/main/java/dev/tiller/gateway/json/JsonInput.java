@@ -83,6 +83,11 @@ public final class JsonInput {
     return parser.nextToken();
   }
 
+  /** Returns the token at which the parser stands. */
+  public JsonToken getToken() {
+    return parser.currentToken();
+  }
+
   /** Closes the current parser. */
   public void closeParser() throws IOException {
     parser.close();
