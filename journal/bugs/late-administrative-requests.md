@@ -32,5 +32,4 @@ Java client without them cannot make these writes. A write whose outcome was unk
 **Tests.** `LateRequestScenarioTest` records every type of request that has an effect, and delivers its copies after a conflicting one.
 It fails if a type has no case. `LateQueueChangeTest` and `TicketIssuerTest` cover the rules above.
 
-**Still open.** A raw HTTP deletion, purge or `PUT` without `id` or `ticket` takes effect however late its copy arrives. The copy has the bytes of a new request, so
-only refusing all such requests would help, and they are documented. The three `copyOfAnUnguarded` tests of `HttpLateRequestTest` are expected to fail.
+Raw HTTP requests could still omit the ticket, until [the guards became required](unguarded-http-writes.md).

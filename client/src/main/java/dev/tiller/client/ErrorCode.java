@@ -42,5 +42,7 @@ public enum ErrorCode {
   /** The broker, token, producer or key of an administrative operation does not exist. */
   NOT_FOUND,
   /** An administrative operation conflicts with the current state. */
-  CONFLICT
+  CONFLICT,
+  /** An HTTP request lacks its guard against late copies. This client always sends the guard. */
+  GUARD_REQUIRED
 }

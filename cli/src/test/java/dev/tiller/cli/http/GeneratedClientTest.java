@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class GeneratedClientTest extends HttpFixture {
   @Test
   void updateWithDeclaredDefaultsKeepsOtherSettings() {
-    http.put(queuePath, "{'max_attempts':3,'max_depth':5000000000}").expectSuccess();
+    http.sendGuarded("PUT", queuePath, "{'max_attempts':3,'max_depth':5000000000}").expectSuccess();
     ObjectNode update = JsonNodeFactory.instance.objectNode();
     http.get("/openapi.json")
         .expectSuccess()
@@ -26,7 +26,8 @@ class GeneratedClientTest extends HttpFixture {
             (name, schema) ->
                 schema.optional("default").ifPresent(value -> update.set(name, value)));
 
-    JsonNode settings = http.put(queuePath, update.put("lease_ms", 700).toString()).expectSuccess();
+    JsonNode settings =
+        http.sendGuarded("PUT", queuePath, update.put("lease_ms", 700).toString()).expectSuccess();
 
     assertThat(settings.get("lease_ms").asInt()).isEqualTo(700);
     assertThat(settings.get("max_attempts").asInt()).isEqualTo(3);
@@ -42,7 +43,7 @@ class GeneratedClientTest extends HttpFixture {
     postLease(delivery, "renew", "null").expectSuccess();
     postLease(delivery, "commit", "null {'state':'s'}").expectProblem(400, "INVALID_REQUEST");
     postLease(delivery, "commit", "null").expectSuccess();
-    http.post(queuePath + "/purge", "null").expectSuccess();
+    http.sendGuarded("POST", queuePath + "/purge", "null").expectSuccess();
     http.post(producerPath + "/send", "null").expectProblem(400, "INVALID_REQUEST");
   }
 
@@ -73,7 +74,8 @@ class GeneratedClientTest extends HttpFixture {
   void describesDeadLetterWithAddedHeaders() {
     String deadLetterPath = queuePath + "-dead";
     http.put(deadLetterPath, "").expectSuccess();
-    http.put(queuePath, "{'max_attempts':1,'dead_letter_queue':'" + queue + "-dead'}")
+    http.sendGuarded(
+            "PUT", queuePath, "{'max_attempts':1,'dead_letter_queue':'" + queue + "-dead'}")
         .expectSuccess();
     sendMessage(
         IntStream.range(0, Limits.MAX_HEADER_COUNT)
@@ -90,7 +92,7 @@ class GeneratedClientTest extends HttpFixture {
 
   @Test
   void describesInspectionAndRepair() {
-    http.put(queuePath, "{'max_attempts':1}").expectSuccess();
+    http.sendGuarded("PUT", queuePath, "{'max_attempts':1}").expectSuccess();
     sendMessage("'key':'k','body':''");
     for (String action : List.of("retry", "discard")) {
       JsonNode delivery = receiveMessage();

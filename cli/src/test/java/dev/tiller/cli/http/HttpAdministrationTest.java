@@ -16,8 +16,12 @@ import org.junit.jupiter.api.Test;
 class HttpAdministrationTest extends HttpFixture {
   @Test
   void updatesListsPurgesAndDeletesQueue() {
-    http.put(queuePath, "{'lease_ms':100}").expectSuccess();
-    assertThat(http.put(queuePath, "{'max_attempts':3}").expectSuccess().get("lease_ms").asInt())
+    http.sendGuarded("PUT", queuePath, "{'lease_ms':100}").expectSuccess();
+    assertThat(
+            http.sendGuarded("PUT", queuePath, "{'max_attempts':3}")
+                .expectSuccess()
+                .get("lease_ms")
+                .asInt())
         .isEqualTo(100);
     assertThat(
             http.get("/v1/queues?search=" + queue.toUpperCase(Locale.ROOT))
@@ -32,10 +36,11 @@ class HttpAdministrationTest extends HttpFixture {
 
     sendMessage("'body':'unkeyed'");
     assertJson(
-        http.post(queuePath + "/purge", "").expectSuccess(), "{'message_count':1,'complete':true}");
+        http.sendGuarded("POST", queuePath + "/purge", "").expectSuccess(),
+        "{'message_count':1,'complete':true}");
     assertThat(readQueueField("ready")).isZero();
 
-    http.sendRequest("DELETE", queuePath, "").await().expectSuccess();
+    http.sendGuarded("DELETE", queuePath, "").expectSuccess();
     http.get(queuePath).expectProblem(404, "QUEUE_NOT_FOUND");
     http.get(queuePath + "/keys/k/state").expectProblem(404, "QUEUE_NOT_FOUND");
     http.post(queuePath + "/receive", "").expectProblem(404, "QUEUE_NOT_FOUND");
@@ -60,7 +65,8 @@ class HttpAdministrationTest extends HttpFixture {
   void redrivesDeadLetteredMessage() {
     String deadLetterPath = queuePath + "-dead";
     http.put(deadLetterPath, "").expectSuccess();
-    http.put(queuePath, "{'max_attempts':1,'dead_letter_queue':'" + queue + "-dead'}")
+    http.sendGuarded(
+            "PUT", queuePath, "{'max_attempts':1,'dead_letter_queue':'" + queue + "-dead'}")
         .expectSuccess();
     sendMessage("'key':'k','body':'poison'");
     postLease(receiveMessage(), "nack", "{'error':'failed'}").expectSuccess();
@@ -113,22 +119,22 @@ class HttpAdministrationTest extends HttpFixture {
 
   private void recreateQueue() {
     HttpCaller other = HttpCaller.forBroker(cluster.getBroker(1));
-    other.sendRequest("DELETE", queuePath, "").await().expectSuccess();
+    other.sendGuarded("DELETE", queuePath, "").expectSuccess();
     other.put(queuePath, "").expectSuccess();
   }
 
   @Test
   void deletionProtectionRefusesDeletionAndPurge() {
     sendMessage("'body':'a'");
-    http.put(queuePath, "{'deletion_protection':true}").expectSuccess();
-    http.put(queuePath, "{'max_attempts':3}").expectSuccess();
+    http.sendGuarded("PUT", queuePath, "{'deletion_protection':true}").expectSuccess();
+    http.sendGuarded("PUT", queuePath, "{'max_attempts':3}").expectSuccess();
 
-    http.sendRequest("DELETE", queuePath, "").await().expectProblem(409, "CONFLICT");
-    http.post(queuePath + "/purge", "").expectProblem(409, "CONFLICT");
+    http.sendGuarded("DELETE", queuePath, "").expectProblem(409, "CONFLICT");
+    http.sendGuarded("POST", queuePath + "/purge", "").expectProblem(409, "CONFLICT");
     assertThat(readQueueField("ready")).isEqualTo(1);
 
-    http.put(queuePath, "{'deletion_protection':false}").expectSuccess();
-    http.sendRequest("DELETE", queuePath, "").await().expectSuccess();
+    http.sendGuarded("PUT", queuePath, "{'deletion_protection':false}").expectSuccess();
+    http.sendGuarded("DELETE", queuePath, "").expectSuccess();
   }
 
   @Test

@@ -87,6 +87,13 @@ public record HttpCaller(HttpClient client, Map<String, String> headers) {
     return sendRequest("POST", path, body).await();
   }
 
+  /** Sends a request, and repeats it while its answer has a retry_url. */
+  public Reply sendGuarded(String method, String path, String body) {
+    Reply reply = sendRequest(method, path, body).await();
+    JsonNode retryUrl = ApiDescription.parseJson(reply.body()).get("retry_url");
+    return retryUrl == null ? reply : sendGuarded(method, retryUrl.asText(), body);
+  }
+
   public Future<Reply> sendRequest(String method, String path, String body) {
     RequestOptions options =
         new RequestOptions().setMethod(HttpMethod.valueOf(method)).setURI(path);

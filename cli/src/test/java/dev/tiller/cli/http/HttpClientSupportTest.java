@@ -60,7 +60,7 @@ class HttpClientSupportTest extends HttpFixture {
 
   @Test
   void isolatedDeliveryThatWasNotConfirmedCostsNoAttempt() {
-    http.put(queuePath, "{'max_attempts':2}").expectSuccess();
+    http.sendGuarded("PUT", queuePath, "{'max_attempts':2}").expectSuccess();
     sendMessage(BODY);
     String options = "{'wait_ms':20000,'lease_ms':1000,'confirms_isolation':true}";
     assertThat(receiveMessages(queuePath, options)).hasSize(1);

@@ -15,27 +15,23 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The guards of the administrative requests that can arrive late or repeated. */
 class HttpLateRequestTest extends HttpFixture {
-  private static final String UNGUARDED_COPY =
-      "Without id or ticket, a copy has the bytes of a new request";
-
   @Test
   void resumedBrokerDropsTheWritesOfCallersThatHaveLeft() throws IOException {
     sendMessage("'body':''");
+    List<String> requestLines =
+        List.of(
+            "DELETE " + fetchRetryUrl("DELETE", queuePath, ""),
+            "POST " + fetchRetryUrl("POST", queuePath + "/purge", ""),
+            "PUT " + queuePath + "-new",
+            "POST " + producerPath + "/open",
+            "DELETE " + fetchRetryUrl("DELETE", producerPath, ""));
     LocalBroker broker = cluster.getBroker(0);
     broker.getProcess().pause();
     try {
-      for (String line :
-          List.of(
-              "DELETE " + queuePath,
-              "POST " + queuePath + "/purge",
-              "PUT " + queuePath + "-new",
-              "POST " + producerPath + "/open",
-              "DELETE " + producerPath)) {
+      for (String line : requestLines) {
         abandonRequest(broker, line);
       }
     } finally {
@@ -52,42 +48,99 @@ class HttpLateRequestTest extends HttpFixture {
   }
 
   @Test
-  @ExpectedToFail(value = UNGUARDED_COPY, withExceptions = AssertionFailedError.class)
-  void copyOfAnUnguardedDeletionKeepsALaterQueue() {
-    http.sendRequest("DELETE", queuePath, "").await().expectSuccess();
+  void copiesOfADeletionKeepALaterQueue() {
+    String retryUrl = fetchRetryUrl("DELETE", queuePath, "");
+    assertThat(retryUrl).startsWith(queuePath + "?id=" + readQueueField("id") + "&ticket=");
+    http.sendRequest("DELETE", retryUrl, "").await().expectSuccess();
+    http.get(queuePath).expectProblem(404, "QUEUE_NOT_FOUND");
     http.put(queuePath, "").expectSuccess();
 
-    http.sendRequest("DELETE", queuePath, "").await();
+    http.sendRequest("DELETE", queuePath, "").await().expectProblem(428, "GUARD_REQUIRED");
+    http.sendRequest("DELETE", retryUrl, "").await().expectSuccess();
 
-    assertThat(http.get(queuePath).status()).isEqualTo(200);
+    http.get(queuePath).expectSuccess();
   }
 
   @Test
-  @ExpectedToFail(value = UNGUARDED_COPY, withExceptions = AssertionFailedError.class)
-  void copyOfAnUnguardedPurgeKeepsALaterMessage() {
-    http.post(queuePath + "/purge", "").expectSuccess();
+  void copiesOfAPurgeKeepALaterMessage() {
+    String retryUrl = fetchRetryUrl("POST", queuePath + "/purge", "");
+    http.post(retryUrl, "").expectSuccess();
     sendMessage("'body':''");
 
-    http.post(queuePath + "/purge", "");
+    http.post(queuePath + "/purge", "").expectProblem(428, "GUARD_REQUIRED");
+    http.post(retryUrl, "").expectProblem(409, "CONFLICT");
 
     assertThat(readQueueField("ready")).isEqualTo(1);
   }
 
   @Test
-  @ExpectedToFail(value = UNGUARDED_COPY, withExceptions = AssertionFailedError.class)
-  void copyOfAnUnguardedUpdateKeepsALaterSetting() {
-    http.put(queuePath, "{'max_attempts':7}").expectSuccess();
-    http.put(queuePath, "{'max_attempts':8}").expectSuccess();
+  void copyOfAPurgeWithOnlyATicketKeepsTheMessagesOfALaterQueue() {
+    String purge = writeWithTicket("POST", queuePath + "/purge", "");
+    http.sendGuarded("DELETE", queuePath, "").expectSuccess();
+    http.put(queuePath, "").expectSuccess();
+    sendMessage("'body':''");
 
-    http.put(queuePath, "{'max_attempts':7}");
+    http.post(purge, "").expectProblem(409, "CONFLICT");
+
+    assertThat(readQueueField("ready")).isEqualTo(1);
+  }
+
+  @Test
+  void copiesOfAnUpdateKeepALaterSetting() {
+    String retryUrl = fetchRetryUrl("PUT", queuePath, "{'max_attempts':7}");
+    http.put(retryUrl, "{'max_attempts':7}").expectSuccess();
+    http.sendGuarded("PUT", queuePath, "{'max_attempts':8}").expectSuccess();
+
+    http.put(queuePath, "{'max_attempts':7}").expectProblem(428, "GUARD_REQUIRED");
+    http.put(retryUrl, "{'max_attempts':7}").expectProblem(409, "CONFLICT");
 
     assertThat(readQueueField("max_attempts")).isEqualTo(8);
   }
 
   @Test
+  void copiesOfAProducersDeletionAndResetKeepItsLaterSequence() {
+    String reset = fetchRetryUrl("POST", producerPath + "/reset", "{'next_sequence':1}");
+    String deletion = fetchRetryUrl("DELETE", producerPath, "");
+    assertThat(deletion).startsWith(producerPath + "?epoch=" + epoch + "&ticket=");
+    http.sendRequest("DELETE", deletion, "").await().expectSuccess();
+    epoch = http.post(producerPath + "/open", "").expectSuccess().get("epoch").asLong();
+
+    http.post(producerPath + "/reset", "{'next_sequence':501}")
+        .expectProblem(428, "GUARD_REQUIRED");
+    http.post(reset, "{'next_sequence':1}").expectProblem(409, "CONFLICT");
+    sendMessage("'body':''");
+    http.sendRequest("DELETE", producerPath, "").await().expectProblem(428, "GUARD_REQUIRED");
+    http.sendGuarded("DELETE", deletion, "").expectProblem(409, "CONFLICT");
+
+    assertThat(http.post(producerPath + "/open", "").expectSuccess().get("next_sequence").asLong())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void creationAndUnchangedSettingsNeedNoGuard() {
+    for (String body : List.of("{'max_attempts':7}", "{'max_attempts':7}", "")) {
+      assertThat(http.put(queuePath + "-new", body).expectSuccess().get("max_attempts").asInt())
+          .isEqualTo(7);
+    }
+  }
+
+  @Test
+  void retryUrlKeepsTheOtherParameters() {
+    String purge = queuePath + "/purge?after=&ID=" + readQueueField("id");
+    assertThat(fetchRetryUrl("POST", purge, "")).startsWith(purge + "&ticket=");
+    String deletion = producerPath + "?epoch=" + epoch;
+    assertThat(fetchRetryUrl("DELETE", deletion, "")).startsWith(deletion + "&ticket=");
+
+    sendMessage("'body':''");
+    assertJson(
+        http.sendGuarded("POST", purge + "&Ticket=", "").expectSuccess(),
+        "{'message_count':1,'complete':true}");
+  }
+
+  @Test
   void requestWithAnIdDoesNotAffectALaterQueueOfTheSameName() {
     String query = "?id=" + readQueueField("id");
-    http.sendRequest("DELETE", queuePath + query, "").await().expectSuccess();
+    http.sendGuarded("DELETE", queuePath + query, "").expectSuccess();
     http.put(queuePath, "").expectSuccess();
     sendMessage("'body':''");
 
@@ -102,9 +155,9 @@ class HttpLateRequestTest extends HttpFixture {
     String open = writeWithTicket("POST", producerPath + "/open", "");
     String reset = writeWithTicket("POST", producerPath + "/reset", "{'next_sequence':501}");
     String purge = writeWithTicket("POST", queuePath + "/purge", "");
-    http.put(queuePath, "{'max_attempts':8}").expectSuccess();
+    http.sendGuarded("PUT", queuePath, "{'max_attempts':8}").expectSuccess();
     epoch =
-        http.post(producerPath + "/reset", "{'next_sequence':1}")
+        http.sendGuarded("POST", producerPath + "/reset", "{'next_sequence':1}")
             .expectSuccess()
             .get("epoch")
             .asLong();
@@ -132,7 +185,7 @@ class HttpLateRequestTest extends HttpFixture {
     refusal.expectProblem(409, "CONFLICT");
     String ticket = ApiDescription.parseJson(refusal.body()).get("ticket").asText();
 
-    http.put(queuePath, "{'max_attempts':8}").expectSuccess();
+    http.sendGuarded("PUT", queuePath, "{'max_attempts':8}").expectSuccess();
 
     for (String path : List.of(queuePath + queueQuery + ticket, producerPath + producerQuery)) {
 
@@ -142,7 +195,7 @@ class HttpLateRequestTest extends HttpFixture {
     for (String path : List.of(queuePath, producerPath)) {
       http.sendRequest("DELETE", path + "?ticket=", "")
           .await()
-          .expectProblem(400, "INVALID_REQUEST");
+          .expectProblem(428, "GUARD_REQUIRED");
     }
     sendMessage("'body':''");
     assertThat(readQueueField("ready")).isEqualTo(1);
@@ -188,7 +241,16 @@ class HttpLateRequestTest extends HttpFixture {
                                 .contains("action=redrive_step count=1 queue=" + queue)));
   }
 
-  /** Follows docs/http.md, and returns the URI of the request that succeeded. */
+  private String fetchRetryUrl(String method, String path, String body) {
+    Reply refusal = http.sendRequest(method, path, body).await();
+    refusal.expectProblem(428, "GUARD_REQUIRED");
+    return ApiDescription.parseJson(refusal.body()).get("retry_url").asText();
+  }
+
+  /**
+   * Starts with an empty ticket, as the clients do, and returns the URI of the request that
+   * succeeded.
+   */
   private String writeWithTicket(String method, String path, String body) {
     String ticket = "";
     while (true) {

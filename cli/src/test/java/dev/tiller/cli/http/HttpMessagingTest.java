@@ -212,7 +212,8 @@ class HttpMessagingTest extends HttpFixture {
   @Test
   void nackCanDeadLetterAtOnce() {
     http.put(queuePath + "-dead", "").expectSuccess();
-    http.put(queuePath, "{'dead_letter_queue':'" + queue + "-dead'}").expectSuccess();
+    http.sendGuarded("PUT", queuePath, "{'dead_letter_queue':'" + queue + "-dead'}")
+        .expectSuccess();
     sendMessage("'key':'k','body':'a'");
     JsonNode delivery = receiveMessage();
 

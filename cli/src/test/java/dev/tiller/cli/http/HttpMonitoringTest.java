@@ -59,7 +59,7 @@ class HttpMonitoringTest extends HttpFixture {
 
   @Test
   void listsWorkerAndRetriesItsParkedKey() {
-    http.put(queuePath, "{'max_attempts':1}").expectSuccess();
+    http.sendGuarded("PUT", queuePath, "{'max_attempts':1}").expectSuccess();
     sendMessage("'key':'..','body':'a'");
     JsonNode delivery = receiveMessage();
 

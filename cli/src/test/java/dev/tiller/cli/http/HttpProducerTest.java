@@ -118,10 +118,10 @@ class HttpProducerTest extends HttpFixture {
   }
 
   private Reply resetProducer(String body) {
-    return http.post(producerPath + "/reset", body);
+    return http.sendGuarded("POST", producerPath + "/reset", body);
   }
 
   private Reply deleteProducer(String query) {
-    return http.sendRequest("DELETE", producerPath + query, "").await();
+    return http.sendGuarded("DELETE", producerPath + query, "");
   }
 }

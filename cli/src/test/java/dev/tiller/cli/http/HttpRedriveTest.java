@@ -25,7 +25,7 @@ class HttpRedriveTest extends HttpFixture {
   void configureDeadLettering() {
     http.put(deadLetterPath, "").expectSuccess();
     // Unlike an update, a new queue has its settings on every broker from the start.
-    http.sendRequest("DELETE", queuePath, "").await().expectSuccess();
+    http.sendGuarded("DELETE", queuePath, "").expectSuccess();
     http.put(queuePath, settings).expectSuccess();
   }
 
@@ -71,7 +71,7 @@ class HttpRedriveTest extends HttpFixture {
     sendMessage("'body':''");
     postLease(receiveMessage(), "nack", "").expectSuccess();
     awaitDeadLetters(2);
-    http.sendRequest("DELETE", otherPath, "").await().expectSuccess();
+    http.sendGuarded("DELETE", otherPath, "").expectSuccess();
 
     JsonNode reply = postRedrive("{}").expectSuccess();
 
@@ -88,7 +88,7 @@ class HttpRedriveTest extends HttpFixture {
     sendMessage("'body':''");
     postLease(receiveMessage(), "nack", "").expectSuccess();
     awaitDeadLetters(1);
-    http.sendRequest("DELETE", queuePath, "").await().expectSuccess();
+    http.sendGuarded("DELETE", queuePath, "").expectSuccess();
     JsonNode cursor = postRedrive("{'max_messages':0}").expectSuccess().get("cursor");
 
     JsonNode reply = postRedrive("{'cursor':" + cursor + "}").expectSuccess();

@@ -95,7 +95,7 @@ class HttpRefusalTest extends HttpFixture {
   void acceptsByteOrderMarkAndFormContentType() {
     Reply reply =
         http.withHeader("Content-Type", "application/x-www-form-urlencoded")
-            .put(queuePath, "\uFEFF{'max_attempts':\r\n7}\r\n");
+            .sendGuarded("PUT", queuePath, "\uFEFF{'max_attempts':\r\n7}\r\n");
     assertThat(reply.expectSuccess().get("max_attempts").asInt()).isEqualTo(7);
   }
 
@@ -192,7 +192,7 @@ class HttpRefusalTest extends HttpFixture {
 
   @Test
   void refusesSendToFullQueue() {
-    http.put(queuePath, "{'max_depth':1}").expectSuccess();
+    http.sendGuarded("PUT", queuePath, "{'max_depth':1}").expectSuccess();
     AtomicLong sequence = new AtomicLong(1);
     // After a 503 the same sequence is sent again, as the API requires.
     await()

@@ -41,6 +41,9 @@ public final class ClientCall<T> implements Resource {
   /** The ticket of a proxy's caller, until a request with it has succeeded. */
   private @Nullable Ticket proxiedTicket = ProxiedTickets.getCurrent();
 
+  /** The route key of the request that carries {@link #proxiedTicket}. */
+  private long proxiedRouteKey;
+
   private final boolean proxied = proxiedTicket != null;
 
   private long deadlineMs;
@@ -232,7 +235,8 @@ public final class ClientCall<T> implements Resource {
   /** Retries a request to the shard of {@code routeKey} until the deadline. */
   public void callKey(long routeKey, Request.Builder request, RetryingRequest.Callback callback) {
     if (proxiedTicket != null) {
-      request.setTicket(proxiedTicket);
+      request.setTicket(ProxiedTickets.restrictTicket(proxiedTicket, routeKey));
+      proxiedRouteKey = routeKey;
     }
     callKey(routeKey, ProtobufRequest.of(request), new TicketCallback(callback));
   }
@@ -462,8 +466,12 @@ public final class ClientCall<T> implements Resource {
       if (!response.hasFailure()) {
         proxiedTicket = null;
       }
-      if (proxiedTicket != null && response.getFailure().hasTicket() && !earlierOutcomeUnknown) {
-        String ticket = ProxiedTickets.formatTicket(response.getFailure().getTicket());
+      // No attempt with the empty ticket can have had an effect.
+      if (proxiedTicket != null
+          && response.getFailure().hasTicket()
+          && (!earlierOutcomeUnknown || proxiedTicket.equals(Ticket.getDefaultInstance()))) {
+        String ticket =
+            ProxiedTickets.formatTicket(response.getFailure().getTicket(), proxiedRouteKey);
         endOperation(() -> future.completeExceptionally(new StaleTicketException(ticket)));
       } else {
         callback.onOutcome(response, earlierOutcomeUnknown);

@@ -31,8 +31,20 @@ public final class ProxiedTickets {
     return CURRENT.get();
   }
 
-  static String formatTicket(Ticket ticket) {
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(ticket.toByteArray());
+  /** Returns the text of a ticket that a request for {@code routeKey} has obtained. */
+  static String formatTicket(Ticket ticket, long routeKey) {
+    byte[] bytes = ticket.toBuilder().setRouteKey(routeKey).build().toByteArray();
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+  }
+
+  /**
+   * Returns {@code ticket}, or the empty one if it was obtained for another route key. A leader
+   * would accept it for a later queue of the same name, which has had no write yet.
+   */
+  static Ticket restrictTicket(Ticket ticket, long routeKey) {
+    return !ticket.hasRouteKey() || ticket.getRouteKey() == routeKey
+        ? ticket
+        : Ticket.getDefaultInstance();
   }
 
   private static Ticket parseTicket(String text) {

@@ -74,7 +74,7 @@ class AdminScanTest {
       strings = {
         "GET /v1/queues/live/keys?stuck=true",
         "GET /v1/queues/live/messages",
-        "POST /v1/queues/live/purge"
+        "POST /v1/queues/live/purge?ticket="
       })
   void endlessScanStopsWhenItsCallerDisconnects(String target) throws IOException {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), httpPort)) {
@@ -88,7 +88,7 @@ class AdminScanTest {
 
   @Test
   void purgeContinuesWhereItsPreviousRequestEnded() throws Exception {
-    String path = "/v1/queues/live/purge";
+    String path = "/v1/queues/live/purge?ticket=";
     AdminCursor position =
         AdminCursor.newBuilder()
             .setRouteKey(RouteKeys.ofHash(1, 77))
@@ -111,7 +111,7 @@ class AdminScanTest {
     CompletableFuture<String> second =
         postRequest(
             path
-                + "?after="
+                + "&after="
                 + new ObjectMapper().readTree(first.join()).get("next_after").asText());
     Call call = await().until(pageCalls::poll, Objects::nonNull);
 
@@ -126,7 +126,7 @@ class AdminScanTest {
         AdminCursor.newBuilder().setRouteKey(RouteKeys.getQueueStart(2)).build().toByteArray();
 
     for (String after : List.of("x", Base64.getUrlEncoder().encodeToString(cursor))) {
-      assertThat(postRequest("/v1/queues/live/purge?after=" + after).join())
+      assertThat(postRequest("/v1/queues/live/purge?ticket=&after=" + after).join())
           .contains("INVALID_REQUEST", "the cursor is not from");
     }
     assertThat(pageCalls).isEmpty();
@@ -136,7 +136,7 @@ class AdminScanTest {
   void purgeRefusesTheCursorOfAnotherKindOfRequest() throws Exception {
     String after = fetchCursor(postRequest("/v1/queues/live/retry"));
 
-    assertThat(postRequest("/v1/queues/live/purge?after=" + after).join())
+    assertThat(postRequest("/v1/queues/live/purge?ticket=&after=" + after).join())
         .contains("INVALID_REQUEST", "the cursor is from another kind of request");
     assertThat(pageCalls).isEmpty();
   }

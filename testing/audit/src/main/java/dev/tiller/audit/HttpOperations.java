@@ -189,16 +189,20 @@ final class HttpOperations implements LowLevelClient {
     request.uri(URI.create(url).resolve("/v1/" + path)).timeout(TIMEOUT);
     return client
         .sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
-        .handle(
-            (response, failure) -> {
-              if (failure == null) {
-                return checkStatus(
-                    path, response.statusCode(), HttpJson.parseText(response.body()));
-              }
+        .exceptionally(
+            failure -> {
               if (failure.getCause() instanceof HttpTimeoutException) {
                 history.addProbe(Promise.HTTP_REPLY, url + " " + path, "a reply", failure);
               }
               throw new TillerException(ErrorCode.OUTCOME_UNKNOWN, failure.toString());
+            })
+        .thenCompose(
+            response -> {
+              JsonNode reply = HttpJson.parseText(response.body());
+              return reply.has("retry_url")
+                  ? sendRequest(reply.get("retry_url").asText().substring("/v1/".length()), request)
+                  : CompletableFuture.completedFuture(
+                      checkStatus(path, response.statusCode(), reply));
             });
   }
 

@@ -6,6 +6,8 @@ import static io.vertx.core.http.HttpMethod.PUT;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tiller.client.ErrorCode;
+import dev.tiller.client.TillerException;
 import dev.tiller.client.admin.AdminClient;
 import dev.tiller.client.admin.MessageAdmin;
 import dev.tiller.client.admin.QueueInfo;
@@ -20,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The routes that administer and inspect queues. */
@@ -90,22 +94,41 @@ public final class AdminApi {
         : CompletableFuture.completedFuture(Optional.of(settings));
   }
 
+  /** Only a change of an existing queue's settings needs a ticket. */
   private static CompletableFuture<?> putQueue(ApiRequest request) throws IOException {
     QueueOptions options = request.parseBody(RequestBodies::parseQueueOptions);
+    AdminClient admin = getAdmin(request);
+    String queue = getQueue(request);
+    Supplier<CompletableFuture<QueueInfo>> guardedPut =
+        () -> request.startGuardedWrite(() -> admin.putQueue(queue, options));
+    if (request.hasTicket()) {
+      return guardedPut.get().thenApply(JsonOutput::toJson);
+    }
     return request
-        .startWrite(() -> getAdmin(request).putQueue(getQueue(request), options))
+        .startWrite(() -> admin.createQueue(queue, options))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof TillerException refusal
+                        && refusal.getCode() == ErrorCode.CONFLICT
+                    ? guardedPut.get()
+                    : CompletableFuture.failedFuture(failure))
         .thenApply(JsonOutput::toJson);
   }
 
   private static CompletableFuture<?> deleteQueue(ApiRequest request) throws IOException {
     request.requireEmptyBody();
-    request.requireParameterWithTicket("id");
-    Integer queueId = request.findQueueId();
-    return request.startWrite(
-        () ->
-            queueId == null
-                ? getAdmin(request).deleteQueue(getQueue(request))
-                : getAdmin(request).deleteQueue(getQueue(request), queueId));
+    return startQueueWrite(
+        request, queueId -> getAdmin(request).deleteQueue(getQueue(request), queueId));
+  }
+
+  /** Starts a write that requires the query parameters {@code id} and {@code ticket}. */
+  static <T> CompletableFuture<T> startQueueWrite(
+      ApiRequest request, Function<Integer, CompletableFuture<T>> starter) {
+    return request.startGuardedWrite(
+        "id",
+        request.findQueueId(),
+        () -> getAdmin(request).getQueue(getQueue(request)).thenApply(QueueInfo::id),
+        starter);
   }
 
   private static CompletableFuture<?> describeQueue(ApiRequest request) {

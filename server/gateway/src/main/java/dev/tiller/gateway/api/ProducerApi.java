@@ -6,6 +6,7 @@ import static io.vertx.core.http.HttpMethod.POST;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tiller.client.admin.ProducerAdmin;
+import dev.tiller.client.admin.ProducerInfo;
 import dev.tiller.client.proxy.ClientGroup;
 import dev.tiller.gateway.http.ApiRequest;
 import dev.tiller.gateway.http.ApiRouter;
@@ -77,7 +78,7 @@ public final class ProducerApi {
             input ->
                 parseSingleField(input, "next_sequence", JsonInput::readLong)
                     .orElseThrow(() -> input.createError("\"next_sequence\" is required")));
-    return request.startWrite(
+    return request.startGuardedWrite(
         () ->
             request.getClient().getLowLevelClient().resetProducer(getName(request), nextSequence));
   }
@@ -102,13 +103,11 @@ public final class ProducerApi {
     request.requireEmptyBody();
     ProducerAdmin admin = getAdmin(request);
     String name = getName(request);
-    Long epoch = request.findLongParameter("epoch");
-    request.requireParameterWithTicket("epoch");
-    return epoch != null
-        ? request.startWrite(() -> admin.deleteProducer(name, epoch))
-        : request
-            .startWrite(() -> admin.describeProducer(name))
-            .thenCompose(producer -> admin.deleteProducer(name, producer.epoch()));
+    return request.startGuardedWrite(
+        "epoch",
+        request.findLongParameter("epoch"),
+        () -> admin.describeProducer(name).thenApply(ProducerInfo::epoch),
+        epoch -> admin.deleteProducer(name, epoch));
   }
 
   private static <T> Optional<T> parseSingleField(

@@ -110,7 +110,6 @@ public final class RepairApi {
 
   private static CompletableFuture<?> purgeQueue(ApiRequest request) throws IOException {
     request.requireEmptyBody();
-    Integer queueId = request.findQueueId();
     AtomicReference<Progress> progress = new AtomicReference<>(new Progress(0, ""));
     CompletableFuture<Void> stopSignal = new CompletableFuture<>();
     long startNanos = System.nanoTime();
@@ -123,8 +122,14 @@ public final class RepairApi {
             stopSignal.complete(null);
           }
         };
-    return request
-        .startWrite(() -> startPurge(request, queueId, listener, stopSignal))
+    // A ticket is valid for only one queue ID, so it needs no id.
+    CompletableFuture<Long> purge =
+        request.hasTicket()
+            ? request.startWrite(
+                () -> startPurge(request, request.findQueueId(), listener, stopSignal))
+            : AdminApi.startQueueWrite(
+                request, queueId -> startPurge(request, queueId, listener, stopSignal));
+    return purge
         .thenApply(count -> new Progress(count, null).formatReply())
         .exceptionally(failure -> formatInterruptedPurge(failure, requireNonNull(progress.get())));
   }

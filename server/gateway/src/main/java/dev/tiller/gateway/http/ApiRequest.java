@@ -10,7 +10,6 @@ import dev.tiller.client.proxy.ClientGroup;
 import dev.tiller.client.proxy.StaleTicketException;
 import dev.tiller.gateway.json.BatchInputStream;
 import dev.tiller.gateway.json.JsonInput;
-import dev.tiller.gateway.json.JsonOutput;
 import dev.tiller.gateway.json.StrictTextInputStream;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServerRequest;
@@ -19,8 +18,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -139,29 +142,65 @@ public final class ApiRequest {
     return operation;
   }
 
+  /** Returns whether the query has the parameter {@code ticket}, which may be empty. */
+  public boolean hasTicket() {
+    return findQueryParameter("ticket") != null;
+  }
+
   /**
    * Starts a write that must not run once its caller has left, with the query parameter {@code
-   * ticket} if there is one. The caller's disconnection cancels the future of {@code starter}.
+   * ticket} if there is one. The caller's disconnection cancels the future of {@code starter}. A
+   * write whose late copy could undo a later one needs {@link #startGuardedWrite} instead.
    */
   public <T> CompletableFuture<T> startWrite(Supplier<CompletableFuture<T>> starter) {
     // After a pause, the end of the connection may wait in the socket behind the request. The loop
     // polls its sockets between two successive timers.
     Vertx vertx = context.vertx();
-    return vertx
-        .timer(1)
-        .compose(unused -> vertx.timer(1))
-        .toCompletionStage()
-        .thenCompose(
-            unused -> ClientGroup.startWithBudget(memory, () -> startUnlessDisconnected(starter)))
-        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(addFreshTicket(failure)))
-        .toCompletableFuture();
+    return mapStaleTicket(
+        vertx
+            .timer(1)
+            .compose(unused -> vertx.timer(1))
+            .toCompletionStage()
+            .thenCompose(
+                unused ->
+                    ClientGroup.startWithBudget(memory, () -> startUnlessDisconnected(starter))),
+        ticket -> GuardProblems.createStaleTicket(context, ticket));
   }
 
-  /** Refuses a ticket without the parameter {@code name}, whose lookup would use up the ticket. */
-  public void requireParameterWithTicket(String name) {
-    if (findQueryParameter("ticket") != null && findQueryParameter(name) == null) {
-      throw new TillerException(ErrorCode.INVALID_REQUEST, "the parameter ticket requires " + name);
+  /**
+   * Does {@link #startWrite} if the request has a ticket. Otherwise the write changes nothing, and
+   * fails with {@code GUARD_REQUIRED} if its leader asks for a ticket. Any thread may call this for
+   * a request without a ticket.
+   */
+  public <T> CompletableFuture<T> startGuardedWrite(Supplier<CompletableFuture<T>> starter) {
+    return hasTicket() ? startWrite(starter) : startWithEmptyTicket(Map.of(), starter);
+  }
+
+  /**
+   * Also requires the query parameter {@code name}, which distinguishes the object from later ones
+   * with the same path. If its {@code value} is null, the refusal has the result of {@code lookup}.
+   */
+  public <V, T> CompletableFuture<T> startGuardedWrite(
+      String name,
+      @Nullable V value,
+      Supplier<CompletableFuture<V>> lookup,
+      Function<V, CompletableFuture<T>> starter) {
+    if (value != null) {
+      return startGuardedWrite(() -> starter.apply(value));
     }
+    return cancelOnDisconnect(lookup.get())
+        .thenCompose(
+            current ->
+                startWithEmptyTicket(
+                    Map.of(name, current.toString()), () -> starter.apply(current)));
+  }
+
+  /** No leader accepts the empty ticket. It checks the rest of the request, and issues a ticket. */
+  private <T> CompletableFuture<T> startWithEmptyTicket(
+      Map<String, String> identity, Supplier<CompletableFuture<T>> starter) {
+    return mapStaleTicket(
+        ClientGroup.startWithTicket("", starter),
+        ticket -> GuardProblems.createGuardRequired(context, identity, ticket));
   }
 
   private <T> CompletableFuture<T> startUnlessDisconnected(Supplier<CompletableFuture<T>> starter) {
@@ -173,13 +212,19 @@ public final class ApiRequest {
         ticket == null ? starter.get() : ClientGroup.startWithTicket(ticket, starter));
   }
 
-  private static Throwable addFreshTicket(Throwable failure) {
-    return failure.getCause() instanceof StaleTicketException stale
-        ? new ExtendedProblemException(
-            new TillerException(
-                ErrorCode.CONFLICT, stale.getMessage() + "; repeat the request with this ticket"),
-            JsonOutput.createObject().put("ticket", stale.getTicket()))
-        : failure;
+  private static <T> CompletableFuture<T> mapStaleTicket(
+      CompletionStage<T> write, Function<String, ExtendedProblemException> problemFactory) {
+    return write
+        .exceptionallyCompose(
+            failure -> {
+              Throwable cause =
+                  failure instanceof CompletionException ? failure.getCause() : failure;
+              return CompletableFuture.failedFuture(
+                  cause instanceof StaleTicketException stale
+                      ? problemFactory.apply(stale.getTicket())
+                      : failure);
+            })
+        .toCompletableFuture();
   }
 
   /**

@@ -63,6 +63,7 @@ public record Problem(String type, String title, int status, ErrorCode code, Str
       case FENCED_EPOCH, SEQUENCE_GAP, SESSION_EXPIRED, LEASE_EXPIRED, CONFLICT, QUOTA_EXCEEDED ->
           409;
       case TOO_LARGE -> 413;
+      case GUARD_REQUIRED -> 428;
       case OVERLOADED -> 429;
       case UNAVAILABLE, OUTCOME_UNKNOWN, UNSUPPORTED_VERSION -> 503;
     };
